@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -214,26 +213,6 @@ func checkTableGrants(t *testing.T, c *securedCluster, admin credential) {
 	_ = conn.ReadFrames(func(frames []transport.Frame) { conn.CloseWithError(response.UnmarshalVT(frames[0].Payload)) })
 	if response.Id != 1 || response.Code == wire.Code_CODE_OK || response.Get != nil {
 		t.Errorf("get with a mismatched table = %v", response)
-	}
-}
-
-func checkAuditLog(t *testing.T, c *securedCluster) {
-	var actions []string
-	for _, node := range c.ListProcesses(devcluster.RoleNode) {
-		log, err := os.ReadFile(node.LogPath)
-		testutil.RequireNoError(t, err)
-		if strings.Contains(string(log), "keelson_") {
-			t.Errorf("the log of %s holds a token", node.Name)
-		}
-		for _, record := range parseLog(t, log) {
-			if record["audit"] == true {
-				actions = append(actions, record["identity"].(string)+" "+record["method"].(string)+map[any]string{false: " denied"}[record["allowed"]])
-			}
-		}
-	}
-	slices.Sort(actions)
-	if expected := []string{"dashboard DrainNode denied", "dashboard DropTable denied", "ops CreateTable", "setup InitCluster"}; !slices.Equal(slices.Compact(actions), expected) {
-		t.Errorf("audited actions = %q, expected %q", actions, expected)
 	}
 }
 

@@ -29,6 +29,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
 	"github.com/dilworth-freight/keelson/internal/storage/conversion"
@@ -84,6 +85,9 @@ type node struct {
 	backups   *backupserver.Service
 	getClient func() (*client.Client, error)
 
+	auditor      *security.CallAuditor
+	auditRecords chan security.AuditRecord
+
 	queues     [nodecore.QueueCount]taskQueue
 	syncSignal *tuning.Parker
 	// failure receives the first error that stops the node.
@@ -126,6 +130,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 		config: config, id: id.HashNodeName(config.Name), logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
 		coreClock: monotonic.NewClock(time.Second), syncSignal: tuning.NewParker(),
+		auditor: security.NewCallAuditor(), auditRecords: make(chan security.AuditRecord, maxQueuedAuditRecords),
 	}
 	for queue := range n.queues {
 		n.queues[queue].signal = wait.NewSignal()
@@ -229,6 +234,8 @@ func (n *node) servePorts(ctx context.Context) error {
 	})
 	serving, stopServing := context.WithCancel(running)
 	defer stopServing()
+	var auditWriter sync.WaitGroup
+	auditWriter.Go(func() { n.writeAuditRecords(running) })
 	frontEnds.Go(func() { runTask(func(context.Context) error { return n.serveGateway(serving, httpListener) }) })
 
 	<-ctx.Done()
@@ -237,6 +244,7 @@ func (n *node) servePorts(ctx context.Context) error {
 	frontEnds.Wait()
 	// The kernel closes the sockets of an exiting process only after its memory and its AIO context.
 	stop()
+	auditWriter.Wait()
 	select {
 	case <-closed:
 	case <-time.After(closeTimeout):

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/traffic"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -148,8 +147,8 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 // executeOnShard runs under the lock of the request's shard.
 func (r *clientRequest) executeOnShard() {
 	runner := r.runner
-	if err := r.authorizeCaller(); err != nil {
-		r.sendResponse(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
+	if refusal := r.authorizeAndAudit(); refusal != nil {
+		r.sendResponse(refusal)
 	} else if r.request.Write != nil && r.wouldMissDeadline() {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "the disk cannot sync the write before its deadline"))
 	} else {
@@ -162,18 +161,6 @@ func (r *clientRequest) executeOnShard() {
 func (r *clientRequest) wouldMissDeadline() bool {
 	timeout := time.Duration(r.request.TimeoutMs) * time.Millisecond
 	return timeout != 0 && timeout < 2*r.runner.node.core.GetSyncDuration() && r.runner.shard.IsBacklogAbove(busyBacklogBytes)
-}
-
-// authorizeCaller checks the request against the table of its partition. Without a primary the request is only redirected.
-func (r *clientRequest) authorizeCaller() error {
-	if r.conn.GetIdentity() == nil {
-		return nil
-	}
-	primary, _ := r.runner.shard.FindPrimary(id.Partition(r.request.Partition))
-	if primary == nil {
-		return nil
-	}
-	return r.conn.GetIdentity().AuthorizeRequest(r.request, primary.GetTable().Name)
 }
 
 // recordLatency leaves out table scans, and workflow calls, whose latency is that of their handlers.

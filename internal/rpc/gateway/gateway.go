@@ -72,6 +72,7 @@ type gateway struct {
 	callSlots, bodyMemory *semaphore.Weighted
 	maxActiveConnections  int64
 	shares                tableShares
+	auditor               *security.CallAuditor
 	calls                 *prometheus.CounterVec
 }
 
@@ -82,7 +83,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	config.BodyMemoryBytes = cmp.Or(config.BodyMemoryBytes, bodyMemoryBytes)
 	g := &gateway{
-		Config: config, lifetime: ctx,
+		Config: config, lifetime: ctx, auditor: security.NewCallAuditor(),
 		callSlots: semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: semaphore.NewWeighted(config.BodyMemoryBytes),
 		calls: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "keelson_gateway_calls_total", Help: "Calls on the HTTP port, by result code.",

@@ -92,6 +92,8 @@ func (g *gateway) requireIdentity(next http.Handler, authorize func(*security.Id
 		}
 		if authorize != nil {
 			if err := authorize(identity); err != nil {
+				caller := security.Caller{Identity: identity, RemoteAddress: request.RemoteAddr}
+				g.auditor.MakeDenialRecord(caller, request.URL.Path).WriteToLog(g.Logger)
 				g.refuseRequest(writer, request, connect.CodePermissionDenied, err)
 				return
 			}

@@ -125,7 +125,7 @@ func convertError(err error) *connect.Error {
 // forwardRequest authorizes and executes a request that has a routing key.
 func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	table, _, _ := request.GetRoutingKey()
-	denial := security.GetIdentity(ctx).AuthorizeRequest(request, table)
+	denial := g.authorizeAndAudit(ctx, request, table)
 	if change := describeRepeatableChange(request); denial == nil && change != "" {
 		return nil, g.refuseWithoutRequestID(ctx, change)
 	}
@@ -142,8 +142,28 @@ func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*w
 }
 
 // authorizeWorkflowMethod applies the rule of the native protocol to a method of WorkflowService.
-func authorizeWorkflowMethod(ctx context.Context, method, table string) error {
-	return security.GetIdentity(ctx).AuthorizeRequest(&wire.Request{Workflow: &wire.Invocation{Method: method}}, table)
+func (g *gateway) authorizeWorkflowMethod(ctx context.Context, method string, request workflowRequest) error {
+	body, err := request.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return g.authorizeAndAudit(ctx, &wire.Request{Workflow: &wire.Invocation{Method: method, Body: body}}, request.GetTable())
+}
+
+// workflowRequest is the body of a workflow invocation.
+type workflowRequest interface {
+	GetTable() string
+	MarshalVT() ([]byte, error)
+}
+
+func (g *gateway) authorizeAndAudit(ctx context.Context, request *wire.Request, table string) error {
+	identity := security.GetIdentity(ctx)
+	denial := identity.AuthorizeRequest(request, table)
+	if denial != nil || request.Workflow != nil {
+		caller := security.Caller{Identity: identity, RemoteAddress: getCallState(ctx).remoteAddress}
+		g.auditor.MakeRequestRecord(caller, request, table, denial).WriteToLog(g.Logger)
+	}
+	return denial
 }
 
 // ensureMessage returns an empty message for nil, which is how an empty body may arrive.
@@ -170,7 +190,7 @@ func (g *gateway) Write(ctx context.Context, request *keelsonv1.WriteRequest) (*
 }
 
 func (g *gateway) Purge(ctx context.Context, request *keelsonv1.PurgeRequest) (*keelsonv1.PurgeResponse, error) {
-	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Purge", request.Table), request, (*client.Client).Purge)
+	return executeCall(ctx, g, g.authorizeWorkflowMethod(ctx, "Purge", request), request, (*client.Client).Purge)
 }
 
 func (g *gateway) Call(ctx context.Context, request *keelsonv1.CallRequest) (*keelsonv1.CallResponse, error) {
@@ -184,15 +204,15 @@ func (g *gateway) Send(ctx context.Context, request *keelsonv1.SendRequest) (*ke
 }
 
 func (g *gateway) Describe(ctx context.Context, request *keelsonv1.DescribeRequest) (*keelsonv1.DescribeResponse, error) {
-	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Describe", request.Table), request, (*client.Client).DescribeWorkflow)
+	return executeCall(ctx, g, g.authorizeWorkflowMethod(ctx, "Describe", request), request, (*client.Client).DescribeWorkflow)
 }
 
 func (g *gateway) List(ctx context.Context, request *keelsonv1.ListRequest) (*keelsonv1.ListResponse, error) {
-	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "List", request.Table), request, (*client.Client).ListWorkflows)
+	return executeCall(ctx, g, g.authorizeWorkflowMethod(ctx, "List", request), request, (*client.Client).ListWorkflows)
 }
 
 func (g *gateway) Retry(ctx context.Context, request *keelsonv1.RetryRequest) (*keelsonv1.RetryResponse, error) {
-	denial := authorizeWorkflowMethod(ctx, "Retry", request.Table)
+	denial := g.authorizeWorkflowMethod(ctx, "Retry", request)
 	if denial == nil && request.SkipMessage && request.RequestId == "" {
 		return nil, g.refuseWithoutRequestID(ctx, "Retry with skipMessage")
 	}
@@ -200,9 +220,9 @@ func (g *gateway) Retry(ctx context.Context, request *keelsonv1.RetryRequest) (*
 }
 
 func (g *gateway) Cancel(ctx context.Context, request *keelsonv1.CancelRequest) (*keelsonv1.CancelResponse, error) {
-	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Cancel", request.Table), request, (*client.Client).CancelWorkflow)
+	return executeCall(ctx, g, g.authorizeWorkflowMethod(ctx, "Cancel", request), request, (*client.Client).CancelWorkflow)
 }
 
 func (g *gateway) DeleteDeadLetters(ctx context.Context, request *keelsonv1.DeleteDeadLettersRequest) (*keelsonv1.DeleteDeadLettersResponse, error) {
-	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "DeleteDeadLetters", request.Table), request, (*client.Client).DeleteDeadLetters)
+	return executeCall(ctx, g, g.authorizeWorkflowMethod(ctx, "DeleteDeadLetters", request), request, (*client.Client).DeleteDeadLetters)
 }

@@ -4,13 +4,12 @@ import (
 	"context"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 func (g *gateway) ScanTable(ctx context.Context, request *keelsonv1.ScanTableRequest) (*keelsonv1.ScanTableResponse, error) {
-	denial := security.GetIdentity(ctx).AuthorizeRequest(&wire.Request{ScanTable: request}, request.Table)
+	denial := g.authorizeAndAudit(ctx, &wire.Request{ScanTable: request}, request.Table)
 	response, err := executeCall(ctx, g, denial, request, (*client.Client).ScanTablePage)
 	if err != nil {
 		return nil, err
