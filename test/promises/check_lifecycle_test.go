@@ -180,6 +180,14 @@ func (s expiringState) explainsRead(observed expiringState, readKeys []string, s
 	return true
 }
 
+// boundExpiryTime returns the times by which a read within span may judge expiry. A full disk cannot log an expiry, and delays it.
+func (r *roundRecord) boundExpiryTime(span interval) interval {
+	if slices.ContainsFunc(r.FullDisks, func(full interval) bool { return span.End >= full.Start && span.Start <= full.End }) {
+		span.Start = 0
+	}
+	return span
+}
+
 // findKeyState returns false if the scan may have read the key's items at several times.
 func (s *tableScan) findKeyState(key string) (_ expiringState, isSnapshot bool) {
 	state := expiringState{}
@@ -202,7 +210,7 @@ func (v violations) checkExpiringKey(recorded *roundRecord, key *expiringKey) {
 	named, states := &keyHistory{Key: key.Key}, []expiringState{{}}
 	var observations []observation
 	for index, current := range key.Operations {
-		if current.Error != "" || !states[index].explainsRead(current.Observed, current.ReadKeys, current.interval) {
+		if current.Error != "" || !states[index].explainsRead(current.Observed, current.ReadKeys, recorded.boundExpiryTime(current.interval)) {
 			v.addViolation(promiseExpiry, named, "operation %d is %+v, after the state %+v", index, current, slices.Collect(maps.Values(states[index])))
 		}
 		states = append(states, current.State)
@@ -213,7 +221,9 @@ func (v violations) checkExpiringKey(recorded *roundRecord, key *expiringKey) {
 		if observed, isSnapshot := scan.findKeyState(key.Key); isSnapshot && !recorded.mayBeUndone(stateSpan) {
 			observations = append(observations, observation{
 				id: fmt.Sprintf("%s in %v", id, scan.interval), start: stateSpan.Start, end: stateSpan.End,
-				matchesState: func(index int) bool { return states[index].explainsRead(observed, registerKeys, scan.interval) },
+				matchesState: func(index int) bool {
+					return states[index].explainsRead(observed, registerKeys, recorded.boundExpiryTime(scan.interval))
+				},
 			})
 		}
 	}

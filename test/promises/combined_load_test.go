@@ -25,7 +25,8 @@ type adminClient = keelsonv1connect.AdminServiceClient
 
 func (f *fixture) startCombinedLoad(started *load) {
 	started.usesBusinessKeys = f.GetStatus().ClusterVersion >= 2
-	if f.combined.damagedNodeCount > 0 {
+	// A restore logs only the larger objects as extents.
+	if f.combined.damagedNodeCount > 0 || f.combined.lifecycle == restoresUnderFaults && !f.combined.exceedsMemory {
 		started.startColdClients(f.Random.Uint64(), &damageLoad)
 	}
 	if f.combined.exceedsMemory {

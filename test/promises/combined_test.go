@@ -51,6 +51,7 @@ var combinedRuns = []combinedRun{
 	{name: "RecoveriesOn3Nodes", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1},
 	{name: "RecoveriesOn5Nodes", nodeCount: 5, scenarios: recoveryScenarios, scenariosPerRound: 1},
 	{name: "LifecycleWithDailyFaults", nodeCount: 5, scenarios: lifecycleScenarios, scenariosPerRound: 4, lifecycle: restoresUnderFaults},
+	{name: "LifecycleWithOutages", nodeCount: 3, scenarios: outageScenarios, scenariosPerRound: 5, lifecycle: restoresUnderFaults},
 	{name: "LifecycleWithStorage", nodeCount: 3, scenarios: storageScenarios, scenariosPerRound: 7, exceedsMemory: true, lifecycle: restoresUnderFaults},
 	{name: "LifecycleWithVolumes", nodeCount: 5, scenarios: volumeScenarios, scenariosPerRound: 3, lifecycle: restoresAfterFaults},
 	{name: "LifecycleWithDamage", nodeCount: 3, scenarios: damageScenarios, scenariosPerRound: 3, damagedNodeCount: 2, lifecycle: restoresAfterFaults},

@@ -29,6 +29,11 @@ func TestLifecyclePromisesHoldUnderFaults(t *testing.T) {
 var lifecycleScenarios = selectScenarios(allScenarios,
 	"kill", "pause", "isolate", "drain", "power loss", "full disks", "long outage", "primary moves", "manager rebuild", "overlapping faults")
 
+// outageScenarios run on a small table, so that each of them interrupts several restores.
+var outageScenarios = append(selectScenarios(storageScenarios,
+	"consecutive outages", "power loss at a new file", "interrupted copy to an empty disk", "power loss on full disks"),
+	scenario{"loss of the manager", (*fixture).eraseManager})
+
 func selectScenarios(candidates []scenario, names ...string) []scenario {
 	return slices.DeleteFunc(slices.Clone(candidates), func(s scenario) bool { return !slices.Contains(names, s.name) })
 }

@@ -256,6 +256,9 @@ func (l *load) recordQuorum() error {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
+	for index, full := range l.record.FullDisks {
+		l.record.FullDisks[index].End = min(full.End, readMonotonicClock())
+	}
 	return nil
 }
 

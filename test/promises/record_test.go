@@ -167,6 +167,8 @@ type roundRecord struct {
 	ExpiringKeys []*expiringKey
 	// Pauses last from the end of a command that pauses the workflows until the start of the next that resumes them.
 	Pauses []interval
+	// FullDisks last from the filling of a disk until every key has committed again.
+	FullDisks []interval
 }
 
 // rollback is the interval whose commits a restore or a forced recovery may have undone.
