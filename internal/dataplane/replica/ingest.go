@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -18,12 +19,16 @@ func (p *Primary) ProposeExtent(payload []byte, done partition.Completion) {
 	p.completions = append(p.completions, indexedCompletion{p.appendEntry(wire.EntryKind_ENTRY_KIND_EXTENT, payload), done})
 }
 
+// decodeExtentEntry shares a payload that the entryPool does not reuse. A copy would hold the shard for milliseconds.
 func decodeExtentEntry(entry *wire.Entry) (keys.Range, []byte) {
-	chunk := &wire.Chunk{}
-	if err := chunk.UnmarshalVT(entry.Payload); err != nil {
+	chunk, payload := &wire.Chunk{}, entry.Payload
+	if len(payload) <= MaxCopiedPayloadBytes {
+		payload = bytes.Clone(payload)
+	}
+	if err := chunk.UnmarshalVTUnsafe(payload); err != nil {
 		panic(fmt.Errorf("decode extent entry %d: %w", entry.Index, err))
 	}
-	return keys.Range{Start: chunk.StartKey, End: chunk.EndKey}, chunk.Extent
+	return keys.Range{Start: bytes.Clone(chunk.StartKey), End: bytes.Clone(chunk.EndKey)}, chunk.Extent
 }
 
 // ConvertExtentEntry returns the mutations of an extent entry.

@@ -30,8 +30,9 @@ const (
 	maxFreeBuffers = 2
 	// maxSpinCount attempts to lock take a few microseconds.
 	maxSpinCount = 10_000
-	// A buffer above minFreedBufferSize is freed when it is far larger than the last few hundred batches.
-	minFreedBufferSize, recentBatchCount = 256 << 10, 64
+	// A buffer above minFreedBufferSize is freed when it is far larger than the last few thousand batches. A busy log
+	// writes those in seconds, and a new buffer stalls every Append for its page faults (journal/restore-latency.md).
+	minFreedBufferSize, recentBatchCount = 256 << 10, 4096
 )
 
 var (
