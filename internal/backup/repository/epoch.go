@@ -19,8 +19,7 @@ import (
 const (
 	claimDirectory = "restores/"
 	blockSize      = 1 << (64 - partition.VersionIndexBits - id.EpochBits)
-	// blockLimit keeps versions below 1<<63, also under later generations of the manager.
-	blockLimit = 1<<(id.EpochBits-1) - 32
+	blockLimit     = partition.VersionEpochLimit / blockSize
 )
 
 // countReachableBlocks returns the number of blocks from a table's version epoch on that it can use in generation and the next.

@@ -126,3 +126,7 @@ type Observer interface {
 // Responder receives the response to one request, exactly once. It sets Response.Id, and it neither retains
 // response nor calls back into the service.
 type Responder func(response *wire.Response)
+
+// VersionEpochLimit bounds the version epoch of a restored table. It keeps versions below 1<<63, also under 32 later
+// generations of the manager.
+const VersionEpochLimit = 1<<15 - 32<<(64-VersionIndexBits-id.EpochBits)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -69,6 +70,11 @@ func (c *adminCall) acceptSettings(settings *keelsonv1.TableSettings, version id
 	if rate := settings.GetNodeBytesPerSecond(); rate != 0 && rate < minNodeBytesPerSecond {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
 			"node_bytes_per_second is %d; it must be 0 or at least %d", rate, minNodeBytesPerSecond)
+		return false
+	}
+	if epoch := settings.GetOrigin().GetVersionEpoch(); epoch >= partition.VersionEpochLimit {
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
+			"origin.version_epoch is %d; it must be below %d", epoch, partition.VersionEpochLimit)
 		return false
 	}
 	if proto.Size(settings) > 0 && version < id.ClusterVersion3 {

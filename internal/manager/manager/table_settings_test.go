@@ -62,3 +62,10 @@ func TestUpdateTableRefusesUnknownAndMissingFields(t *testing.T) {
 		testutil.RequireValue(t, "the code", response.Code, wire.Code_CODE_INVALID_ARGUMENT)
 	}
 }
+
+func TestCreateTableRefusesVersionEpochThatSetsTheExpiryBit(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	settings := &keelsonv1.TableSettings{Origin: &keelsonv1.TableOrigin{VersionEpoch: 1 << 15}}
+	response := c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{Name: "restored", PartitionCount: 1, Settings: settings}, nil)
+	testutil.RequireValue(t, "the message", response.Message, "origin.version_epoch is 32768; it must be below 30720")
+}
