@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -67,26 +68,42 @@ func injectExtents(i *injector) bool {
 	for range extentCount {
 		w.runAfter(w.drawDelay(time.Second), func() {
 			if i.isEnabled {
-				proposeExtent(w, fmt.Sprint("restored-", w.random.IntN(activeKeyCount)))
+				proposeExtent(w, w.oracle.partitions[0].id.GetTable(), uint32(w.partitionCount))
 			}
 		})
 	}
 	return true
 }
 
-// proposeExtent replaces some items of partitionKey. As in a restore, no client reads them.
-func proposeExtent(w *world, partitionKey string) {
+// continueRestore logs extents in a table of the table family, and then lets it serve.
+func continueRestore(w *world, t *extraTable) {
+	const finishAttemptCount = 4
+	if t.isRestoring = w.injector.isEnabled && !w.drawChance(0.02); t.isRestoring {
+		proposeExtent(w, t.id, extraPartitionCount)
+		w.runAfter(w.drawDelay(30*time.Millisecond), func() { continueRestore(w, t) })
+		return
+	}
+	for range finishAttemptCount {
+		w.runAfter(w.drawDelay(time.Second), func() {
+			w.operator.callAdmin("FinishRestore", &wire.Table{Id: uint64(t.id), Name: extraTableName}, nil)
+		})
+	}
+}
+
+// proposeExtent replaces some items. As in a restore, no client reads them.
+func proposeExtent(w *world, tableID id.Table, partitionCount uint32) {
 	const sortKeyCount, maxValueBytes = 16, 1 << 10
-	partitionID := w.findPartition(partitionKey)
+	partitionKey := fmt.Sprint("restored-", w.random.IntN(activeKeyCount))
+	partitionID := id.MakePartition(tableID, keys.FindPartitionIndex(partitionKey, partitionCount))
 	makeKey := func(sortKey int) []byte {
-		return append(keys.AppendKeyPrefix(nil, partitionID.GetTable(), partitionKey, keys.KindItem), byte('a'+sortKey))
+		return append(keys.AppendKeyPrefix(nil, tableID, partitionKey, keys.KindItem), byte('a'+sortKey))
 	}
 	first := w.random.IntN(sortKeyCount)
 	end := first + 1 + w.random.IntN(sortKeyCount-first)
 	var encoder run.PortableEncoder
 	encoder.Reset(w.random.Uint64(), 0)
 	for sortKey := first; sortKey < end; sortKey += 1 + w.random.IntN(2) {
-		value := make([]byte, 8) // The version.
+		value := binary.BigEndian.AppendUint64(nil, 0) // The version.
 		for range w.random.IntN(maxValueBytes >> w.random.IntN(6)) {
 			value = append(value, byte(w.random.Uint32()))
 		}

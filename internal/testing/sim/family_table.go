@@ -37,6 +37,8 @@ type extraTable struct {
 	seenTime, endTime time.Duration
 	// isForced excuses a quorum that still serves: by --force the operator declares its nodes stopped.
 	isDropRequested, isForced bool
+	// isRestoring is true until the first request to finish the table's restore.
+	isRestoring bool
 }
 
 type tableState struct {
@@ -91,7 +93,10 @@ func observeTable(w *world, info *keelsonv1.TableInfo, startTime time.Duration) 
 	index := slices.IndexFunc(state.tables, func(t *extraTable) bool { return t.id == id.Table(tableID) })
 	if index < 0 {
 		index = len(state.tables)
-		state.tables = append(state.tables, &extraTable{id: id.Table(tableID), seenTime: w.now})
+		state.tables = append(state.tables, &extraTable{id: id.Table(tableID), seenTime: w.now, isRestoring: info.Settings.GetRestoring()})
+		if info.Settings.GetRestoring() {
+			continueRestore(w, state.tables[index])
+		}
 		probeTable(w, state.tables[index])
 	}
 	if info.Name == extraTableName {
@@ -131,7 +136,11 @@ func createExtraTable(w *world) bool {
 		return false
 	}
 	startTime := w.now
-	w.operator.callAdmin("CreateTable", &keelsonv1.CreateTableRequest{Name: extraTableName, PartitionCount: extraPartitionCount}, func(body []byte) {
+	request := &keelsonv1.CreateTableRequest{Name: extraTableName, PartitionCount: extraPartitionCount}
+	if w.isSelected("backup") && w.drawChance(0.3) {
+		request.Settings = &keelsonv1.TableSettings{Restoring: true}
+	}
+	w.operator.callAdmin("CreateTable", request, func(body []byte) {
 		var response keelsonv1.CreateTableResponse
 		mustSucceed(response.UnmarshalVT(body))
 		observeTable(w, response.Table, startTime)
@@ -203,6 +212,9 @@ func probeTable(w *world, t *extraTable) {
 				return
 			}
 			w.counters["path: extra table served"]++
+			if t.isRestoring {
+				w.reportViolation("incomplete restore serves: %s answered a request for table %010x", target.name, t.id)
+			}
 			if hasEnded {
 				w.reportViolation("dropped table serves: %s answered a request for table %010x that began after its end at %v", target.name, t.id, t.endTime)
 			}

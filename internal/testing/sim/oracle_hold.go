@@ -27,7 +27,7 @@ func setUpHoldOracle(w *world) {
 		case record.ClearLog && record.RewriteLastIndex == 0 || index == hold.index && !isHold || record.State.GetQuarantine() != nil:
 			delete(holds, key)
 		case id.Index(record.State.GetBase().GetIndex()) >= hold.index:
-			if event.end < hold.start+w.retentionBytes && n.device.fullUntil == 0 && !w.oracle.getStore(n.storeID).isDamaged {
+			if event.end < hold.start+w.retentionBytes && !n.core.IsDiskFull() && !w.oracle.getStore(n.storeID).isDamaged {
 				w.reportViolation("held log released: %s has truncated partition %v beyond its hold at index %d", n.name, key.partition, hold.index)
 			}
 			delete(holds, key)

@@ -28,6 +28,12 @@ var _ = registerMutants([]mutant{
 	{name: "converted-extent-keeps-rows", focus: "backup,damage", edits: []edit{{
 		"dataplane/replica/ingest.go", "batch.DeleteRange(keyRange.Start, keyRange.End)", "_ = keyRange",
 	}}},
+	{name: "restoring-table-serves", focus: "table", edits: []edit{{
+		"dataplane/shard/shard.go", "table.GetSettings().GetRestoring()", "false",
+	}}},
+	{name: "extent-shares-reused-payload", focus: "backup", edits: []edit{{
+		"dataplane/replica/ingest.go", "payload = bytes.Clone(payload)", "",
+	}}},
 	{name: "repair-misses-extent-entry", focus: "backup,damage", edits: []edit{{
 		"dataplane/replica/ingest.go", " || len(r.damage.ranges) > 0", "",
 	}}},
