@@ -112,7 +112,7 @@ func (l *Leader) listTables() *keelsonv1.ListTablesResponse {
 }
 
 func (l *Leader) handleSetReplicas(call *adminCall, request *keelsonv1.SetReplicasRequest) {
-	t := call.requireTable(request.Table)
+	t := call.requireCurrentTable(request.Table)
 	if t == nil {
 		return
 	}

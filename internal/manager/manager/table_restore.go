@@ -9,7 +9,7 @@ import (
 
 // finishRestore lets a table serve. The node that coordinates its restore calls it once every partition is complete.
 func (c *adminCall) finishRestore(restored *wire.Table) {
-	t := c.requireTable(restored.Name)
+	t := c.requireCurrentTable(restored.Name)
 	switch {
 	case t == nil:
 		return

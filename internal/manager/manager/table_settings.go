@@ -20,7 +20,7 @@ import (
 const minNodeBytesPerSecond = 64 << 10
 
 func (l *Leader) handleUpdateTable(call *adminCall, request *keelsonv1.UpdateTableRequest) {
-	t := call.requireTable(request.Table)
+	t := call.requireCurrentTable(request.Table)
 	if t == nil {
 		return
 	}
@@ -56,6 +56,16 @@ func (l *Leader) handleUpdateTable(call *adminCall, request *keelsonv1.UpdateTab
 		l.options.Logger.Info("table settings changed", "table", info.Name, "settings", settings.String())
 		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
 	}
+}
+
+// requireCurrentTable is requireTable for a change. Early in a rebuild, the manager may know only an outdated revision,
+// which the change would make the newest.
+func (c *adminCall) requireCurrentTable(name string) *table {
+	if c.leader.isRebuildStarting() {
+		c.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering the tables' settings from the nodes")
+		return nil
+	}
+	return c.requireTable(name)
 }
 
 func getSettings(info *wire.Table) *keelsonv1.TableSettings {

@@ -69,3 +69,25 @@ func TestCreateTableRefusesVersionEpochThatSetsTheExpiryBit(t *testing.T) {
 	response := c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{Name: "restored", PartitionCount: 1, Settings: settings}, nil)
 	testutil.RequireValue(t, "the message", response.Message, "origin.version_epoch is 32768; it must be below 30720")
 }
+
+func TestChangeDuringRebuildRevertsNoSetting(t *testing.T) {
+	c := startCluster(t, 5, 5, 8, Options{})
+	c.state.clusterVersion = id.ClusterVersion3
+	c.invokeMethod("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: 4}, &keelsonv1.SetReplicasResponse{})
+	c.runUntilIdle()
+	c.killNodes(c.nodes[0])
+	c.invokeMethod("UpdateTable", makePauseRequest(true), &keelsonv1.UpdateTableResponse{})
+	c.requireSettings(true)
+	c.runFor(10 * time.Second)
+	c.killNodes(c.nodes[1:]...)
+	c.startNodes(c.nodes[0])
+	c.rebuildManager(1)
+	c.runFor(time.Second)
+	c.invokeMethod("UpdateTable", &keelsonv1.UpdateTableRequest{
+		Settings: &keelsonv1.TableSettings{NodeOperationsPerSecond: 1}, Fields: []string{"node_operations_per_second"},
+	}, nil)
+	c.invokeMethod("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: 3}, nil)
+	c.startNodes(c.nodes[1:]...)
+	c.runUntilIdle()
+	c.requireSettings(true)
+}
