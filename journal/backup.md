@@ -76,9 +76,9 @@ during half of so short a run. Its CPU time is 29% S2, 27% the write to the page
 | Extents of 512 KiB, alternating with those | 7.7 / 10.8, 7.3 / 10.6, 4.7 / 7.6 | 14.3 / **28.3**, 11.8 / 16.9, **11.5 / 20.1** | 50 MB/s |
 | Batches, on an earlier commit | 4.0 / 5.3, 4.5 / 6.1 | **9.2 / 12.7**, 7.6 / 10.5 | 15 MB/s |
 
-**A restore misses the goal of twice the p99**, although the pacer is near its floor. Smaller extents triple the rate at a similar p99, which suggests that copying
+**A restore missed the goal of twice the p99**, although the pacer was near its floor. Smaller extents triple the rate at a similar p99, which suggests that copying
 an entry into the WAL and two send queues holds the loop. They were not chosen, because a partition of 20 GB would have 70,000 segments, and the engine copies that list at each commit.
-The next step is to send extents beside the log, as a copy does, and to log only their checksums. That would also remove the WAL's half.
+[restore-latency.md](restore-latency.md) has the cause and the remedy.
 
 ## Many partitions
 
@@ -98,8 +98,6 @@ and 1.1 MiB, `verify` 3.6 s and a restore 36 s. With 8 partitions and one item e
 
 ## Left undone
 
-- The simulator runs none of this. The marks, holds and extent entries have unit tests, and the jobs have test/backup.
+- The simulator runs no job, only the calls on primaries ([backup-review.md](backup-review.md)). The jobs have test/backup.
 - Chunks are read from the primary. Secondaries are less busy.
-- An incremental backup does not check that the objects which it inherits still exist. Only `verify` does.
 - Retention reads every summary of its table after each backup.
-- Two copies of one cluster's disks must not back up to one URL: they have the same table IDs, so one's retention can delete the other's objects.
