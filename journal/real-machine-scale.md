@@ -210,3 +210,5 @@ Mistakes of the method:
   The tables use the sent packets of the cluster's interface on all 22 machines instead, sampled each second.
 - The first minute after the preload merged 7 to 16 KB an operation, against 1.4 later. Only the runs at 600 and the first at 1,200 on the smaller cluster are of that minute.
 - No run was longer than 60 s, so none shows a steady state of merges.
+
+[Packets on small machines](packets.md) traces this tail, and [the rehearsal](scale-rehearsal.md) has later runs on 50 and 200 machines.

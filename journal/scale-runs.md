@@ -107,3 +107,48 @@ has a primary after 15.4 s; up to 134 lose it again briefly, and none after 23.0
 The one run under load on those machines **failed**. It began before its preload had finished, saturated the network, and
 reported preloaded items as absent. [The journal](overload-collapse.md) has the analysis, and the overload above
 repeats it with a complete preload.
+
+## Many nodes on each machine
+
+Commit `9eb0d97`. A rack fails by SIGSTOP. In the repair it is removed 4 s later, and two further nodes stop for 4 s each.
+A call is *affected* if its primary fails while it is in flight, or up to a second before it starts. Misses are bold.
+
+| | 150 nodes on 15 machines | 600 nodes on one machine | 1,000 nodes on one machine | Target |
+|---|---|---|---|---|
+| Cores for each node | 0.4 | 0.035 | 0.02 | |
+| Racks; partitions; workflows | 15; 15,000; 150,000 | 15; 40,000; 2 million | 25; 100,000; 5 million | |
+| Load, ops/s | 15,000 | 12,000 | 8,000 | |
+| Rack loss: every partition has a primary after | 0.63, 0.75 s | 0.53, 0.54, 0.62, 0.64 s | **1.08, 1.19 s** | 1 s |
+| The same with the manager leader | 0.82 s | 1.22 s | 1.16 s | |
+| Affected calls that succeed within 2 s; the slowest | all; 0.74 s | all; 1.06 s | all; 1.51 s | 99.9% |
+| Healthy nodes declared dead in a rack loss | 0 | 0 | 0 | 0 |
+| Repair: partitions | 3,600 | 9,601 | 14,401 | |
+| Full redundancy after the removal starts | not observed; 65% after 38 s | 48 s | not observed; 48% after 50 s | |
+| Highest p99 of reads / writes in any 3 s of it | 84 / 89 ms | 348 / 412 ms | calls time out | |
+| The further failures: every partition with a quorum has a primary after | 0.57, 0.44 s | 0.48, 1.32 s | **3.3 s; not within the 4 s** | 2 s |
+| Healthy nodes declared dead in the repair; failed calls | 0; 0 | 0; 0 | **5; 2,228 of 485,000** | 0 |
+
+In the repair, a rack stops and is removed 4 s later. Two further nodes stop for 4 s each, 2 s and 9 s after the removal. Partitions
+that lose their quorum to both failures wait for the node, and their calls do not count as affected.
+
+The 15 machines have 4 cores and one rack each, and run with `--memory 1GiB` and `GOMAXPROCS=2`. The one machine has 32 cores, of which
+a fault test used 4. Its data is on tmpfs, and its nodes have `GOMAXPROCS=1`.
+
+One of the four rack losses with 600 nodes has no affected calls on record, probably because the rack regained its primaries
+after the generators had read the layout. None of its calls took over 0.52 s.
+
+### Saturation: measured
+
+The repair [yields to other work](../docs/internals/manager.md#repair), but not below one copy a second for 8 nodes. The 15 machines stayed near
+their lowest rate. For 1,000 nodes on 20 cores even that is too much: the nodes saturate, the manager answers no status for
+up to 7.6 s, and the targets are **missed**. That cluster recovers by itself after about 35 s.
+
+| Ops/s a node, with 50 nodes a core | 8 | 16 | 24 | 28 | 32 | 36 |
+|---|---|---|---|---|---|---|
+| 1,000 nodes: write p99, ms | 3 | 9 | 6 | 55 | 420 | 247 |
+| 50 nodes: write p99, ms | 7 | 20 | 175 | 54 | 110 | 142 |
+
+Each step lasts 4 s. Both clusters saturate at about 28 ops/s a node; beyond that the large one declared a healthy node dead.
+Its manager leader uses 0.2 to 0.4 cores. The small cluster has a single core, so this comparison is coarse.
+
+`keelson node upgrade` restarted 600 nodes on one machine under 12,000 ops/s in 51 s, and none of 1.45 million calls failed.
