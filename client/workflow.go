@@ -79,33 +79,6 @@ func (c *Client) DeleteDeadLetters(ctx context.Context, request *keelsonv1.Delet
 	return invokeMethod[keelsonv1.DeleteDeadLettersResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "DeleteDeadLetters", request)
 }
 
-// ListWorkflows returns one page of a table's workflows. It visits partitions until the page has request.Limit
-// workflows or maxPartitionsPerPage partitions are done, so a page before the last one may be short or empty.
-func (c *Client) ListWorkflows(ctx context.Context, request *keelsonv1.ListRequest) (*keelsonv1.ListResponse, error) {
-	const defaultLimit, maxPartitionsPerPage = 1000, 256
-	limit := cmp.Or(request.Limit, defaultLimit)
-	page := &keelsonv1.ListResponse{NextPageToken: request.PageToken}
-	for range maxPartitionsPerPage {
-		target := c.locateWorkflow(request.Table, "")
-		if err := target.selectPageTokenPartition(page.NextPageToken); err != nil {
-			return nil, err
-		}
-		part, err := invokeMethod[keelsonv1.ListResponse](ctx, c, target, "List", &keelsonv1.ListRequest{
-			Table: target.table, Type: request.Type, Status: request.Status,
-			Limit: limit - uint32(len(page.Workflows)), PageToken: page.NextPageToken,
-		})
-		if err != nil {
-			return nil, err
-		}
-		page.Workflows = append(page.Workflows, part.Workflows...)
-		page.NextPageToken = part.NextPageToken
-		if page.NextPageToken == "" || len(page.Workflows) >= int(limit) {
-			break
-		}
-	}
-	return page, nil
-}
-
 // InvokeWorkflow sends a serialized request to the primary of a workflow's partition, and returns the serialized
 // response. Nodes use it for methods that have no typed form here.
 func (c *Client) InvokeWorkflow(ctx context.Context, table, workflowID, method string, body []byte) ([]byte, error) {

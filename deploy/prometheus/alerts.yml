@@ -81,19 +81,3 @@ groups:
         annotations:
           summary: "Workflow timers fire {{ $value }} s late."
           runbook: docs/operations.md#timers-are-late
-      - alert: KeelsonUndeliveredEffects
-        expr: >-
-          keelson_workflow_undelivered_effects > 0
-          and (rate(keelson_workflow_delivered_effects_total[5m]) == 0
-          or rate(keelson_workflow_failed_deliveries_total[5m]) > 0)
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} holds {{ $value }} effects, and deliveries fail or have stopped."
-          runbook: docs/operations.md#effects-are-not-delivered
-      - alert: KeelsonWorkflowsParked
-        expr: sum(increase(keelson_workflows_parked_total[15m])) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "Workflows were parked after repeated handler failures."
-          runbook: docs/operations.md#a-workflow-is-parked

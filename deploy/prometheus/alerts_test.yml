@@ -9,9 +9,6 @@ tests:
       - {series: keelson_copies_active, values: 1+0x70}
       - {series: keelson_copies_queued, values: 1+0x70}
       - {series: keelson_copy_received_bytes_total, values: 0+1x70}
-      - {series: keelson_workflow_undelivered_effects, values: 1+0x70}
-      - {series: keelson_workflow_delivered_effects_total, values: 0+1x70}
-      - {series: keelson_workflow_failed_deliveries_total, values: 0+0x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
@@ -65,19 +62,16 @@ tests:
           - {labels: '{alertname="KeelsonProblem"}', value: 1}
           - {labels: '{alertname="KeelsonDamageFound"}', value: 1}
           - {labels: '{alertname="KeelsonOverload"}', value: 1}
-  - name: one failing sink beside a working one, late timers and parked workflows
+  - name: a failing sink, late timers and parked workflows
     interval: 1m
     input_series:
       - {series: keelson_manager_is_leader, values: 1+0x70}
       - {series: keelson_workflow_timer_lag_seconds, values: 60+0x70}
-      - {series: keelson_workflow_undelivered_effects, values: 1+0x70}
-      - {series: keelson_workflow_delivered_effects_total, values: 0+1x70}
-      - {series: keelson_workflow_failed_deliveries_total, values: 0+1x70}
-      - {series: keelson_workflows_parked_total, values: 0+1x70}
+      - {series: 'keelson_problems{kind="effects_stuck", severity="warning"}', values: 1+0x70}
+      - {series: 'keelson_problems{kind="workflows_parked", severity="warning"}', values: 1+0x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples:
           - {labels: '{alertname="KeelsonTimerLag"}', value: 1}
-          - {labels: '{alertname="KeelsonUndeliveredEffects"}', value: 1}
-          - {labels: '{alertname="KeelsonWorkflowsParked"}', value: 1}
+          - {labels: '{alertname="KeelsonProblem"}', value: 2}

@@ -36,6 +36,10 @@ const (
 	StoreReplaced Kind = "store_replaced"
 	StuckHandler  Kind = "stuck_handler"
 	Upgrade       Kind = "upgrade"
+
+	EffectsStuck    Kind = "effects_stuck"
+	NoWorker        Kind = "no_worker"
+	WorkflowsParked Kind = "workflows_parked"
 )
 
 const critical, warning, info = "critical", "warning", "info"
@@ -60,6 +64,10 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 	StoreReplaced: {warning, "directories.md#a-volume-was-not-mounted"},
 	StuckHandler:  {warning, "operations.md#a-handler-is-stuck"},
 	Upgrade:       {info, "operations.md#upgrade"},
+
+	EffectsStuck:    {warning, "operations.md#effects-are-not-delivered"},
+	NoWorker:        {warning, "operations.md#work-has-no-worker"},
+	WorkflowsParked: {warning, "operations.md#a-workflow-is-parked"},
 }
 
 // ListKinds returns all kinds in alphabetical order.

@@ -197,7 +197,8 @@ func (s *Service) deleteDeadLetters(workflow *instance, batch *partition.Batch, 
 		areLoaded = areLoaded && isLoaded
 		letterKeys = append(letterKeys, key)
 	}
-	if !areLoaded {
+	listing, isListed, hasListing := workflow.primary.TryGet(makeListingKey(workflow.primary, workflow.key), nil)
+	if !areLoaded || !hasListing {
 		return errNotLoaded
 	}
 	if len(unknownIDs) > 0 {
@@ -210,5 +211,9 @@ func (s *Service) deleteDeadLetters(workflow *instance, batch *partition.Batch, 
 		decrementCount(&next.deadLetterCount)
 	}
 	s.saveControl(workflow, batch, next)
+	if isListed && next.deadLetterCount == 0 && workflow.control.isStored() {
+		// The end time stays, so the retention does not start again.
+		s.putListingValue(workflow.primary, batch, workflow.key, listingValue{status: next.status, endTime: decodeListingValue(listing).endTime})
+	}
 	return nil
 }

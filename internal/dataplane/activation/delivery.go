@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -179,6 +180,7 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		s.stats.FailedDeliveries++
 		stored.FailureCount++
 		stored.LastError = truncateError(failure)
+		stored.PoolFailed = source.pool.failureCount >= maxPoolFailures && primary.GetClusterVersion() >= id.ClusterVersion3
 		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, source.computeBackoff(stored.FailureCount))
 		s.countFailure(source)
 	case mustYield:
@@ -202,4 +204,7 @@ func (s *Service) moveOutbox(primary *primaryState, batch *partition.Batch, move
 	batch.Put(entry)
 	batch.Put(s.makeOutboxKey(primary, moved.key, kindOutbox), s.encodeRecord(moved.control))
 	s.scheduleEntry(primary, moved.key.destination, entry)
+	if isOutboxStuck(moved.control) {
+		s.markStuck(primary, batch, StuckEffects, entry)
+	}
 }

@@ -35,7 +35,7 @@ type erasureState struct {
 }
 
 func makeErasurePrefix(primary *primaryState) []byte {
-	return append(keys.AppendPartitionPrefix(nil, primary.GetRange(), kindSchedule), byte(erasurePoolKind))
+	return makeSchedulePrefix(primary, erasurePoolKind)
 }
 
 // storeErasureJobs takes a result of kv.EraseReplies.

@@ -44,6 +44,9 @@ func (s *Service) handleDescribe(primary *primaryState, request *keelsonv1.Descr
 		description.DeadLetters, isLoaded = s.listDeadLetters(workflow, request.AfterDeadLetterId)
 	}
 	exists := workflow.control.isStored() || workflow.step != nil || description.GetUndeliveredEffectCount() > 0
+	if exists && isLoaded && !workflow.control.isStored() && workflow.step == nil {
+		description.Status = statusDeleted
+	}
 	if workflow.idleLink.owner == nil {
 		s.retainInstance(workflow)
 	}
@@ -72,7 +75,7 @@ func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.D
 	state := s.readState(workflow)
 	current := workflow.control
 	description = &keelsonv1.DescribeResponse{
-		Status: current.status, ActivationNumber: state.activationNumber, StepCount: state.stepCount, State: bytes.Clone(state.data),
+		Status: current.getVisibleStatus(), ActivationNumber: state.activationNumber, StepCount: state.stepCount, State: bytes.Clone(state.data),
 		Resident: current.resident, InboxCount: current.inboxTail - current.inboxHead, TimerCount: uint64(current.timerCount),
 		LastError: current.lastError, FailureCount: current.failureCount, DeadLetterCount: current.deadLetterCount,
 	}
@@ -139,34 +142,44 @@ func makeListRange(primary *primaryState, prefix []byte, request *keelsonv1.List
 	return bounds, nil
 }
 
-func handleList(primary *primaryState, request *keelsonv1.ListRequest, respond partition.Responder) error {
+func (s *Service) handleList(primary *primaryState, request *keelsonv1.ListRequest, respond partition.Responder) error {
 	limit := int(request.Limit)
 	if limit == 0 {
 		limit = defaultListLimit
 	} else if limit > maxListedEntries {
 		return fmt.Errorf("list limit is %d workflows; the limit is %d workflows", limit, maxListedEntries)
 	}
+	page := &keelsonv1.ListResponse{}
+	if nextIndex := primary.GetID().GetIndex() + 1; nextIndex < primary.GetTable().GetPartitionCount() {
+		page.NextPageToken = fmt.Sprintf("%d.", nextIndex)
+	}
+	fillPage := listWorkflows
+	if request.Stuck {
+		fillPage = s.listStuckWorkflows
+	}
+	if err := fillPage(primary, request, limit, page); err != nil {
+		return err
+	}
+	respondAfterBarrier(primary, makeBodyResponse(page), respond)
+	return nil
+}
+
+func listWorkflows(primary *primaryState, request *keelsonv1.ListRequest, limit int, page *keelsonv1.ListResponse) error {
 	prefix := keys.AppendPartitionPrefix(nil, primary.GetRange(), kindListing)
 	bounds, err := makeListRange(primary, prefix, request)
 	if err != nil {
 		return err
 	}
-	page := &keelsonv1.ListResponse{}
-	index := primary.GetID().GetIndex()
 	visitedCount := 0
 	size := 0
-	if index+1 < primary.GetTable().GetPartitionCount() {
-		page.NextPageToken = fmt.Sprintf("%d.", index+1)
-	}
 	isLoaded := primary.GetCommitted().TryScan(partition.Query{Range: bounds, RowLimit: limit + 1}, func(key, value []byte) bool {
 		if len(page.Workflows) == limit || visitedCount == maxListedEntries || size >= maxListBytes {
-			page.NextPageToken = fmt.Sprintf("%d.%s", index, base64.RawURLEncoding.EncodeToString(key[len(prefix):]))
+			page.NextPageToken = makePageToken(primary, key[len(prefix):])
 			return false
 		}
 		visitedCount++
-		if status := keelsonv1.WorkflowStatus(value[0]); request.Status == 0 || request.Status == status {
-			workflowType, workflowID := splitName(key[len(prefix):])
-			page.Workflows = append(page.Workflows, &keelsonv1.WorkflowSummary{Type: workflowType, Id: string(workflowID), Status: status})
+		if listed := decodeListingValue(value); request.Status == 0 || request.Status == listed.status {
+			page.Workflows = append(page.Workflows, makeSummary(key[len(prefix):], listed))
 			size += len(key)
 		}
 		return true
@@ -174,6 +187,5 @@ func handleList(primary *primaryState, request *keelsonv1.ListRequest, respond p
 	if !isLoaded {
 		return errNotLoaded
 	}
-	respondAfterBarrier(primary, makeBodyResponse(page), respond)
 	return nil
 }

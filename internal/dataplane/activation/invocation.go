@@ -22,7 +22,7 @@ func (s *Service) handleInvocation(primary *primaryState, request *wire.Request,
 	case MethodDescribe:
 		return invokeHandler(body, func(decoded *keelsonv1.DescribeRequest) error { return s.handleDescribe(primary, decoded, respond) })
 	case MethodList:
-		return invokeHandler(body, func(decoded *keelsonv1.ListRequest) error { return handleList(primary, decoded, respond) })
+		return invokeHandler(body, func(decoded *keelsonv1.ListRequest) error { return s.handleList(primary, decoded, respond) })
 	case MethodRetry:
 		return invokeHandler(body, func(decoded *keelsonv1.RetryRequest) error {
 			return s.changeWorkflow(primary, request, decoded, respond, func(workflow *instance, batch *partition.Batch) error {
@@ -132,6 +132,7 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 	}
 	s.config.Items.RecordResult(primary.Primary, batch, &operation, response)
 	proposeBatch(primary, batch, kv.RespondAfter(response, respond))
+	s.recheckQueues(primary, workflow.pool.key)
 	s.advanceWorkflow(workflow)
 	return nil
 }

@@ -130,6 +130,7 @@ func (s *Service) proposePurge(primary *primaryState, operation *kv.Operation, t
 	}
 	for _, stored := range targets.outboxes {
 		deletes.Delete(makeOutboxEntry(primary, stored.key, stored.control.WakeTime))
+		s.forgetPurgedOutbox(primary, stored.key)
 		result.UndeliveredEffectCount += stored.control.Tail - stored.control.Head
 	}
 	if result.UndeliveredEffectCount > 0 {
@@ -182,5 +183,6 @@ func (s *Service) resetWorkflow(workflow *instance, batch *partition.Batch) {
 	s.discardTimers(workflow, batch, &next, func(string) bool { return true })
 	s.deleteState(workflow, batch)
 	s.saveControl(workflow, batch, initialControl)
+	s.recheckQueues(workflow.primary, workflow.pool.key)
 	workflow.lossCount = 0
 }

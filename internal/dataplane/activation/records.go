@@ -38,7 +38,7 @@ const (
 const (
 	// kindSchedule + queue + due time + subject has no value. See schedule.go.
 	kindSchedule keys.Kind = 'd'
-	// kindListing + type + ID holds the status, as one byte, and may hold the time of the end. See retention.go.
+	// kindListing + type + ID holds a listingValue.
 	kindListing keys.Kind = 'l'
 	// kindNumberLimit holds the first activation counter that no primary has reserved.
 	kindNumberLimit keys.Kind = 'a'
@@ -261,9 +261,13 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 			batch.Put(makeWorkflowEntry(workflow, next.wakeTime, ""))
 		}
 	}
+	if previous.status == statusParked && next.status != statusParked {
+		s.requestStuckScan(primary, StuckParked)
+	}
+	changesListing := next.getVisibleStatus() != previous.getVisibleStatus() || next.deadLetterCount > previous.deadLetterCount
 	if !next.isStored() && previous.isStored() {
 		batch.Delete(makeListingKey(primary, workflow.key))
-	} else if next.isStored() && (!previous.isStored() || next.status != previous.status || next.deadLetterCount > previous.deadLetterCount) {
+	} else if next.isStored() && (!previous.isStored() || changesListing) {
 		s.putListing(primary, batch, workflow.key, next)
 	}
 	next.hasState = false

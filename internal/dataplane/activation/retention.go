@@ -2,13 +2,11 @@ package activation
 
 import (
 	"bytes"
-	"encoding/binary"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -42,17 +40,6 @@ func getRetention(primary *primaryState) id.Time {
 		return 0
 	}
 	return max(convertDuration(settings.WorkflowRetention.AsDuration()), 1)
-}
-
-// putListing appends the listing entry of a workflow whose control record is current.
-func (s *Service) putListing(primary *primaryState, batch *partition.Batch, key instanceKey, current control) {
-	value := []byte{byte(current.status)}
-	if current.hasEnded() && primary.GetClusterVersion() >= id.ClusterVersion3 {
-		endTime := primary.GetLifetimeStart()
-		value = binary.AppendUvarint(value, uint64(endTime))
-		s.scheduleRetention(primary, endTime)
-	}
-	batch.Put(makeListingKey(primary, key), value)
 }
 
 func (s *Service) startRetention(primary *primaryState) {
@@ -150,11 +137,11 @@ func (s *Service) readRetentionSlice(primary *primaryState, start []byte) (candi
 	latestEndTime := primary.GetExpiryTime() - getRetention(primary)
 	entryCount := 0
 	isLoaded = primary.TryScan(query, func(key, value []byte) bool {
-		listed := control{status: keelsonv1.WorkflowStatus(value[0])}
-		switch endTime, _ := binary.Uvarint(value[1:]); {
-		case !listed.hasEnded():
-		case endTime != 0 && id.Time(endTime) > latestEndTime:
-			s.scheduleRetention(primary, id.Time(endTime))
+		listed := decodeListingValue(value)
+		switch endTime := listed.endTime; {
+		case !(&control{status: listed.status}).hasEnded():
+		case endTime != 0 && endTime > latestEndTime:
+			s.scheduleRetention(primary, endTime)
 		default:
 			workflowType, workflowID := splitName(key[len(prefix):])
 			candidates = append(candidates, endedWorkflow{key: instanceKey{workflowType, string(workflowID)}, hasTime: endTime != 0})

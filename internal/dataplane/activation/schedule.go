@@ -160,6 +160,11 @@ func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount
 			s.startReindex(primary)
 			return
 		}
+		if poolKind(first[len(prefix)]) == stuckPoolKind {
+			s.loadStuckMarker(primary, first)
+			start = keys.MakeSuccessor(first)
+			continue
+		}
 		if poolKind(first[len(prefix)]) == erasurePoolKind {
 			s.startErasure(primary)
 			start = keys.MakePrefixEnd(makeErasurePrefix(primary))
@@ -271,6 +276,9 @@ func (s *Service) runQueue(target *queue, isRetry bool) {
 		if pause := target.receiver.getPause(s.config.Now()); pause > 0 {
 			s.delayQueue(target, pause)
 		}
+		return
+	}
+	if target.pool.lacksWorker() && !s.seekDueEntry(target, now) {
 		return
 	}
 	if !target.pool.hasCapacity(s.config.Now()) {

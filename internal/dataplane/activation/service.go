@@ -77,6 +77,9 @@ type Config struct {
 	Entropy io.Reader
 	// MeasureWorkerQueue returns the bytes that wait for a worker's connection. It is nil if sending never waits.
 	MeasureWorkerQueue func(worker WorkerID) int
+	// ReportStuckPartition receives each change of whether a started primary has a cause. It may be nil, and must not call
+	// the Service.
+	ReportStuckPartition func(table string, cause StuckCause, isStuck bool)
 	// Scheduler is nil if all work may start at once.
 	Scheduler Scheduler
 	// IdleTimeout is the time after which an idle workflow is deactivated. 0 means 30 s.
@@ -167,6 +170,7 @@ type primaryState struct {
 	isReindexing bool
 	erasure      erasureState
 	retention    retentionState
+	stuck        [stuckCauseCount]stuckState
 }
 
 // NewService returns a Service without primaries or workers.
@@ -211,6 +215,11 @@ func (s *Service) StartPrimary(primary partition.Primary) {
 	}
 	s.loadQueues(state, keys.AppendPartitionPrefix(nil, primary.GetRange(), kindSchedule))
 	s.startRetention(state)
+	if primary.GetClusterVersion() < id.ClusterVersion3 {
+		for cause := range stuckCauseCount {
+			s.restartStuckScan(state, cause)
+		}
+	}
 }
 
 // StopPrimary implements partition.Observer. It fences every activation of the partition.
@@ -234,6 +243,9 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 		s.unloadOutbox(pending)
 	}
 	state.erasure.takeWaiters()(false)
+	for cause := range stuckCauseCount {
+		s.reportStuck(state, cause, false)
+	}
 	s.stats.UndeliveredEffects -= state.effectCount
 	s.requestSweep()
 }

@@ -54,6 +54,8 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activatio
 		Entropy:            rand.Reader,
 		MaxCallBytes:       int(n.config.MemoryBytes/4) / shardCount,
 		MaxIdleActivations: int(n.config.MemoryBytes/bytesPerIdleActivation) / shardCount,
+
+		ReportStuckPartition: n.hub.ReportStuckPartition,
 	}
 }
 

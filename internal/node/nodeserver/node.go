@@ -215,9 +215,7 @@ func (n *node) servePorts(ctx context.Context) error {
 	}
 	go runTask(n.runSyncLoop)
 	n.loop.startThreads(running)
-	n.foregroundLoads.startWorkers(running, foregroundLoadersPerCore*n.coreCount)
-	n.backgroundLoads.startWorkers(running, backgroundLoadersPerCore*n.coreCount)
-	n.largeLoads.startWorkers(running, max(n.coreCount/coresPerLargeLoader, 1))
+	n.startLoaders(running)
 	for queue := range n.queues {
 		go runTask(n.queues[queue].runTasks)
 	}
@@ -251,6 +249,12 @@ func (n *node) servePorts(ctx context.Context) error {
 	}
 	// Everything acknowledged is in the WAL, so a clean exit needs no further disk work.
 	return nil
+}
+
+func (n *node) startLoaders(ctx context.Context) {
+	n.foregroundLoads.startWorkers(ctx, foregroundLoadersPerCore*n.coreCount)
+	n.backgroundLoads.startWorkers(ctx, backgroundLoadersPerCore*n.coreCount)
+	n.largeLoads.startWorkers(ctx, max(n.coreCount/coresPerLargeLoader, 1))
 }
 
 func (n *node) handOverPrimaries(ctx context.Context) {

@@ -7,6 +7,7 @@ import (
 
 func (d coreDriver) ListProblems() (problems problem.List) {
 	problems.Add(problem.StuckHandler, d.hub.ListStuckHandlers()...)
+	d.hub.AddProblems(&problems)
 	problems.Add(problem.Credentials, d.config.Security.ListWarnings()...)
 	problems.Add(problem.Backup, d.backups.ListWarnings()...)
 	if d.engine.IsCongested() {

@@ -60,6 +60,7 @@ type Hub struct {
 	stop     context.CancelFunc
 	wake     wait.Signal
 	metrics  *metrics
+	problems *problemTracker
 
 	// sessions maps an activation.WorkerID to its *session.
 	sessions      sync.Map
@@ -74,7 +75,7 @@ type Hub struct {
 
 // New returns a Hub. It calls no function of config until Run or a connection.
 func New(config Config) *Hub {
-	h := &Hub{config: config, wake: wait.NewSignal(), demands: map[workerDemand]*demandState{}}
+	h := &Hub{config: config, wake: wait.NewSignal(), demands: map[workerDemand]*demandState{}, problems: newProblemTracker()}
 	h.lifetime, h.stop = context.WithCancel(context.Background())
 	h.metrics = newMetrics(h)
 	return h
@@ -201,7 +202,9 @@ func (o *output) ReportDrained(worker activation.WorkerID) {
 }
 
 func (o *output) RequestWorker(table, workflowType, sink string) {
-	o.hub.addDemand(workerDemand{table, workflowType, sink})
+	demand := workerDemand{table, workflowType, sink}
+	o.hub.problems.recordWorkerRequest(demand)
+	o.hub.addDemand(demand)
 }
 
 func (o *output) SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest) {

@@ -92,7 +92,7 @@ func (p *Primary) Stop(keepUncommitted bool) *Primary {
 	if !keepUncommitted {
 		p.host.DiscardUnsyncedRecords()
 	}
-	next := &Primary{Time: p.Time, TimeStep: p.TimeStep, UnacceptedGap: p.UnacceptedGap, disk: p.disk}
+	next := &Primary{Time: p.Time, TimeStep: p.TimeStep, UnacceptedGap: p.UnacceptedGap, ClusterVersion: p.ClusterVersion, disk: p.disk}
 	next.startTerm(number + 1)
 	return next
 }

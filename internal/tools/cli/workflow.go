@@ -129,13 +129,15 @@ func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "list [TYPE]",
 		Short: "List the workflows of a table",
 		Example: `  keelson workflow list
+  keelson workflow list --stuck
   keelson workflow list shipment --status parked --limit 0`,
 		Args: requireArguments,
 	}
 	request := &keelsonv1.ListRequest{}
-	statusNames := []string{"running", "parked", "completed", "cancelled"}
+	statusNames := []string{"running", "parked", "completed", "cancelled", "deleted"}
 	status := command.Flags().String("status", "", "list only this status: "+strings.Join(statusNames, ", "))
 	registerChoices(command, "status", statusNames...)
+	command.Flags().BoolVar(&request.Stuck, "stuck", false, "list only workflows that are parked, lack a worker, or have failing effects or dead letters")
 	limit := command.Flags().Uint32("limit", 1000, "maximum number of workflows (0: all)")
 	command.Flags().StringVar(&request.PageToken, "page-token", "", "continue after the next_page_token of an earlier --json result")
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
@@ -145,20 +147,17 @@ func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
 		if *status != "" && request.Status == keelsonv1.WorkflowStatus_WORKFLOW_STATUS_UNSPECIFIED {
 			return newUsageError("--status %q is not one of %s", *status, strings.Join(statusNames, ", "))
 		}
-		result := &keelsonv1.ListResponse{}
-		for more := true; more; more = request.PageToken != "" && getPageSize(*limit, len(result.Workflows)) > 0 {
-			request.Limit = getPageSize(*limit, len(result.Workflows))
-			page, err := invokeMethod(s, s.client.ListWorkflows, request)
-			if err != nil {
-				return err
-			}
-			result.Workflows = append(result.Workflows, page.Workflows...)
-			request.PageToken = page.NextPageToken
-			result.NextPageToken = page.NextPageToken
+		result, err := s.listWorkflows(request, *limit)
+		if err != nil {
+			return err
 		}
 		rows := [][]any{{"TYPE", "ID", "STATUS"}}
+		if request.Stuck {
+			rows[0] = append(rows[0], "REASON")
+		}
 		for _, workflow := range result.Workflows {
-			rows = append(rows, []any{workflow.Type, workflow.Id, formatEnum(workflow.Status, workflowStatusPrefix)})
+			row := []any{workflow.Type, workflow.Id, formatEnum(workflow.Status, workflowStatusPrefix), formatStuckReason(workflow)}
+			rows = append(rows, row[:len(rows[0])])
 		}
 		if result.NextPageToken != "" && !s.json {
 			fmt.Fprintf(command.ErrOrStderr(), "The list ends at --limit %d; --limit 0 lists all workflows.\n", *limit)
@@ -168,17 +167,47 @@ func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
 	return command
 }
 
+// listWorkflows joins pages until they have limit workflows, or all pages if limit is 0. It modifies request.
+func (s *commandSession) listWorkflows(request *keelsonv1.ListRequest, limit uint32) (*keelsonv1.ListResponse, error) {
+	result := &keelsonv1.ListResponse{}
+	for more := true; more; more = request.PageToken != "" && getPageSize(limit, len(result.Workflows)) > 0 {
+		request.Limit = getPageSize(limit, len(result.Workflows))
+		page, err := invokeMethod(s, s.client.ListWorkflows, request)
+		if err != nil {
+			return nil, err
+		}
+		result.Workflows = append(result.Workflows, page.Workflows...)
+		request.PageToken = page.NextPageToken
+		result.NextPageToken = page.NextPageToken
+	}
+	return result, nil
+}
+
 func newWorkflowRetryCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retry TYPE ID",
 		Short: "Resume a parked workflow, and end the backoff of its messages and effects",
 		Example: `  keelson workflow retry shipment shipment-42
-  keelson workflow retry shipment shipment-42 --skip-message`,
-		Args: requireArguments,
+  keelson workflow retry shipment shipment-42 --skip-message
+  keelson workflow retry --stuck
+  keelson workflow retry --stuck shipment`,
+	}
+	isBulk := command.Flags().Bool("stuck", false, "retry every workflow that is parked or has failing effects; takes no ID, and TYPE is optional")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if !*isBulk {
+			return requireArguments(command, arguments)
+		}
+		return nil
 	}
 	skipMessage := command.Flags().Bool("skip-message", false, "first turn the message or timer that failed into a dead letter")
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
+		if *isBulk {
+			if len(arguments) > 1 || *skipMessage {
+				return newUsageError("--stuck takes neither an ID nor --skip-message")
+			}
+			return s.retryStuckWorkflows(getArgument(arguments, 0))
+		}
 		request := &keelsonv1.RetryRequest{Table: s.table, Type: arguments[0], Id: arguments[1], SkipMessage: *skipMessage}
 		if request.SkipMessage {
 			if err := confirm(fmt.Sprintf("This skips the failed message of %s workflow %q.", request.Type, request.Id)); err != nil {

@@ -32,6 +32,8 @@ const (
 	WorkflowStatus_WORKFLOW_STATUS_PARKED    WorkflowStatus = 2
 	WorkflowStatus_WORKFLOW_STATUS_COMPLETED WorkflowStatus = 3
 	WorkflowStatus_WORKFLOW_STATUS_CANCELLED WorkflowStatus = 4
+	// Only dead letters or undelivered effects remain. The next message creates the workflow again.
+	WorkflowStatus_WORKFLOW_STATUS_DELETED WorkflowStatus = 5
 )
 
 // Enum value maps for WorkflowStatus.
@@ -42,6 +44,7 @@ var (
 		2: "WORKFLOW_STATUS_PARKED",
 		3: "WORKFLOW_STATUS_COMPLETED",
 		4: "WORKFLOW_STATUS_CANCELLED",
+		5: "WORKFLOW_STATUS_DELETED",
 	}
 	WorkflowStatus_value = map[string]int32{
 		"WORKFLOW_STATUS_UNSPECIFIED": 0,
@@ -49,6 +52,7 @@ var (
 		"WORKFLOW_STATUS_PARKED":      2,
 		"WORKFLOW_STATUS_COMPLETED":   3,
 		"WORKFLOW_STATUS_CANCELLED":   4,
+		"WORKFLOW_STATUS_DELETED":     5,
 	}
 )
 
@@ -77,6 +81,64 @@ func (x WorkflowStatus) Number() protoreflect.EnumNumber {
 // Deprecated: Use WorkflowStatus.Descriptor instead.
 func (WorkflowStatus) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{0}
+}
+
+type StuckReason int32
+
+const (
+	StuckReason_STUCK_REASON_UNSPECIFIED StuckReason = 0
+	StuckReason_STUCK_REASON_PARKED      StuckReason = 1
+	// The deliveries to a sink or to another workflow keep failing.
+	StuckReason_STUCK_REASON_FAILING_EFFECTS StuckReason = 2
+	// A message, a timer or an effect is due, and its workflow type or sink has no worker.
+	StuckReason_STUCK_REASON_NO_WORKER StuckReason = 3
+	// The workflow has dead letters and is not parked.
+	StuckReason_STUCK_REASON_DEAD_LETTERS StuckReason = 4
+)
+
+// Enum value maps for StuckReason.
+var (
+	StuckReason_name = map[int32]string{
+		0: "STUCK_REASON_UNSPECIFIED",
+		1: "STUCK_REASON_PARKED",
+		2: "STUCK_REASON_FAILING_EFFECTS",
+		3: "STUCK_REASON_NO_WORKER",
+		4: "STUCK_REASON_DEAD_LETTERS",
+	}
+	StuckReason_value = map[string]int32{
+		"STUCK_REASON_UNSPECIFIED":     0,
+		"STUCK_REASON_PARKED":          1,
+		"STUCK_REASON_FAILING_EFFECTS": 2,
+		"STUCK_REASON_NO_WORKER":       3,
+		"STUCK_REASON_DEAD_LETTERS":    4,
+	}
+)
+
+func (x StuckReason) Enum() *StuckReason {
+	p := new(StuckReason)
+	*p = x
+	return p
+}
+
+func (x StuckReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StuckReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_v1_workflow_proto_enumTypes[1].Descriptor()
+}
+
+func (StuckReason) Type() protoreflect.EnumType {
+	return &file_keelson_v1_workflow_proto_enumTypes[1]
+}
+
+func (x StuckReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StuckReason.Descriptor instead.
+func (StuckReason) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{1}
 }
 
 type CallRequest struct {
@@ -822,7 +884,9 @@ type ListRequest struct {
 	// Maximum number of workflows in the page. 0 means 1,000.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Empty, or a next_page_token: a decimal partition index, a period and a position in that partition.
-	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Lists only the workflows that have a StuckReason. A workflow has one entry for each outbox, timer or state that is stuck.
+	Stuck         bool `protobuf:"varint,6,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -892,6 +956,13 @@ func (x *ListRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListRequest) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
+}
+
 type ListResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workflows []*WorkflowSummary     `protobuf:"bytes,1,rep,name=workflows,proto3" json:"workflows,omitempty"`
@@ -946,10 +1017,14 @@ func (x *ListResponse) GetNextPageToken() string {
 }
 
 type WorkflowSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Status        WorkflowStatus         `protobuf:"varint,3,opt,name=status,proto3,enum=keelson.v1.WorkflowStatus" json:"status,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Type   string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Status WorkflowStatus         `protobuf:"varint,3,opt,name=status,proto3,enum=keelson.v1.WorkflowStatus" json:"status,omitempty"`
+	// Set if ListRequest.stuck is.
+	StuckReason StuckReason `protobuf:"varint,4,opt,name=stuck_reason,json=stuckReason,proto3,enum=keelson.v1.StuckReason" json:"stuck_reason,omitempty"`
+	// The sink or the receiving workflow type, if effects are stuck.
+	Destination   string `protobuf:"bytes,5,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,6 +1078,20 @@ func (x *WorkflowSummary) GetStatus() WorkflowStatus {
 		return x.Status
 	}
 	return WorkflowStatus_WORKFLOW_STATUS_UNSPECIFIED
+}
+
+func (x *WorkflowSummary) GetStuckReason() StuckReason {
+	if x != nil {
+		return x.StuckReason
+	}
+	return StuckReason_STUCK_REASON_UNSPECIFIED
+}
+
+func (x *WorkflowSummary) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
 }
 
 type RetryRequest struct {
@@ -1421,21 +1510,24 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\feffect_count\x18\x04 \x01(\x04R\veffectCount\x12#\n" +
 	"\rfailure_count\x18\x05 \x01(\rR\ffailureCount\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\x06 \x01(\tR\tlastError\"\xa0\x01\n" +
+	"last_error\x18\x06 \x01(\tR\tlastError\"\xb6\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x122\n" +
 	"\x06status\x18\x03 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"q\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x14\n" +
+	"\x05stuck\x18\x06 \x01(\bR\x05stuck\"q\n" +
 	"\fListResponse\x129\n" +
 	"\tworkflows\x18\x01 \x03(\v2\x1b.keelson.v1.WorkflowSummaryR\tworkflows\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"i\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xc7\x01\n" +
 	"\x0fWorkflowSummary\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x122\n" +
-	"\x06status\x18\x03 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\"\x8a\x01\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12:\n" +
+	"\fstuck_reason\x18\x04 \x01(\x0e2\x17.keelson.v1.StuckReasonR\vstuckReason\x12 \n" +
+	"\vdestination\x18\x05 \x01(\tR\vdestination\"\x8a\x01\n" +
 	"\fRetryRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -1459,13 +1551,20 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x0fdead_letter_ids\x18\x04 \x03(\tR\rdeadLetterIds\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\"\x1b\n" +
-	"\x19DeleteDeadLettersResponse*\xa8\x01\n" +
+	"\x19DeleteDeadLettersResponse*\xc5\x01\n" +
 	"\x0eWorkflowStatus\x12\x1f\n" +
 	"\x1bWORKFLOW_STATUS_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WORKFLOW_STATUS_RUNNING\x10\x01\x12\x1a\n" +
 	"\x16WORKFLOW_STATUS_PARKED\x10\x02\x12\x1d\n" +
 	"\x19WORKFLOW_STATUS_COMPLETED\x10\x03\x12\x1d\n" +
-	"\x19WORKFLOW_STATUS_CANCELLED\x10\x042\xea\x03\n" +
+	"\x19WORKFLOW_STATUS_CANCELLED\x10\x04\x12\x1b\n" +
+	"\x17WORKFLOW_STATUS_DELETED\x10\x05*\xa1\x01\n" +
+	"\vStuckReason\x12\x1c\n" +
+	"\x18STUCK_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13STUCK_REASON_PARKED\x10\x01\x12 \n" +
+	"\x1cSTUCK_REASON_FAILING_EFFECTS\x10\x02\x12\x1a\n" +
+	"\x16STUCK_REASON_NO_WORKER\x10\x03\x12\x1d\n" +
+	"\x19STUCK_REASON_DEAD_LETTERS\x10\x042\xea\x03\n" +
 	"\x0fWorkflowService\x129\n" +
 	"\x04Call\x12\x17.keelson.v1.CallRequest\x1a\x18.keelson.v1.CallResponse\x129\n" +
 	"\x04Send\x12\x17.keelson.v1.SendRequest\x1a\x18.keelson.v1.SendResponse\x12E\n" +
@@ -1487,62 +1586,64 @@ func file_keelson_v1_workflow_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_workflow_proto_rawDescData
 }
 
-var file_keelson_v1_workflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_keelson_v1_workflow_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_keelson_v1_workflow_proto_goTypes = []any{
 	(WorkflowStatus)(0),               // 0: keelson.v1.WorkflowStatus
-	(*CallRequest)(nil),               // 1: keelson.v1.CallRequest
-	(*CallResponse)(nil),              // 2: keelson.v1.CallResponse
-	(*SendRequest)(nil),               // 3: keelson.v1.SendRequest
-	(*SendResponse)(nil),              // 4: keelson.v1.SendResponse
-	(*DescribeRequest)(nil),           // 5: keelson.v1.DescribeRequest
-	(*DescribeResponse)(nil),          // 6: keelson.v1.DescribeResponse
-	(*DeadLetter)(nil),                // 7: keelson.v1.DeadLetter
-	(*PendingMessage)(nil),            // 8: keelson.v1.PendingMessage
-	(*OutboxSummary)(nil),             // 9: keelson.v1.OutboxSummary
-	(*ListRequest)(nil),               // 10: keelson.v1.ListRequest
-	(*ListResponse)(nil),              // 11: keelson.v1.ListResponse
-	(*WorkflowSummary)(nil),           // 12: keelson.v1.WorkflowSummary
-	(*RetryRequest)(nil),              // 13: keelson.v1.RetryRequest
-	(*RetryResponse)(nil),             // 14: keelson.v1.RetryResponse
-	(*CancelRequest)(nil),             // 15: keelson.v1.CancelRequest
-	(*CancelResponse)(nil),            // 16: keelson.v1.CancelResponse
-	(*DeleteDeadLettersRequest)(nil),  // 17: keelson.v1.DeleteDeadLettersRequest
-	(*DeleteDeadLettersResponse)(nil), // 18: keelson.v1.DeleteDeadLettersResponse
-	(*durationpb.Duration)(nil),       // 19: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 20: google.protobuf.Timestamp
+	(StuckReason)(0),                  // 1: keelson.v1.StuckReason
+	(*CallRequest)(nil),               // 2: keelson.v1.CallRequest
+	(*CallResponse)(nil),              // 3: keelson.v1.CallResponse
+	(*SendRequest)(nil),               // 4: keelson.v1.SendRequest
+	(*SendResponse)(nil),              // 5: keelson.v1.SendResponse
+	(*DescribeRequest)(nil),           // 6: keelson.v1.DescribeRequest
+	(*DescribeResponse)(nil),          // 7: keelson.v1.DescribeResponse
+	(*DeadLetter)(nil),                // 8: keelson.v1.DeadLetter
+	(*PendingMessage)(nil),            // 9: keelson.v1.PendingMessage
+	(*OutboxSummary)(nil),             // 10: keelson.v1.OutboxSummary
+	(*ListRequest)(nil),               // 11: keelson.v1.ListRequest
+	(*ListResponse)(nil),              // 12: keelson.v1.ListResponse
+	(*WorkflowSummary)(nil),           // 13: keelson.v1.WorkflowSummary
+	(*RetryRequest)(nil),              // 14: keelson.v1.RetryRequest
+	(*RetryResponse)(nil),             // 15: keelson.v1.RetryResponse
+	(*CancelRequest)(nil),             // 16: keelson.v1.CancelRequest
+	(*CancelResponse)(nil),            // 17: keelson.v1.CancelResponse
+	(*DeleteDeadLettersRequest)(nil),  // 18: keelson.v1.DeleteDeadLettersRequest
+	(*DeleteDeadLettersResponse)(nil), // 19: keelson.v1.DeleteDeadLettersResponse
+	(*durationpb.Duration)(nil),       // 20: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 21: google.protobuf.Timestamp
 }
 var file_keelson_v1_workflow_proto_depIdxs = []int32{
-	19, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
+	20, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
 	0,  // 1: keelson.v1.DescribeResponse.status:type_name -> keelson.v1.WorkflowStatus
-	8,  // 2: keelson.v1.DescribeResponse.inbox_messages:type_name -> keelson.v1.PendingMessage
-	8,  // 3: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
-	9,  // 4: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
-	7,  // 5: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter
-	20, // 6: keelson.v1.DeadLetter.time:type_name -> google.protobuf.Timestamp
-	20, // 7: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
+	9,  // 2: keelson.v1.DescribeResponse.inbox_messages:type_name -> keelson.v1.PendingMessage
+	9,  // 3: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
+	10, // 4: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
+	8,  // 5: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter
+	21, // 6: keelson.v1.DeadLetter.time:type_name -> google.protobuf.Timestamp
+	21, // 7: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
 	0,  // 8: keelson.v1.ListRequest.status:type_name -> keelson.v1.WorkflowStatus
-	12, // 9: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
+	13, // 9: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
 	0,  // 10: keelson.v1.WorkflowSummary.status:type_name -> keelson.v1.WorkflowStatus
-	1,  // 11: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
-	3,  // 12: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
-	5,  // 13: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
-	10, // 14: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
-	13, // 15: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
-	15, // 16: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
-	17, // 17: keelson.v1.WorkflowService.DeleteDeadLetters:input_type -> keelson.v1.DeleteDeadLettersRequest
-	2,  // 18: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
-	4,  // 19: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
-	6,  // 20: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
-	11, // 21: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
-	14, // 22: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
-	16, // 23: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
-	18, // 24: keelson.v1.WorkflowService.DeleteDeadLetters:output_type -> keelson.v1.DeleteDeadLettersResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 11: keelson.v1.WorkflowSummary.stuck_reason:type_name -> keelson.v1.StuckReason
+	2,  // 12: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
+	4,  // 13: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
+	6,  // 14: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
+	11, // 15: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
+	14, // 16: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
+	16, // 17: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
+	18, // 18: keelson.v1.WorkflowService.DeleteDeadLetters:input_type -> keelson.v1.DeleteDeadLettersRequest
+	3,  // 19: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
+	5,  // 20: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
+	7,  // 21: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
+	12, // 22: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
+	15, // 23: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
+	17, // 24: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
+	19, // 25: keelson.v1.WorkflowService.DeleteDeadLetters:output_type -> keelson.v1.DeleteDeadLettersResponse
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_workflow_proto_init() }
@@ -1555,7 +1656,7 @@ func file_keelson_v1_workflow_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_workflow_proto_rawDesc), len(file_keelson_v1_workflow_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -314,7 +314,10 @@ type OutboxControl struct {
 	FailureCount uint32 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	LastError    string `protobuf:"bytes,5,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// The number of consecutive deliveries that may have ended their workers. It is 0 below cluster version 3.
-	LossCount     uint32 `protobuf:"varint,6,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	LossCount uint32 `protobuf:"varint,6,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
+	// At the last failure, all recent deliveries to the sink or type had failed. In a long queue, failure_count rises slowly.
+	// It is false below cluster version 3.
+	PoolFailed    bool `protobuf:"varint,7,opt,name=pool_failed,json=poolFailed,proto3" json:"pool_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +392,13 @@ func (x *OutboxControl) GetLossCount() uint32 {
 		return x.LossCount
 	}
 	return 0
+}
+
+func (x *OutboxControl) GetPoolFailed() bool {
+	if x != nil {
+		return x.PoolFailed
+	}
+	return false
 }
 
 // TransferRequest moves the first messages of an outbox to the inbox of their destination.
@@ -720,7 +730,7 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"latestTime\x12\x1a\n" +
 	"\brelative\x18\v \x01(\bR\brelative\x121\n" +
-	"\x14configuration_number\x18\f \x01(\x06R\x13configurationNumber\"\xb7\x01\n" +
+	"\x14configuration_number\x18\f \x01(\x06R\x13configurationNumber\"\xd8\x01\n" +
 	"\rOutboxControl\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\x04R\x04tail\x12\x1b\n" +
@@ -729,7 +739,9 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\x05 \x01(\tR\tlastError\x12\x1d\n" +
 	"\n" +
-	"loss_count\x18\x06 \x01(\rR\tlossCount\"\xe7\x01\n" +
+	"loss_count\x18\x06 \x01(\rR\tlossCount\x12\x1f\n" +
+	"\vpool_failed\x18\a \x01(\bR\n" +
+	"poolFailed\"\xe7\x01\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +

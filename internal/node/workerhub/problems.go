@@ -1,0 +1,103 @@
+package workerhub
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+)
+
+const (
+	// maxProblemsOfKind bounds the size of a heartbeat.
+	maxProblemsOfKind = 4
+	// maxWorkerWaits bounds the memory for the types that clients have named.
+	maxWorkerWaits = 64
+	// workerWaitExpiry is far above the interval at which a shard repeats its request for a worker.
+	workerWaitExpiry = 2 * time.Second
+)
+
+type stuckKey struct {
+	table string
+	cause activation.StuckCause
+}
+
+// workerWait is an uninterrupted series of requests for one worker.
+type workerWait struct{ firstTime, lastTime time.Time }
+
+// problemTracker collects what the shards report, so that listing the problems takes no shard's lock.
+type problemTracker struct {
+	mutex           sync.Mutex
+	partitionCounts map[stuckKey]int
+	workerWaits     map[workerDemand]workerWait
+}
+
+func newProblemTracker() *problemTracker {
+	return &problemTracker{partitionCounts: map[stuckKey]int{}, workerWaits: map[workerDemand]workerWait{}}
+}
+
+// ReportStuckPartition is for activation.Config.
+func (h *Hub) ReportStuckPartition(table string, cause activation.StuckCause, isStuck bool) {
+	p, key := h.problems, stuckKey{table, cause}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if isStuck {
+		p.partitionCounts[key]++
+	} else if p.partitionCounts[key]--; p.partitionCounts[key] == 0 {
+		delete(p.partitionCounts, key)
+	}
+}
+
+func (p *problemTracker) recordWorkerRequest(demand workerDemand) {
+	now := time.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if wait, found := p.workerWaits[demand]; found || len(p.workerWaits) < maxWorkerWaits {
+		p.workerWaits[demand] = workerWait{cmp.Or(wait.firstTime, now), now}
+	}
+}
+
+// AddProblems adds parked workflows, stuck effects, and work without a worker.
+func (h *Hub) AddProblems(problems *problem.List) {
+	messages := h.problems.describeProblems()
+	for _, kind := range slices.Sorted(maps.Keys(messages)) {
+		slices.Sort(messages[kind])
+		problems.Add(kind, messages[kind][:min(len(messages[kind]), maxProblemsOfKind)]...)
+		if omittedCount := len(messages[kind]) - maxProblemsOfKind; omittedCount > 0 {
+			problems.Addf(kind, "At least %d further problems have the kind %q.", omittedCount, kind)
+		}
+	}
+}
+
+func (p *problemTracker) describeProblems() map[problem.Kind][]string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.partitionCounts)+len(p.workerWaits) == 0 {
+		return nil
+	}
+	messages := map[problem.Kind][]string{}
+	for key, count := range p.partitionCounts {
+		kind, subject := problem.WorkflowsParked, "parked workflows"
+		if key.cause == activation.StuckEffects {
+			kind, subject = problem.EffectsStuck, "effects whose deliveries keep failing"
+		}
+		messages[kind] = append(messages[kind], fmt.Sprintf("Table %q has %s, in %d of this node's partitions.", key.table, subject, count))
+	}
+	for demand, wait := range p.workerWaits {
+		if time.Since(wait.lastTime) > workerWaitExpiry {
+			delete(p.workerWaits, demand)
+		} else if wait.lastTime.Sub(wait.firstTime) >= activation.MissingWorkerDelay {
+			subject := fmt.Sprintf("workflow type %q", demand.workflowType)
+			if demand.sink != "" {
+				subject = fmt.Sprintf("sink %q", demand.sink)
+			}
+			messages[problem.NoWorker] = append(messages[problem.NoWorker],
+				fmt.Sprintf("Table %q has work for the %s, which has no worker.", demand.table, subject))
+		}
+	}
+	return messages
+}
