@@ -55,14 +55,18 @@ type Health struct {
 	UsedBytes       uint64
 	// SyncDuration is as in wire.Heartbeat.
 	SyncDuration time.Duration
+	// HasSuffixes is true if the directory may hold saved suffixes.
+	HasSuffixes bool
+}
+
+// Diagnostics is collected only for a heartbeat, whereas Health is read at every tick.
+type Diagnostics struct {
 	// Problems are shown in the cluster's status.
 	Problems problem.List
 	// Traffic is not modified later. It may be nil.
 	Traffic *wire.TrafficReport
 	// Quarantined lists the files that the store has set aside.
 	Quarantined []*wire.QuarantinedData
-	// HasSuffixes is true if the directory may hold saved suffixes.
-	HasSuffixes bool
 }
 
 // Host performs an Agent's effects. No method calls the Agent before it returns. Messages are not modified later.
@@ -72,6 +76,7 @@ type Host interface {
 	// SetNodeAddress precedes the first message to a node that has not connected itself.
 	SetNodeAddress(node id.Node, address string)
 	GetHealth() Health
+	GetDiagnostics() Diagnostics
 	GetWallTime() id.Time
 	// SetClusterClock takes effect at once. clock is nil if the cluster's time is unknown.
 	SetClusterClock(clock *clustertime.Clock)

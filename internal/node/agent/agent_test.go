@@ -54,6 +54,7 @@ func (h *testHost) SendToManager(address string, message *wire.ControlMessage) {
 
 func (h *testHost) SaveIncarnations([]uint64)                 {}
 func (h *testHost) SetNodeAddress(id.Node, string)            {}
+func (h *testHost) GetDiagnostics() Diagnostics               { return Diagnostics{} }
 func (h *testHost) GetHealth() Health                         { return Health{} }
 func (h *testHost) GetPeerHighWaterMark(id.Store) id.Position { return 0 }
 func (h *testHost) DeleteQuarantinedStore(id.Store)           {}

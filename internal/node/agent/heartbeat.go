@@ -164,7 +164,7 @@ func hasSyncDurationChanged(last, current time.Duration) bool {
 }
 
 func (a *Agent) sendHeartbeat() {
-	health := a.host.GetHealth()
+	health, diagnostics := a.host.GetHealth(), a.host.GetDiagnostics()
 	heartbeat := &wire.Heartbeat{
 		ClusterId: a.identity.ClusterID, NodeId: uint64(a.node), StoreId: uint64(a.identity.Store), Incarnation: a.incarnation,
 		Name: a.identity.Name, Rack: a.identity.Rack, Address: a.identity.Address, HttpAddress: a.identity.HTTPAddress,
@@ -172,9 +172,9 @@ func (a *Agent) sendHeartbeat() {
 		MaxClusterVersion: uint32(id.NewestClusterVersion), StoreListVersion: a.storeList.saved,
 		RecoveredPosition: uint64(a.identity.RecoveredPosition), DurablePosition: uint64(health.DurablePosition),
 		Active: a.IsActive(), Stopping: a.heartbeat.stopping,
-		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Traffic: health.Traffic,
+		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Traffic: diagnostics.Traffic,
 	}
-	for _, reported := range health.Problems {
+	for _, reported := range diagnostics.Problems {
 		heartbeat.Warnings = append(heartbeat.Warnings, reported.Message)
 		heartbeat.WarningKinds = append(heartbeat.WarningKinds, reported.Kind)
 	}
@@ -182,7 +182,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.CleanStop = a.cleanStop.message
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
-	heartbeat.Quarantined = health.Quarantined
+	heartbeat.Quarantined = diagnostics.Quarantined
 	heartbeat.SyncDuration = int64(health.SyncDuration)
 	heartbeat.HasSuffixes = health.HasSuffixes
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())

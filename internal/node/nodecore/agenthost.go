@@ -25,17 +25,19 @@ func (h agentHost) SetNodeAddress(node id.Node, address string) {
 	h.driver.SetNodeAddress(node, address)
 }
 
-func (h agentHost) GetHealth() agent.Health {
+func (h agentHost) GetDiagnostics() agent.Diagnostics {
 	problems := h.driver.ListProblems()
 	h.addDamageProblems(&problems)
 	if h.rollbackGuard.isEnabled.Load() && h.GetClusterVersion() == id.ClusterVersion1 {
 		problems.Add(problem.Quarantine, rollbackGuardWarning)
 	}
+	return agent.Diagnostics{Problems: problems, Traffic: h.driver.GetTraffic(), Quarantined: h.listQuarantinedFiles()}
+}
+
+func (h agentHost) GetHealth() agent.Health {
 	return agent.Health{
 		DurablePosition: h.log.GetDurable(), Stalled: h.IsDiskStalled(), Full: h.IsDiskFull(), UsedBytes: h.space.usedBytes.Load(),
-		Problems: problems, Traffic: h.driver.GetTraffic(),
-		Quarantined: h.listQuarantinedFiles(), HasSuffixes: h.hasSuffixes.Load(),
-		SyncDuration: h.commit.getSustainedSyncDuration(h.driver.GetTime()),
+		HasSuffixes: h.hasSuffixes.Load(), SyncDuration: h.commit.getSustainedSyncDuration(h.driver.GetTime()),
 	}
 }
 

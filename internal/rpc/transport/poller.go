@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,8 +22,8 @@ type Poller struct {
 
 	mutex   sync.Mutex
 	sources map[int32]*Source
-	// peers holds the urgent connections.
-	peers   map[int32]*Source
+	// peers holds the urgent connections. Its elements are never overwritten, so a copy of the slice needs no mutex.
+	peers   []*Source
 	nextKey int32
 }
 
@@ -48,7 +47,7 @@ type Source struct {
 // NewPoller returns a Poller without connections. Its owner must poll for as long as any connection is open.
 func NewPoller() (*Poller, error) {
 	sockets, err := newSocketSet()
-	return &Poller{sockets: sockets, sources: map[int32]*Source{}, peers: map[int32]*Source{}}, err
+	return &Poller{sockets: sockets, sources: map[int32]*Source{}}, err
 }
 
 // Close frees the Poller after all of its connections have closed and all calls have returned.
@@ -68,7 +67,7 @@ func (p *Poller) addSource(source *Source) (key int32) {
 	}
 	p.sources[p.nextKey] = source
 	if source.isUrgent && source.handle == nil {
-		p.peers[p.nextKey] = source
+		p.peers = append(p.peers, source)
 	}
 	return p.nextKey
 }
@@ -97,7 +96,7 @@ func (p *Poller) Poll(ready []*Source, timeout time.Duration) []*Source {
 // and in a very small receive buffer it could keep that from happening.
 func (p *Poller) ReleaseInput() {
 	p.mutex.Lock()
-	peers := slices.Collect(maps.Values(p.peers))
+	peers := p.peers
 	p.mutex.Unlock()
 	for _, source := range peers {
 		if source.mutex.TryLock() {
@@ -176,7 +175,9 @@ func (p *Poller) lendReader(r *reader) error {
 	}
 	p.mutex.Lock()
 	delete(p.sources, key)
-	delete(p.peers, key)
+	if source.isUrgent {
+		p.peers = slices.DeleteFunc(slices.Clone(p.peers), func(peer *Source) bool { return peer == source })
+	}
 	p.mutex.Unlock()
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
