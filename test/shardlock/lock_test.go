@@ -14,7 +14,7 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-// failoverFrame makes no system call. It wakes the goroutine that writes the log.
+// failoverFrame makes no system call. It starts the goroutine that writes the log.
 const failoverFrame = "nodeserver.(*node).logPrimaryStart"
 
 // expectedFrames names the I/O that the traces must contain outside the shards, so that the test cannot pass by missing it.

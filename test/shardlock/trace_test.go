@@ -80,22 +80,26 @@ func visitWaitEvents(directory string, executionTrace []byte, visit func(*waitEv
 }
 
 // parseWaitEvents reads events that consist of a header line, "TransitionStack=", two lines for each frame, and an empty line.
+// The start of a goroutine also takes the stack that follows, which is that of its creator.
 func parseWaitEvents(text io.Reader, visit func(*waitEvent)) error {
 	var event *waitEvent
+	needsCreatorStack := false
 	lines := bufio.NewScanner(text)
 	for lines.Scan() {
 		line := lines.Bytes()
 		switch {
 		case bytes.HasPrefix(line, []byte("M=")):
-			event = nil
+			event, needsCreatorStack = nil, bytes.Contains(line, []byte("NotExist->Runnable"))
 			if bytes.Contains(line, []byte("Running->Syscall")) {
 				event = &waitEvent{reason: "system call"}
-			} else if bytes.Contains(line, []byte("Waiting->Runnable")) {
+			} else if needsCreatorStack || bytes.Contains(line, []byte("Waiting->Runnable")) {
 				event = &waitEvent{reason: "wake-up"}
 			} else if _, reason, found := bytes.Cut(line, []byte("Running->Waiting Reason=")); found {
 				event = &waitEvent{reason: strings.Trim(string(reason), `"`)}
 			}
 		case event == nil:
+		case len(line) == 0 && needsCreatorStack:
+			needsCreatorStack = false
 		case len(line) == 0:
 			visit(event)
 			event = nil
