@@ -110,6 +110,33 @@ func TestHandlersThatCallTheirOwnTypeFinish(t *testing.T) {
 	})
 }
 
+func TestMethodThatCallsItselfOnOtherWorkflowsFinishes(t *testing.T) {
+	const callCount = 5
+	f := startWithPartitions(t, 1)
+	input := make([]byte, 900_000) // Together they exceed activation.MaxBudgetBytes.
+	var startedCount atomic.Int64
+	allStarted := make(chan struct{})
+	f.startWorker(func(worker *workflow.Worker) {
+		worker.Register(makeType("test", func(step *workflow.Step[int]) error {
+			if count := startedCount.Add(1); count > callCount {
+				return nil
+			} else if count == callCount {
+				close(allStarted)
+			}
+			select {
+			case <-allStarted:
+			case <-t.Context().Done():
+			}
+			_, err := runAction.Call(step.GetContext(), f.client, "inner"+step.GetWorkflowID(), nil)
+			return err
+		}))
+	})
+	f.runConcurrently(callCount, callCount, func(index int) error {
+		_, err := runAction.Call(t.Context(), f.client, strconv.Itoa(index), input)
+		return err
+	})
+}
+
 func TestSlowSinkKeepsItsProgress(t *testing.T) {
 	const effectCount, acceptedCount = 70, 8
 	f := startWithPartitions(t, 1)

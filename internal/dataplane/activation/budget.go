@@ -3,7 +3,8 @@ package activation
 import "time"
 
 // A worker has separate budgets for each method's calls, the messages and the item reads of each table and type, and for
-// each sink. Work that hangs therefore delays only work of its own kind, and a handler can wait for any other kind.
+// each sink. Work that hangs therefore delays only work of its own kind, and a handler can wait for any other kind. A
+// handler may also wait for a call of its own method, so a call never waits for running ones (call_limit.go).
 //
 // The size of a task is known only after its rows are loaded, and a row that waits is not kept in memory. Work
 // therefore reserves the size of its predecessors before its loads, and waits only then. It waits a second time only if
@@ -34,6 +35,8 @@ type budget struct {
 	waiters       list[waiter]
 	// link is in Service.blockedBudgets while there are waiters.
 	link link[*budget]
+	// progressTime is that of the latest start or end of a task.
+	progressTime time.Duration
 	// isResuming lets the first waiter pass the others.
 	isResuming bool
 }
@@ -46,6 +49,14 @@ type reservation struct {
 
 func (b *budget) recordSize(byteCount int) {
 	b.estimateBytes = max(byteCount, b.estimateBytes-b.estimateBytes/4)
+}
+
+// getBlockingBytes returns the size of the tasks for which new work waits.
+func (b *budget) getBlockingBytes() int {
+	if b.isForCalls {
+		return 0
+	}
+	return b.taskBytes
 }
 
 // isCongested reports whether at least limitBytes wait for the connection of the budget's worker.
@@ -65,13 +76,13 @@ func (s *Service) isCongested(target *budget, limitBytes int) bool {
 }
 
 func (s *Service) hasRoom(target *budget) bool {
-	return target.taskBytes+target.reservedBytes < MaxBudgetBytes && !s.isCongested(target, maxQueuedBytesToReserve) &&
+	return target.getBlockingBytes()+target.reservedBytes < MaxBudgetBytes && !s.isCongested(target, maxQueuedBytesToReserve) &&
 		s.isAdmitted(target)
 }
 
 // reserveBudget reports whether the work may load its rows or send its task. If not, work is resumed later through entry.
 func (s *Service) reserveBudget(held *reservation, target *budget, entry *link[waiter], work waiter) bool {
-	if held.budget == target && target.taskBytes < MaxBudgetBytes && !s.isCongested(target, maxQueuedBytesToSend) {
+	if held.budget == target && target.getBlockingBytes() < MaxBudgetBytes && !s.isCongested(target, maxQueuedBytesToSend) {
 		return true
 	}
 	s.releaseReservation(held)
@@ -105,6 +116,7 @@ func (s *Service) releaseReservation(held *reservation) {
 func (s *Service) chargeTask(started *task, held *reservation, byteCount int) {
 	started.budget, started.size = held.budget, byteCount+taskOverheadBytes
 	started.budget.taskBytes += started.size
+	started.budget.progressTime = s.config.Now()
 	s.chargeOutput(started.budget, 0, started.size)
 	s.releaseReservation(held)
 }
@@ -112,6 +124,7 @@ func (s *Service) chargeTask(started *task, held *reservation, byteCount int) {
 func (s *Service) refundTask(finished *task) {
 	if finished.budget != nil {
 		finished.budget.taskBytes -= finished.size
+		finished.budget.progressTime = s.config.Now()
 		s.requestResume(finished.budget)
 		finished.budget = nil
 	}

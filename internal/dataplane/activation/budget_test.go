@@ -100,7 +100,7 @@ func TestHangingWorkDelaysOnlyItsOwnKind(t *testing.T) {
 	for index := range count {
 		f.submitRequest(makeCall(fmt.Sprint("callee", index), largeInput))
 	}
-	testutil.RequireValue(t, "the count of hanging calls", len(f.takeTasks()), MaxBudgetBytes/payloadBytes)
+	testutil.RequireValue(t, "the count of hanging calls", len(f.takeTasks()), count)
 
 	f.deliveries = nil
 	response := f.submitRequest(makeOtherCall("victim"))

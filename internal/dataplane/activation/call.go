@@ -94,8 +94,7 @@ func (s *Service) handleCall(primary *primaryState, request *wire.Request, respo
 	}
 	workflow := s.loadInstance(primary, instanceKey{body.Type, body.Id})
 	if !s.hasRoomForCall(workflow.pool, body.Method) {
-		respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("calls of %d bytes wait for this method, and %d bytes in its table",
-			workflow.pool.callBytes[body.Method], workflow.pool.usage.callBytes)))
+		respond(s.makeCallRefusal(workflow.pool, body.Method))
 		s.retainInstance(workflow)
 		return nil
 	}

@@ -167,8 +167,16 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 				return
 			}
 		}
-		if !s.prepareActivation(workflow, next.getMethod(), workflow.run == nil) ||
-			!s.reserveStep(workflow, workflow.member.selectBudget(next, needsRun)) {
+		if !s.prepareActivation(workflow, next.getMethod(), workflow.run == nil) {
+			return
+		}
+		target := workflow.member.selectBudget(next, needsRun)
+		if target.isForCalls && target.taskBytes >= maxRunningCallBytes {
+			refusal := s.makeCallRefusal(workflow.pool, next.call.method)
+			s.popCall(workflow).respond(refusal)
+			continue
+		}
+		if !s.reserveStep(workflow, target) {
 			return
 		}
 		if !s.requireState(workflow) {

@@ -103,10 +103,14 @@ func (m *poolMember) selectBudget(next work, isRun bool) *budget {
 	case isRun:
 		return &m.calls[0]
 	case next.call != nil:
-		return &m.calls[1+slices.Index(m.definition.Methods, next.call.method)]
+		return m.getCallBudget(next.call.method)
 	default:
 		return &m.messages
 	}
+}
+
+func (m *poolMember) getCallBudget(method string) *budget {
+	return &m.calls[1+slices.Index(m.definition.Methods, method)]
 }
 
 func (m *poolMember) addLoad(delta int) {

@@ -175,9 +175,7 @@ func TestMemoryIsBounded(t *testing.T) {
 	testutil.RequireValue(f, "the live activation count", f.service.GetStats().LiveActivations, 200)
 	f.advanceTime(time.Minute)
 	testutil.RequireValue(f, "the instance count", len(f.service.primaries[f.primary.GetID()].instances), 0)
-	for index := range 20 {
-		f.submitRequest(makeCall(fmt.Sprint(index), strings.Repeat("x", 1<<20)))
-	}
+	f.storeMessages(20, 1<<20)
 	f.advanceTime(0)
 	testutil.RequireValue(f, "the count of large tasks", len(f.tasks), MaxBudgetBytes>>20)
 	f.finishTask(f.tasks[0], makeState("1"))
