@@ -15,6 +15,7 @@ const (
 	costPerTask, costPerLoad            = 30 * time.Microsecond, 30 * time.Microsecond
 	costPerReadRow, costPerWrittenRow   = 500 * time.Nanosecond, 5 * time.Microsecond
 	costPerReadByte, costPerWrittenByte = 2 * time.Nanosecond, 8 * time.Nanosecond
+	costPerGatewayCall                  = 150 * time.Microsecond
 	// maxSmallCost is the cost above which an operation is large.
 	maxSmallCost = 100 * time.Microsecond
 )

@@ -40,8 +40,9 @@ type dispatcher struct {
 	// latestShare is that of the latest request.
 	latestShare *tableShare
 	hotKeys     hotKeyDetector
-	// hotKeyContention has a hot key as one user, and all other keys as the other.
-	hotKeyContention contentionDetector
+	// cyclePressure weights the costs that count against a quantum. It was computed at pressureTime.
+	cyclePressure atomic.Int64
+	pressureTime  time.Duration
 	// grantedCost is the sum of the quanta of all cycles, the latest of which began at cycleStart.
 	grantedCost atomic.Int64
 	cycleStart  time.Duration
@@ -52,10 +53,11 @@ type dispatcher struct {
 // dispatchState is the part of a clientRequest that the dispatcher sets.
 type dispatchState struct {
 	queue *flowQueue
-	// isMetered is true if the request has reserved delays, for sharedCoreCount, that its response corrects.
-	isMetered       bool
-	sharedCoreCount int
-	reserved        delays
+	// isMetered is true if the request has reserved delays that its response corrects.
+	isMetered bool
+	reserved  delays
+	// windowCost is the result of costWindow.addCost, or nil.
+	windowCost      *atomic.Int64
 	startTime, cost time.Duration
 	shedReason      string
 }
@@ -71,6 +73,7 @@ func (l *eventLoop) submitRequests(requests []*clientRequest) (shed []*clientReq
 			shed = append(shed, queued)
 			continue
 		}
+		queued.countOperation()
 		queued.runner.queue.addRequest(queued)
 		l.queuedBytes += queued.byteCount
 		l.scheduleShard(queued.runner)
@@ -100,8 +103,12 @@ func (r *clientRequest) measureRequest() usage {
 
 // chargeResponse replaces the reserved size of the response by its real one. It runs under the shard's lock.
 func (r *clientRequest) chargeResponse(response *wire.Response) {
+	r.recordDelay()
 	if !r.isMetered {
 		return
+	}
+	if r.windowCost != nil {
+		r.windowCost.Add(-int64(r.cost))
 	}
 	queue, requested := r.queue, r.measureRequest()
 	used := requested
@@ -109,7 +116,7 @@ func (r *clientRequest) chargeResponse(response *wire.Response) {
 	updateAverage := func(average *atomic.Int64, sample int64) { average.Add((sample - average.Load()) / sizeSmoothing) }
 	updateAverage(&queue.responseCost, int64(used.cost-requested.cost))
 	updateAverage(&queue.responseBytes, int64(used.byteCount-requested.byteCount))
-	actual := queue.share.computeDelays(used, r.sharedCoreCount)
+	actual := queue.share.computeDelays(used)
 	now := r.runner.getLockTime()
 	queue.share.addDelays(&queue.flow.limiter, now, delays{actual.flow - r.reserved.flow, actual.quota - r.reserved.quota})
 }
@@ -119,37 +126,37 @@ func (r *clientRequest) chargeResponse(response *wire.Response) {
 // admitRequest sets the request's dispatchState, or returns the reason for shedding it.
 func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) (shedReason string) {
 	used := r.measureRequest()
-	queue := l.classifyRequest(r, used.cost, now)
-	r.dispatchState = dispatchState{queue: queue, startTime: now, cost: used.cost, sharedCoreCount: l.countSharedCores(now)}
-	// A flow may take as much memory as it leaves free.
-	if len(queue.requests) > 0 && now-queue.requests[0].startTime > maxQueueDelay ||
-		queue.flow.queuedBytes > l.node.config.MemoryBytes/8-l.queuedBytes {
-		return shedByQueue
-	}
+	queue := l.classifyRequest(r, used.cost)
+	r.dispatchState = dispatchState{queue: queue, startTime: now, cost: used.cost}
 	// The size of large responses must be known before another table arrives.
-	r.isMetered = r.sharedCoreCount != 0 || queue.share.hasQuota() || queue.flow == &queue.share.flows[flowLarge]
-	if !r.isMetered {
-		return ""
-	}
-	maxStartTime := now + maxDelay
+	r.isMetered = queue.share.isNodeShared || queue.share.hasQuota() || queue.flow == &queue.share.flows[flowLarge]
+	maxWait := maxDelay
 	if timeout := time.Duration(r.request.TimeoutMs) * time.Millisecond; timeout != 0 {
-		maxStartTime = min(maxStartTime, now+timeout/timeoutDivisor)
+		maxWait = min(maxWait, timeout/timeoutDivisor)
 	}
-	flowTime, quotaTime := queue.flow.limiter.getNextTime(), queue.share.quota.getNextTime()
-	if quotaTime > maxStartTime {
-		return shedByQuota
-	} else if flowTime > maxStartTime {
-		return shedByShare
+	var queueAge time.Duration
+	if len(queue.requests) > 0 {
+		queueAge = now - queue.requests[0].startTime
 	}
 	used.cost += time.Duration(queue.responseCost.Load())
 	used.byteCount += int(queue.responseBytes.Load())
-	r.startTime, r.cost = max(now, flowTime, quotaTime), used.cost
-	r.reserved = queue.share.computeDelays(used, r.sharedCoreCount)
-	queue.share.addDelays(&queue.flow.limiter, now, r.reserved)
+	isSpaced := queue.share.isNodeShared && (used.cost > maxSmallCost || queue.flow.limiter.getNextTime() > now)
+	switch quotaTime := queue.share.quota.getNextTime(); {
+	// A flow may take as much memory as it leaves free.
+	case !isSpaced && queueAge > maxQueueDelay, queue.flow.queuedBytes > l.node.config.MemoryBytes/8-l.queuedBytes:
+		return shedByQueue
+	case quotaTime > now+maxWait:
+		return shedByQuota
+	case isSpaced && max(queueAge, queue.share.computeFlowDelay(used.cost)*time.Duration(queue.flow.queuedCount)) > maxWait:
+		return shedByShare
+	case queue.share.hasQuota():
+		r.startTime, r.reserved.quota = max(now, quotaTime), queue.share.computeDelays(used).quota
+		queue.share.addDelays(&queue.flow.limiter, now, r.reserved)
+	}
 	return ""
 }
 
-func (l *eventLoop) classifyRequest(r *clientRequest, cost, now time.Duration) *flowQueue {
+func (l *eventLoop) classifyRequest(r *clientRequest, cost time.Duration) *flowQueue {
 	request, table := r.request, id.Partition(r.request.Partition).GetTable()
 	if l.latestShare == nil || l.latestShare.table != table {
 		l.latestShare = l.shares.findShare(table)
@@ -157,7 +164,6 @@ func (l *eventLoop) classifyRequest(r *clientRequest, cost, now time.Duration) *
 	if request.Locate || l.latestShare == &l.shares.other {
 		return l.shares.other.getQueue(flowOrdinary, r.runner.index)
 	}
-	l.shares.contention.recordUser(uint64(table), now)
 	isLongScan := request.Scan != nil && cmp.Or(request.Scan.Limit, kv.DefaultScanItems) > maxOrdinaryScanLimit
 	if cost > maxSmallCost || isLongScan || request.ScanTable != nil {
 		return l.latestShare.getQueue(flowLarge, r.runner.index)
@@ -166,22 +172,28 @@ func (l *eventLoop) classifyRequest(r *clientRequest, cost, now time.Duration) *
 	if l.hotKeys.recordRequest(request) {
 		kind = flowHotKey
 	}
-	l.hotKeyContention.recordUser(1+uint64(kind), now)
 	return l.latestShare.getQueue(kind, r.runner.index)
 }
 
-func (l *eventLoop) getCycleLimit(now time.Duration) cycleLimit {
-	if l.shares.contention.isContended(now) || l.hotKeyContention.isContended(now) {
-		return l.getSharedLimit()
+// getCycleLimit alone is also safe without the mutex.
+func (l *eventLoop) getCycleLimit() cycleLimit {
+	return cycleLimit{
+		grantedCost: time.Duration(l.grantedCost.Load()), weight: l.cyclePressure.Load(),
+		burstCost: burstPerCore * time.Duration(l.node.coreCount), windowCost: windowPerCore * time.Duration(l.node.coreCount),
 	}
-	return cycleLimit{}
 }
 
 // beginCycle renews the quanta, and schedules the shards whose requests have waited for that or for their start time.
 // The oldest request comes first, because the first shard can use all of a flow's quantum.
 func (l *eventLoop) beginCycle(now time.Duration) {
-	l.grantedCost.Add(int64(max(quantumPerCore, (now-l.cycleStart)/minShareDivisor)) * int64(l.node.coreCount))
+	elapsed, quantum := now-l.cycleStart, quantumPerCore
+	// Under pressure, short cycles must not grant more processor time than has elapsed.
+	if weight := l.cyclePressure.Load(); weight != 0 && elapsed < quantum {
+		quantum = min(quantum, elapsed*time.Duration(fullPressure)/time.Duration(weight))
+	}
+	l.grantedCost.Add(int64(max(quantum, elapsed/minShareDivisor)) * int64(l.node.coreCount))
 	l.cycleStart = now
+	l.updatePressures(now)
 	l.isCutOff.Store(false)
 	for _, runner := range l.node.shards {
 		if resumeTime := runner.queue.resumeTime; resumeTime != 0 && resumeTime <= now {
@@ -189,7 +201,7 @@ func (l *eventLoop) beginCycle(now time.Duration) {
 		}
 	}
 	slices.SortStableFunc(l.shards, func(a, b *shardRunner) int {
-		return cmp.Compare(cmp.Or(a.queue.resumeTime, noDeadline), cmp.Or(b.queue.resumeTime, noDeadline))
+		return cmp.Compare(cmp.Or(a.queue.oldestTime, noDeadline), cmp.Or(b.queue.oldestTime, noDeadline))
 	})
 }
 
@@ -210,12 +222,12 @@ func (l *eventLoop) takeShard() *shardRunner {
 
 // takeRequests fills slice.
 func (l *eventLoop) takeRequests(runner *shardRunner, slice *timeSlice, now time.Duration) {
-	l.queuedBytes -= runner.queue.takeSlice(slice, now, l.getCycleLimit(now))
+	l.queuedBytes -= runner.queue.takeSlice(slice, now, l.getCycleLimit())
 }
 
 // finishSlice follows the time slice that began at start.
 func (l *eventLoop) finishSlice(runner *shardRunner, slice *timeSlice, start time.Duration) {
-	limit, queue := l.getCycleLimit(start), &runner.queue
+	limit, queue := l.getCycleLimit(), &runner.queue
 	if slice.queue != nil {
 		slice.queue.chargeSlice(slice, limit)
 	}

@@ -1,6 +1,7 @@
 package nodeserver
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 // Flows share a node by cost. Each has its own queue in each shard, which is shed by its own age, and the next time slice
-// goes to the one that has cost least. While several use the node, each starts at most a quantum of work in a cycle. Cycles
+// goes to the one that has cost least. While a light one is delayed, each starts at most a quantum of work in a cycle. Cycles
 // then stay short for the others, and the node does not idle. journal/isolation.md has the figures.
 
 const (
@@ -23,6 +24,8 @@ const (
 	minShareDivisor = 4
 	// burstPerCore lets a flow that usually needs less than its quantum catch up at once after a stall.
 	burstPerCore = 8 * time.Millisecond
+	// Under pressure scheduled work has a smaller burst, because its results return together.
+	scheduledBurstDivisor = 8
 	// hotKeyLead is the number of requests by which a hot key exceeds all other keys of the node together.
 	hotKeyLead = 128
 )
@@ -35,22 +38,33 @@ const (
 	// flowLarge has the requests that are large, or that ask for many items.
 	flowLarge
 	flowHotKey
+	// flowScheduled has no requests. It stands for messages, timers, effects and item reads.
+	flowScheduled
 	flowKindCount
 )
 
-// flow is one kind of requests of one table. The event loop's mutex guards it, except for limiter.
+// flow is one kind of requests of one table. The event loop's mutex guards it, except for what is atomic.
 type flow struct {
 	limiter     rateLimiter
 	debt        cycleDebt
+	window      costWindow
+	activity    flowActivity
 	queuedBytes int64
+	queuedCount int
 	queues      [maxShardCount]*flowQueue
 }
 
 // cycleDebt is the value of dispatcher.grantedCost that pays for all the work that a flow has started.
 type cycleDebt time.Duration
 
-// cycleLimit lets a flow owe burstCost beyond grantedCost. The zero value is no limit.
-type cycleLimit struct{ grantedCost, burstCost time.Duration }
+// cycleLimit lets a flow owe burstCost beyond grantedCost.
+type cycleLimit struct {
+	grantedCost, burstCost time.Duration
+	// windowCost is the capacity of a costWindow.
+	windowCost time.Duration
+	// weight scales the costs. 0 is no limit.
+	weight pressure
+}
 
 // getOwedCost allows for grantedCost to wrap around, which takes months on a node with many cores.
 func (c cycleLimit) getOwedCost(debt *cycleDebt) time.Duration {
@@ -61,13 +75,13 @@ func (c cycleLimit) getOwedCost(debt *cycleDebt) time.Duration {
 }
 
 func (c cycleLimit) addCost(debt *cycleDebt, cost time.Duration) {
-	if c.burstCost != 0 {
-		*debt = cycleDebt(c.grantedCost + c.getOwedCost(debt) + cost)
+	if c.weight != 0 {
+		*debt = cycleDebt(c.grantedCost + c.getOwedCost(debt) + cost*time.Duration(c.weight)/time.Duration(fullPressure))
 	}
 }
 
 func (c cycleLimit) isReached(debt *cycleDebt) bool {
-	return c.burstCost != 0 && c.getOwedCost(debt) >= c.burstCost
+	return c.weight != 0 && c.getOwedCost(debt) >= c.burstCost
 }
 
 // flowQueue holds one flow's requests for a shard.
@@ -87,6 +101,9 @@ func (s *tableShare) getQueue(kind flowKind, shardIndex int) *flowQueue {
 	owner := &s.flows[kind]
 	if owner.queues[shardIndex] == nil {
 		owner.queues[shardIndex] = &flowQueue{share: s, flow: owner}
+		if kind == flowLarge {
+			owner.queues[shardIndex].responseCost.Store(int64(initialResponseCost))
+		}
 	}
 	return owner.queues[shardIndex]
 }
@@ -101,22 +118,24 @@ type requestQueue struct {
 	virtualTime time.Duration
 	// resumeTime is when a later cycle can run a request if the present one cannot, and otherwise 0.
 	resumeTime time.Duration
+	// oldestTime is the earliest start time of the requests that wait for resumeTime, and otherwise 0.
+	oldestTime time.Duration
 }
 
 // selectQueue returns the queue whose time slice is next, or nil. It sets resumeTime.
 func (q *requestQueue) selectQueue(now time.Duration, limit cycleLimit) (selected *flowQueue) {
-	q.resumeTime = 0
+	q.resumeTime, q.oldestTime = 0, 0
 	for _, candidate := range q.occupied {
-		if startTime := candidate.requests[0].startTime; startTime > now || limit.isReached(&candidate.flow.debt) {
-			if q.resumeTime == 0 || startTime < q.resumeTime {
-				q.resumeTime = startTime
-			}
+		startTime := candidate.requests[0].startTime
+		if resumeTime := max(startTime, candidate.flow.getResumeTime(now, limit)); resumeTime > now || limit.isReached(&candidate.flow.debt) {
+			q.resumeTime = min(cmp.Or(q.resumeTime, noDeadline), resumeTime)
+			q.oldestTime = min(cmp.Or(q.oldestTime, noDeadline), startTime)
 		} else if selected == nil || candidate.virtualTime < selected.virtualTime {
 			selected = candidate
 		}
 	}
 	if selected != nil {
-		q.resumeTime = 0
+		q.resumeTime, q.oldestTime = 0, 0
 	}
 	return selected
 }
@@ -129,6 +148,7 @@ func (q *requestQueue) addRequest(request *clientRequest) {
 	}
 	target.requests = append(target.requests, request)
 	target.flow.queuedBytes += request.byteCount
+	target.flow.queuedCount++
 }
 
 // takeSlice moves the requests of the next time slice, if there are any, to slice. It returns their size.
@@ -139,15 +159,20 @@ func (q *requestQueue) takeSlice(slice *timeSlice, now time.Duration, limit cycl
 		return 0
 	}
 	for _, queued := range source.requests[:min(len(source.requests), max(source.sliceLimit, 1))] {
-		if queued.startTime > now || limit.isReached(&source.flow.debt) {
+		if max(queued.startTime, source.flow.getResumeTime(now, limit)) > now || limit.isReached(&source.flow.debt) {
 			break
 		}
+		if queued.isMetered {
+			queued.reserveFlow(now)
+		}
 		slice.requests = append(slice.requests, queued)
-		slice.cost += queued.cost
-		limit.addCost(&source.flow.debt, queued.cost)
+		cost := queued.cost + source.share.takeGatewayCost()
+		slice.cost += cost
+		limit.addCost(&source.flow.debt, cost)
 		byteCount += queued.byteCount
 	}
 	source.flow.queuedBytes -= byteCount
+	source.flow.queuedCount -= len(slice.requests)
 	if source.requests = fifo.DropPrefix(source.requests, len(slice.requests)); len(source.requests) == 0 {
 		index := slices.Index(q.occupied, source)
 		q.occupied = slices.Delete(q.occupied, index, index+1)
@@ -160,6 +185,7 @@ func (q *requestQueue) takeSlice(slice *timeSlice, now time.Duration, limit cycl
 func (q *flowQueue) chargeSlice(slice *timeSlice, limit cycleLimit) {
 	loadCost := time.Duration(slice.loadCount) * costPerLoad
 	q.virtualTime += max(slice.cost, slice.duration) + loadCost
+	q.flow.activity.recentCost += slice.cost + loadCost
 	limit.addCost(&q.flow.debt, loadCost)
 	// The limit spares a time slice the reading of the clock between its requests.
 	if requestCount := len(slice.requests); slice.duration > maxSliceDuration {

@@ -13,6 +13,9 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+// busyCallerCount callers exert pressure when they are delayed.
+const busyCallerCount = 32
+
 // tableLoad is a closed loop of requests, and its results. The callers use all shards in turn.
 type tableLoad struct {
 	table     id.Table
@@ -105,10 +108,12 @@ func (s *loadSimulation) runCycle(loads []*tableLoad) {
 			} else {
 				load.maxInitialDelay = max(load.maxInitialDelay, start-queued.arrivalTime)
 			}
-			slice.duration += load.requestDuration
+			duration := load.requestDuration + time.Duration(load.responseBytes)*costPerReadByte
+			slice.duration += duration
 			laterDuration += load.laterDuration
-			s.now += load.requestDuration + time.Duration(load.responseBytes)*costPerReadByte
+			s.now += duration
 			load.nextTime = s.now + load.thinkTime
+			queued.startTime = queued.arrivalTime // The node sees as long a wait for the quorum as there was in the socket.
 			queued.chargeResponse(&wire.Response{Get: &keelsonv1.GetResponse{Item: &keelsonv1.Item{Value: s.value[:load.responseBytes]}}})
 		}
 		runner.lock.lockTime.Store(0)
@@ -149,9 +154,9 @@ func TestLargePagesTakePartOfSharedNodeAndAllOfUnsharedOne(t *testing.T) {
 	requireBetween(t, "the time of the only table", time.Duration(alone.responseCount)*pageCost, 9500*time.Millisecond, time.Minute)
 
 	scans := &tableLoad{table: 1, callerCount: 8, responseBytes: pageBytes}
-	gets := &tableLoad{table: 2, callerCount: 1, responseBytes: 100, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
+	gets := &tableLoad{table: 2, callerCount: busyCallerCount, responseBytes: 100, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
 	runTableLoads(scans, gets)
-	requireBetween(t, "the time of the scans", time.Duration(scans.responseCount)*pageCost, 8*time.Second/largeSpacing, 11*time.Second/largeSpacing)
+	requireBetween(t, "the time of the scans", time.Duration(scans.responseCount)*pageCost, 8*time.Second/largeSpacing, 12*time.Second/largeSpacing)
 	testutil.RequireValue(t, "the shed count of the gets", gets.shedCount, 0)
 	requireBetween(t, "the longest wait of a get", gets.maxDelay, 0, 2*pageCost)
 	requireBetween(t, "the longest initial wait of a get", gets.maxInitialDelay, 0, time.Duration(scans.callerCount)*pageCost)
@@ -166,10 +171,65 @@ func TestLargePagesTakePartOfSharedNodeAndAllOfUnsharedOne(t *testing.T) {
 func TestFloodLeavesCyclesShortAndTheNodeBusy(t *testing.T) {
 	for name, flood := range map[string]*tableLoad{"another table": {table: 2}, "a hot key": {table: 1, hasOneKey: true}} {
 		flood.callerCount, flood.requestDuration, flood.laterDuration = 2048, time.Microsecond, 9*time.Microsecond
-		gets := &tableLoad{table: 1, callerCount: 1, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
+		gets := &tableLoad{table: 1, callerCount: busyCallerCount, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
 		runTableLoads(flood, gets)
-		requireBetween(t, "the longest wait beside "+name, gets.maxDelay, 0, 2*time.Millisecond)
+		requireBetween(t, "the longest wait beside "+name, gets.maxDelay, 0, normalLatency+2*time.Millisecond)
 		requireBetween(t, "the response count of "+name, flood.responseCount, 850_000, 1_000_000)
+	}
+}
+
+func TestRarelyUsedTableDoesNotLimitLargePages(t *testing.T) {
+	const pageBytes = 4 << 20
+	alone := &tableLoad{table: 1, callerCount: 8, responseBytes: pageBytes}
+	shared := *alone
+	runTableLoads(alone)
+	gets := &tableLoad{table: 2, callerCount: 1, thinkTime: 20 * time.Millisecond}
+	runTableLoads(&shared, gets)
+	requireBetween(t, "the count of pages", shared.responseCount, alone.responseCount*95/100, alone.responseCount+1)
+	testutil.RequireValue(t, "the shed count of the gets", gets.shedCount, 0)
+}
+
+func TestUnansweredLargeRequestsHoldTheWindowUntilItsTimeout(t *testing.T) {
+	s := newLoadSimulation()
+	runner := s.node.shards[0]
+	s.shares.loadShare(1).isNodeShared = true
+	for range 10 {
+		s.submitRequests([]*clientRequest{{
+			runner: runner, arrivalTime: s.now, byteCount: requestOverheadBytes,
+			request: &wire.Request{Partition: uint64(id.MakePartition(1, 0)), Scan: &keelsonv1.ScanRequest{}},
+		}})
+	}
+	startRequests := func() (started []*clientRequest) {
+		for {
+			var slice timeSlice
+			if s.takeRequests(runner, &slice, s.now); slice.queue == nil {
+				return started
+			}
+			started = append(started, slice.requests...)
+		}
+	}
+	started := startRequests()
+	testutil.RequireValue(t, "the count of requests in flight", len(started), int(windowPerCore/initialResponseCost))
+	started[0].chargeResponse(&wire.Response{})
+	requireBetween(t, "the count of requests after a response", len(startRequests()), 1, 2)
+	s.now += windowTimeout / 2
+	testutil.RequireValue(t, "the count of requests before the timeout", len(startRequests()), 0)
+	s.now += windowTimeout / 2
+	requireBetween(t, "the count of requests after the timeout", len(startRequests()), 3, 5)
+}
+
+func TestRequestPaysForAtMostOneGatewayCall(t *testing.T) {
+	s := newLoadSimulation()
+	runner := s.node.shards[0]
+	s.shares.loadShare(1).gatewayCallCount.Store(1000)
+	for table, expected := range map[id.Table]time.Duration{1: costPerOperation + costPerGatewayCall, 2: costPerOperation} {
+		s.submitRequests([]*clientRequest{{
+			runner: runner, arrivalTime: s.now, byteCount: requestOverheadBytes,
+			request: &wire.Request{Partition: uint64(id.MakePartition(table, 0)), Get: &keelsonv1.GetRequest{}},
+		}})
+		var slice timeSlice
+		s.takeRequests(runner, &slice, s.now)
+		testutil.RequireValue(t, "the cost of the request", slice.cost, expected)
 	}
 }
 

@@ -27,11 +27,8 @@ func (n *node) createFrontEnds() {
 	})
 	n.hub = workerhub.New(workerhub.Config{
 		Node: n.id, RunOnShards: n.runOnWorkflowServices, Logger: n.logger, Registerer: n.registry,
-		FindTableID: func(name string) (tableID id.Table) {
-			n.control.ReadRouting(func(table *routing.Table) { tableID = id.Table(table.FindTable(name).GetId()) })
-			return tableID
-		},
-		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
+		FindTableID: n.findTableID,
+		ListNodes:   func() []*wire.NodeRoute { return n.control.ListNodes() },
 		SendDiscoveryRequest: func(to id.Node, request *wire.WorkerDiscoveryRequest) {
 			n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)
 		},
@@ -43,6 +40,17 @@ func (n *node) createFrontEnds() {
 			return forwarder.InvokeWorkflow(ctx, table, workflowID, method, body)
 		},
 	})
+}
+
+func (n *node) findTableID(name string) (tableID id.Table) {
+	n.control.ReadRouting(func(table *routing.Table) { tableID = id.Table(table.FindTable(name).GetId()) })
+	return tableID
+}
+
+func (n *node) countGatewayCall(table string) {
+	if share := n.loop.shares.findShare(n.findTableID(table)); share != &n.loop.shares.other {
+		share.gatewayCallCount.Add(1)
+	}
 }
 
 func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activation.Config {
@@ -69,5 +77,6 @@ func (n *node) serveGateway(ctx context.Context, listener net.Listener) error {
 		AllowedHosts: append([]string{n.config.HTTPAddress}, n.config.AllowedHosts...),
 		CheckReady:   n.core.CheckReady, GetClient: n.getClient, Dashboard: dashboard.NewHandler(), Worker: n.hub,
 		BodyMemoryBytes: n.config.getClientBytes(),
+		OnCall:          n.countGatewayCall,
 	})
 }

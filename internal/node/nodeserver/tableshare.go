@@ -12,7 +12,7 @@ import (
 )
 
 // A large operation cannot be preempted, and loads the disks and the other replicas long after its time slice. While
-// tables share a node, each table's large operations are therefore spaced by their cost. An operator's quota spaces all
+// other tables are delayed, a table's large operations are therefore spaced by their cost. An operator's quota spaces all
 // operations of a table in the same way. journal/isolation.md has the figures.
 
 const (
@@ -22,29 +22,13 @@ const (
 	maxDelay = time.Second
 	// These bound the delay after operations that were larger than expected.
 	maxFlowDebt, maxQuotaDebt = 2 * time.Second, 2 * time.Minute
-	// contentionDuration is the time for which a node counts as shared after work of two users.
-	contentionDuration = time.Second
 )
 
-// largeSpacing is the inverse of the part of the cores that one flow's large operations get, by their estimated cost.
+// largeSpacing is the inverse of the part of the cores that one flow's large operations get at fullPressure, by their
+// estimated cost.
 const largeSpacing = 8
 
-// contentionDetector tells whether a resource has had several users recently. It is goroutine-safe.
-type contentionDetector struct {
-	latestUser atomic.Uint64
-	endTime    atomic.Int64
-}
-
-// recordUser takes a user other than 0.
-func (d *contentionDetector) recordUser(user uint64, now time.Duration) {
-	if d.latestUser.Load() != user && d.latestUser.Swap(user) != 0 {
-		d.endTime.Store(int64(now + contentionDuration))
-	}
-}
-
-func (d *contentionDetector) isContended(now time.Duration) bool {
-	return int64(now) < d.endTime.Load()
-}
+const spacingUnit = time.Millisecond
 
 // rateLimiter gives operations their start times, in order. It is goroutine-safe.
 type rateLimiter struct{ nextTime atomic.Int64 }
@@ -71,8 +55,13 @@ type tableShare struct {
 	info  atomic.Pointer[wire.Table]
 	quota rateLimiter
 	flows [flowKindCount]flow
-	// workflows spaces the large tasks and results, and workflowShards has the state of each shard under its lock.
-	workflows      rateLimiter
+	// spacing is the delay after a large operation for each spacingUnit of its cost.
+	spacing atomic.Int64
+	// isNodeShared is true if another table was recently active. The event loop's mutex guards it.
+	isNodeShared bool
+	// gatewayCallCount is the number of recent calls in the gateway that no request has paid for.
+	gatewayCallCount atomic.Int64
+	// workflowShards has the state of each shard under its lock.
 	workflowShards [maxShardCount]workflowShare
 }
 
@@ -83,11 +72,23 @@ func (s *tableShare) hasQuota() bool {
 	return settings.GetNodeOperationsPerSecond() != 0 || settings.GetNodeBytesPerSecond() != 0
 }
 
-// computeDelays returns those of an operation. sharedCoreCount is 0 unless tables share the node.
-func (s *tableShare) computeDelays(used usage, sharedCoreCount int) (result delays) {
-	if sharedCoreCount != 0 && used.cost > maxSmallCost {
-		result.flow = (used.cost - maxSmallCost) * largeSpacing / time.Duration(sharedCoreCount)
+// takeGatewayCost returns what a request pays for the gateway's work, which runs outside the event loop. Most of those
+// calls go to other nodes, so a request pays for at most one, and they cannot starve it.
+func (s *tableShare) takeGatewayCost() time.Duration {
+	if s.gatewayCallCount.Load() == 0 {
+		return 0
 	}
+	s.gatewayCallCount.Add(-1)
+	return costPerGatewayCall
+}
+
+func (s *tableShare) computeFlowDelay(cost time.Duration) time.Duration {
+	return max(cost-maxSmallCost, 0) * time.Duration(s.spacing.Load()) / spacingUnit
+}
+
+// computeDelays returns those of an operation.
+func (s *tableShare) computeDelays(used usage) (result delays) {
+	result.flow = s.computeFlowDelay(used.cost)
 	settings := s.getSettings()
 	if rate := settings.GetNodeOperationsPerSecond(); rate != 0 {
 		result.quota = time.Duration(used.operationCount) * time.Second / time.Duration(rate)
@@ -103,21 +104,16 @@ func (s *tableShare) addDelays(limiter *rateLimiter, now time.Duration, added de
 	s.quota.addDelay(now, added.quota, now+maxQuotaDebt)
 }
 
-// tableShares holds the share of each table that has had a primary in this process. It is goroutine-safe.
+// tableShares holds the share of each table that has had a primary or a replicated write in this process. It is goroutine-safe.
 type tableShares struct {
 	byTable sync.Map
 	// other takes the requests that need no primary or have none.
-	other      tableShare
-	contention contentionDetector
+	other tableShare
 }
 
 // registerTable follows the start of a primary.
 func (s *tableShares) registerTable(info *wire.Table) {
-	table := id.Table(info.Id)
-	if s.findShare(table) == &s.other {
-		s.byTable.LoadOrStore(table, &tableShare{table: table})
-	}
-	for share := s.findShare(table); ; {
+	for share := s.loadShare(id.Table(info.Id)); ; {
 		previous := share.info.Load()
 		if previous != nil && previous.SettingsRevision >= info.SettingsRevision {
 			return
@@ -136,19 +132,17 @@ func (s *tableShares) findShare(table id.Table) *tableShare {
 	return &s.other
 }
 
-// countSharedCores returns the node's cores if tables share them, and otherwise 0.
-func (l *eventLoop) countSharedCores(now time.Duration) int {
-	if l.shares.contention.isContended(now) {
-		return l.node.coreCount
+// loadShare creates the table's share if it has none.
+func (s *tableShares) loadShare(table id.Table) *tableShare {
+	share, found := s.byTable.Load(table)
+	if !found {
+		share, _ = s.byTable.LoadOrStore(table, &tableShare{table: table})
 	}
-	return 0
+	return share.(*tableShare)
 }
 
-// recordReplication counts a table as a user of a node that has only its secondaries. It runs under the shard's lock.
-func (r *shardRunner) recordReplication(message *wire.PeerMessage) {
-	if len(message.Entries) > 0 && message.Entries[0].GetKind() == wire.EntryKind_ENTRY_KIND_WRITE {
-		r.node.loop.shares.contention.recordUser(uint64(id.Partition(message.Partition).GetTable()), r.getLockTime())
-	}
+func (s *tableShares) iterateShares(yield func(*tableShare) bool) {
+	s.byTable.Range(func(_, share any) bool { return yield(share.(*tableShare)) })
 }
 
 func (r *shardRunner) getLockTime() time.Duration { return time.Duration(r.lock.lockTime.Load()) }
@@ -160,9 +154,14 @@ type workflowShare struct {
 	resumeTime, quotaTime time.Duration
 }
 
-// getSharedLimit returns the limit of a shared node. Scheduled work always has it, which protects its own table's requests.
-func (l *eventLoop) getSharedLimit() cycleLimit {
-	return cycleLimit{time.Duration(l.grantedCost.Load()), burstPerCore * time.Duration(l.node.coreCount)}
+// getScheduledLimit returns the limit of scheduled work. It always applies, which protects the table's own requests.
+func (l *eventLoop) getScheduledLimit() cycleLimit {
+	limit := l.getCycleLimit()
+	if limit.weight != 0 {
+		limit.burstCost /= scheduledBurstDivisor
+	}
+	limit.weight = fullPressure
+	return limit
 }
 
 // AdmitWork implements activation.Scheduler.
@@ -177,7 +176,7 @@ func (r *shardRunner) AdmitWork(table id.Table, isCall bool) (delay time.Duratio
 	if delay > 0 || isCall {
 		return min(delay, maxDelay), delay <= 0
 	}
-	if l.getSharedLimit().isReached(&state.debt) {
+	if l.getScheduledLimit().isReached(&state.debt) {
 		l.isCutOff.Store(true)
 		return 0, false
 	}
@@ -187,16 +186,16 @@ func (r *shardRunner) AdmitWork(table id.Table, isCall bool) (delay time.Duratio
 // ChargeWork implements activation.Scheduler.
 func (r *shardRunner) ChargeWork(table id.Table, work activation.Usage) {
 	l, now := r.node.loop, r.getLockTime()
-	l.shares.contention.recordUser(uint64(table), now)
 	share, used := l.shares.findShare(table), measureWork(work)
 	state := &share.workflowShards[r.index]
 	if !work.IsForCall {
-		l.getSharedLimit().addCost(&state.debt, used.cost*time.Duration(len(r.node.shards))) // The shards divide the quantum.
+		share.flows[flowScheduled].activity.cost.Add(int64(used.cost))
+		l.getScheduledLimit().addCost(&state.debt, used.cost*time.Duration(len(r.node.shards))) // The shards divide the quantum.
 	}
-	added := share.computeDelays(used, l.countSharedCores(now))
-	share.addDelays(&share.workflows, now, added)
+	added := share.computeDelays(used)
+	share.addDelays(&share.flows[flowScheduled].limiter, now, added)
 	if added.flow != 0 {
-		state.resumeTime = share.workflows.getNextTime()
+		state.resumeTime = share.flows[flowScheduled].limiter.getNextTime()
 	}
 	if added.quota != 0 && !work.IsForCall {
 		state.quotaTime = share.quota.getNextTime()

@@ -134,6 +134,9 @@ func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*w
 		return nil, g.countError(err)
 	}
 	defer g.shares.releaseShare(table, weight)
+	if g.OnCall != nil {
+		g.OnCall(table)
+	}
 	response, err := executeCall(ctx, g, denial, request, (*client.Client).Do)
 	if err != nil || request.IsMutation() {
 		return response, err

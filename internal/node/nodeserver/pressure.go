@@ -1,0 +1,133 @@
+package nodeserver
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Short cycles and spaced large operations cost throughput, so they apply in proportion to the delay that others have.
+// Tables that do not delay each other are not limited. journal/table-pressure.md has the figures.
+
+const (
+	// A small request is delayed by the part of its latency in the node that exceeds normalLatency.
+	normalLatency = 4 * time.Millisecond
+	// minDelay is added for each operation, so that a busy table has some protection before the first burst of another.
+	minDelay = 25 * time.Microsecond
+	// presumedDelay replaces minDelay for a flow without a measured latency: it has only calls or secondaries on the node.
+	presumedDelay = 250 * time.Microsecond
+	// The pressure is full if the mean number of delayed requests for each core is fullDelayedCount.
+	fullDelayedCount = 2
+	// pressureDecayTime is the time constant of the recent delays and costs.
+	pressureDecayTime      = 2 * time.Second
+	pressureUpdateInterval = 25 * time.Millisecond
+)
+
+// pressure is the degree to which a limit applies, from 0 to fullPressure.
+type pressure = int64
+
+// Below minPressure a limit would have no effect, so it is not computed.
+const minPressure, fullPressure pressure = 64, 1024
+
+// activePressure is what remains of one operation after about two seconds.
+const activePressure = 0.002
+
+// flowActivity is what a flow has used and how it was delayed. The event loop's mutex guards what is not atomic.
+type flowActivity struct {
+	// These are counted since the last update of the pressures.
+	measuredCount                int64
+	unmeasuredCount, delay, cost atomic.Int64
+
+	recentCost time.Duration
+	// exertedPressure is the flow's recent delay. It reaches twice fullPressure, so that a limit is steady between delays.
+	exertedPressure float64
+}
+
+func (a *flowActivity) updateAverages(decay float64, coreCount int) {
+	delayPerOperation := minDelay
+	if a.measuredCount == 0 {
+		delayPerOperation = presumedDelay
+	}
+	delay := a.delay.Swap(0) + (a.measuredCount+a.unmeasuredCount.Swap(0))*int64(delayPerOperation)
+	added := float64(delay*fullPressure) / (fullDelayedCount * float64(pressureDecayTime) * float64(coreCount))
+	a.exertedPressure = min(a.exertedPressure*decay+added, float64(2*fullPressure))
+	a.recentCost = time.Duration(float64(a.recentCost)*decay) + time.Duration(a.cost.Swap(0))
+	a.measuredCount = 0
+}
+
+func clampPressure(sum float64) pressure {
+	if pressure(sum) < minPressure {
+		return 0
+	}
+	return min(pressure(sum), fullPressure)
+}
+
+// updatePressures runs under the event loop's mutex. A table's large operations yield to all other tables. Cycles are
+// shortened only for flows that cost less than half of the heaviest, because the others wait for their own backlog.
+func (l *eventLoop) updatePressures(now time.Duration) {
+	elapsed := now - l.pressureTime
+	if elapsed < pressureUpdateInterval {
+		return
+	}
+	l.pressureTime = now
+	decay := math.Exp(-float64(elapsed) / float64(pressureDecayTime))
+	var maxCost time.Duration
+	var heaviest *tableShare
+	var totalPressure, lightPressure float64
+	for share := range l.shares.iterateShares {
+		for kind := range share.flows {
+			activity := &share.flows[kind].activity
+			activity.updateAverages(decay, l.node.coreCount)
+			if activity.recentCost > maxCost {
+				maxCost, heaviest = activity.recentCost, share
+			}
+			totalPressure += activity.exertedPressure
+		}
+	}
+	for share := range l.shares.iterateShares {
+		share.gatewayCallCount.Store(min(share.gatewayCallCount.Load(), int64(share.flows[flowOrdinary].queuedCount)))
+		otherPressure := totalPressure
+		for kind := range share.flows {
+			activity := &share.flows[kind].activity
+			otherPressure -= activity.exertedPressure
+			if activity.recentCost < maxCost/2 && (share != heaviest || flowKind(kind) == flowOrdinary) {
+				lightPressure += activity.exertedPressure
+			}
+		}
+		share.isNodeShared = otherPressure > activePressure
+		share.spacing.Store(int64(largeSpacing*spacingUnit) * clampPressure(otherPressure) / fullPressure / int64(l.node.coreCount))
+	}
+	l.cyclePressure.Store(clampPressure(lightPressure))
+}
+
+// isLatencyMeasured is false for a request whose latency depends on a handler.
+func (r *clientRequest) isLatencyMeasured() bool {
+	return r.request.Get != nil || r.request.Scan != nil || r.request.Write != nil || r.request.Send != nil
+}
+
+// countOperation runs under the event loop's mutex.
+func (r *clientRequest) countOperation() {
+	if r.isLatencyMeasured() {
+		r.queue.flow.activity.measuredCount++
+	} else if r.request.Call != nil {
+		r.queue.flow.activity.unmeasuredCount.Add(1)
+	}
+}
+
+// recordDelay runs under the shard's lock.
+func (r *clientRequest) recordDelay() {
+	if delay := r.runner.getLockTime() - r.startTime - normalLatency; delay > 0 && r.cost <= maxSmallCost && r.isLatencyMeasured() {
+		r.queue.flow.activity.delay.Add(int64(delay))
+	}
+}
+
+// recordReplication counts the writes of a table that has only secondaries on the node. It runs under the shard's lock.
+func (r *shardRunner) recordReplication(message *wire.PeerMessage) {
+	if len(message.Entries) > 0 && message.Entries[0].GetKind() == wire.EntryKind_ENTRY_KIND_WRITE {
+		share := r.node.loop.shares.loadShare(id.Partition(message.Partition).GetTable())
+		share.flows[flowOrdinary].activity.unmeasuredCount.Add(1)
+	}
+}
