@@ -92,7 +92,7 @@ func TestStoppingNodeHandsOverItsPrimaries(t *testing.T) {
 	n := c.nodes[0]
 	n.heartbeat.Stopping = true
 	c.sendHeartbeat(n)
-	c.runUntil(10*time.Millisecond, "the handover is complete", func() bool { return n.response.HandoverComplete })
+	c.runUntil(maxHandoverSpread+10*time.Millisecond, "the handover is complete", func() bool { return n.response.HandoverComplete })
 	for index, info := range c.leader.listNodes().Nodes {
 		testutil.RequireValue(t, "the primary count of "+info.Name, info.PrimaryCount, min(uint32(index), 1)*15)
 	}

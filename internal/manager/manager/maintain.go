@@ -21,6 +21,8 @@ const (
 	// catchUpTimeout is how long the handover of a stopping primary waits until all other voters are caught up, so that
 	// they form a quorum at once.
 	catchUpTimeout = 3 * time.Second
+	// A stopping node's handovers are spread over handoverSpacing for each of its replicas, up to maxHandoverSpread.
+	handoverSpacing, maxHandoverSpread = 20 * time.Millisecond, time.Second
 )
 
 // maintainPartition handles a partition that has a working primary. A planned reconfiguration pauses the partition, so it
@@ -33,6 +35,7 @@ func (l *Leader) maintainPartition(p *partitionState) {
 	_, needsCopy := l.findDeficit(p)
 	l.repairs.setPriority(p, needsCopy && !p.hasLearner(), l.countComplete(p))
 	isLeaving := l.mustMovePrimary(p)
+	isHandoverDue := isLeaving && !l.postponeHandover(p)
 	isResizing := p.hasLearner() || len(p.voters) > int(p.table.info.ReplicaCount)
 	if p.task == nil && !isLeaving && !isResizing && !p.hasOutdatedSettings() {
 		return
@@ -51,7 +54,7 @@ func (l *Leader) maintainPartition(p *partitionState) {
 		t.needsStatus = !l.hasRecordedLearner(p, status)
 		t.copy.updateSilence(l.now, status)
 		t.copy.updateLoss(p.learner, status)
-		if l.startPlannedChange(p, status, isLeaving) {
+		if l.startPlannedChange(p, status, isHandoverDue) {
 			return
 		}
 	}
@@ -59,7 +62,7 @@ func (l *Leader) maintainPartition(p *partitionState) {
 	t.missingVoters = slices.DeleteFunc(t.missingVoters, func(m replicaMember) bool { return !slices.Contains(p.voters, m) })
 	isChanging := isResizing || t.needsStatus || len(t.copyingVoters) > 0 || p.hasOutdatedSettings()
 	switch {
-	case isLeaving || t.moveTarget != 0:
+	case isHandoverDue || t.moveTarget != 0:
 		l.pollPrimary(p, movePollInterval)
 	case isChanging:
 		l.pollPrimary(p, pollInterval)
@@ -124,6 +127,21 @@ func (l *Leader) mustMovePrimary(p *partitionState) bool {
 	isFast := func(m replicaMember) bool { return isWritable(m) && !l.getNode(m.node).isSlow }
 	return (c.isLeaving || c.isFull && p.hasQuorum(isWritable) || c.isSlow && p.hasQuorum(isFast)) &&
 		l.canMovePrimary(p, p.primary)
+}
+
+// postponeHandover reports whether the primary's node is stopping and it is not yet the turn of p, which is then woken.
+// If all partitions paused at once, their clients' searches would prolong every pause (journal/planned-restarts.md).
+func (l *Leader) postponeHandover(p *partitionState) bool {
+	n := l.getNode(p.primary)
+	if !n.isStopping || l.now >= n.stoppingSince+maxHandoverSpread {
+		return false
+	}
+	spacing := min(handoverSpacing, maxHandoverSpread/time.Duration(len(n.partitions)))
+	startTime := n.stoppingSince + time.Duration(slices.Index(n.partitions, p))*spacing
+	if l.now < startTime {
+		l.wakeAt(p, startTime)
+	}
+	return l.now < startTime
 }
 
 // canMovePrimary reports whether p has a quorum, and a possible primary on another node than from.
