@@ -14,6 +14,10 @@ import (
 // maxIdleBatchCapacity bounds the Frame slice that a connection keeps while it reads into its small buffer.
 const maxIdleBatchCapacity = 64
 
+// Small frames get large buffers only within the input budget divided by optionalBufferDivisor. In an overload every
+// client has a backlog, and a large buffer and its frames for each would fill a small heap (journal/overload.md).
+const optionalBufferDivisor = 16
+
 // ReadFrames passes the complete frames of each read to handle, until the connection closes. It returns the reason.
 // Only one goroutine may call it. handle must not retain the slice or the payloads. Its calls never overlap,
 // but a Poller makes them on its own goroutine.
@@ -69,7 +73,7 @@ func (r *reader) readBatch() error {
 	r.deliverFrames(frames)
 
 	busy := len(r.data) > smallBufferBytes/2
-	if nextLength <= largeBufferBytes && (busy || nextLength > smallBufferBytes) && r.acquireLargeBuffer() {
+	if nextLength <= largeBufferBytes && (busy || nextLength > smallBufferBytes) && r.acquireLargeBuffer(nextLength > smallBufferBytes) {
 		r.data = append(r.large.data[:0], remaining...)
 		return nil
 	}
@@ -117,11 +121,23 @@ func (r *reader) extendIdleDeadline() error {
 	return r.conn.socket.direct.SetReadDeadline(r.idleDeadline)
 }
 
-func (r *reader) acquireLargeBuffer() bool {
-	if budget := r.conn.inputBudget; r.large == nil && (budget == nil || budget.TryAcquire(largeBufferBytes)) {
-		r.large = acquireBuffer(largeBufferBytes)
+// acquireLargeBuffer reports whether the reader has one. isRequired is false if it would only save system calls.
+func (r *reader) acquireLargeBuffer(isRequired bool) bool {
+	if r.large != nil {
+		return true
 	}
-	return r.large != nil
+	if budget := r.conn.inputBudget; budget != nil {
+		var reservedBytes int64
+		if !isRequired {
+			reservedBytes = r.conn.limits.ClientMemoryBytes - r.conn.limits.ClientMemoryBytes/optionalBufferDivisor
+		}
+		if !budget.TryAcquire(largeBufferBytes + reservedBytes) {
+			return false
+		}
+		budget.Release(reservedBytes)
+	}
+	r.large = acquireBuffer(largeBufferBytes)
+	return true
 }
 
 func (r *reader) releaseLargeBuffer() {
