@@ -19,6 +19,9 @@ import (
 // reconnectInterval is the mean time between two attempts to reach a node.
 const reconnectInterval = 250 * time.Millisecond
 
+// redialInterval is the mean time between two dials of an assigned node, which gets primaries soon after a restart.
+const redialInterval = 80 * time.Millisecond
+
 // connector keeps the streams of one Worker.Run.
 type connector struct {
 	worker    *Worker
@@ -130,7 +133,7 @@ func (c *connector) followDirections(ctx context.Context, batch *keelsonv1.NodeB
 // maintainStream serves one node, and reconnects while the node is assigned or has not yet received the count of the
 // tasks that its last stream retired.
 func (c *connector) maintainStream(ctx context.Context, address string) {
-	const reportAttemptCount = 40
+	const reportAttemptCount = int(10 * time.Second / redialInterval)
 	for retiredCount, failureCount := 0, 0; ; {
 		if stream, err := dialStream(ctx, address, c.transport); err == nil {
 			retiredCount = c.serveStream(ctx, stream, address, retiredCount)
@@ -144,7 +147,7 @@ func (c *connector) maintainStream(ctx context.Context, address string) {
 			delete(c.maintained, address)
 		}
 		c.mutex.Unlock()
-		if !isNeeded || !wait.Sleep(ctx, reconnectInterval/2+rand.N(reconnectInterval)) {
+		if !isNeeded || !wait.Sleep(ctx, redialInterval/2+rand.N(redialInterval)) {
 			return
 		}
 	}
