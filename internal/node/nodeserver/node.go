@@ -220,7 +220,8 @@ func (n *node) servePorts(ctx context.Context) error {
 		go runTask(n.queues[queue].runTasks)
 	}
 	go runTask(func(ctx context.Context) error {
-		return transport.RunTimer(ctx, tuning.NewMemoryMonitor(n.config.getGarbageBytes()))
+		monitor := tuning.NewMemoryMonitor(n.config.getGarbageBytes(), n.config.getStoreBytes()/3, n.database.ShrinkCaches)
+		return transport.RunTimer(ctx, monitor)
 	})
 	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.handleTick) })
 	go runTask(n.hub.Run)

@@ -15,13 +15,15 @@ func ConfigureHeap(heapBytes int64) {
 }
 
 // NewMemoryMonitor returns the function of a timer, which keeps the garbage near garbageBytes and returns that of an
-// idle process.
-func NewMemoryMonitor(garbageBytes uint64) (checkMemory func() (delay time.Duration)) {
+// idle process. It passes to shrinkCaches the bytes that the caches must give up, at most maxShrinkBytes.
+func NewMemoryMonitor(garbageBytes uint64, maxShrinkBytes int64, shrinkCaches func(byteCount int64)) (checkMemory func() (delay time.Duration)) {
+	shrinker := cacheShrinker{maxBytes: maxShrinkBytes}
 	var memory idleMemoryReleaser
 	garbage := garbageLimiter{limitBytes: garbageBytes, percent: maxGarbagePercent}
 	return func() time.Duration {
 		memory.releaseIfIdle()
 		garbage.adjustPercent()
+		shrinkCaches(shrinker.adjustBytes(readHeapState()))
 		return memoryCheckInterval
 	}
 }

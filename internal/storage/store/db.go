@@ -58,6 +58,8 @@ type DB struct {
 	// signalCommit follows the queueing of a job.
 	signalCommit func()
 	workers      workerSet
+	// shrinkBytes is the latest argument of ShrinkCaches.
+	shrinkBytes, shardCount atomic.Int64
 	// shardBudget is the memory of each shard, in bytes.
 	shardBudget     atomic.Int64
 	isShortOfMemory atomic.Bool
@@ -133,6 +135,7 @@ func (db *DB) NewShard() *Shard {
 	shard := &Shard{db: db, partitions: map[id.Partition]*partitionStore{}}
 	db.shards = append(db.shards, shard)
 	db.shardBudget.Store(db.totalBudget / int64(len(db.shards)))
+	db.shardCount.Add(1)
 	return shard
 }
 
@@ -179,6 +182,9 @@ func (db *DB) RebalanceMemory() (diskBytes uint64) {
 	db.shardBudget.Store(db.totalBudget / int64(max(len(db.shards), 1)))
 	return usage.DiskBytes
 }
+
+// ShrinkCaches reduces the row caches by byteCount in all, until the next call. It does not block.
+func (db *DB) ShrinkCaches(byteCount int64) { db.shrinkBytes.Store(byteCount) }
 
 // failOnError passes a non-nil err to OnFailure, and does not return in that case.
 func (db *DB) failOnError(operation string, err error) {
