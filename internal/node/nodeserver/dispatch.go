@@ -29,9 +29,10 @@ const (
 
 // The reasons for shedding a request.
 const (
-	shedByQueue = "too many requests are queued"
-	shedByShare = "the table's large operations exceed its share of the node"
-	shedByQuota = "the table exceeds its quota"
+	shedByQueue  = "too many requests are queued"
+	shedByMemory = "too many requests are in progress for the node's memory"
+	shedByShare  = "the table's large operations exceed its share of the node"
+	shedByQuota  = "the table exceeds its quota"
 )
 
 // dispatcher is the part of an eventLoop that divides the node among tables. The loop's mutex guards what is not atomic.
@@ -56,6 +57,8 @@ type dispatchState struct {
 	// isMetered is true if the request has reserved delays that its response corrects.
 	isMetered bool
 	reserved  delays
+	// inFlightCount is the result of inFlightCounter.addRequest, or nil.
+	inFlightCount *atomic.Int64
 	// windowCost is the result of costWindow.addCost, or nil.
 	windowCost      *atomic.Int64
 	startTime, cost time.Duration
@@ -74,6 +77,9 @@ func (l *eventLoop) submitRequests(requests []*clientRequest) (shed []*clientReq
 			continue
 		}
 		queued.countOperation()
+		if queued.isLatencyMeasured() {
+			queued.inFlightCount = queued.queue.flow.inFlight.addRequest()
+		}
 		queued.runner.queue.addRequest(queued)
 		l.queuedBytes += queued.byteCount
 		l.scheduleShard(queued.runner)
@@ -104,6 +110,9 @@ func (r *clientRequest) measureRequest() usage {
 // chargeResponse replaces the reserved size of the response by its real one. It runs under the shard's lock.
 func (r *clientRequest) chargeResponse(response *wire.Response) {
 	r.recordDelay()
+	if r.inFlightCount != nil {
+		r.inFlightCount.Add(-1)
+	}
 	if !r.isMetered {
 		return
 	}
@@ -145,6 +154,8 @@ func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) (shedReaso
 	// A flow may take as much memory as it leaves free.
 	case !isSpaced && queueAge > maxQueueDelay, queue.flow.queuedBytes > l.node.config.MemoryBytes/8-l.queuedBytes:
 		return shedByQueue
+	case queue.flow.inFlight.isFull(now, l.node.config.MemoryBytes):
+		return shedByMemory
 	case quotaTime > now+maxWait:
 		return shedByQuota
 	case isSpaced && max(queueAge, queue.share.computeFlowDelay(used.cost)*time.Duration(queue.flow.queuedCount)) > maxWait:

@@ -51,6 +51,7 @@ type flow struct {
 	activity    flowActivity
 	queuedBytes int64
 	queuedCount int
+	inFlight    inFlightCounter
 	queues      [maxShardCount]*flowQueue
 }
 
