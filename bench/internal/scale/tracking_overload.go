@@ -29,4 +29,9 @@ func (b *trackingBenchmark) writeOverload(result *loadgen.Result) {
 	normalP99 := max(2*p99Before, maxP99)
 	b.writeLine("overload of %d ops/s for %v: goodput %.0f ops/s; p99 %v before it, and at most %v from %.0f s after its end",
 		b.overloadRate, end-begin, during.Throughput, p99Before, normalP99, rig.FindRecoverySeconds(result, end, normalP99))
+	var laterP99s []loadgen.Milliseconds
+	for start := end; start < min(b.duration, end+10*time.Second); start += time.Second {
+		laterP99s = append(laterP99s, result.SummarizeRange(start, start+time.Second).P99)
+	}
+	b.writeLine("p99 of each second after the overload: %v", laterP99s)
 }
