@@ -123,8 +123,10 @@ func (r *clientRequest) chargeResponse(response *wire.Response) {
 	used := requested
 	used.addResponse(response)
 	updateAverage := func(average *atomic.Int64, sample int64) { average.Add((sample - average.Load()) / sizeSmoothing) }
-	updateAverage(&queue.responseCost, int64(used.cost-requested.cost))
-	updateAverage(&queue.responseBytes, int64(used.byteCount-requested.byteCount))
+	if response.Code == wire.Code_CODE_OK {
+		updateAverage(&queue.responseCost, int64(used.cost-requested.cost))
+		updateAverage(&queue.responseBytes, int64(used.byteCount-requested.byteCount))
+	}
 	actual := queue.share.computeDelays(used)
 	now := r.runner.getLockTime()
 	queue.share.addDelays(&queue.flow.limiter, now, delays{actual.flow - r.reserved.flow, actual.quota - r.reserved.quota})
