@@ -21,8 +21,9 @@ The jobs use goroutines and an object store, so the simulator makes their calls 
 
 Damage and copies mostly aim at the default table, so it gets extents too, in keys that no client reads.
 
-The simulator found no defect of the product in 10,700 runs, most of them with a focus on these faults. The checks themselves had two: a canary's payload
-was taken for that of an earlier message, and a node may release a held log for a moment after its disk has space again.
+The simulator found no defect of the product in about 15,000 runs, half of them with a focus on these faults. The checks themselves had three: a canary's payload
+was taken for that of an earlier message, a node may release a held log for a moment after its disk has space again, and an extent that a rollback
+has lost needs no suffix file, because the backup has its rows.
 
 ## A defect that only reading found
 
@@ -52,3 +53,4 @@ as unavailable until the rebuild has its inventories and the store list, which h
 - Of two copies, the one that writes first continues, which need not be the original. The other one's schedule raises its warning.
 - An inherited object that is damaged, and not missing, is found only by `verify`. The cost of the listings on S3 was not measured.
 - A primary that is cut off can still deliver its committed effects after `pause-workflows` has returned. Their idempotency keys do not change.
+- A job does not revisit a partition that it has completed. If a forced recovery then costs it entries, their rows are lost like any other write, although the backup has them.
