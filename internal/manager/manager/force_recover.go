@@ -23,6 +23,10 @@ func (l *Leader) handleForceRecover(call *adminCall, request *keelsonv1.ForceRec
 	case p == nil:
 	case l.isRebuildStarting():
 		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+	case p.table.info.Settings.GetRestoring():
+		// The restore would not notice that a finished partition has lost rows.
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"table %q is being restored; run `keelson table drop --force`, and restore it again", p.table.info.Name)
 	case request.Source == "" || l.findNode(request.Source) != nil:
 		call.inspectReplicas(p, func() { l.recoverFromSurvivors(call, p, request) })
 	default:

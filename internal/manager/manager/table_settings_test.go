@@ -91,3 +91,14 @@ func TestChangeDuringRebuildRevertsNoSetting(t *testing.T) {
 	c.runUntilIdle()
 	c.requireSettings(true)
 }
+
+func TestForcedRecoveryOfRestoringTableIsRefused(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{
+		Name: "copy", PartitionCount: 1, Settings: &keelsonv1.TableSettings{Restoring: true},
+	}, &keelsonv1.CreateTableResponse{})
+	c.runUntilIdle()
+	c.killNodes(c.nodes[1:]...)
+	response := c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Table: "copy", Confirm: true}, nil)
+	requireText(t, response.Message, "restore it again")
+}
