@@ -213,18 +213,7 @@ func (n *node) servePorts(ctx context.Context) error {
 			n.reportResult(err)
 		}
 	}
-	go runTask(n.runSyncLoop)
-	n.loop.startThreads(running)
-	n.startLoaders(running)
-	for queue := range n.queues {
-		go runTask(n.queues[queue].runTasks)
-	}
-	go runTask(func(ctx context.Context) error {
-		monitor := tuning.NewMemoryMonitor(n.config.getGarbageBytes(), n.config.getStoreBytes()/3, n.database.ShrinkCaches)
-		return transport.RunTimer(ctx, monitor)
-	})
-	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.handleTick) })
-	go runTask(n.hub.Run)
+	n.startBackgroundTasks(running, runTask)
 	closed := make(chan struct{})
 	go runTask(func(ctx context.Context) error {
 		defer close(closed)
@@ -256,6 +245,21 @@ func (n *node) startLoaders(ctx context.Context) {
 	n.foregroundLoads.startWorkers(ctx, foregroundLoadersPerCore*n.coreCount)
 	n.backgroundLoads.startWorkers(ctx, backgroundLoadersPerCore*n.coreCount)
 	n.largeLoads.startWorkers(ctx, max(n.coreCount/coresPerLargeLoader, 1))
+}
+
+func (n *node) startBackgroundTasks(running context.Context, runTask func(func(context.Context) error)) {
+	go runTask(n.runSyncLoop)
+	n.loop.startThreads(running)
+	n.startLoaders(running)
+	for queue := range n.queues {
+		go runTask(n.queues[queue].runTasks)
+	}
+	go runTask(func(ctx context.Context) error {
+		monitor := tuning.NewMemoryMonitor(n.config.getGarbageBytes(), n.config.getStoreBytes()/3, n.database.ShrinkCaches)
+		return transport.RunTimer(ctx, monitor)
+	})
+	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.handleTick) })
+	go runTask(n.hub.Run)
 }
 
 func (n *node) handOverPrimaries(ctx context.Context) {
