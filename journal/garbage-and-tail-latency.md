@@ -38,7 +38,7 @@ are now most of the p99.
 
 **Reusing entries had a bug.** A scrub read its entry's index after its load, when the entry could belong to another partition, so a comparison could be lost.
 The tests passed, because an entry was rarely reused that soon. Overwriting each released entry failed two tests at once, and the product now always does that. The
-same check of loaded rows, peers' buffers and memtable chunks found nothing.
+same check of loaded rows, peers' buffers and memtable chunks found nothing in the product; the store's test reader keeps a loaded row after its load.
 
 **The runtime's monitor took 2% of the core.** A goroutine that a timer wakes inherits its processor's time slice, which expired long ago. The monitor then takes the
 processor during the merge's next system call, and polls every 20 µs for 50 rounds; a trace had 40 such events a second. One `Gosched` after the wake-up gave 15 to 17% fewer context
@@ -72,6 +72,43 @@ A preload filled the disk with 3.3 GB of WAL on each node, although `--log-reten
 |---|---|---|
 | Each step of a write-back waits for the whole commit queue, and each shard listed its memtables only when its turn came. One checkpoint took 31 to 42 s | All shards list theirs first, so the usual flushes do most of the work | 7 to 12 s, and 0.9 to 1.4 GB of WAL |
 | A restarted replica does not know its stable index. With the WAL above its retention, the first checkpoint therefore rewrote every log, and nothing bounded the unsynced records: 3 GB resident on a full disk | The first checkpoint ignores the retention, and rewrites wait for the sync | A simulator schedule covers the first part |
+
+## Sustained runs
+
+These are of `b8dffed`, at 10,000 ops/s a core for 10 minutes after a minute of warm-up, with 256 clients. No call failed and no answer was wrong. The 24 GB disk and the
+8 cores did not allow 5 nodes with data 20 times memory. Fewer nodes have fewer peers, which is easier, and less memory is harder. VM A was the faster of two in a short probe.
+
+| VM | Nodes | Shipments | Data at the end | CPU, µs | Read / write p99, ms | Write p99 of each minute |
+|---|---|---|---|---|---|---|
+| A | 3 | 1,000,000 | 18.4 times 300 MiB | 69.2 | 17.9 / 19.5 | 12 16 13 19 19 15 22 23 25 25 |
+| A | 4 | 750,000 | 15.1 times 240 MiB | 70.5 | 20.0 / 21.8 | 22 19 14 17 21 22 24 27 26 23 |
+| B | 4 | 750,000 | 15.3 times 240 MiB | 83.2 | 43 / 46 | 39 34 44 39 51 43 60 54 54 43 |
+
+The p99 rises in all three, and the cause is not known. Five nodes ran only for up to a minute, with `--memory 360MiB` and about 5 times as much data: 61 µs and 17 / 19 ms
+on VM B in a fast phase, and 72 to 91 µs with 50 ms to 3.7 s on three others.
+
+A minute's profile of one node of the second row, in µs an operation:
+
+| Storage: 29.2; roofline 25 | | The rest: 40.6; roofline 49 | |
+|---|---|---|---|
+| Cold reads: filters, indexes, decoding | 7.7 | Writes to clients, with their receiving on loopback | 14.4 |
+| Cold reads: `io_submit` and `io_getevents` | 5.8 | Protocol, services and encoding | 15.9 |
+| Merges | 7.0 | Socket reads and polls | 3.8 |
+| Memtables and row cache | 6.6 | WAL | 2.7 |
+| Flushes | 2.1 | Writes to peers | 1.9 |
+| | | Scheduler | 1.1 |
+| | | Collector and allocation | 0.8 |
+
+**Overload is not solved.** On VM B a restart with a cold cache and the profiler did not recover within its minute: 68% of the offered rate succeeded, at 140 µs. Each success
+had 1.6 refusals, and the collector took 13% of the CPU time.
+
+`tracking` ran for 20 minutes on VM B, at a quarter of its size: 4 one-core nodes with `--memory 2GiB`, 250 partitions, 250,000 shipments and 256 clients, which keeps the rate of a connection.
+The new build preceded the changes to merges. The two runs were 45 minutes apart, and the VM was probably slower in the second.
+
+| Build | Ops/s a core | CPU, µs | Read / write p99, ms | Write p99 of each minute |
+|---|---|---|---|---|
+| New | 12,000 | 47.3 | 10.4 / 11.7 | 15 13 13 10 9 12 9 9 9 8 8 8 8 8 10 11 15 16 16 12 |
+| 0.2.0 | 6,000 | 129 | 346 / 371, and 80 failed calls | 330 to 720 in the first six, and then 30 to 210 |
 
 ## No gain
 
