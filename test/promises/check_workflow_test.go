@@ -19,6 +19,21 @@ const maxTimeLead = 10 * time.Minute
 type committedStep struct {
 	stepEntry
 	version uint64
+	// isAhead is set if the handler has seen the wrong clocks of a cold start, as docs/time.md states.
+	isAhead bool
+}
+
+// sharesTimeBase reports whether the times of two steps are comparable. The correction of wrong clocks can move the time back
+// in two parts, because a restart first resumes a stored reading of them.
+func (s committedStep) sharesTimeBase(other committedStep) bool {
+	return s.isAhead == other.isAhead && (!s.isAhead || s.ActivationNumber == other.ActivationNumber)
+}
+
+func (r *roundRecord) decodeStep(stored item) committedStep {
+	step := committedStep{stepEntry: decodeJSON[stepEntry](stored.Value), version: stored.Version}
+	step.isAhead = time.UnixMicro(step.PartitionTime).Sub(monotonicEpoch.Add(step.Time)) > maxTimeLead &&
+		slices.ContainsFunc(r.FastColdStarts, func(span interval) bool { return span.containsTime(step.Time) })
+	return step
 }
 
 func (v violations) checkWorkflows(recorded *roundRecord) {
@@ -36,7 +51,7 @@ func (v violations) checkWorkflows(recorded *roundRecord) {
 		}
 		var steps []committedStep
 		for _, stored := range listByVersion(key, stepPrefix) {
-			step := committedStep{decodeJSON[stepEntry](stored.Value), stored.Version}
+			step := recorded.decodeStep(stored)
 			steps = append(steps, step)
 			if pair := [2]string{key.Key, step.Command.Receiver}; pair[1] != "" {
 				sent[pair] = append(sent[pair], step.Nonce)
@@ -71,10 +86,11 @@ func (v violations) checkStepChain(key *keyHistory, steps []committedStep) {
 		if step.Number != previous.Number+1 || step.PreviousNonce != previous.Nonce || step.ActivationNumber < previous.ActivationNumber {
 			v.addViolation(promiseStepChain, key, "step %+v follows %+v", step, previous)
 		}
-		if step.PartitionTime < previous.PartitionTime {
+		isComparable := previous.Number > 0 && step.sharesTimeBase(previous)
+		if isComparable && step.PartitionTime < previous.PartitionTime {
 			v.addViolation(promisePartitionTime, key, "step %+v follows %+v", step, previous)
 		}
-		if lead := time.Duration(step.PartitionTime-previous.PartitionTime)*time.Microsecond - (step.Time - previous.Time); previous.Number > 0 && lead > maxTimeLead {
+		if lead := time.Duration(step.PartitionTime-previous.PartitionTime)*time.Microsecond - (step.Time - previous.Time); isComparable && lead > maxTimeLead {
 			v.addViolation(promiseClusterTime, key, "the time of step %+v is %v ahead of that of %+v", step, lead, previous)
 		}
 		var counterVersion uint64
@@ -154,7 +170,7 @@ func (v violations) checkTimers(key *keyHistory, steps []committedStep) {
 			delay := setter.Command.TimerDelay
 			if setter.Nonce != step.Command.ID {
 				v.addViolation(promiseTimerOnce, key, "step %+v ran for a timer that had fired, moved or been cancelled", step)
-			} else if step.PartitionTime-setter.PartitionTime < delay.Microseconds() ||
+			} else if step.sharesTimeBase(setter) && step.PartitionTime-setter.PartitionTime < delay.Microseconds() ||
 				step.Time-operationStarts[setter.Command.ID] < delay-clockTolerance {
 				v.addViolation(promiseTimerNotEarly, key, "step %+v ran early for the timer of %+v", step, setter)
 			}

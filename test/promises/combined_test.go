@@ -183,7 +183,7 @@ func (f *fixture) interruptRecovery() {
 			_, err := harness.TryAdmin(f.Cluster, adminClient.SetReplicas, request)
 			f.Logf("set the replica count {%v}: %v", request, err)
 		case 5:
-			targets = listRunning(f.listServers())
+			targets, f.coldStartTime = listRunning(f.listServers()), readMonotonicClock()
 			fallthrough
 		default:
 			f.faults.CutPowerWithRandomLoss(targets...)

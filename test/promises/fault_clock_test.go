@@ -32,12 +32,13 @@ func (f *fixture) stepMostClocks(injectFaults func()) {
 			f.SetClockOffset(server, offset)
 		}
 	}
+	f.coldStartTime = maxTime
 	setOffsets()
 	f.waitUnderLoad()
 	injectFaults()
 	// A restart has ended the offset of its process.
 	setOffsets()
-	f.correctClocks()
+	f.correctClocks(offset, f.coldStartTime)
 }
 
 func (f *fixture) startWithWrongClocks() {
@@ -47,15 +48,17 @@ func (f *fixture) startWithWrongClocks() {
 			f.WipeData(member)
 		}
 	}
-	f.StartWithClockOffset(f.chooseClockOffset(), f.chooseMostServers()...)
+	offset, start := f.chooseClockOffset(), readMonotonicClock()
+	f.StartWithClockOffset(offset, f.chooseMostServers()...)
 	f.StartProcesses(f.listServers()...)
 	f.waitUnderLoad()
 	f.interruptRecovery()
-	f.correctClocks()
+	f.correctClocks(offset, start)
 }
 
 // correctClocks lets the load run on the wrong clocks, and then follows "Correct the time" in docs/time.md.
-func (f *fixture) correctClocks() {
+// coldStartTime is maxTime if a server has kept running.
+func (f *fixture) correctClocks(offset, coldStartTime time.Duration) {
 	// reportDelay lets the heartbeats carry the corrected clocks to the manager.
 	const reportDelay = 4 * time.Second
 	f.finishRebuild()
@@ -70,5 +73,8 @@ func (f *fixture) correctClocks() {
 	if step := f.GetStatus().PendingClockStepSeconds; step != 0 {
 		f.Logf("a step of %.1f s is pending", step)
 		f.runCommand("cluster", "accept-time", "--yes")
+	}
+	if offset > 0 && coldStartTime != maxTime {
+		f.load.record.FastColdStarts = append(f.load.record.FastColdStarts, interval{coldStartTime, readMonotonicClock()})
 	}
 }

@@ -49,6 +49,9 @@ var rollbackMutations = []recordMutation{
 	{"message lost after the rollback", promiseMessages, func(e *example) { e.steps[3].Command.Receiver = "other" }},
 	{"message of a step that was lost after the rollback", promiseMessages, func(e *example) { e.steps[6].Command.SendTime = e.Rollback.End + 1 }},
 	{"time follows wrong clocks", promiseClusterTime, func(e *example) { e.steps[6].PartitionTime += time.Hour.Microseconds() }},
+	{"time stays ahead after the correction", promiseClusterTime, func(e *example) {
+		e.FastColdStarts, e.steps[6].PartitionTime = []interval{{0, e.steps[6].Time}}, time.Now().Add(time.Hour).UnixMicro()
+	}},
 	{"diverged voter", promiseEqualReplicas, func(e *example) { e.register.VoterDigests["node-1"] = computeDigest(e.register.FinalItems[1:]) }},
 	{"put lost with the earlier table", promiseTableDrop, func(e *example) { e.Tables[1].Scans[0].Result.Items = nil }},
 	{"item of the earlier table", promiseTableDrop, func(e *example) { e.Tables[1].Scans[0].Result.Items = []item{{SortKey: "new"}, {SortKey: "old"}} }},

@@ -169,6 +169,8 @@ type roundRecord struct {
 	Pauses []interval
 	// FullDisks last from the filling of a disk until every key has committed again.
 	FullDisks []interval
+	// FastColdStarts last from a start of all servers, while most clocks are ahead, until the clocks' correction.
+	FastColdStarts []interval
 }
 
 // rollback is the interval whose commits a restore or a forced recovery may have undone.
