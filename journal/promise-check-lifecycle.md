@@ -88,10 +88,12 @@ Every existing test, oracle and mutant was compared with commit `ed505c6`. These
 |---|---|---|
 | `TestTablesShareTimeAndNotRequestCount` got 2,048 cheap callers instead of 64 | A scheduler that needs a deep queue to be fair | The earlier case is back and passes: one shard, 64 callers that send before each time slice. If they send only once a cycle, they get 11% of the time |
 | The wait of a get beside large pages left out the first second | Any wait before the size of a page is known | The earlier bound of 4 pages is back for one shard. With 4 shards the first wait is 7.9 pages, one for each caller, and is bounded by that |
-| `test/shardlock` accepted any log line in place of that of a failover | Traces without the start of a primary | It requires that start again, as a wake-up of the log's goroutine |
+| `test/shardlock` accepted any log line in place of that of a failover | Traces without the start of a primary | It requires that start again. The first version looked for a wake-up of the log's goroutine and was flaky, because the queue starts a new one |
+| Limits between tables now need pressure, so the victim of a flood got 32 callers instead of 1, and a wait of 6 ms instead of 2 | Any wait of a lone caller | **Still weaker, like the product.** A lone caller waits 19.6 ms in that model, and 32 wait 5.0 ms. `TestLoneCallerIsNeitherShedNorStarved` allows 25 ms |
 | `d06189a`, the transfer by a leader that hears only proxied nodes, had no test | Its removal | `TestLeaderThatHearsOnlyProxiedNodesTransfersLeadership`, with a mutant |
 
-The others are as strict as before, or follow a rule that changed on purpose: the eighth of a shared node for large pages, the pacing of merges, and `attempt-not-applied`.
+The others are as strict as before, or follow a rule that changed on purpose: the eighth of a shared node for large pages, the pacing of merges, the spread of handovers,
+the budget of running calls, and `attempt-not-applied`. The oracle of lost copies exempts only the extents of a restore.
 The three edited or affected mutants are still detected. The breakpoints of `test/heal` are stricter, since a second thread can no longer pass one. The simulator's
 read oracle accepts a cached row only if the logged horizon covers it. Its damaged progress record keeps the horizon, so only a rebuild loses one there.
 

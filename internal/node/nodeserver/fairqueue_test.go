@@ -178,6 +178,20 @@ func TestFloodLeavesCyclesShortAndTheNodeBusy(t *testing.T) {
 	}
 }
 
+// One caller exerts no pressure, so only the order of the queues protects it.
+func TestLoneCallerIsNeitherShedNorStarved(t *testing.T) {
+	const pageBytes = 4 << 20
+	for maxWait, other := range map[time.Duration]*tableLoad{
+		maxQueueDelay / 2:               {table: 2, callerCount: 2048, requestDuration: time.Microsecond, laterDuration: 9 * time.Microsecond},
+		2 * pageBytes * costPerReadByte: {table: 2, callerCount: 8, responseBytes: pageBytes},
+	} {
+		gets := &tableLoad{table: 1, callerCount: 1, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
+		runTableLoads(other, gets)
+		testutil.RequireValue(t, "the shed count of the gets", gets.shedCount, 0)
+		requireBetween(t, "the longest wait of a get", gets.maxDelay, 1, maxWait)
+	}
+}
+
 func TestRarelyUsedTableDoesNotLimitLargePages(t *testing.T) {
 	const pageBytes = 4 << 20
 	alone := &tableLoad{table: 1, callerCount: 8, responseBytes: pageBytes}
