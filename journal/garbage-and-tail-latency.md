@@ -87,6 +87,9 @@ These are of `b8dffed`, at 10,000 ops/s a core for 10 minutes after a minute of 
 The p99 rises in all three, and the cause is not known. Five nodes ran only for up to a minute, with `--memory 360MiB` and about 5 times as much data: 61 µs and 17 / 19 ms
 on VM B in a fast phase, and 72 to 91 µs with 50 ms to 3.7 s on three others.
 
+After a restart on the first row's data, by then 20 times memory, `b8dffed` had 22 / 24 ms for a minute, with the profiler. `ac2cf37`, which allows half as much garbage
+(load-budget.md), then had 24 / 27 ms for two minutes. Both took 75 to 76 µs. The later build collected every 7 to 10 s, and its peak resident size was 226 of 270 MiB.
+
 A minute's profile of one node of the second row, in µs an operation:
 
 | Storage: 29.2; roofline 25 | | The rest: 40.6; roofline 49 | |
