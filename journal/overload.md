@@ -173,3 +173,30 @@ What fills it was not found. Two guesses were wrong, and neither change was kept
 
 A long timeout lengthens the recovery, because clients keep retrying shed calls until then. Failing those earlier would turn a short overload, such as
 that after the loss of a rack, into errors. That is unchanged.
+
+## What filled the heap
+
+The same rig with 150 MiB, 900,000 shipments and a timeout of 1 s still collapsed after the garbage had fallen tenfold: 36, 11 and 14 thousand ops/s. Heap profiles
+every 3 s showed 80 MB live before an overload, under a goal of 106, and 10 to 15 collections a second during it. Each collection empties the pools, which causes more garbage.
+Without the runtime's limit the goodput was 43,000 twice, at 184 MiB resident. An overload added:
+
+| Memory | Change | Goodput with it, thousand ops/s |
+|---|---|---|
+| Up to 16 MB: a read buffer of 64 KiB, and its frames, for each client with a backlog | Only a sixteenth of the input budget serves that | 33, 28; and 28, 19 |
+| Up to 25 MB: pages and decoded blocks of running loads | Count 128 KiB for each in the load budget. **Not kept** | 9, 5, 9. The requests then piled up, and with the next two rows it capped the goodput at 27 to 29 |
+| Up to 35 MB: unanswered requests and their pages | One for each 128 KiB of memory | 29, 4; on fresh data 34, 37 |
+| | The row caches give up what the collector lacks | 41, 15; without the previous row 38, 27 |
+
+These runs were on two VMs, and most reused one directory. It grew to 25 times the memory and 3.3 reads a cold scan, so they only rank large effects.
+The final runs each began with a preload, on the faster VM, with data 20 times the cgroup:
+
+| Build | Offered for 8 s | Goodput of consecutive overloads, thousand ops/s | Recovery, s | Peak resident, MiB |
+|---|---|---|---|---|
+| Before | 120,000 | 40, 15 | 2, over 8 | 169 |
+| After | 120,000 | 52, 47, 50 | 2, 2, 2 | 153 |
+| After | 150,000 | 56, 53, 44 | 2, 2, 2 | 151 in the first two |
+
+That cluster served 35,000 ops/s without an error, and 46,000 of 50,000. In the last overload, one later second had a p99 of 24 ms, against 11 before.
+
+**The margin is small.** On the directory of 25 times the memory, the same code gave 41 and then 15 thousand, with errors for over 8 s afterwards. The slower VM gave 20 and 30
+with a recovery of 3 s; its peak was not measured.

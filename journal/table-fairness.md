@@ -1,5 +1,7 @@
 # Sharing a node among tables
 
+table-pressure.md changes when these limits apply, and planned-restarts.md continues the section on restarts.
+
 ## Problem
 
 The first design (isolation.md) had a queue for each table and paused large responses. Only one workload had been tried against it.
@@ -120,7 +122,6 @@ the new primary, whose cache is cold. The second wait was not traced further.
 
 ## What remains
 
-- Synchronous calls of one method to the same method still share one budget, until their timeout.
 - A table whose responses suddenly become large gets one burst at the old estimate.
 - The row cache and the idle activations are not divided among tables.
 - A node keeps about 2 KB for each table that it has served, also after a drop.

@@ -67,5 +67,13 @@ Finding a queue searched a slice, and each sweep visited every pool. One partiti
 ## What remains
 
 Handlers that called workflows of their own type shared one budget with them, and waited until their timeout. Budgets and waiting calls are now
-counted for each method. A method that calls itself still has the problem. Its cure is a depth in each call, which needs a field in the API and a context
-that every SDK passes on.
+counted for each method. A method that called itself on other workflows still had the problem.
+
+| Option | Why not |
+|---|---|
+| A depth in each call | It needs a field in the API, and a context that every SDK passes on. |
+| Refuse a call that has waited for 1 s at a full budget | Five slow handlers with inputs of 1 MiB would cause errors. |
+| **A call never waits for running calls; at a memory limit it is refused** | |
+
+The limit on waiting calls already bounds their inputs, and a new one of 64 MiB their states. The client retries a refusal, which would be the same deadlock, so it is final once
+the method has made no progress for 2 s. A true cycle, in which a workflow waits for a call to itself, still ends only at its timeout.
