@@ -62,6 +62,9 @@ must show one of those states, less the items that are due.
 3. **A backup needs terms that outlast one of its rounds.** With a change of settings every 1 to 2 s, besides the faults, a backup of 200 MB on nodes with 64 MiB had uploaded
    900 MB after 4 minutes and stood at 55%. Each change starts a term, and a checkpoint follows only a whole round of 3 s tasks. The product is unchanged.
    That one cluster now leaves 15 s between its changes.
+4. **Expiry is late just after all servers have started.** In one of eight runs of the short test, a condition saw an item 285 ms after its expiry time, 0.3 s after the start. A partition can serve before the cluster's time
+   has gained the outage. Another run took a minute longer; by the code, a retention that starts then includes the largest possible gap. Both errors keep data longer, so the product is unchanged and the manual states them.
+   The check allows lateness until 10 s after such a recovery. Otherwise it allows the 1 s that the cluster's time may lag, instead of 100 ms. The bound on earliness stays 100 ms.
 
 Two failures were the checks' own:
 

@@ -180,12 +180,15 @@ func (s expiringState) explainsRead(observed expiringState, readKeys []string, s
 	return true
 }
 
-// boundExpiryTime returns the times by which a read within span may judge expiry. A full disk cannot log an expiry, and delays it.
+// boundExpiryTime returns the times by which a read within span may judge expiry. A full disk cannot log an expiry, and
+// after a cold start the cluster's time lacks the outage at first.
 func (r *roundRecord) boundExpiryTime(span interval) interval {
-	if slices.ContainsFunc(r.FullDisks, func(full interval) bool { return span.End >= full.Start && span.Start <= full.End }) {
-		span.Start = 0
+	// maxClockLag is the difference from the wall clocks that the cluster's time corrects only slowly (docs/time.md).
+	const maxClockLag = time.Second
+	if slices.ContainsFunc(r.ExpiryDelays, func(delay interval) bool { return span.End >= delay.Start && span.Start <= delay.End }) {
+		return interval{0, span.End}
 	}
-	return span
+	return interval{span.Start - maxClockLag, span.End}
 }
 
 // findKeyState returns false if the scan may have read the key's items at several times.

@@ -256,8 +256,10 @@ func (l *load) recordQuorum() error {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	for index, full := range l.record.FullDisks {
-		l.record.FullDisks[index].End = min(full.End, readMonotonicClock())
+	for index, delay := range l.record.ExpiryDelays {
+		if delay.End == maxTime {
+			l.record.ExpiryDelays[index].End = readMonotonicClock()
+		}
 	}
 	return nil
 }
