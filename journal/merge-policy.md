@@ -35,15 +35,31 @@ before a cold one. The price is near the physical one: a read takes about 20 µs
 At equal reads it writes about a tenth less than the best fixed rule. One merge of the base run more or less changes a cell by 0.3, so that is barely above
 the noise. The clear gain is where shipments go quiet: 1.15 reads at 2.0 bytes, against 1.11 at 2.8 with the busy rule (one seed). Gets cause no early merge at all.
 
-Five one-core nodes at 30,000 ops/s, 3 minutes after 2 of warm-up, **one run each**. The second ran after the first on the same directory, so it had 13% more data:
+Five one-core nodes on an 8-core machine ran `tracking-large` at 25,000 ops/s, on 600,000 shipments in 100 partitions. Each of three alternating runs
+had a fresh preload, 2 minutes of warm-up and 4 of measurement. The machine's speed varied more than the policies' CPU time differs.
 
-| Policy | Reads a cold scan | Written for a byte | Disk reads an operation | CPU, µs |
-|---|---|---|---|---|
-| By reads | 1.77 | 2.96 | 0.52 | 106 |
-| Fixed rules | 2.47 | 2.48 | 0.66 | 119 |
+| Policy | Reads a cold scan | Written for a byte | Disk reads an operation | CPU, µs | Storage's share |
+|---|---|---|---|---|---|
+| Fixed rules | 1.89, 1.91, 1.90 | 1.93, 1.98, 2.00 | 0.53 | 118, 100, 102 | 35%, 34%, 34% |
+| By reads | 1.67, 1.67, 1.67 | 2.38, 2.38, 2.43 | 0.50 | 93, 107, 97 | 33%, 34%, 35% |
 
-So the goal for scans costs a fifth more writing than the busy rule. The counts are in memory. After a restart the base run needs about three minutes
+At 30,000 ops/s, where the busy rule applied, one run each gave 2.47 reads at 2.48 bytes, against 1.77 at 2.96. The first had 13% more data.
+
+So the goal for scans costs a fifth more writing, and storage's CPU time is unchanged. The counts are in memory. After a restart the base run needs about three minutes
 of this load to earn its merge, so a shorter run shows too many reads and too few writes.
+
+The other workloads then ran one after another on one such cluster, for 4 minutes each. They meet the goal for scans and **miss that for writes**. The
+rows of a request ID count as written bytes, but not as bytes of the user.
+
+| Workload | Reads a cold scan | Written for a byte | Disk reads an operation | CPU, µs | Indexes and filters |
+|---|---|---|---|---|---|
+| `tracking-large` | 1.65 | 2.35 | 0.50 | 118 | 0.31% |
+| with `--conditional` | 1.73 | 3.73 | 0.53 | 126 | 0.38% |
+| `tracking-cold` | 1.73 | 3.46 | 0.73 | 129 | 0.38% |
+| with `--conditional` | 1.80 | 3.68 | 0.76 | 138 | 0.45% |
+
+**What these runs hid.** All were at 6,000 ops/s a core or less. At 10,000 the merges for reads asked for more than the paced rate and displaced those for size, and
+the nodes overloaded after three minutes. Merges for reads now wait while more than 16 partitions await a review.
 
 ## The cost of a merge and of a read
 
