@@ -51,6 +51,9 @@ type operation struct {
 	throttleTime  time.Time
 	// lastFailure explains the latest failed attempt in a timeout error.
 	lastFailure error
+	// managerFailure takes its place if a node has said why the manager is unavailable. Later attempts may only have met
+	// a dead node, or the deadline.
+	managerFailure error
 
 	get           keelsonv1.GetRequest
 	getResponse   keelsonv1.GetResponse
@@ -245,6 +248,9 @@ func (o *operation) selectServer() *peer {
 // handleFailure acts on a response with a code other than CODE_OK.
 func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 	o.lastFailure = describeResponse(target, &o.response)
+	if o.request.Admin != nil && o.response.Code == wire.Code_CODE_UNAVAILABLE {
+		o.managerFailure = o.lastFailure
+	}
 	action := o.retry.HandleResponse(&o.response, o.cluster.getLocalTime(time.Now()))
 	if o.response.Code == wire.Code_CODE_CLOCK_SKEW {
 		o.saveClockCorrection()
@@ -295,7 +301,9 @@ func (o *operation) makeInterruptionError() error {
 		failure.cause = context.Canceled
 	}
 	failure.Message = failure.cause.Error()
-	if o.lastFailure != nil {
+	if o.managerFailure != nil {
+		failure.Message += "; last answer: " + o.managerFailure.Error()
+	} else if o.lastFailure != nil {
 		failure.Message += "; last attempt: " + o.lastFailure.Error()
 	}
 	return failure

@@ -43,3 +43,6 @@ One failed call had left its panel empty, which read as "None in progress", and 
 The plots had shown one node's `/metrics`; they now use the leader's sum of all nodes, which deleted the parser of the Prometheus format.
 
 Against the earlier page, the six new or extended browser tests that were run failed, and they pass now. The tests with 100 and 1,000 nodes use synthetic responses in a real browser.
+
+The test of a missing leader then failed in one full run of three. A timeout named the last attempt, and that was usually one that the deadline had cut short, or a dial of a dead node:
+three of four calls blamed a node. The client now keeps a node's answer about the manager for that message.

@@ -132,3 +132,13 @@ func TestMistypedMemberChangesAreRefused(t *testing.T) {
 	runCommand(t, cluster, "manager", "remove", added.Address, "--yes")
 	waitForVoters(cluster, members)
 }
+
+func TestStatusWithoutLeaderBlamesNoNode(t *testing.T) {
+	cluster := startCluster(t, harness.Options{})
+	cluster.Kill(append(cluster.ListManagers(), cluster.ListNodes()[0])...)
+	for range 2 {
+		if _, err := cluster.RunCommand(t.Context(), "status", "--timeout", "8s"); err == nil || !strings.Contains(err.Error(), "no manager leader") {
+			t.Fatalf("status returned %v, expected an error that names the missing leader", err)
+		}
+	}
+}
