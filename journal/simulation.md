@@ -231,3 +231,10 @@ This is the first sample of 500,000 without a violation. It bounds the rate at a
 Cached log entries were made reusable to save garbage. A scrub read its entry's index only when its snapshot had been hashed, and by then the entry could be another.
 Usually the primary ignored that digest, so the secondary was not compared. In one of about 96,000 seeds the other entry was a later scrub, and an intact replica was
 declared diverged. A released entry is now zeroed, which makes such a use fail in every run.
+
+## Samples with expiry, backups and settings
+
+| Commit | Seeds, and with outages only | Violations |
+|---|---|---|
+| `ac2cf37` | 75,000; 30,000 | 4: the oracle wanted a saved suffix for a restore's extent. They pass with the exemption of `3992d8e` |
+| `8a74cde` | 102,000; 30,000 | 1: after a manager rebuild, a partition of which no replica had answered did not count as lacking the table's settings. Fixed |

@@ -45,7 +45,7 @@ func (l *Leader) addTable(encoded *wire.TableRecord) *table {
 	for index := range t.partitions {
 		p := &t.partitions[index]
 		*p = partitionState{partitionRecord: partitionRecord{change: noChange}, id: id.MakePartition(id.Table(t.info.Id), uint32(index)), table: t}
-		p.setHealth(health{state: keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM, isUnderReplicated: true})
+		p.setHealth(health{state: keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM, isUnderReplicated: true, isUpdating: p.hasOutdatedSettings()})
 	}
 	l.tablesByID[id.Table(t.info.Id)] = t
 	l.tables = append(l.tables, t)

@@ -102,3 +102,9 @@ func TestForcedRecoveryOfRestoringTableIsRefused(t *testing.T) {
 	response := c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Table: "copy", Confirm: true}, nil)
 	requireText(t, response.Message, "restore it again")
 }
+
+func TestPartitionsThatRebuildHasNotFoundCountAsUpdating(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.leader.discoverTable(&wire.Table{Id: 7, Name: "found", PartitionCount: 4, ReplicaCount: 3, Revision: 2, SettingsRevision: 2})
+	testutil.RequireValue(t, "the updating count", c.leader.findTable("found").describeTable().PartitionsUpdating, 4)
+}
