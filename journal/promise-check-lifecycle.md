@@ -119,3 +119,21 @@ A sixth ran `keelson verify --rate 1500 --keys 64 --workflows 16`, `keelson benc
 
 No node logged damage, a divergence or a quarantine, and no operator acted. About half of the tracking calls failed for 20 s after two of the outages, which is the documented wait for
 the erased store and for the missing server. 4,300 failed on the limited disk, and 42 in the two consecutive outages. The other outages ended within the calls' timeout of 5 s.
+
+## The last run
+
+It ran every scenario at commit `1862c42` with new seeds, about six clusters at a time, on 32 cores whose load average was 110 to 145. No record had a violation.
+
+| Run | Scenarios | Operations, steps | Unknown outcomes | Longest recovery | Result |
+|---|---|---|---|---|---|
+| The single scenarios and the 12 earlier combined clusters | 127 | 1,389,299, 456,052 | 120,516 | 20.8 s | passed |
+| The 6 lifecycle clusters | 44 | 483,573, 147,291 | 50,237 | 20.5 s | 5 passed, **1 failed** |
+| Busy nodes: plaintext, TLS, disk faults | 24 | 837,260, 28,790 | 62,501 | 23.8 s | passed |
+
+The lifecycle clusters made 257 backups, 87 restores (24 of restored tables), 28 imports, 254 table scans, 111 pauses and 1,373 purges.
+
+`LifecycleWithRecoveries` failed in the eighth of its nine scenarios, because no backup succeeded for 4 minutes. Since `f116b15`, a table that was rolled back refuses a repository with a backup that it
+does not know, and its error asks for `backup create --full`. The test only repeated the plain command. With a test that follows the error, the same binary passed all nine scenarios, each on a cluster of its own:
+117,941 operations, 9 such refusals, 50 restores and no violation. That change of the test is not in `1862c42`.
+
+Two product changes came after this run: `b1df2ac`, the text of an admin call's timeout, and `8f19e5c`, the count of partitions that lack a table's settings during a rebuild.
