@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -55,6 +56,11 @@ func (f *fixture) createBackup(l *load, random *rand.Rand, table string) *backup
 		output, err := f.tryCommand(arguments...)
 		backup.End = readMonotonicClock()
 		backup.ID, _ = decodeJSON[struct{ Job map[string]any }]([]byte(output)).Job["backup_id"].(string)
+		if err != nil && f.combined.lifecycle == restoresAfterFaults && strings.Contains(err.Error(), "which this table did not create") {
+			// A table that was rolled back has forgotten its newest backup. The error names this remedy.
+			f.Logf("take the repository over after: %v", err)
+			arguments = append(arguments, "--full")
+		}
 		return err
 	}) {
 		return nil
