@@ -23,7 +23,8 @@ var (
 	// format1Release is release 0.1.0.
 	format1Release = release{"e5c68b16dab7cc50ef51c515b9bab09d9ed6c94f", "UPGRADE_RELEASED_BINARY"}
 	format2Release = release{"2f99de75925d008e173fc01a5dd0b8d6e388b3ae", "UPGRADE_FORMAT_2_BINARY"}
-	releases       = []release{format1Release, format2Release}
+	format3Release = release{"2d6563ac0218f17ca15a077b37a5346eb405d182", "UPGRADE_FORMAT_3_BINARY"}
+	releases       = []release{format1Release, format2Release, format3Release}
 )
 
 // MainWithRelease is Main for tests that also run earlier releases.
@@ -65,7 +66,7 @@ mv "$2.$$" "$2"`
 func (r release) getBinary(t testing.TB) string {
 	path := os.Getenv(r.binaryVariable)
 	if path == "" {
-		t.Skipf("this source tree has no Git history with commit %s", r.commit)
+		RequireFeature(t, "the Git history", fmt.Errorf("commit %s is missing", r.commit))
 	}
 	return path
 }
@@ -75,6 +76,9 @@ func GetReleasedBinary(t testing.TB) string { return format1Release.getBinary(t)
 
 // GetFormat2Binary returns the executable of release 0.2.0. It requires MainWithRelease.
 func GetFormat2Binary(t testing.TB) string { return format2Release.getBinary(t) }
+
+// GetFormat3Binary returns the executable of release 0.3.0. It requires MainWithRelease.
+func GetFormat3Binary(t testing.TB) string { return format3Release.getBinary(t) }
 
 // findBinaryIndex returns the index of the keelson executable in Argv.
 func (p *Process) findBinaryIndex() int {

@@ -15,7 +15,7 @@ import (
 
 const timeout = harness.RecoveryTimeout
 
-// fixture is a cluster that release 0.1.0 has created.
+// fixture is a cluster that an earlier release has created.
 type fixture struct {
 	*harness.Cluster
 	t                    *testing.T
@@ -23,7 +23,11 @@ type fixture struct {
 }
 
 func startReleasedCluster(t *testing.T, workerCount int) *fixture {
-	f := &fixture{t: t, oldBinary: harness.GetReleasedBinary(t), newBinary: harness.GetBinary()}
+	return startCluster(t, harness.GetReleasedBinary(t), workerCount)
+}
+
+func startCluster(t *testing.T, oldBinary string, workerCount int) *fixture {
+	f := &fixture{t: t, oldBinary: oldBinary, newBinary: harness.GetBinary()}
 	f.Cluster = harness.Start(t, harness.Options{
 		Shape: devcluster.Shape{ManagerCount: 3, NodeCount: 4, WorkerCount: workerCount, PartitionCount: 4},
 		Configure: func(spec *devcluster.Spec) {
@@ -71,15 +75,20 @@ func (f *fixture) finalizeUpgrade() error {
 }
 
 func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
+	testRollingUpgrade(t, harness.GetReleasedBinary(t), 1, "reads version 1")
+}
+
+// testRollingUpgrade takes the old release's cluster version, and the end of its refusal of a newer directory.
+func testRollingUpgrade(t *testing.T, oldBinary string, oldVersion uint32, expectedRefusal string) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3)
+	f := startCluster(t, oldBinary, 3)
 	workers, servers := f.ListWorkers()[:2], slices.Concat(f.ListManagers(), f.ListNodes())
 	billing := startHeldBilling(f, f.ListWorkers()[2])
 	load := f.StartLoad(verify.Options{Rate: 300})
 
 	f.rollBinary(load, f.newBinary, slices.Concat(servers, workers[:1])...)
 	f.WaitForStatus(timeout, "the status warns of the open upgrade", func(status *keelsonv1.GetStatusResponse) bool {
-		return status.ClusterVersion == 1 && strings.Contains(strings.Join(status.Warnings, " "), "finalize-upgrade")
+		return status.ClusterVersion == oldVersion && strings.Contains(strings.Join(status.Warnings, " "), "finalize-upgrade")
 	})
 	billing.addWork()
 	f.rollBinary(load, f.oldBinary, slices.Concat(workers[:1], f.ListNodes(), f.ListManagers())...)
@@ -88,7 +97,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 	// The other order: nodes first. One worker keeps the old release throughout.
 	f.rollBinary(load, f.newBinary, slices.Concat(f.ListNodes(), f.ListManagers(), workers[:1])...)
 	testutil.RequireNoError(t, f.finalizeUpgrade())
-	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 3)
+	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 4)
 	load.WaitForProgress()
 	f.Restart(servers...)
 	load.WaitForProgress()
@@ -100,7 +109,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 		process.InstallBinary(f.oldBinary)
 		f.StartProcesses(process)
 		process.AllowExit()
-		f.WaitForLogText(timeout, process, "has format version 3, and this release reads version 1")
+		f.WaitForLogText(timeout, process, "has format version 4, and this release "+expectedRefusal)
 	}
 }
 

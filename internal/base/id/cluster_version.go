@@ -11,8 +11,10 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 stores the applied data as runs instead of Pebble.
 	ClusterVersion3 ClusterVersion = 3
+	// ClusterVersion4 is that of release 0.4.0.
+	ClusterVersion4 ClusterVersion = 4
 
-	NewestClusterVersion = ClusterVersion3
+	NewestClusterVersion = ClusterVersion4
 )
 
 // DecodeClusterVersion returns the version in a protobuf field. Release 0.1.0 sets no such field.
