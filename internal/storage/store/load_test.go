@@ -99,29 +99,32 @@ func (r *loadRun) startEvent() {
 	limit := 1 + r.random.IntN(40)
 	r.runningCount++
 	r.reader.startEvent(func() bool {
-		state := r.model.getState()
-		for _, key := range readKeys {
-			value, found, isLoaded := r.reader.loader.TryGet(key, nil)
-			if !isLoaded {
-				return false
-			}
-			if expected, exists := state.getValue(key); found != exists || string(value) != expected {
-				r.t.Fatalf("TryGet(%x) returned %x and %v, expected %x and %v", key, value, found, expected, exists)
-			}
-		}
-		var rows partition.Batch
-		rowCount := 0
-		isLoaded := r.reader.loader.TryScan(query, func(key, value []byte) bool {
-			rows.Put(key, value)
-			rowCount++
-			return rowCount < limit
-		})
-		if isLoaded {
-			r.runningCount--
-			r.checkRows(rows, state, query, limit)
-		}
-		return isLoaded
+		return r.checkGet(readKeys[0]) && r.checkGet(readKeys[1]) && r.finishScan(query, limit)
 	})
+}
+
+func (r *loadRun) checkGet(key []byte) (isLoaded bool) {
+	value, found, isLoaded := r.reader.loader.TryGet(key, nil)
+	if expected, exists := r.model.getState().getValue(key); isLoaded && (found != exists || string(value) != expected) {
+		r.t.Fatalf("TryGet(%x) returned %x and %v, expected %x and %v", key, value, found, expected, exists)
+	}
+	return isLoaded
+}
+
+// finishScan checks the first limit rows of query and ends the event, if they are loaded.
+func (r *loadRun) finishScan(query partition.Query, limit int) (isLoaded bool) {
+	var rows partition.Batch
+	rowCount := 0
+	isLoaded = r.reader.loader.TryScan(query, func(key, value []byte) bool {
+		rows.Put(key, value)
+		rowCount++
+		return rowCount < limit
+	})
+	if isLoaded {
+		r.runningCount--
+		r.checkRows(rows, r.model.getState(), query, limit)
+	}
+	return isLoaded
 }
 
 func (r *loadRun) checkRows(rows partition.Batch, state modelState, query partition.Query, limit int) {
@@ -171,6 +174,13 @@ func (r *loadRun) advanceLoads() {
 	}
 }
 
+func (r *loadRun) finishLoads() {
+	for len(r.reader.loads)+len(r.readLoads)+len(r.snapshotChecks) > 0 {
+		r.advanceLoads()
+	}
+	testutil.RequireValue(r.t, "the number of unfinished events", r.runningCount, 0)
+}
+
 func TestLoadsThatOverlapWritesMatchModel(t *testing.T) {
 	runOverlappingLoads(t, loading.DefaultBudgetBytes)
 }
@@ -200,10 +210,7 @@ func runOverlappingLoads(t *testing.T, budgetBytes int) {
 			runBackgroundWork(db, random)
 			r.advanceLoads()
 		}
-		for len(r.reader.loads)+len(r.readLoads)+len(r.snapshotChecks) > 0 {
-			r.advanceLoads()
-		}
-		testutil.RequireValue(t, "the number of unfinished events", r.runningCount, 0)
+		r.finishLoads()
 		testutil.RequireValue(t, "the used bytes of the budget", budget.GetUsedBytes(), 0)
 		testutil.RequireNoError(t, db.Close())
 	})

@@ -64,8 +64,13 @@ func (p *partitionStore) BeginRead(query *partition.Query) partition.Read {
 	return &read
 }
 
-// copyRows returns false if the copy would take too long. Puts hide whatever is below them, so the query ends at the
-// latest where they alone reach its limit.
+// isPresent is false for a delete and for an expired item. Both hide older rows, and neither counts towards a limit.
+func (r *layeredRead) isPresent(row *partition.Mutation) bool {
+	return row.Operation == partition.OperationPut && !r.horizon.CoversRow(row.Key, row.Value)
+}
+
+// copyRows returns false if the copy would take too long. The memtable hides whatever is below it, so the query ends at
+// the latest where its present rows alone reach the limit.
 func (r *layeredRead) copyRows(table *memtable) (isCopied bool) {
 	if len(table.unordered) > maxOrderedRows || canContainSessions(r.query.Range) {
 		return false
@@ -80,7 +85,7 @@ func (r *layeredRead) copyRows(table *memtable) (isCopied bool) {
 		if isCopied = rowCount <= maxCopiedRows && (rowCount == 1 || len(r.copied)+len(row.Value) <= maxCopiedBytes); !isCopied {
 			return false
 		}
-		if row.Operation == partition.OperationDelete {
+		if !r.isPresent(&row) {
 			r.copied.Delete(row.Key)
 			return true
 		}
@@ -121,10 +126,7 @@ func (r *layeredRead) mergeRows(rows *partition.Rows, pending *[]partition.DiskR
 		if err == nil && len(*pending) > pendingCount && r.admitReads(rows, (*pending)[pendingCount:]) {
 			return partition.StepPending, nil
 		}
-		if row != nil && r.horizon.CoversRow(row.Key, row.Value) {
-			continue
-		}
-		if row == nil || row.Operation == partition.OperationPut && !rows.AddRow(r.query, row.Key, row.Value) {
+		if row == nil || r.isPresent(row) && !rows.AddRow(r.query, row.Key, row.Value) {
 			*pending = (*pending)[:pendingCount]
 			r.closeMerge()
 			return partition.StepDone, err
