@@ -180,8 +180,8 @@ func (s expiringState) explainsRead(observed expiringState, readKeys []string, s
 	return true
 }
 
-// boundExpiryTime returns the times by which a read within span may judge expiry. A full disk cannot log an expiry, and
-// after a cold start the cluster's time lacks the outage at first.
+// boundExpiryTime returns the times by which a read within span may judge expiry.
+// After a cold start the cluster's time lacks the outage at first.
 func (r *roundRecord) boundExpiryTime(span interval) interval {
 	// maxClockLag is the difference from the wall clocks that the cluster's time corrects only slowly (docs/time.md).
 	const maxClockLag = time.Second

@@ -194,7 +194,6 @@ func (f *fixture) rebuildManager() {
 func (f *fixture) fillDisks() {
 	full := f.chooseVoters()[:2]
 	f.Logf("fill the disks of %v", full)
-	f.load.record.ExpiryDelays = append(f.load.record.ExpiryDelays, interval{readMonotonicClock(), maxTime})
 	for _, node := range full {
 		node.Disk.SetFull(true)
 	}

@@ -256,11 +256,6 @@ func (l *load) recordQuorum() error {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
-	for index, delay := range l.record.ExpiryDelays {
-		if delay.End == maxTime {
-			l.record.ExpiryDelays[index].End = readMonotonicClock()
-		}
-	}
 	return nil
 }
 

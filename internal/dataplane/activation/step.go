@@ -1,11 +1,13 @@
 package activation
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -75,15 +77,20 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 	} else if s.answerDuplicate(workflow, step.call) {
 		return
 	}
+	if step.reads != nil && step.reads.GetRefusal() != nil {
+		s.refuseStep(step, step.reads.GetRefusal())
+		return
+	}
 	var failure *wire.Response
-	if step.reads != nil && step.reads.IsStale(workflow.primary.Primary) {
+	evaluationTime := workflow.primary.GetExpiryTime()
+	if step.reads != nil && step.reads.IsStale(workflow.primary.Primary, evaluationTime) {
 		// The work stays queued, so the step runs again.
 		s.stats.Conflicts++
 		if step.call != nil {
 			step.call.conflictCount++
 			if step.call.conflictCount == maxConflicts {
 				s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_OVERLOADED,
-					fmt.Sprintf("other writes changed the items that the step read, in each of %d attempts", maxConflicts)))
+					fmt.Sprintf("other writes or expiry changed the items that the step read, in each of %d attempts", maxConflicts)))
 			}
 		}
 		return
@@ -95,7 +102,11 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 	} else if step.call != nil && step.call.isReadOnly && hasChanges(result) {
 		failure = kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, fmt.Sprintf("method %q changes the workflow, so its call requires a "+
 			"requestId on the HTTP port, because a resent request would be applied twice", step.method))
-	} else if err := s.commitStep(step, result); err != nil {
+	} else if err := s.commitStep(step, result, evaluationTime); err != nil {
+		if refusal, isRefused := errors.AsType[*partition.LoadError](err); isRefused {
+			s.refuseStep(step, refusal)
+			return
+		}
 		failure = kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error())
 	}
 	switch {
@@ -112,13 +123,25 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 	}
 }
 
+// refuseStep discards a result without a failure of the workflow. A client's call gets refusal. Other work stays queued,
+// and runs again after sweepInterval.
+func (s *Service) refuseStep(step *task, refusal *partition.LoadError) {
+	workflow := step.instance
+	if step.call != nil && step.call.stepRequestID == 0 {
+		s.popCall(workflow).respond(kv.MakeError(refusal.Code, refusal.Message))
+		return
+	}
+	resume := s.suspendInstance(workflow)
+	s.deferWork(workflow.primary, sweepInterval, func() { resume(true) })
+}
+
 func hasChanges(result *keelsonv1.TaskResult) bool {
 	return result.State != nil || len(result.Mutations)+len(result.Timers)+len(result.Effects) > 0 ||
 		result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE
 }
 
 // commitStep proposes the step as one log entry. If it returns an error, it has changed nothing.
-func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
+func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult, evaluationTime id.Time) error {
 	workflow := step.instance
 	primary := step.instance.primary
 	changed := hasChanges(result)
@@ -129,7 +152,9 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 		return makeEndedError(workflow)
 	}
 	if len(result.Conditions)+len(result.Mutations) > 0 {
-		if _, err := s.config.Items.EvaluateChanges(primary.Primary, batch, workflow.key.workflowID, result.Conditions, result.Mutations); err != nil {
+		_, err := s.config.Items.EvaluateChanges(primary.Primary, evaluationTime, batch,
+			workflow.key.workflowID, result.Conditions, result.Mutations)
+		if err != nil {
 			return err
 		}
 	}

@@ -21,6 +21,7 @@ func (s *Service) RequireDiscard(primary partition.Primary, discarded keys.Range
 
 // PrepareDiscard extends batch, which deletes discarded and must be the next one that the primary proposes.
 func (s *Service) PrepareDiscard(primary partition.Primary, discarded keys.RangeSet, batch *partition.Batch) {
+	s.markDiscardedReads(discarded)
 	if !affectsSessions(primary, discarded) {
 		return
 	}

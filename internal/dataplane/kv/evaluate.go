@@ -11,25 +11,54 @@ import (
 
 // EvaluateChanges checks validated conditions against the primary's applied and uncommitted state, and appends the results
 // of the mutations to batch, which must be the next one that the primary proposes. It returns the value of each
-// increment. An error is a failed precondition; batch is then unchanged. RequireChanges must have succeeded.
+// increment. RequireChanges must have succeeded, and evaluationTime is the event's result of GetExpiryTime.
 // It may propose an expiry entry, so nothing in batch may depend on GetNextVersion yet.
-func (s *Service) EvaluateChanges(primary partition.Primary, batch *partition.Batch, partitionKey string,
-	conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
+//
+// After an error batch is unchanged. A *partition.LoadError refuses this attempt, and must not be recorded as the result of
+// the operation. Any other error is a failed precondition.
+func (s *Service) EvaluateChanges(primary partition.Primary, evaluationTime id.Time, batch *partition.Batch,
+	partitionKey string, conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
 ) (counters []int64, err error) {
-	if HasExpiry(mutations) && primary.GetClusterVersion() < id.ClusterVersion3 {
-		return nil, ErrExpiryUnsupported
+	if HasExpiry(mutations) {
+		if primary.GetClusterVersion() < id.ClusterVersion3 {
+			return nil, ErrExpiryUnsupported
+		}
+		mutations = replaceDuePuts(mutations, evaluationTime)
 	}
+	expiry := expiryCheck{primary: primary, evaluationTime: evaluationTime}
+	version := primary.GetNextVersion()
+	result, counters, err := s.appendChanges(&expiry, *batch, partitionKey, conditions, mutations)
+	if expiry.hasExpiredItem && primary.GetNextVersion() != version {
+		// An expiry entry has taken the version.
+		result, counters, err = s.appendChanges(&expiry, *batch, partitionKey, conditions, mutations)
+	}
+	if expiry.refusal != nil {
+		return nil, expiry.refusal
+	}
+	if err != nil {
+		return nil, err
+	}
+	*batch = result
+	if len(s.readSets) > 0 {
+		s.markStaleReads(primary.GetID().GetTable(), partitionKey, mutations)
+	}
+	return counters, nil
+}
+
+func (s *Service) appendChanges(expiry *expiryCheck, result partition.Batch, partitionKey string,
+	conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
+) (_ partition.Batch, counters []int64, err error) {
+	primary := expiry.primary
 	header := partition.ItemHeader{Version: primary.GetNextVersion()}
 	table := primary.GetID().GetTable()
 	for _, condition := range conditions {
-		stored, _ := getItemSummary(primary, s.makeItemKey(table, partitionKey, condition.GetSortKey()))
+		stored, _ := getItemSummary(expiry, s.makeItemKey(table, partitionKey, condition.GetSortKey()))
 		if version := stored.Version; version != condition.GetVersion() {
-			return nil, fmt.Errorf("condition failed: sort key %q has version %d, expected %d",
+			return nil, nil, fmt.Errorf("condition failed: sort key %q has version %d, expected %d",
 				condition.GetSortKey(), version, condition.GetVersion())
 		}
 	}
 	var headerBuffer [partition.MaxItemHeaderBytes]byte
-	result := *batch
 	for index, mutation := range mutations {
 		key := s.makeItemKey(table, partitionKey, getSortKey(mutation))
 		switch operation := mutation.GetOperation().(type) {
@@ -39,10 +68,10 @@ func (s *Service) EvaluateChanges(primary partition.Primary, batch *partition.Ba
 		case *keelsonv1.Mutation_Delete:
 			result.Delete(key)
 		case *keelsonv1.Mutation_Increment:
-			stored, value := getItemSummary(primary, key)
+			stored, value := getItemSummary(expiry, key)
 			counter, err := evaluateIncrement(value, stored.Version != 0, operation.Increment, mutations[:index], counters)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			var digits [20]byte
 			header.ExpireTime = computeCounterExpiry(primary, stored, mutations[:index+1])
@@ -50,15 +79,7 @@ func (s *Service) EvaluateChanges(primary partition.Primary, batch *partition.Ba
 			counters = append(counters, counter)
 		}
 	}
-	if len(conditions)+len(counters) > 0 && primary.GetNextVersion() != header.Version {
-		// An expiry entry has taken the version.
-		return s.EvaluateChanges(primary, batch, partitionKey, conditions, mutations)
-	}
-	*batch = result
-	if len(s.readSets) > 0 {
-		s.markStaleReads(table, partitionKey, mutations)
-	}
-	return counters, nil
+	return result, counters, nil
 }
 
 // evaluateIncrement returns the counter's new value. value and exists describe the stored item, earlier holds the

@@ -38,9 +38,8 @@ type pageBuffer struct {
 	// If maxHeldBytes is not 0, a page that exceeds it is abandoned, and isOversized is set.
 	maxHeldBytes int
 	isOversized  bool
-	// Unless expiring is nil, the page omits the items for which ExpireItem is true there, and sets hasExpiredItem.
-	expiring                           partition.Primary
-	stopsAtExpiredItem, hasExpiredItem bool
+	// expiry selects the items that the page omits. A reader of committed state stops at the first.
+	expiry *expiryCheck
 	// spare may be nil.
 	spare *partition.SpareBuffer
 	visit func(key, stored []byte) bool
@@ -57,7 +56,7 @@ func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *
 	p.sortKeys = p.sortKeys[:0]
 	p.values = p.values[:0]
 	p.ends = p.ends[:0]
-	p.isOversized, p.hasExpiredItem = false, false
+	p.isOversized = false
 	if err := p.setBounds(request); err != nil {
 		return false, err
 	}
@@ -91,9 +90,8 @@ func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *
 func (p *pageBuffer) addRow(key, stored []byte) (hasRoom bool) {
 	sortKey := key[len(p.prefix):]
 	header, value := partition.DecodeItem(stored)
-	if p.expiring != nil && ExpireItem(p.expiring, header) {
-		p.hasExpiredItem = true
-		return !p.stopsAtExpiredItem
+	if p.expiry.expireItem(header) {
+		return !p.expiry.readsCommitted
 	}
 	if len(p.items) == p.limit || !FitsPage(len(p.items)+1, len(p.sortKeys)+len(p.values)+len(sortKey)+len(value)) {
 		p.nextKey = append(p.nextKey, key...)

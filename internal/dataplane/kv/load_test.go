@@ -87,8 +87,8 @@ func TestReadSetIsStaleOnlyAfterWriteToWhatItCovered(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			p.service.ReadItem(p, reads, "z")
 			p.sendWrite(p.makeRequest(makePut(sortKey, "changed")), false)
-			if expected := index < len(test.stale); reads.IsStale(p) != expected {
-				t.Errorf("scan {%v}: stale = %v after a write to %q, expected %v", test.scan, reads.IsStale(p), sortKey, expected)
+			if expected := index < len(test.stale); reads.IsStale(p, p.Time) != expected {
+				t.Errorf("scan {%v}: stale = %v after a write to %q, expected %v", test.scan, reads.IsStale(p, p.Time), sortKey, expected)
 			}
 			p.service.CloseReadSet(reads)
 			testutil.RequireValue(t, "the number of open read sets", len(p.service.readSets), 0)

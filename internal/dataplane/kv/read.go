@@ -31,7 +31,7 @@ type pendingRead struct {
 
 	// isLoading is also true during the wait for an expiry entry.
 	isConfirming, isLoading bool
-	expiry                  expiryWait
+	expiry                  expiryCheck
 	// hasResult is true once response is final.
 	hasResult   bool
 	response    wire.Response
@@ -111,6 +111,7 @@ func (r *pendingRead) startRead(primary partition.Primary, respond partition.Res
 
 // readRows sets the result, or starts a load, or leaves a large value for after the confirmation.
 func (r *pendingRead) readRows() {
+	r.expiry.beginCommittedRead(r.primary)
 	var isLoaded bool
 	if r.get != nil {
 		isLoaded = r.readItem()
@@ -138,7 +139,7 @@ func (r *pendingRead) readItem() (isLoaded bool) {
 	if found {
 		header, stored = partition.DecodeItem(stored)
 	}
-	if !r.expiry.isFinal && ExpireItem(r.primary, header) {
+	if r.expiry.expireItem(header) {
 		r.awaitExpiry()
 		return true
 	}
@@ -161,11 +162,9 @@ func (r *pendingRead) readPage() (isLoaded bool) {
 	if r.isConfirming {
 		r.page.maxHeldBytes, r.page.spare = maxHeldPageBytes, nil
 	}
-	if !r.expiry.isFinal {
-		r.page.expiring, r.page.stopsAtExpiredItem = r.primary, true
-	}
+	r.page.expiry = &r.expiry
 	isLoaded, err := r.page.readPage(r.primary.GetCommitted(), r.primary.GetID().GetTable(), r.scan)
-	if r.page.expiring = nil; r.page.hasExpiredItem {
+	if r.expiry.hasExpiredItem {
 		r.dropLargePage()
 		r.awaitExpiry()
 		return true
@@ -181,16 +180,14 @@ func (r *pendingRead) readPage() (isLoaded bool) {
 	return isLoaded
 }
 
-// awaitExpiry reads again once the entry of ExpireItem is applied.
+// awaitExpiry reads again once the entry of expireItem is applied.
 func (r *pendingRead) awaitExpiry() {
+	if err := r.expiry.refusal; err != nil {
+		r.setError(err.Code, err.Message)
+		return
+	}
 	r.isLoading = true
-	r.expiry.awaitEntry(r.primary, func(succeeded bool) {
-		if succeeded {
-			r.finishLoad(nil)
-		} else {
-			r.finishLoad(partition.ErrPrimaryStopped)
-		}
-	})
+	r.expiry.awaitEntry(r.onLoad)
 }
 
 func (r *pendingRead) dropLargePage() {

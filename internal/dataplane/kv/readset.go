@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -18,6 +19,7 @@ type ReadSet struct {
 	isStale bool
 	// firstExpiring is the item with the earliest expiry time that was read.
 	firstExpiring partition.ItemHeader
+	refusal       *partition.LoadError
 }
 
 type readSetOwner struct {
@@ -44,18 +46,22 @@ func (s *Service) CloseReadSet(set *ReadSet) {
 func (r *ReadSet) CountReads() int { return len(r.ranges) }
 
 // IsStale reports whether a write has been evaluated for a key after a read of the set covered that key, or an item that
-// was read has expired since.
-func (r *ReadSet) IsStale(primary partition.Primary) bool {
-	return r.isStale || primary.GetHorizon().CoversItem(r.firstExpiring)
+// was read has expired by evaluationTime. The step's EvaluateChanges must get the same time.
+func (r *ReadSet) IsStale(primary partition.Primary, evaluationTime id.Time) bool {
+	return r.isStale || r.firstExpiring.IsDue(evaluationTime) || primary.GetHorizon().CoversItem(r.firstExpiring)
 }
 
-func (r *ReadSet) addItem(item *keelsonv1.Item) {
-	if item.ExpireTime == nil {
+// GetRefusal returns nil unless a read has had no valid answer. The step's result must then be discarded.
+func (r *ReadSet) GetRefusal() *partition.LoadError { return r.refusal }
+
+func (r *ReadSet) addItem(primary partition.Primary, item *keelsonv1.Item) {
+	added := partition.ItemHeader{Version: item.Version, ExpireTime: decodeExpireTime(item.ExpireTime)}
+	if added.ExpireTime == 0 || r.firstExpiring.IsDue(added.ExpireTime) {
 		return
 	}
-	if expireTime := id.Time(item.ExpireTime.AsTime().UnixMicro()); r.firstExpiring.ExpireTime == 0 || expireTime < r.firstExpiring.ExpireTime {
-		r.firstExpiring = partition.ItemHeader{Version: item.Version, ExpireTime: expireTime}
-	}
+	// A later bound that covers any item of the set covers added. After a step back of the time, an earlier one need not.
+	r.isStale = r.isStale || primary.GetHorizon().CoversItem(r.firstExpiring)
+	r.firstExpiring = added
 }
 
 // ReadItem returns a copy of an item, or nil if it is absent, and adds the read to set.
@@ -69,31 +75,35 @@ func (s *Service) ReadItem(primary partition.Primary, set *ReadSet, sortKey stri
 		return nil, isLoaded
 	}
 	header, value := partition.DecodeItem(stored)
-	if ExpireItem(primary, header) {
+	expiry := expiryCheck{primary: primary, evaluationTime: primary.GetExpiryTime()}
+	isExpired := expiry.expireItem(header)
+	if set.refusal = cmp.Or(set.refusal, expiry.refusal); isExpired {
 		return nil, true
 	}
 	item = &keelsonv1.Item{SortKey: sortKey, Value: bytes.Clone(value), Version: header.Version, ExpireTime: EncodeExpireTime(header)}
-	set.addItem(item)
+	set.addItem(primary, item)
 	return item, true
 }
 
 // ScanItems returns one page for a validated request, and adds the read to set. An error is a malformed page token.
 // The page is valid until ReleasePage.
 func (s *Service) ScanItems(primary partition.Primary, set *ReadSet, request *keelsonv1.ScanRequest) (response *keelsonv1.ScanResponse, isLoaded bool, err error) {
-	page := &pageBuffer{spare: &s.spareValues, expiring: primary}
+	expiry := &expiryCheck{primary: primary, evaluationTime: primary.GetExpiryTime()}
+	page := &pageBuffer{spare: &s.spareValues, expiry: expiry}
 	isLoaded, err = page.readPage(primary, set.owner.table, request)
 	s.lentValues = page.values
 	if err != nil || !isLoaded {
 		s.ReleasePage()
 		return nil, isLoaded, err
 	}
+	set.refusal = cmp.Or(set.refusal, expiry.refusal)
 	covered := page.bounds
 	if page.response.NextPageToken != "" {
 		covered = partition.ClipAfter(covered, page.nextKey, request.Reverse)
 	}
 	set.ranges = append(set.ranges, covered)
 	for _, item := range page.response.Items {
-		set.addItem(item)
+		set.addItem(primary, item)
 	}
 	return &page.response, true, nil
 }
@@ -109,6 +119,18 @@ func (s *Service) markStaleReads(table id.Table, partitionKey string, mutations 
 		for index := 0; index < len(mutations) && !set.isStale; index++ {
 			key := s.makeItemKey(table, partitionKey, getSortKey(mutations[index]))
 			set.isStale = slices.ContainsFunc(set.ranges, func(read keys.Range) bool { return read.Contains(key) })
+		}
+	}
+}
+
+// markDiscardedReads is markStaleReads for the deletion of key ranges.
+func (s *Service) markDiscardedReads(discarded keys.RangeSet) {
+	for _, sets := range s.readSets {
+		for _, set := range sets {
+			set.isStale = set.isStale || slices.ContainsFunc(set.ranges, func(read keys.Range) bool {
+				_, hasOverlap := discarded.FindOverlap(read)
+				return hasOverlap
+			})
 		}
 	}
 }

@@ -65,13 +65,13 @@ func summarizeItem(stored []byte) []byte {
 }
 
 // getItemSummary reads an item that RequireChanges has named. An absent or expired item has version 0.
-func getItemSummary(primary partition.Primary, key []byte) (header partition.ItemHeader, value []byte) {
-	stored, found, isLoaded := primary.TryGet(key, summarizeItem)
+func getItemSummary(expiry *expiryCheck, key []byte) (header partition.ItemHeader, value []byte) {
+	stored, found, isLoaded := expiry.primary.TryGet(key, summarizeItem)
 	partition.AssertLoaded(isLoaded)
 	if found {
 		header, value = partition.DecodeItem(stored)
 	}
-	if ExpireItem(primary, header) {
+	if expiry.expireItem(header) {
 		return partition.ItemHeader{}, nil
 	}
 	return header, value

@@ -3,6 +3,7 @@
 package kv
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -74,7 +75,12 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 		return
 	}
 	s.batchBuffer = s.batchBuffer[:0]
-	counters, err := s.EvaluateChanges(primary, &s.batchBuffer, write.PartitionKey, write.Conditions, write.Mutations)
+	counters, err := s.EvaluateChanges(primary, primary.GetExpiryTime(), &s.batchBuffer,
+		write.PartitionKey, write.Conditions, write.Mutations)
+	if refusal, isRefused := errors.AsType[*partition.LoadError](err); isRefused {
+		respond(MakeError(refusal.Code, refusal.Message))
+		return
+	}
 	if err != nil {
 		s.RejectOperation(primary, &operation, MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error()), respond)
 		return

@@ -24,9 +24,7 @@ type tableScan struct {
 	bounds keys.Range
 	// isLastPartition is true if the segment ends with bounds.
 	isLastPartition bool
-	// hasExpiredItem is true if readPage has stopped at an item for which ExpireItem is true.
-	hasExpiredItem bool
-	expiry         expiryWait
+	expiry          expiryCheck
 }
 
 // HandleScanTable reads one page of the items of all partition keys.
@@ -40,15 +38,7 @@ func HandleScanTable(primary partition.Primary, request *keelsonv1.ScanTableRequ
 	if s.isLastPartition = bytes.Compare(remaining.End, primary.GetRange().End) <= 0; !s.isLastPartition {
 		s.bounds.End = primary.GetRange().End
 	}
-	primary.Confirm(s.finishWait)
-}
-
-func (s *tableScan) finishWait(succeeded bool) {
-	if succeeded {
-		s.continueScan(nil)
-	} else {
-		s.continueScan(partition.ErrPrimaryStopped)
-	}
+	primary.Confirm(convertCompletion(s.continueScan))
 }
 
 func findRemainingRange(primary partition.Primary, request *keelsonv1.ScanTableRequest) (keys.Range, error) {
@@ -68,17 +58,19 @@ func findRemainingRange(primary partition.Primary, request *keelsonv1.ScanTableR
 
 func (s *tableScan) continueScan(err *partition.LoadError) {
 	if err == nil {
-		s.hasExpiredItem = false
-		page, isLoaded := s.readPage()
-		if s.hasExpiredItem {
-			s.expiry.awaitEntry(s.primary, s.finishWait)
+		s.expiry.beginCommittedRead(s.primary)
+		switch page, isLoaded := s.readPage(); {
+		case s.expiry.refusal != nil:
+			err = s.expiry.refusal
+		case s.expiry.hasExpiredItem:
+			s.expiry.awaitEntry(s.continueScan)
 			return
-		}
-		if isLoaded {
+		case isLoaded:
 			s.respond(&wire.Response{ScanTable: page})
 			return
+		default:
+			err = s.primary.ShedMisses()
 		}
-		err = s.primary.ShedMisses()
 	}
 	if err != nil {
 		s.respond(MakeError(err.Code, err.Message))
@@ -98,8 +90,7 @@ func (s *tableScan) readPage() (_ *keelsonv1.ScanTableResponse, isLoaded bool) {
 	isLoaded = s.primary.GetCommitted().TryScan(partition.Query{Range: s.bounds, RowLimit: s.limit}, func(key, stored []byte) bool {
 		if prefix := keys.FindItemPrefix(key); prefix != nil {
 			header, value := partition.DecodeItem(stored)
-			if !s.expiry.isFinal && ExpireItem(s.primary, header) {
-				s.hasExpiredItem = true
+			if s.expiry.expireItem(header) {
 				return false
 			}
 			if !bytes.Equal(prefix, groupPrefix) {

@@ -12,7 +12,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // MaxTTL is the limit of a time to live and of a retention.
@@ -58,42 +57,29 @@ func HasExpiry(mutations []*keelsonv1.Mutation) bool {
 	})
 }
 
-// ExpireItem reports whether an item that a Reader has returned counts as absent. If its time has come, it proposes the
-// entry that deletes it, which raises GetNextVersion. So that the item never returns, a result that depends on true must
-// wait for a later Propose or Barrier. A reader of committed state must also read again then, because an uncommitted
-// write can precede that entry.
-func ExpireItem(primary partition.Primary, item partition.ItemHeader) bool {
-	return item.ExpireTime != 0 && expireItemIfDue(primary, item)
+// replaceDuePuts returns mutations with a delete in place of each put that is due at evaluationTime.
+func replaceDuePuts(mutations []*keelsonv1.Mutation, evaluationTime id.Time) []*keelsonv1.Mutation {
+	isCopied := false
+	for index, mutation := range mutations {
+		put := mutation.GetPut()
+		if !(partition.ItemHeader{ExpireTime: decodeExpireTime(put.GetExpireTime())}).IsDue(evaluationTime) {
+			continue
+		}
+		if !isCopied {
+			mutations, isCopied = slices.Clone(mutations), true
+		}
+		deletion := &keelsonv1.Delete{SortKey: put.SortKey}
+		mutations[index] = &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Delete{Delete: deletion}}
+	}
+	return mutations
 }
 
-func expireItemIfDue(primary partition.Primary, item partition.ItemHeader) bool {
-	if primary.GetHorizon().CoversItem(item) {
-		return true
+// decodeExpireTime is the inverse of EncodeExpireTime.
+func decodeExpireTime(expireTime *timestamppb.Timestamp) id.Time {
+	if expireTime == nil {
+		return 0
 	}
-	now := primary.GetExpiryTime()
-	if item.ExpireTime > now {
-		return false
-	}
-	// A disk without any space delays the expiry instead of the read.
-	if code, _ := primary.CheckDeleteCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
-		return false
-	}
-	primary.ProposeExpiry(now)
-	return true
-}
-
-// expiryWait bounds how often a reader of committed state waits for an expiry entry. The zero value has not waited.
-type expiryWait struct {
-	// isFinal is true if the awaited entry covers every item that was due at the start of the read.
-	hasWaited, isFinal bool
-}
-
-// awaitEntry follows an ExpireItem that was true. The entry of an earlier request can have an earlier time, so the reader
-// checks its items once more after that. Any further entry is proposed after the start of the read.
-func (w *expiryWait) awaitEntry(primary partition.Primary, done partition.Completion) {
-	w.isFinal = w.hasWaited || primary.GetHorizon().CoversItem(partition.ItemHeader{ExpireTime: primary.GetExpiryTime()})
-	w.hasWaited = true
-	primary.AddBarrier(done)
+	return id.Time(expireTime.AsTime().UnixMicro())
 }
 
 // EncodeExpireTime returns the value of Item.ExpireTime.
@@ -112,7 +98,7 @@ func computePutExpiry(primary partition.Primary, put *keelsonv1.Put) id.Time {
 	case put.GetNeverExpires():
 		return 0
 	case put.GetExpireTime() != nil:
-		return id.Time(put.ExpireTime.AsTime().UnixMicro())
+		return decodeExpireTime(put.ExpireTime)
 	default:
 		return computeExpiry(primary, put.GetTtl())
 	}

@@ -32,6 +32,11 @@ func (h ItemHeader) AppendTo(data []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, h.Version|expiryFlag), uint64(h.ExpireTime))
 }
 
+// IsDue reports whether the item's expiry time has come at evaluationTime.
+func (h ItemHeader) IsDue(evaluationTime id.Time) bool {
+	return h.ExpireTime != 0 && h.ExpireTime <= evaluationTime
+}
+
 // HasExpiry reports whether a stored item has an expiry time.
 func HasExpiry(stored []byte) bool {
 	return len(stored) >= MaxItemHeaderBytes && stored[0]&(expiryFlag>>56) != 0
@@ -81,7 +86,7 @@ func (h Horizon) AddBound(bound ItemHeader) Horizon {
 func (h Horizon) CoversItem(item ItemHeader) bool {
 	for len(h) > 0 && item.ExpireTime != 0 {
 		var bound ItemHeader
-		if bound, h = DecodeItem(h); item.Version < bound.Version && item.ExpireTime <= bound.ExpireTime {
+		if bound, h = DecodeItem(h); item.Version < bound.Version && item.IsDue(bound.ExpireTime) {
 			return true
 		}
 	}

@@ -1,0 +1,80 @@
+package kv
+
+import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// errExpiryNotLogged refuses an operation that has met a due item. The item must not be returned, and without an expiry
+// entry a later primary could return it after this one had reported it absent.
+var errExpiryNotLogged = &partition.LoadError{
+	Code:    wire.Code_CODE_UNAVAILABLE,
+	Message: "an item has reached its expiry time, and the partition's disks have no space to log its deletion",
+}
+
+// expiryCheck decides for one operation which items have expired. Every read, condition and increment uses it.
+type expiryCheck struct {
+	primary partition.Primary
+	// evaluationTime is a result of GetExpiryTime, and applies to all items of one event.
+	evaluationTime id.Time
+	// readsCommitted is true for a reader of GetCommitted, which must call awaitEntry after an expired item.
+	readsCommitted, hasWaited bool
+
+	// hasExpiredItem is true once expireItem has returned true.
+	hasExpiredItem bool
+	// refusal, unless it is nil, must replace every result that depends on expireItem.
+	refusal *partition.LoadError
+}
+
+// expireItem reports whether an item that a Reader has returned counts as absent. If the item is due, it proposes the
+// entry that deletes it, which raises GetNextVersion. So that the item never returns, a result that depends on true must
+// wait for a later Propose or AddBarrier.
+func (c *expiryCheck) expireItem(item partition.ItemHeader) bool {
+	return item.ExpireTime != 0 && c.expireItemIfDue(item)
+}
+
+func (c *expiryCheck) expireItemIfDue(item partition.ItemHeader) bool {
+	isCovered := c.primary.GetHorizon().CoversItem(item)
+	// A reader of committed state precedes the entries that are not applied.
+	if !item.IsDue(c.evaluationTime) && (!isCovered || c.readsCommitted) {
+		return false
+	}
+	c.hasExpiredItem = true
+	if isCovered {
+		return true
+	}
+	if code, _ := c.primary.CheckDeleteCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
+		c.refusal = errExpiryNotLogged
+		return true
+	}
+	c.primary.ProposeExpiry(c.evaluationTime)
+	return true
+}
+
+// beginCommittedRead precedes each attempt of a reader of committed state. The evaluation time stops rising with the
+// first wait. A write stores no item that is due, so the waits end although further items expire or are written.
+func (c *expiryCheck) beginCommittedRead(primary partition.Primary) {
+	now := primary.GetExpiryTime()
+	if c.hasWaited {
+		now = min(now, c.evaluationTime)
+	}
+	*c = expiryCheck{primary: primary, evaluationTime: now, readsCommitted: true, hasWaited: c.hasWaited}
+}
+
+// awaitEntry runs done once the expiry entry is applied. The reader must then read again, because an uncommitted write
+// can precede that entry.
+func (c *expiryCheck) awaitEntry(done partition.LoadCompletion) {
+	c.hasWaited = true
+	c.primary.AddBarrier(convertCompletion(done))
+}
+
+func convertCompletion(done partition.LoadCompletion) partition.Completion {
+	return func(succeeded bool) {
+		if succeeded {
+			done(nil)
+		} else {
+			done(partition.ErrPrimaryStopped)
+		}
+	}
+}
