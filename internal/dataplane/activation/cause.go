@@ -82,13 +82,22 @@ func (s *Service) findStepCause(step *task, result *keelsonv1.TaskResult) []byte
 		return nil
 	case step.call != nil:
 		return s.drawCause(workflow.primary)
-	case step.cause != nil:
-		return step.cause
-	case step.timer.name != "":
-		return s.deriveLegacyTimerCause(workflow, step.timer)
+	default:
+		return s.findMessageCause(workflow, step.timer, step.cause, step.messageTime)
+	}
+}
+
+// findMessageCause returns the cause of timer if it has a name, and otherwise that of the first inbox message.
+// storedCause and storedTime are from its record.
+func (s *Service) findMessageCause(workflow *instance, timer dueTimer, storedCause []byte, storedTime id.Time) []byte {
+	switch {
+	case storedCause != nil:
+		return storedCause
+	case timer.name != "":
+		return s.deriveLegacyTimerCause(workflow, timer)
 	default:
 		sequence := workflow.control.inboxBase + workflow.control.inboxHead
-		return s.beginLegacyDigest("legacy message", workflow.primary, workflow.key).addNumber(sequence).addNumber(uint64(step.messageTime)).encodeSum()
+		return s.beginLegacyDigest("legacy message", workflow.primary, workflow.key).addNumber(sequence).addNumber(uint64(storedTime)).encodeSum()
 	}
 }
 

@@ -100,7 +100,8 @@ func (s *Service) commitMessages(workflow *instance, batch *partition.Batch, nex
 		workflow.acquireSlot()
 		s.advanceWorkflow(workflow)
 	default:
-		if !hadWakeEntry {
+		// The queue's cursor may have passed an existing entry, and only a busy instance advances by itself.
+		if !hadWakeEntry || !workflow.isBusy() {
 			s.scheduleEntry(workflow.primary, workflow.pool.key, makeWorkflowEntry(workflow, workflow.control.wakeTime, ""))
 		}
 		s.retainInstance(workflow)
@@ -172,13 +173,8 @@ func (s *Service) selectMessage(workflow *instance) (next work, isLoaded bool) {
 		return work{}, true
 	}
 	next, isLoaded = s.findOldestMessage(workflow)
-	if isLoaded && next.message == nil && current.failureCount > 0 && !current.runFailed {
-		// A call has cancelled or moved the timer that failed.
-		cleared := *current
-		batch := s.beginBatch()
-		cleared.clearFailures()
-		s.saveControl(workflow, batch, cleared)
-		proposeBatch(workflow.primary, batch, nil)
+	if isLoaded && current.failureCount > 0 {
+		s.clearObsoleteFailures(workflow, next)
 	}
 	return next, isLoaded
 }

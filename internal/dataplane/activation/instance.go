@@ -86,9 +86,13 @@ func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance
 	return workflow
 }
 
+func (w *instance) isBusy() bool {
+	return w.step != nil || w.run != nil || w.isSuspended || w.waitLink.owner != nil
+}
+
 // retainInstance ends a use of an instance that starts no work.
 func (s *Service) retainInstance(workflow *instance) {
-	if workflow.step != nil || workflow.run != nil || workflow.isSuspended || workflow.waitLink.owner != nil {
+	if workflow.isBusy() {
 		return
 	}
 	if workflow.member == nil {
@@ -354,12 +358,13 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	message.ActivationNumber = workflow.number
 	message.State = state.data
 	message.StepCount = state.stepCount
-	message.FailureCount = workflow.control.failureCount
+	message.FailureCount = 0
 	message.StepRequestId = 0
 	message.ConcurrencyLimit = started.concurrencyLimit
 	if started.call != nil {
-		message.FailureCount = 0
 		message.StepRequestId = started.call.stepRequestID
+	} else if workflow.control.runFailed == (started == workflow.run) {
+		message.FailureCount = workflow.control.failureCount
 	}
 	s.sendToWorker(started.worker, &s.taskBatch)
 	message.Input = nil

@@ -141,13 +141,9 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 	next := workflow.control
 	primary := workflow.primary
 	if skipMessage {
-		workflow.timersSkipped = true
-		failed, isLoaded := s.findOldestMessage(workflow)
-		if !isLoaded {
-			return errNotLoaded
-		}
-		if next.failureCount == 0 || next.runFailed || failed.message == nil {
-			return fmt.Errorf("workflow %q has no failed message to skip", workflow.key.workflowID)
+		failed, err := s.findMessageToSkip(workflow)
+		if err != nil {
+			return err
 		}
 		s.fenceActivation(workflow, ReasonEnded)
 		s.storeDeadLetter(workflow, batch, &next, failed.message, 0)

@@ -70,6 +70,7 @@ type control struct {
 	inboxHead, inboxTail uint64
 	wakeTime             id.Time
 	lastError            string
+	failedCause          string
 	deadLetterState
 }
 
@@ -86,6 +87,7 @@ func (c *control) clearFailures() {
 	c.failureCount = 0
 	c.runFailed = false
 	c.lastError = ""
+	c.failedCause = ""
 }
 
 func appendName(key []byte, name string) []byte { return append(append(key, byte(len(name))), name...) }
@@ -220,6 +222,7 @@ func (s *Service) readControl(workflow *instance) control {
 			status: stored.Status, resident: stored.Resident, inboxHead: stored.InboxHead, inboxTail: stored.InboxTail,
 			timerCount: stored.TimerCount, wakeTime: id.Time(stored.WakeTime),
 			failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
+			failedCause:     string(stored.FailedCause),
 			deadLetterState: deadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
 		}
 	}
@@ -279,7 +282,8 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 			Status: next.status, Resident: next.resident, InboxHead: next.inboxHead, InboxTail: next.inboxTail,
 			TimerCount: next.timerCount, WakeTime: int64(next.wakeTime),
 			FailureCount: next.failureCount, LastError: next.lastError, RunFailed: next.runFailed,
-			InboxBase: next.inboxBase, DeadLetterVersion: next.deadLetterVersion, DeadLetterCount: next.deadLetterCount,
+			FailedCause: []byte(next.failedCause),
+			InboxBase:   next.inboxBase, DeadLetterVersion: next.deadLetterVersion, DeadLetterCount: next.deadLetterCount,
 		}))
 	}
 }

@@ -121,7 +121,7 @@ func (s *Service) finishRun(run *task, failure string) {
 	workflow.run = nil
 	s.fenceActivation(workflow, ReasonEnded)
 	if failure != "" {
-		s.recordFailure(workflow, failure, maxAttempts, true, s.config.Now()-run.since >= stableRunDuration)
+		s.recordFailure(run, failure, maxAttempts, true, s.config.Now()-run.since >= stableRunDuration)
 		return
 	}
 	next := workflow.control

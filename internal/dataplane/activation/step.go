@@ -119,7 +119,7 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 			// The next attempt may choose a worker that has newer code.
 			s.fenceActivation(workflow, ReasonEnded)
 		}
-		s.recordFailure(workflow, fmt.Sprintf("%s: %s", step.method, failure.Message), maxAttempts, false, false)
+		s.recordFailure(step, fmt.Sprintf("%s: %s", step.method, failure.Message), maxAttempts, false, false)
 	}
 }
 
@@ -280,29 +280,4 @@ func (s *Service) deleteWorkflow(workflow *instance, batch *partition.Batch, nex
 	next.resident = false
 	next.hasState = false
 	next.wakeTime = 0
-}
-
-// recordFailure starts the backoff after a failure of a message or of Run, or parks the workflow. The message stays.
-func (s *Service) recordFailure(workflow *instance, message string, maxAttempts uint32, runFailed, restartCount bool) {
-	next := workflow.control
-	batch := s.beginBatch()
-	primary := workflow.primary
-	if restartCount || runFailed != next.runFailed {
-		next.failureCount = 0
-	}
-	workflow.lossCount = 0
-	s.stats.FailedSteps++
-	next.failureCount++
-	next.lastError = truncateError(message)
-	next.runFailed = runFailed
-	next.wakeTime = primary.GetAge() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
-	if next.failureCount >= maxAttempts {
-		next.status = statusParked
-		s.stats.ParkedWorkflows++
-		s.fenceActivation(workflow, ReasonEnded)
-	} else {
-		s.scheduleEntry(primary, workflow.pool.key, makeWorkflowEntry(workflow, next.wakeTime, ""))
-	}
-	s.saveControl(workflow, batch, next)
-	proposeBatch(primary, batch, nil)
 }

@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -157,7 +158,7 @@ func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 	}
 	s.fenceActivation(workflow, reason)
 	if hasRunFailed || hasFailed && isMessage {
-		s.recordFailure(workflow, message, maxAttempts, hasRunFailed, false)
+		s.recordFailure(cmp.Or(step, aborted), message, maxAttempts, hasRunFailed, false)
 	}
 	s.advanceWorkflow(workflow)
 }

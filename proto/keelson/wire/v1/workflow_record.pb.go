@@ -42,8 +42,10 @@ type WorkflowControl struct {
 	// The delayed messages that were stored below this version are dead letters.
 	DeadLetterVersion uint64 `protobuf:"varint,11,opt,name=dead_letter_version,json=deadLetterVersion,proto3" json:"dead_letter_version,omitempty"`
 	DeadLetterCount   uint64 `protobuf:"varint,12,opt,name=dead_letter_count,json=deadLetterCount,proto3" json:"dead_letter_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cause of the message or timer whose failures failure_count counts. Releases up to 0.3.0 ignore and omit it.
+	FailedCause   []byte `protobuf:"bytes,13,opt,name=failed_cause,json=failedCause,proto3" json:"failed_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkflowControl) Reset() {
@@ -158,6 +160,13 @@ func (x *WorkflowControl) GetDeadLetterCount() uint64 {
 		return x.DeadLetterCount
 	}
 	return 0
+}
+
+func (x *WorkflowControl) GetFailedCause() []byte {
+	if x != nil {
+		return x.FailedCause
+	}
+	return nil
 }
 
 // StoredMessage is an inbox message, a timer or an outbox entry.
@@ -695,7 +704,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xbb\x03\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xde\x03\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -715,7 +724,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"inbox_base\x18\n" +
 	" \x01(\x04R\tinboxBase\x12.\n" +
 	"\x13dead_letter_version\x18\v \x01(\x04R\x11deadLetterVersion\x12*\n" +
-	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\"\xf5\x02\n" +
+	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\x12!\n" +
+	"\ffailed_cause\x18\r \x01(\fR\vfailedCause\"\xf5\x02\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +

@@ -1,0 +1,83 @@
+package activation
+
+import (
+	"fmt"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// A control record counts the failures of the Run function, or of the one message or timer that failedCause identifies.
+// Calls run during a backoff and in a parked workflow, and can cancel or replace that timer.
+
+// recordFailure starts the backoff after a failure of a message or of Run, or parks the workflow. The message stays.
+func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32, runFailed, restartCount bool) {
+	workflow := failed.instance
+	next := workflow.control
+	batch := s.beginBatch()
+	primary := workflow.primary
+	if restartCount || runFailed != next.runFailed {
+		next.failureCount = 0
+	}
+	workflow.lossCount = 0
+	s.stats.FailedSteps++
+	next.failureCount++
+	next.lastError = truncateError(message)
+	next.runFailed = runFailed
+	next.failedCause = ""
+	if !runFailed {
+		next.failedCause = string(s.findMessageCause(workflow, failed.timer, failed.cause, failed.messageTime))
+	}
+	next.wakeTime = primary.GetAge() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
+	if next.failureCount >= maxAttempts {
+		next.status = statusParked
+		s.stats.ParkedWorkflows++
+		s.fenceActivation(workflow, ReasonEnded)
+	} else {
+		s.scheduleEntry(primary, workflow.pool.key, makeWorkflowEntry(workflow, next.wakeTime, ""))
+	}
+	s.saveControl(workflow, batch, next)
+	proposeBatch(primary, batch, nil)
+}
+
+// isFailedMessage takes a result of findOldestMessage.
+func (s *Service) isFailedMessage(workflow *instance, oldest work) bool {
+	return oldest.message != nil && workflow.control.failedCause ==
+		string(s.findMessageCause(workflow, oldest.timer, oldest.message.Cause, id.Time(oldest.message.Time)))
+}
+
+// clearObsoleteFailures clears the failures of a timer or a Run function that no longer exists. The workflow must not be
+// blocked, and oldest is the result of findOldestMessage.
+func (s *Service) clearObsoleteFailures(workflow *instance, oldest work) {
+	next := workflow.control
+	isCurrent := next.resident
+	if !next.runFailed {
+		isCurrent = oldest.message != nil && next.failedCause == "" || s.isFailedMessage(workflow, oldest)
+	}
+	if isCurrent {
+		return
+	}
+	batch := s.beginBatch()
+	next.clearFailures()
+	s.saveControl(workflow, batch, next)
+	proposeBatch(workflow.primary, batch, nil)
+}
+
+// findMessageToSkip returns the message or timer that has failed.
+func (s *Service) findMessageToSkip(workflow *instance) (work, error) {
+	workflow.timersSkipped = true
+	oldest, isLoaded := s.findOldestMessage(workflow)
+	current, workflowID := &workflow.control, workflow.key.workflowID
+	switch {
+	case !isLoaded:
+		return work{}, errNotLoaded
+	case current.failureCount == 0 || current.runFailed:
+		return work{}, fmt.Errorf("workflow %q has no failed message to skip", workflowID)
+	case current.failedCause == "":
+		return work{}, fmt.Errorf("an earlier release did not record which message of workflow %q failed; "+
+			"retry without skipping, and skip the message when it has failed again", workflowID)
+	case !s.isFailedMessage(workflow, oldest):
+		return work{}, fmt.Errorf("workflow %q has no failed message to skip: the timer that failed was cancelled "+
+			"or moved; retry without skipping", workflowID)
+	}
+	return oldest, nil
+}
