@@ -133,6 +133,9 @@ func (l *Leader) handleDiscardLostRanges(call *adminCall, request *keelsonv1.Dis
 					"start those nodes and wait for their copies, or remove those that are gone for good", p.getName(), strings.Join(undecided, ", "))
 		case len(lost) == 0:
 			call.respondWithResult(response)
+		case request.ExpectedPlan != nil && !slices.Equal(response.Ranges, request.ExpectedPlan.Ranges):
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"the lost ranges of partition %s have changed since they were listed, and none was discarded; repeat the command", p.getName())
 		case l.state.clusterVersion < id.ClusterVersion2 && hasOwnRecords(p, lost):
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"the lost ranges of partition %s hold its sessions, counters or schedule, without which release 0.1.0 would repeat requests and "+

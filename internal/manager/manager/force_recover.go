@@ -84,8 +84,8 @@ func (l *Leader) recoverFromQuarantine(call *adminCall, p *partitionState, reque
 	entry := entries[index]
 	n := entry.node
 	source := slot{replicaMember: replicaMember{n.ID, n.condition.store, id.Replica(entry.replica.ReplicaId)}, response: entry.replica}
-	if entry.Kind == kindStore && request.Confirm {
-		source.response = l.importReplica(call, p, entry)
+	if entry.Kind == kindStore {
+		source.response = l.importReplica(call, p, entry, request.Confirm)
 		if source.response == nil {
 			return
 		}
@@ -94,8 +94,8 @@ func (l *Leader) recoverFromQuarantine(call *adminCall, p *partitionState, reque
 }
 
 // importReplica returns the quarantined replica that the node has read from the store of entry. Until there is one, it
-// answers the call and returns nil.
-func (l *Leader) importReplica(call *adminCall, p *partitionState, entry quarantineEntry) *wire.ReplicaResponse {
+// answers a confirmed call and returns nil, and returns the store's own report for a dry run.
+func (l *Leader) importReplica(call *adminCall, p *partitionState, entry quarantineEntry, isConfirmed bool) *wire.ReplicaResponse {
 	n := entry.node
 	existing := n.listQuarantinedReplicas()[p.id]
 	isImport := existing.GetQuarantine().GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED &&
@@ -104,6 +104,8 @@ func (l *Leader) importReplica(call *adminCall, p *partitionState, entry quarant
 	switch {
 	case isImport && existing.Consistent:
 		return existing
+	case !isConfirmed:
+		return entry.replica
 	case !isImport && (existing != nil || slices.ContainsFunc(p.listMembers(), isOnNode)):
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q holds another copy of partition %s, and has room for one only; "+
 			"drain the node, or delete that copy if it is quarantined", entry.Node, p.getName())
@@ -129,7 +131,7 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 	// Each generation starts above the counts of the earlier ones, which the survivors may not have seen.
 	firstCount := uint32(l.getGeneration()>>id.NonceBits) << (recoveryCountBits - id.EpochBits)
 	next := partitionRecord{counter: p.counter, number: p.number, recoveryCount: max(p.recoveryCount, firstCount), change: noChange}
-	response := &keelsonv1.ForceRecoverResponse{Started: request.Confirm}
+	response := &keelsonv1.ForceRecoverResponse{Started: request.Confirm, TableId: p.table.describeTable().Id}
 	for _, s := range survivors {
 		next.voters = append(next.voters, s.replicaMember)
 		next.recoveryCount = max(next.recoveryCount, s.response.Configuration.GetRecoveryCount(), s.response.Quarantine.GetRecoveryCount())
@@ -145,6 +147,13 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 	}
 	if lost, _ := l.findLostRanges(p, survivors); len(lost) > 0 {
 		response.Warning = fmt.Sprintf("%d key ranges are damaged on every survivor, and calls for them will fail. ", len(lost)) + response.Warning
+		response.LostRanges = formatRanges(lost)
+	}
+	if expected := request.ExpectedPlan; expected != nil && !matchesPlan(response, expected) {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"the recovery of partition %s has changed since it was planned, and has not started: the plan had %s, and now it has %s",
+			p.getName(), summarizePlan(expected), summarizePlan(response))
+		return
 	}
 	if request.Confirm && next.voters == nil {
 		target := l.chooseEmptyTarget(p)
@@ -165,6 +174,21 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 		}
 	}
 	call.respondWithResult(response)
+}
+
+// matchesPlan reports whether actual keeps and abandons the copies of expected. A survivor's log may have grown.
+func matchesPlan(actual, expected *keelsonv1.ForceRecoverResponse) bool {
+	hasSameNames := func(a, b []string) bool {
+		return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+	}
+	return actual.TableId == expected.TableId && actual.LastIndex >= expected.LastIndex &&
+		hasSameNames(actual.SurvivingNodes, expected.SurvivingNodes) &&
+		hasSameNames(actual.AbandonedNodes, expected.AbandonedNodes) && slices.Equal(actual.LostRanges, expected.LostRanges)
+}
+
+func summarizePlan(plan *keelsonv1.ForceRecoverResponse) string {
+	return fmt.Sprintf("%.500s", fmt.Sprintf("survivors %q with last index %d, abandoned nodes %q, %d lost ranges and table ID %q",
+		plan.SurvivingNodes, plan.LastIndex, plan.AbandonedNodes, len(plan.LostRanges), plan.TableId))
 }
 
 func (l *Leader) describeLoss(p *partitionState, request *keelsonv1.ForceRecoverRequest, recovery *keelsonv1.ForceRecoverResponse) string {

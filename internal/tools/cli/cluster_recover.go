@@ -30,6 +30,8 @@ type partitionRecovery struct {
 	SurvivingNodes []string `json:"surviving_nodes"`
 	AbandonedNodes []string `json:"abandoned_nodes"`
 	LastIndex      uint64   `json:"last_index"`
+	// response is the manager's last description of the recovery.
+	response *keelsonv1.ForceRecoverResponse
 }
 
 func newClusterRecoverCommand(connection *connectionFlags) *cobra.Command {
@@ -72,7 +74,10 @@ If most manager members are lost, first start the remaining ones with empty dire
 				return err
 			}
 		}
-		if err := r.executePlan(plan); err != nil {
+		if plan, err = r.callForceRecover(plan, true); err != nil {
+			return fmt.Errorf("%w\nOther partitions may have been recovered as planned, and no node was removed. Repeat the command", err)
+		}
+		if err := r.finishRecovery(plan); err != nil {
 			return err
 		}
 		return r.printPlan(fmt.Sprintf("Recovered %d partitions. Add nodes to restore their redundancy.", len(plan)), needsRebuild, plan)
@@ -172,7 +177,9 @@ func (r *clusterRecovery) callForceRecover(plan []partitionRecovery, isConfirmed
 			p := &plan[index]
 			response, err := invokeMethod(r.commandSession, r.admin.ForceRecover, &keelsonv1.ForceRecoverRequest{
 				Table: p.Table, Partition: p.Partition, Confirm: isConfirmed, AllowEmpty: r.allowsEmpty, OnlyIfNeeded: true,
+				ExpectedPlan: p.response,
 			})
+			p.response = response
 			p.SurvivingNodes, p.AbandonedNodes, p.LastIndex = response.GetSurvivingNodes(), response.GetAbandonedNodes(), response.GetLastIndex()
 			if response.GetUnneeded() {
 				p.Table = ""
@@ -184,10 +191,8 @@ func (r *clusterRecovery) callForceRecover(plan []partitionRecovery, isConfirmed
 	return slices.DeleteFunc(plan, func(p partitionRecovery) bool { return p.Table == "" }), err
 }
 
-func (r *clusterRecovery) executePlan(plan []partitionRecovery) error {
-	if _, err := r.callForceRecover(slices.Clone(plan), true); err != nil {
-		return err
-	}
+// finishRecovery removes the lost nodes, and waits until every partition has a primary.
+func (r *clusterRecovery) finishRecovery(plan []partitionRecovery) error {
 	nodes, err := invokeMethod(r.commandSession, r.admin.ListNodes, &keelsonv1.ListNodesRequest{})
 	if err != nil {
 		return err

@@ -37,7 +37,7 @@ func newDiscardLostCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm(formatLostRanges(index, response)); err != nil {
 			return err
 		}
-		request.Confirm = true
+		request.Confirm, request.ExpectedPlan = true, response
 		response, err = invokeMethod(s, s.admin.DiscardLostRanges, request)
 		if err != nil {
 			return err

@@ -159,7 +159,7 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm(formatRecovery(response)); err != nil {
 			return err
 		}
-		request.Confirm = true
+		request.Confirm, request.ExpectedPlan = true, response
 		response, err = s.startRecovery(request)
 		if err != nil {
 			return err

@@ -1713,8 +1713,8 @@ func (x *ListNodesResponse) GetNodes() []*NodeInfo {
 type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Moves only the primaries, for a restart. The drain is complete when the node can stop without the loss of a
-	// quorum.
+	// Moves only the primaries, and the replicas of tables with one replica, for a restart. The drain is complete when
+	// the node can stop without the loss of a quorum.
 	KeepReplicas  bool `protobuf:"varint,2,opt,name=keep_replicas,json=keepReplicas,proto3" json:"keep_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2753,6 +2753,9 @@ type DiscardLostRangesRequest struct {
 	Confirm bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// The name of the primary's node, to keep the items that it still has in the ranges. They can be outdated.
 	KeepItemsNode string `protobuf:"bytes,4,opt,name=keep_items_node,json=keepItemsNode,proto3" json:"keep_items_node,omitempty"`
+	// The response of the call without confirm. If it is set, and other ranges are lost by now, the call fails with
+	// failed_precondition.
+	ExpectedPlan  *DiscardLostRangesResponse `protobuf:"bytes,5,opt,name=expected_plan,json=expectedPlan,proto3" json:"expected_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2813,6 +2816,13 @@ func (x *DiscardLostRangesRequest) GetKeepItemsNode() string {
 		return x.KeepItemsNode
 	}
 	return ""
+}
+
+func (x *DiscardLostRangesRequest) GetExpectedPlan() *DiscardLostRangesResponse {
+	if x != nil {
+		return x.ExpectedPlan
+	}
+	return nil
 }
 
 type DiscardLostRangesResponse struct {
@@ -2888,7 +2898,10 @@ type ForceRecoverRequest struct {
 	// With quarantined data, the partition need not have lost its quorum.
 	Source string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
 	// A partition that recovers by itself gives a response with unneeded, instead of an error.
-	OnlyIfNeeded  bool `protobuf:"varint,6,opt,name=only_if_needed,json=onlyIfNeeded,proto3" json:"only_if_needed,omitempty"`
+	OnlyIfNeeded bool `protobuf:"varint,6,opt,name=only_if_needed,json=onlyIfNeeded,proto3" json:"only_if_needed,omitempty"`
+	// The response of the call without confirm. If it is set, and the recovery is no longer the one that it describes,
+	// the call fails with failed_precondition.
+	ExpectedPlan  *ForceRecoverResponse `protobuf:"bytes,7,opt,name=expected_plan,json=expectedPlan,proto3" json:"expected_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2965,6 +2978,13 @@ func (x *ForceRecoverRequest) GetOnlyIfNeeded() bool {
 	return false
 }
 
+func (x *ForceRecoverRequest) GetExpectedPlan() *ForceRecoverResponse {
+	if x != nil {
+		return x.ExpectedPlan
+	}
+	return nil
+}
+
 type ForceRecoverResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SurvivingNodes []string               `protobuf:"bytes,1,rep,name=surviving_nodes,json=survivingNodes,proto3" json:"surviving_nodes,omitempty"`
@@ -2975,8 +2995,12 @@ type ForceRecoverResponse struct {
 	Warning string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
 	Started bool   `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
 	// The source is a quarantined store, whose node is still reading it. Repeat the call until started is set.
-	Importing     bool `protobuf:"varint,6,opt,name=importing,proto3" json:"importing,omitempty"`
-	Unneeded      bool `protobuf:"varint,7,opt,name=unneeded,proto3" json:"unneeded,omitempty"`
+	Importing bool `protobuf:"varint,6,opt,name=importing,proto3" json:"importing,omitempty"`
+	Unneeded  bool `protobuf:"varint,7,opt,name=unneeded,proto3" json:"unneeded,omitempty"`
+	// TableInfo.id.
+	TableId string `protobuf:"bytes,8,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// The ranges that are damaged on every survivor, as in ReplicaInfo.damaged_ranges.
+	LostRanges    []string `protobuf:"bytes,9,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3058,6 +3082,20 @@ func (x *ForceRecoverResponse) GetUnneeded() bool {
 		return x.Unneeded
 	}
 	return false
+}
+
+func (x *ForceRecoverResponse) GetTableId() string {
+	if x != nil {
+		return x.TableId
+	}
+	return ""
+}
+
+func (x *ForceRecoverResponse) GetLostRanges() []string {
+	if x != nil {
+		return x.LostRanges
+	}
+	return nil
 }
 
 type InitClusterRequest struct {
@@ -4667,16 +4705,17 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\"-\n" +
 	"\x13MovePrimaryResponse\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\tR\x06number\"\x90\x01\n" +
+	"\x06number\x18\x01 \x01(\tR\x06number\"\xdc\x01\n" +
 	"\x18DiscardLostRangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12&\n" +
-	"\x0fkeep_items_node\x18\x04 \x01(\tR\rkeepItemsNode\"k\n" +
+	"\x0fkeep_items_node\x18\x04 \x01(\tR\rkeepItemsNode\x12J\n" +
+	"\rexpected_plan\x18\x05 \x01(\v2%.keelson.v1.DiscardLostRangesResponseR\fexpectedPlan\"k\n" +
 	"\x19DiscardLostRangesResponse\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\tR\x06ranges\x12\x1c\n" +
 	"\tdiscarded\x18\x02 \x01(\bR\tdiscarded\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\xc2\x01\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\x89\x02\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
@@ -4684,7 +4723,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
 	"allowEmpty\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12$\n" +
-	"\x0eonly_if_needed\x18\x06 \x01(\bR\fonlyIfNeeded\"\xf5\x01\n" +
+	"\x0eonly_if_needed\x18\x06 \x01(\bR\fonlyIfNeeded\x12E\n" +
+	"\rexpected_plan\x18\a \x01(\v2 .keelson.v1.ForceRecoverResponseR\fexpectedPlan\"\xb1\x02\n" +
 	"\x14ForceRecoverResponse\x12'\n" +
 	"\x0fsurviving_nodes\x18\x01 \x03(\tR\x0esurvivingNodes\x12'\n" +
 	"\x0fabandoned_nodes\x18\x02 \x03(\tR\x0eabandonedNodes\x12\x1d\n" +
@@ -4693,7 +4733,10 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\awarning\x18\x04 \x01(\tR\awarning\x12\x18\n" +
 	"\astarted\x18\x05 \x01(\bR\astarted\x12\x1c\n" +
 	"\timporting\x18\x06 \x01(\bR\timporting\x12\x1a\n" +
-	"\bunneeded\x18\a \x01(\bR\bunneeded\"\x14\n" +
+	"\bunneeded\x18\a \x01(\bR\bunneeded\x12\x19\n" +
+	"\btable_id\x18\b \x01(\tR\atableId\x12\x1f\n" +
+	"\vlost_ranges\x18\t \x03(\tR\n" +
+	"lostRanges\"\x14\n" +
 	"\x12InitClusterRequest\"4\n" +
 	"\x13InitClusterResponse\x12\x1d\n" +
 	"\n" +
@@ -4969,91 +5012,93 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	37, // 14: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
 	7,  // 15: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
 	8,  // 16: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	47, // 17: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
-	52, // 18: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
-	56, // 19: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
-	60, // 20: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
-	1,  // 21: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	73, // 22: keelson.v1.AdminService.GetTraffic:input_type -> keelson.v1.GetTrafficRequest
-	3,  // 23: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
-	5,  // 24: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
-	10, // 25: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
-	12, // 26: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	14, // 27: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
-	16, // 28: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
-	18, // 29: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
-	74, // 30: keelson.v1.AdminService.CreateBackup:input_type -> keelson.v1.CreateBackupRequest
-	75, // 31: keelson.v1.AdminService.SetBackupSchedule:input_type -> keelson.v1.SetBackupScheduleRequest
-	76, // 32: keelson.v1.AdminService.GetBackupStatus:input_type -> keelson.v1.GetBackupStatusRequest
-	77, // 33: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
-	78, // 34: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	79, // 35: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
-	80, // 36: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
-	21, // 37: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
-	23, // 38: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
-	25, // 39: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
-	27, // 40: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	33, // 41: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	31, // 42: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	29, // 43: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
-	36, // 44: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	39, // 45: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	43, // 46: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	41, // 47: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
-	48, // 48: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
-	50, // 49: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
-	53, // 50: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
-	55, // 51: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
-	58, // 52: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
-	45, // 53: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	61, // 54: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	63, // 55: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	65, // 56: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	67, // 57: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	69, // 58: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
-	2,  // 59: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	81, // 60: keelson.v1.AdminService.GetTraffic:output_type -> keelson.v1.GetTrafficResponse
-	4,  // 61: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 62: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 63: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 64: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 65: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 66: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
-	19, // 67: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	82, // 68: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
-	83, // 69: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
-	84, // 70: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
-	85, // 71: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
-	86, // 72: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	87, // 73: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
-	88, // 74: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
-	22, // 75: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	24, // 76: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	26, // 77: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	28, // 78: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	35, // 79: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	32, // 80: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	30, // 81: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	38, // 82: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	40, // 83: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	44, // 84: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	42, // 85: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
-	49, // 86: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	51, // 87: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	54, // 88: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
-	57, // 89: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
-	59, // 90: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
-	46, // 91: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	62, // 92: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	64, // 93: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	66, // 94: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	68, // 95: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	70, // 96: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
-	59, // [59:97] is the sub-list for method output_type
-	21, // [21:59] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	42, // 17: keelson.v1.DiscardLostRangesRequest.expected_plan:type_name -> keelson.v1.DiscardLostRangesResponse
+	44, // 18: keelson.v1.ForceRecoverRequest.expected_plan:type_name -> keelson.v1.ForceRecoverResponse
+	47, // 19: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
+	52, // 20: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
+	56, // 21: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
+	60, // 22: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	1,  // 23: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	73, // 24: keelson.v1.AdminService.GetTraffic:input_type -> keelson.v1.GetTrafficRequest
+	3,  // 25: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
+	5,  // 26: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
+	10, // 27: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
+	12, // 28: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	14, // 29: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
+	16, // 30: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
+	18, // 31: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
+	74, // 32: keelson.v1.AdminService.CreateBackup:input_type -> keelson.v1.CreateBackupRequest
+	75, // 33: keelson.v1.AdminService.SetBackupSchedule:input_type -> keelson.v1.SetBackupScheduleRequest
+	76, // 34: keelson.v1.AdminService.GetBackupStatus:input_type -> keelson.v1.GetBackupStatusRequest
+	77, // 35: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
+	78, // 36: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	79, // 37: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
+	80, // 38: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
+	21, // 39: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
+	23, // 40: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
+	25, // 41: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
+	27, // 42: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
+	33, // 43: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	31, // 44: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	29, // 45: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	36, // 46: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	39, // 47: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	43, // 48: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	41, // 49: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
+	48, // 50: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	50, // 51: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	53, // 52: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
+	55, // 53: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
+	58, // 54: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
+	45, // 55: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	61, // 56: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	63, // 57: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	65, // 58: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	67, // 59: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	69, // 60: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
+	2,  // 61: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	81, // 62: keelson.v1.AdminService.GetTraffic:output_type -> keelson.v1.GetTrafficResponse
+	4,  // 63: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 64: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 65: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 66: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 67: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 68: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
+	19, // 69: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	82, // 70: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
+	83, // 71: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
+	84, // 72: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
+	85, // 73: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
+	86, // 74: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	87, // 75: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
+	88, // 76: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
+	22, // 77: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	24, // 78: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	26, // 79: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	28, // 80: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	35, // 81: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	32, // 82: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	30, // 83: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	38, // 84: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	40, // 85: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	44, // 86: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	42, // 87: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	49, // 88: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	51, // 89: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	54, // 90: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
+	57, // 91: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
+	59, // 92: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
+	46, // 93: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	62, // 94: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	64, // 95: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	66, // 96: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	68, // 97: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	70, // 98: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
+	61, // [61:99] is the sub-list for method output_type
+	23, // [23:61] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_admin_proto_init() }
