@@ -74,7 +74,9 @@ func (l *Leader) handleDrainNode(call *adminCall, request *keelsonv1.DrainNodeRe
 
 func (l *Leader) isDrainComplete(n *node, mode wire.DrainMode) bool {
 	if mode == wire.DrainMode_DRAIN_MODE_PRIMARIES && n.PrimaryCount == 0 && l.countPrimaries(n) == 0 {
-		return !slices.ContainsFunc(n.partitions, func(p *partitionState) bool { return l.explainDrainBlocker(p, n) != "" })
+		return !slices.ContainsFunc(n.partitions, func(p *partitionState) bool {
+			return p.table.info.ReplicaCount == 1 && n.condition.isReachable || l.explainDrainBlocker(p, n) != ""
+		})
 	}
 	return mode != wire.DrainMode_DRAIN_MODE_NONE && len(n.partitions) == 0
 }
@@ -88,7 +90,7 @@ func (l *Leader) setDrainMode(n *node, mode wire.DrainMode) {
 
 // explainDrainBlocker returns why p keeps the drain of n from completing, or "" if only time is needed.
 func (l *Leader) explainDrainBlocker(p *partitionState, n *node) string {
-	if n.record.Drain == wire.DrainMode_DRAIN_MODE_PRIMARIES {
+	if n.record.Drain == wire.DrainMode_DRAIN_MODE_PRIMARIES && (p.table.info.ReplicaCount > 1 || !n.condition.isReachable) {
 		// A node whose drain began earlier may stop at any time. One whose drain began later waits for this one.
 		isStaying := func(m replicaMember) bool {
 			other := l.getNode(m.node)
@@ -179,7 +181,8 @@ func (l *Leader) handlePlanUpgrade(call *adminCall, request *keelsonv1.PlanUpgra
 		return
 	}
 	nodes := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return !n.isRegistered() })
-	sizeLimit := max(1, len(nodes)*int(cmp.Or(request.BatchPercent, defaultBatchPercent))/100)
+	// One node outside the batch takes the replicas of tables with one replica.
+	sizeLimit := max(1, min(len(nodes)*int(cmp.Or(request.BatchPercent, defaultBatchPercent))/100, l.countEligibleNodes()-1))
 	slices.SortFunc(nodes, func(a, b *node) int {
 		return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.getName(), b.getName()))
 	})
@@ -191,8 +194,10 @@ func (l *Leader) handlePlanUpgrade(call *adminCall, request *keelsonv1.PlanUpgra
 		}
 		findBroken := func(batchIndex int) int {
 			return slices.IndexFunc(n.partitions, func(p *partitionState) bool {
-				// A development table with one replica is unavailable during any restart.
-				return n.condition.isReachable && p.table.info.ReplicaCount > 1 && !p.hasQuorum(func(m replicaMember) bool {
+				if p.table.info.ReplicaCount == 1 {
+					return n.condition.isReachable && !slices.ContainsFunc(nodes, func(other *node) bool { return other != n && other.Eligible })
+				}
+				return n.condition.isReachable && !p.hasQuorum(func(m replicaMember) bool {
 					index, isPlanned := batchIndexes[l.getNode(m.node)]
 					return m.node != n.ID && l.isComplete(p, m) && (!isPlanned || index != batchIndex)
 				})

@@ -244,7 +244,7 @@ func (l *Leader) planVoters(p *partitionState, isCaughtUp func(replicaMember) bo
 			nodeB := l.getNode(b.node)
 			return cmp.Or(
 				orderTrueFirst(l.isAbandoned(a), l.isAbandoned(b)),
-				orderTrueFirst(nodeA.condition.isEvacuating, nodeB.condition.isEvacuating),
+				orderTrueFirst(nodeA.condition.evacuatesReplica(p), nodeB.condition.evacuatesReplica(p)),
 				orderTrueFirst(a.replica == p.replaced, b.replica == p.replaced),
 				orderTrueFirst(!isCaughtUp(a), !isCaughtUp(b)),
 				placement.CountInRack(nodes, nodeB.Rack, nil)-placement.CountInRack(nodes, nodeA.Rack, nil),

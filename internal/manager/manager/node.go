@@ -88,13 +88,21 @@ type condition struct {
 	isReachable bool
 	// A leaving node hands over its primaries.
 	isLeaving bool
-	// An evacuating node hands over its replicas too.
+	// A draining node hands over the replicas of tables with one replica too.
+	isDraining bool
+	// An evacuating node hands over all its replicas.
 	isEvacuating bool
 	// An expired node has been unreachable for Options.ReplaceDelay.
 	isExpired bool
 	isFull    bool
 	isSlow    bool
 	isRemoved bool
+}
+
+// evacuatesReplica reports whether the node hands over its replica of p. The primary of a partition with one replica
+// moves only with that replica.
+func (c *condition) evacuatesReplica(p *partitionState) bool {
+	return c.isEvacuating || c.isDraining && p.table.info.ReplicaCount == 1
 }
 
 // acceptsReplicas reports whether the node gets new replicas once its store is listed.
@@ -211,6 +219,7 @@ func (l *Leader) refreshNode(n *node) {
 		store: id.Store(n.record.StoreId), incarnation: n.record.Incarnation, isRemoved: n.record.Removed, isFull: n.isFull, isSlow: n.isSlow,
 		isReachable:  n.isRegistered() && !n.record.Down && n.isActive && !n.isStalled && !n.hasStopped(),
 		isLeaving:    n.isStopping || n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
+		isDraining:   n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
 		isEvacuating: n.record.Drain == wire.DrainMode_DRAIN_MODE_REPLICAS,
 	}
 	previous := n.condition

@@ -82,7 +82,7 @@ func (l *Leader) findDeficit(p *partitionState) (replaced replicaMember, needsCo
 	nodes := buffer[:0]
 	for _, m := range p.voters {
 		n := l.getNode(m.node)
-		if n.condition.isEvacuating {
+		if n.condition.evacuatesReplica(p) {
 			return m, true
 		}
 		nodes = append(nodes, &n.Node)
@@ -100,7 +100,7 @@ func (l *Leader) canStartCopy(p *partitionState, copyLimit int) bool {
 	}
 	return !slices.ContainsFunc(p.voters, func(m replicaMember) bool {
 		n := l.getNode(m.node)
-		return n.condition.isReachable && n.condition.store == m.store && !n.condition.isEvacuating &&
+		return n.condition.isReachable && n.condition.store == m.store && !n.condition.evacuatesReplica(p) &&
 			n.sourceCount >= sourceLimitFactor*copyLimit
 	})
 }
@@ -141,7 +141,7 @@ func (l *Leader) startRepair(p *partitionState, copyLimit int) bool {
 	}
 	if index := slices.IndexFunc(p.voters, func(m replicaMember) bool { return m.node == target.ID }); index >= 0 {
 		replaced = p.voters[index]
-	} else if replaced.replica != 0 && !l.isAbandoned(replaced) && !l.getNode(replaced.node).condition.isEvacuating &&
+	} else if replaced.replica != 0 && !l.isAbandoned(replaced) && !l.getNode(replaced.node).condition.evacuatesReplica(p) &&
 		placement.CountInRack(l.listLoads(nil, p.voters), target.Rack, nil) > 0 {
 		return false // The move is for rack spread, and the unused rack has no eligible node now.
 	}
@@ -167,7 +167,7 @@ func (l *Leader) addLearner(p *partitionState, target id.Node, replaced id.Repli
 // isLearnerUseful is false if the learner cannot finish, or if the reason for its copy has gone.
 func (l *Leader) isLearnerUseful(p *partitionState) bool {
 	target := l.getNode(p.learner.node)
-	if l.isAbandoned(p.learner) || target.condition.isEvacuating || target.isFull || target.hasQuarantinedReplica(p) || l.isLearnerSilent(p) ||
+	if l.isAbandoned(p.learner) || target.condition.evacuatesReplica(p) || target.isFull || target.hasQuarantinedReplica(p) || l.isLearnerSilent(p) ||
 		p.task != nil && p.task.copy.isLost {
 		return false
 	}

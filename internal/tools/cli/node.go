@@ -63,7 +63,7 @@ It continues if this command is interrupted; "keelson node undrain" ends it.`,
 		ValidArgsFunction: connection.completeNames(listNodeNames),
 	}
 	request := &keelsonv1.DrainNodeRequest{}
-	command.Flags().BoolVar(&request.KeepReplicas, "keep-replicas", false, "move only the primaries, for a restart")
+	command.Flags().BoolVar(&request.KeepReplicas, "keep-replicas", false, "move only the primaries and the partitions with one replica, for a restart")
 	wait := addWaitFlag(command)
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request.Node = arguments[0]
