@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
@@ -99,7 +100,7 @@ func (c *Config) updateCredentials(previous *credentials) *credentials {
 		// The pair is invalid between the replacement of the certificate and that of its key. It grants nothing to others.
 		pair, err := parseKeyPair(c.contents.certificate, c.contents.key)
 		renewed := &credentials{authorities: next.authorities, certificates: []tls.Certificate{pair}}
-		if err == nil && c.isServer && !pair.Leaf.Equal(previous.certificates[0].Leaf) {
+		if err == nil && c.isServer && !slices.EqualFunc(pair.Certificate, previous.certificates[0].Certificate, bytes.Equal) {
 			err = cmp.Or(renewed.checkServerCertificate(), renewed.checkHost(c.host))
 		}
 		if next.hasRefusedPair = err != nil; next.hasRefusedPair {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"os"
 	"path/filepath"
@@ -166,4 +168,29 @@ func TestEveryAuthorityIsParsed(t *testing.T) {
 	if slashLineCount == 0 {
 		t.Fatal("no certificate had a line that starts with //")
 	}
+}
+
+func TestSameLeafWithoutIntermediateKeepsPreviousChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		createIssuer := func(name string, parent *tls.Certificate) (Files, *tls.Certificate) {
+			files := makeFiles(t.TempDir(), authorityName)
+			template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, IsCA: true, BasicConstraintsValid: true}
+			requireValue(files, writeCertificate(files, template, time.Hour, parent, os.O_EXCL))
+			return files, new(requireValue(tls.LoadX509KeyPair(files.CertFile, files.KeyFile)))
+		}
+		root, rootPair := createIssuer("root", nil)
+		intermediate, _ := createIssuer("intermediate", rootPair)
+		files := issueFiles(filepath.Dir(intermediate.CertFile), "node", time.Hour, "node")
+		files.CAFile = root.CertFile
+		leaf := readText(files.CertFile)
+		writeText(t, files.CertFile, leaf+readText(intermediate.CertFile))
+		server := requireValue(LoadServer(files, false, nil))
+
+		writeText(t, files.CertFile, leaf)
+		time.Sleep(2 * reloadInterval)
+		client := requireValue(Load(issueFiles(filepath.Dir(root.CertFile), "client", time.Hour, "reader"), nil))
+		if _, _, err := connectPeers(server, client, ""); err != nil || len(server.ListWarnings()) != 1 {
+			t.Errorf("the error is %v and the warnings are %q, expected no error and one warning", err, server.ListWarnings())
+		}
+	})
 }
