@@ -182,10 +182,15 @@ var workflowMethodRoles = map[string]Role{
 	"Purge": RoleWriter,
 }
 
-// AuthorizeAdmin checks a method of AdminService. Read-only methods require RoleReader on all tables, unless they
-// open a URL with the node's credentials.
+// dashboardMethods are the methods of AdminService that the dashboard calls. Other read-only methods return internal
+// records or a backup's URL, or open a URL with the node's credentials.
+var dashboardMethods = []string{
+	"DescribePartition", "GetPartitionMap", "GetStatus", "GetTraffic", "ListNodes", "ListOperations", "ListTables",
+}
+
+// AuthorizeAdmin checks a method of AdminService. dashboardMethods require RoleReader on all tables.
 func (i *Identity) AuthorizeAdmin(method string) error {
-	if wire.IsReadOnlyMethod(method) && method != "ListBackups" && method != "VerifyBackup" {
+	if slices.Contains(dashboardMethods, method) {
 		return i.AuthorizeCluster(RoleReader)
 	}
 	return i.AuthorizeCluster(RoleAdmin)
