@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	}
-	harness.Main(m)
+	harness.MainWithRelease(m)
 }
 
 // cluster is a harness.Cluster with a client of the table "default".
@@ -157,6 +157,13 @@ func (s itemSet) requireItems(t *testing.T, c *client.Client) {
 		}
 		return err
 	})
+}
+
+// requireRestoredItems restores table from url, and compares it with expected.
+func (c *cluster) requireRestoredItems(url, table string, expected itemSet, flags ...string) {
+	c.t.Helper()
+	c.requireSuccess(append([]string{"backup", "restore", url, "--table", table}, flags...)...)
+	expected.requireItems(c.t, c.newTableClient(table))
 }
 
 // objectStore is a repository's URL, and direct access to its objects.

@@ -16,7 +16,10 @@ import (
 
 // This file holds the changes of a table's wire.BackupControl.
 
-const maxJobCount = 8
+const (
+	maxJobCount          = 8
+	cleanupFailurePrefix = "the job is complete, but its cleanup has failed: "
+)
 
 // updateControl atomically changes the control record of partition 0, and returns the result. change runs in the shard.
 func (t *term) updateControl(change func(control *wire.BackupControl) error) (*wire.BackupControl, error) {
@@ -41,6 +44,11 @@ func findRunningJob(control *wire.BackupControl) *wire.BackupJobRecord {
 	return nil
 }
 
+// usesRepository compares the URL too, because a copy of a repository has the ID of the original.
+func usesRepository(record *wire.BackupJobRecord, location *keelsonv1.BackupLocation, repositoryID uint64) bool {
+	return record.RepositoryId == repositoryID && record.Job.Url == location.GetUrl()
+}
+
 // addJob starts a job. It takes over the checkpoint of the previous job in its repository, if that has failed.
 func addJob(control *wire.BackupControl, location *keelsonv1.BackupLocation, repositoryID uint64) *wire.BackupJobRecord {
 	added := &wire.BackupJobRecord{
@@ -49,7 +57,7 @@ func addJob(control *wire.BackupControl, location *keelsonv1.BackupLocation, rep
 	}
 	for _, earlier := range control.Jobs {
 		added.Job.Number = earlier.Job.Number + 1
-		if earlier.RepositoryId == repositoryID {
+		if usesRepository(earlier, location, repositoryID) {
 			added.Checkpoint, added.ParentSequence = earlier.Checkpoint, earlier.ParentSequence
 		}
 	}
@@ -75,7 +83,8 @@ func convertSeconds(seconds uint64) time.Duration { return time.Duration(seconds
 // startScheduledJob returns the time until the schedule is due again.
 func startScheduledJob(control *wire.BackupControl, age int64) time.Duration {
 	if schedule := control.Schedule; schedule != nil && age >= control.DueAge && findRunningJob(control) == nil {
-		addJob(control, schedule.Location, control.ScheduleRepositoryId).KeepSeconds = schedule.KeepSeconds
+		record := addJob(control, schedule.Location, control.ScheduleRepositoryId)
+		record.KeepSeconds, record.IntervalSeconds = schedule.KeepSeconds, schedule.IntervalSeconds
 		control.DueAge = age + convertSeconds(schedule.IntervalSeconds).Microseconds()
 	}
 	return time.Duration(control.DueAge-age) * time.Microsecond
@@ -128,10 +137,10 @@ func (c controlCall) startBackup(request *keelsonv1.CreateBackupRequest) (*keels
 		record.Full = request.Full
 	case record.Summary != nil || record.Job.Restore:
 		return nil, fmt.Errorf("job %d of table %q is ending", record.Job.Number, c.table.Name)
-	case record.RepositoryId != c.repositoryID || request.Full && !record.Full:
+	case !usesRepository(record, request.Location, c.repositoryID) || request.Full && !record.Full:
 		return nil, fmt.Errorf("another backup of table %q is running, to %s", c.table.Name, record.Job.Url)
 	}
-	record.NeedsCut, record.KeepSeconds = true, max(record.KeepSeconds, request.KeepSeconds)
+	record.NeedsCut, record.IntervalSeconds, record.KeepSeconds = true, 0, max(record.KeepSeconds, request.KeepSeconds)
 	return &keelsonv1.CreateBackupResponse{Job: record.Job}, nil
 }
 
@@ -141,6 +150,9 @@ func (c controlCall) startRestore(request *keelsonv1.RestoreBackupRequest) (*kee
 	if record == nil {
 		record = addJob(c.control, request.Location, c.repositoryID)
 		record.Job.Restore, record.Job.BackupId = true, c.table.Settings.GetOrigin().GetBackupId()
+	} else if !usesRepository(record, request.Location, c.repositoryID) {
+		return nil, repository.NewError(client.ErrAlreadyExists,
+			"table %q is being restored from %s; `keelson backup cancel` stops that job", c.table.Name, record.Job.Url)
 	}
 	return &keelsonv1.RestoreBackupResponse{Table: c.table.Name, Job: record.Job}, nil
 }
@@ -166,8 +178,14 @@ func describeSchedule(schedule *keelsonv1.SetBackupScheduleRequest) *keelsonv1.B
 
 func (c controlCall) getStatus(*keelsonv1.GetBackupStatusRequest) (*keelsonv1.GetBackupStatusResponse, error) {
 	response := &keelsonv1.GetBackupStatusResponse{Schedule: describeSchedule(c.control.Schedule)}
-	for _, record := range c.control.Jobs {
+	for index, record := range c.control.Jobs {
 		described := proto.CloneOf(record.Job)
+		// A job can fail or be cancelled after the manager has let its table serve.
+		isLastRestore := described.Restore && (index+1 == len(c.control.Jobs) || !c.control.Jobs[index+1].Job.Restore)
+		if isLastRestore && !c.table.Settings.GetRestoring() && described.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_FAILED {
+			described.State, described.Progress = keelsonv1.BackupJobState_BACKUP_JOB_STATE_SUCCEEDED, 1
+			described.Error = cleanupFailurePrefix + described.Error
+		}
 		if running := c.runningJob.Load(); running != nil && running.number == described.Number &&
 			record == findRunningJob(c.control) {
 			running.describeProgress(described)

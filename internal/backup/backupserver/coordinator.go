@@ -163,11 +163,11 @@ func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) 
 			endJob(record, classifyError(jobErr).Message)
 			return
 		}
-		if record.Summary != nil && record.RepositoryId == control.ScheduleRepositoryId {
+		if record.Summary != nil && usesRepository(record, control.Schedule.GetLocation(), control.ScheduleRepositoryId) {
 			control.ProtectedAge = record.Summary.Age
 		}
 		if endJob(record, ""); j.cleanupErr != nil {
-			record.Job.Error = "the job is complete, but its cleanup has failed: " + classifyError(j.cleanupErr).Message
+			record.Job.Error = cleanupFailurePrefix + classifyError(j.cleanupErr).Message
 		}
 	})
 	if err == nil && j.record.Job.Error != "" {

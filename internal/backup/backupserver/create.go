@@ -27,6 +27,8 @@ type backupJob struct {
 	backupID  repository.BackupID
 	manifests repository.Directory
 	manifest  *wire.BackupManifest
+	// hasExpiredBackups is set once the job has begun to delete summaries.
+	hasExpiredBackups bool
 }
 
 func (j *job) createBackup(ctx context.Context) error {
@@ -108,6 +110,7 @@ func (b *backupJob) loadManifest(ctx context.Context) (err error) {
 	}
 	b.manifest = &wire.BackupManifest{
 		BackupId: record.Job.BackupId, Settings: b.table.Settings, Partitions: b.manifest.GetPartitions(),
+		Verification: b.manifest.GetVerification(),
 	}
 	for len(b.manifest.Partitions) < int(b.table.PartitionCount) {
 		b.manifest.Partitions = append(b.manifest.Partitions, &wire.PartitionBackup{})
@@ -124,9 +127,17 @@ func (b *backupJob) writeManifest(ctx context.Context) (reference *wire.ObjectRe
 	return reference, err
 }
 
-// uploadBases runs rounds of tasks until every partition has a complete base. It saves a checkpoint after each round.
+// uploadBases runs rounds of tasks until every partition has a complete base, and has verified its share of the
+// inherited objects. It saves a checkpoint after each round.
 func (b *backupJob) uploadBases(ctx context.Context) error {
 	const baseShare = 0.95
+	if !isVerificationPlanned(b.manifest, b.record) {
+		age, err := b.readAge()
+		if err != nil {
+			return err
+		}
+		planVerification(b.manifest, b.record, age)
+	}
 	isComplete := make([]bool, b.table.PartitionCount)
 	logInterval := min(time.Duration(b.table.PartitionCount)*logIntervalPerPartition, maxLogInterval)
 	for round, logTime := 0, time.Now(); slices.Contains(isComplete, false); round++ {
@@ -140,12 +151,15 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 				return nil
 			}
 			previous := b.manifest.Partitions[index]
-			request := &wire.BackupTask{Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0}
+			request := &wire.BackupTask{
+				Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0,
+				TargetFraction: b.manifest.Verification.TargetFraction,
+			}
 			result, err := b.runTask(ctx, index, request)
 			if err == nil {
 				b.manifest.Partitions[index], isComplete[index] = result.Partition, result.Progress == 1
 				b.setProgress(index, baseShare*result.Progress)
-				hasChanged.CompareAndSwap(false, round > 0 || result.TransferredBytes > 0)
+				hasChanged.CompareAndSwap(false, round > 0 || result.TransferredBytes > 0 || !isComplete[index])
 			}
 			return err
 		})
@@ -209,7 +223,7 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	highestEpoch := max(epoch, slices.Max(epochs))
 	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
 		control.CutEpoch, record.Checkpoint = highestEpoch, summary.Manifest
-		if !record.NeedsCut && !needsCut.Load() {
+		if !record.NeedsCut && !needsCut.Load() && isVerificationPlanned(b.manifest, record) {
 			record.Summary = summary
 		}
 	})

@@ -1,11 +1,13 @@
 package backupserver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -124,7 +126,9 @@ func (j *job) restoreTable(ctx context.Context) error {
 		err = j.fillPartitions(ctx, backupID)
 	}
 	if err == nil {
-		j.cleanupErr = j.repository.UnpinBackup(context.WithoutCancel(ctx), backupID, id.Table(j.table.Id))
+		j.cleanupErr = j.retryOperation(ctx, func(ctx context.Context) error {
+			return j.repository.UnpinBackup(context.WithoutCancel(ctx), backupID, id.Table(j.table.Id))
+		})
 	}
 	return err
 }
@@ -138,10 +142,42 @@ func (j *job) fillPartitions(ctx context.Context, backupID repository.BackupID) 
 	var manifest *wire.BackupManifest
 	err = j.retryOperation(ctx, func(ctx context.Context) (err error) {
 		if err = j.repository.PinBackup(ctx, backupID, id.Table(j.table.Id)); err == nil {
-			_, manifest, err = j.repository.ReadBackup(ctx, backupID)
+			manifest, err = j.readRestoredManifest(ctx, backupID)
 		}
 		return err
 	})
+	// A rollback can undo a partition's entries while others are still being filled. So the last pass finds all complete.
+	for hasApplied := true; err == nil && hasApplied; {
+		hasApplied, err = j.applyMissingObjects(ctx, manifest)
+	}
+	if err != nil {
+		return err
+	}
+	return j.retryOperation(ctx, func(ctx context.Context) error {
+		return connected.InvokeAdmin(ctx, "FinishRestore", j.table, &keelsonv1.UpdateTableResponse{})
+	})
+}
+
+// readRestoredManifest refuses a backup that shares only its ID with the one that an earlier job began to apply.
+func (j *job) readRestoredManifest(ctx context.Context, backupID repository.BackupID) (*wire.BackupManifest, error) {
+	summary, manifest, err := j.repository.ReadBackup(ctx, backupID)
+	if err != nil {
+		return nil, err
+	}
+	_, err = j.updateControl(func(control *wire.BackupControl) error {
+		if len(control.RestoredChecksum) > 0 && !bytes.Equal(control.RestoredChecksum, summary.Manifest.Checksum) {
+			return repository.NewError(client.ErrConditionFailed,
+				"backup %s at %s differs from the backup with that ID from which the restore began", backupID, j.record.Job.Url)
+		}
+		control.RestoredChecksum = summary.Manifest.Checksum
+		return nil
+	})
+	return manifest, err
+}
+
+// applyMissingObjects runs tasks until every partition has reported that it is complete.
+func (j *job) applyMissingObjects(ctx context.Context, manifest *wire.BackupManifest) (_ bool, err error) {
+	var hasApplied atomic.Bool
 	// Each round groups the partitions by their present primaries.
 	for isComplete := make([]bool, j.table.PartitionCount); err == nil && slices.Contains(isComplete, false); {
 		j.waitForPlacement(ctx)
@@ -154,16 +190,12 @@ func (j *job) fillPartitions(ctx context.Context, backupID repository.BackupID) 
 			if err == nil {
 				isComplete[index] = result.Progress == 1
 				j.setProgress(index, result.Progress)
+				hasApplied.CompareAndSwap(false, result.TransferredBytes > 0)
 			}
 			return err
 		})
 	}
-	if err != nil {
-		return err
-	}
-	return j.retryOperation(ctx, func(ctx context.Context) error {
-		return connected.InvokeAdmin(ctx, "FinishRestore", j.table, &keelsonv1.UpdateTableResponse{})
-	})
+	return hasApplied.Load(), err
 }
 
 // waitForPlacement waits until the routing has the last partition, which the manager places after all others.

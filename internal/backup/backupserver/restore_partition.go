@@ -144,7 +144,7 @@ func (r *partitionRestore) convertRows(rows partition.Batch, isChunk bool) error
 // proposeBatch appends an entry with rows and the position that follows them.
 func (r *partitionRestore) proposeBatch(ctx context.Context, rows partition.Batch) error {
 	const positionBytes = 64
-	batch := append(make(partition.Batch, 0, len(rows)+positionBytes), rows...)
+	batch := appendUnexpired(make(partition.Batch, 0, len(rows)+positionBytes), rows, r.request.Partition.GetExpiryHorizon())
 	batch.Put(keys.AppendPartitionPrefix(nil, r.keyRange, keys.KindRestoreProgress), r.position.encodeRecord())
 	return r.proposeEntry(ctx, maxUncommittedBatches, func(done partition.Completion) { r.primary.Propose(batch, done) })
 }
@@ -153,9 +153,15 @@ func (r *partitionRestore) proposeExtent(ctx context.Context, rows partition.Bat
 	encoder.Reset(rand.Uint64(), len(rows))
 	first, _ := rows.SplitFirst()
 	var lastKey []byte
+	horizon := partition.Horizon(r.request.Partition.GetExpiryHorizon())
 	for row := range rows.IterateMutations() {
-		encoder.AddPut(row.Key, row.Value)
-		lastKey = row.Key
+		if !horizon.CoversRow(row.Key, row.Value) {
+			encoder.AddPut(row.Key, row.Value)
+			lastKey = row.Key
+		}
+	}
+	if lastKey == nil {
+		return nil
 	}
 	payload := mustMarshal(&wire.Chunk{StartKey: first.Key, EndKey: keys.MakeSuccessor(lastKey), Extent: encoder.Finish()})
 	return r.proposeEntry(ctx, 1, func(done partition.Completion) { r.primary.ProposeExtent(payload, done) })

@@ -19,7 +19,12 @@ const pinDuration = 7 * 24 * time.Hour
 
 // releasePartitions follows a complete backup. It frees the logs that the backup covers, and deletes expired backups.
 func (b *backupJob) releasePartitions(ctx context.Context) error {
-	oldestSequence, oldest, expiryErr := b.deleteExpiredSummaries(ctx)
+	var oldestSequence uint64
+	var oldest *wire.BackupManifest
+	expiryErr := b.retryOperation(ctx, func(ctx context.Context) (err error) {
+		oldestSequence, oldest, err = b.deleteExpiredSummaries(ctx)
+		return err
+	})
 	err := b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
 		request := &wire.BackupTask{Type: wire.BackupTask_TYPE_RELEASE, Partition: b.manifest.Partitions[index]}
 		if oldest != nil {
@@ -53,8 +58,9 @@ func (b *backupJob) deleteExpiredSummaries(ctx context.Context) (oldestSequence 
 			summary.Age += pinDuration.Microseconds()
 		}
 	}
-	expiredCount := countExpired(backups, summaries, b.record.Summary.Age-convertSeconds(b.record.KeepSeconds).Microseconds())
-	if expiredCount == 0 {
+	expiredCount := countExpired(backups, summaries, b.getMinKeptAge())
+	// A failed attempt may have deleted the summaries, and not their objects.
+	if b.hasExpiredBackups = b.hasExpiredBackups || expiredCount > 0; !b.hasExpiredBackups || len(backups) == 0 {
 		return 0, nil, nil
 	}
 	for _, expired := range backups[:expiredCount] {
@@ -68,6 +74,12 @@ func (b *backupJob) deleteExpiredSummaries(ctx context.Context) (oldestSequence 
 		return 0, nil, err
 	}
 	return kept.Sequence, oldest, b.manifests.DeleteUnreferenced(ctx, kept.Sequence, []*wire.ObjectReference{summary.Manifest})
+}
+
+// getMinKeptAge counts from the verification, and not from the cut. A backup is therefore deleted only if every object
+// of a later one has been found intact since it expired.
+func (b *backupJob) getMinKeptAge() int64 {
+	return getVerifiedAge(b.manifest) - convertSeconds(b.record.KeepSeconds).Microseconds()
 }
 
 // countExpired returns the number of leading backups that may be deleted: they are from before minAge, and every later
@@ -94,7 +106,7 @@ func countExpired(backups []repository.BackupID, summaries []*wire.BackupSummary
 }
 
 func (t *task) releasePartition(ctx context.Context) error {
-	_, err := t.holdLog(t.request.RepositoryId, t.request.Partition.GetLastEntry().GetIndex())
+	_, err := t.holdLog(t.getHolderID(), t.request.Partition.GetLastEntry().GetIndex())
 	if err != nil || t.request.Oldest == nil {
 		return err
 	}

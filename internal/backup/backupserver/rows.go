@@ -63,6 +63,20 @@ func removeOverwritten(batch partition.Batch) partition.Batch {
 	})
 }
 
+// appendUnexpired appends the mutations of source, with a delete in place of each item that horizon covers.
+func appendUnexpired(output, source partition.Batch, horizon partition.Horizon) partition.Batch {
+	for len(source) > 0 {
+		mutation, rest := source.SplitFirst()
+		if mutation.Operation == partition.OperationPut && horizon.CoversRow(mutation.Key, mutation.Value) {
+			output.Delete(mutation.Key)
+		} else {
+			output = append(output, source[:len(source)-len(rest)]...)
+		}
+		source = rest
+	}
+	return output
+}
+
 // patchBuilder collects the mutations that turn the rows of a stored chunk into the present ones.
 type patchBuilder struct {
 	// stored holds the rows that are not passed yet, in key order.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -98,6 +100,11 @@ func (t *task) executeRequest(ctx context.Context) (err error) {
 	default:
 		return repository.NewError(client.ErrInvalidArgument, "backup task type %d is unknown", request.Type)
 	}
+}
+
+// getHolderID gives a repository and each of its copies a log hold of its own.
+func (t *task) getHolderID() uint64 {
+	return xxh3.HashStringSeed(t.request.Location.GetUrl(), t.request.RepositoryId)
 }
 
 // readObjectList returns an empty list for a nil reference.

@@ -101,6 +101,26 @@ func (t *term) updateRecord(kind keys.Kind, change func(stored []byte) ([]byte, 
 	})
 }
 
+func (t *term) readAge() (age int64, _ error) {
+	err := t.runInShard(func(_ *shard.Shard, finish func(error)) {
+		age = int64(t.primary.GetAge())
+		finish(nil)
+	})
+	return age, err
+}
+
+// readHorizon returns a horizon that covers every expired item, whether or not an expiry entry has deleted it.
+func (t *term) readHorizon() (horizon partition.Horizon, _ error) {
+	err := t.runInShard(func(_ *shard.Shard, finish func(error)) {
+		horizon = t.primary.GetHorizon()
+		if expiryTime := t.primary.GetExpiryTime(); expiryTime > 0 {
+			horizon = horizon.AddBound(partition.ItemHeader{Version: t.primary.GetNextVersion(), ExpireTime: expiryTime})
+		}
+		finish(nil)
+	})
+	return horizon, err
+}
+
 // holdLog is replica.Primary.HoldLog.
 func (t *term) holdLog(holderID, firstIndex uint64) (entry *wire.EntryIdentity, _ error) {
 	err := t.runInShard(func(_ *shard.Shard, finish func(error)) {
@@ -134,13 +154,21 @@ func identifyEntry(entry *wire.Entry) *wire.EntryIdentity {
 	return &wire.EntryIdentity{Index: entry.Index, Number: entry.Number, Age: entry.Time}
 }
 
+// findEntry returns the identity of the applied entry at index, or nil if the log lacks it.
+func (t *term) findEntry(ctx context.Context, index uint64) (identity *wire.EntryIdentity, _ error) {
+	entries, err := t.readLog(ctx, index, index)
+	if err == nil {
+		identity = identifyEntry(entries[0])
+	} else if !errors.Is(err, errLogReleased) {
+		return nil, err
+	}
+	return identity, nil
+}
+
 // containsEntry reports whether the log still has an applied entry. identity may be nil.
 func (t *term) containsEntry(ctx context.Context, identity *wire.EntryIdentity) (bool, error) {
-	entries, err := t.readLog(ctx, identity.GetIndex(), identity.GetIndex())
-	if errors.Is(err, errLogReleased) {
-		return false, nil
-	}
-	return err == nil && proto.Equal(identifyEntry(entries[0]), identity), err
+	found, err := t.findEntry(ctx, identity.GetIndex())
+	return found != nil && proto.Equal(found, identity), err
 }
 
 // readSnapshot visits about maxBytes of the rows of keyRange. It returns the first key that it has not covered.
@@ -154,7 +182,7 @@ func (t *term) readSnapshot(
 			if end = rows.Covered.End; isIntact {
 				finish(nil)
 			} else {
-				finish(errors.New("the primary has a damaged key range"))
+				finish(errors.New("the primary cannot read a key range, which is damaged or being converted"))
 			}
 		})
 	})

@@ -18,7 +18,8 @@ const (
 	// A base is replaced once its changes have half its size or maxLogObjectCount objects, and after maxBaseAge.
 	// That bounds the time of a restore, and the time for which deleted and expired rows stay in new backups.
 	maxLogObjectCount = 4096
-	maxBaseAge        = 30 * 24 * time.Hour
+	// Retention waits for up to two verification passes.
+	maxBaseAge = 30*24*time.Hour - 2*maxPassDuration
 	// replacementDuration is the time over which backups spread that upload, so that none of them is late.
 	replacementDuration = 24 * time.Hour
 	// maxIncompleteProgress is below 1, which means that the work is complete.
@@ -33,6 +34,8 @@ type upload struct {
 	list     *wire.ObjectList
 	// lastEntry is the last entry that list covers.
 	lastEntry *wire.EntryIdentity
+	// verifiedFraction is wire.PartitionBackup.VerifiedFraction.
+	verifiedFraction float64
 }
 
 func (t *task) uploadPartition(ctx context.Context) error {
@@ -41,32 +44,21 @@ func (t *task) uploadPartition(ctx context.Context) error {
 	if err == nil && previous.GetObjects() != nil && t.request.Type == wire.BackupTask_TYPE_PREPARE && !t.request.UploadsLog {
 		err = t.directory.CheckPresence(ctx, listKeptObjects(list))
 	}
-	if errors.Is(err, client.ErrDataLoss) {
-		t.service.config.Logger.Warn("earlier backups are damaged; the partition is uploaded again", "table", t.table.Name, "error", err)
-		previous, list, err = nil, &wire.ObjectList{}, nil
-	}
-	if err != nil {
-		return err
-	}
 	previousList := mustMarshal(list)
-	u := &upload{task: t, list: list, lastEntry: previous.GetLastEntry()}
+	u := &upload{task: t, list: list, lastEntry: previous.GetLastEntry(), verifiedFraction: previous.GetVerifiedFraction()}
 	next := &wire.PartitionBackup{Objects: previous.GetObjects()}
 	t.result.Partition = next
-	err = t.service.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) error {
-		u.buffers, u.deadline = buffers, deadline
-		isContinuous, err := t.containsEntry(ctx, u.lastEntry)
-		switch {
-		case err == nil && t.request.Type == wire.BackupTask_TYPE_PREPARE:
-			return u.prepareBase(ctx, isContinuous)
-		case isContinuous:
-			return u.uploadCut(ctx)
-		}
-		return err
-	})
+	if err = u.discardIfDamaged(err); err == nil {
+		err = t.service.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) error {
+			u.buffers, u.deadline = buffers, deadline
+			return u.runSlice(ctx)
+		})
+	}
 	if err != nil {
 		return err
 	}
 	next.LastEntry, next.TotalBytes = u.lastEntry, sumObjectBytes(listRestoredObjects(u.list))
+	next.VerifiedFraction = u.verifiedFraction
 	if !bytes.Equal(mustMarshal(u.list), previousList) {
 		next.Objects, err = t.directory.WriteMessage(ctx, t.backupID.Sequence, u.list)
 		t.result.TransferredBytes += next.Objects.GetSizeBytes()
@@ -74,7 +66,46 @@ func (t *task) uploadPartition(ctx context.Context) error {
 	return err
 }
 
-// prepareBase continues the upload of a base. isContinuous tells whether the log still has lastEntry.
+// discardIfDamaged starts the partition's upload again if err names a missing or damaged object, and else returns err.
+func (u *upload) discardIfDamaged(err error) error {
+	if !errors.Is(err, client.ErrDataLoss) {
+		return err
+	}
+	u.service.config.Logger.Warn("earlier backups are damaged; the partition is uploaded again", "table", u.table.Name, "error", err)
+	u.list, u.lastEntry, u.result.Partition.Objects = &wire.ObjectList{}, nil, nil
+	u.verifiedFraction = max(u.verifiedFraction, u.request.TargetFraction)
+	return nil
+}
+
+func (u *upload) runSlice(ctx context.Context) error {
+	if err := u.discardIfDamaged(u.verifyInherited(ctx)); err != nil {
+		return err
+	}
+	isContinuous, err := u.isLogContinuous(ctx)
+	switch {
+	case err == nil && u.request.Type == wire.BackupTask_TYPE_PREPARE:
+		return u.prepareBase(ctx, isContinuous)
+	case isContinuous:
+		return u.uploadCut(ctx)
+	}
+	return err
+}
+
+// isLogContinuous reports whether the log has lastEntry, and each later entry that a chunk reflects. A forced recovery
+// can lose the latter alone.
+func (u *upload) isLogContinuous(ctx context.Context) (bool, error) {
+	isContinuous, err := u.containsEntry(ctx, u.lastEntry)
+	for _, base := range []*wire.BackupBase{u.list.Base, u.list.NextBase} {
+		if isContinuous && base.GetEndIndex() > u.lastEntry.Index {
+			// Release 0.3.0 advances EndIndex without EndEntry.
+			isContinuous, err = u.containsEntry(ctx, base.EndEntry)
+			isContinuous = isContinuous && base.EndEntry.Index == base.EndIndex
+		}
+	}
+	return isContinuous, err
+}
+
+// prepareBase continues the upload of a base. isContinuous is the result of isLogContinuous.
 func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error) {
 	switch {
 	case !isContinuous:
@@ -82,7 +113,7 @@ func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error)
 	case u.request.UploadsLog:
 		// The coordinator has saved lastEntry, but may lose the result of this task.
 		var hold *wire.EntryIdentity
-		if hold, err = u.holdLog(u.request.RepositoryId, u.lastEntry.Index); err == nil {
+		if hold, err = u.holdLog(u.getHolderID(), u.lastEntry.Index); err == nil {
 			err = u.uploadLog(ctx, hold.Index)
 		}
 	case u.list.Base != nil:
@@ -92,9 +123,12 @@ func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error)
 		err = u.uploadChunk(ctx)
 	}
 	u.result.Progress = 1
+	if u.verifiedFraction < u.request.TargetFraction {
+		u.result.Progress = min(u.verifiedFraction/u.request.TargetFraction, maxIncompleteProgress)
+	}
 	if err == nil && u.list.Base == nil {
 		fraction := keys.MeasurePartitionFraction(u.list.NextBase.Cursor, u.table.PartitionCount)
-		u.result.Progress = min(fraction, maxIncompleteProgress)
+		u.result.Progress = min(u.result.Progress, fraction, maxIncompleteProgress)
 	}
 	return err
 }
@@ -108,7 +142,7 @@ func (u *upload) isBaseOutdated() bool {
 
 // restartList begins a base at the end of the log. It inherits the uploaded chunks, so that only changes are uploaded.
 func (u *upload) restartList() (err error) {
-	if u.lastEntry, err = u.holdLog(u.request.RepositoryId, 0); err != nil {
+	if u.lastEntry, err = u.holdLog(u.getHolderID(), 0); err != nil {
 		return err
 	}
 	source := u.list.NextBase
@@ -178,12 +212,16 @@ func (u *upload) uploadChunk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	endEntry, err := u.findEntry(ctx, appliedIndex)
+	if err != nil {
+		return err
+	}
 	builder.passStoredRows(end, true)
 	if err := u.appendObject(ctx, objects, builder.patch, 0); err != nil {
 		return err
 	}
 	u.service.paceTransfer(ctx, readBytes)
-	next.Cursor, next.EndIndex = end, max(next.EndIndex, appliedIndex)
+	next.Cursor, next.EndIndex, next.EndEntry = end, appliedIndex, endEntry
 	if isPatch && bytes.Equal(end, keyRange.End) {
 		next.ComparedCount++
 	}
@@ -245,5 +283,8 @@ func (u *upload) uploadCut(ctx context.Context) error {
 		return err
 	}
 	u.result.Progress, u.result.Partition.CutVersion = 1, mark.Version
+	if u.result.Partition.ExpiryHorizon, err = u.readHorizon(); err != nil {
+		return err
+	}
 	return u.uploadLog(ctx, cutIndex)
 }

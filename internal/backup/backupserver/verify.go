@@ -42,11 +42,14 @@ func (s *Service) verifyPage(
 	case decodeErr != nil || parseErr != nil:
 		return nil, repository.NewError(client.ErrInvalidArgument, "page_token did not come from a response of VerifyBackup")
 	case v.page.Manifest != nil:
-		return v.response, v.recordProblem(v.listPartitions(ctx, backupID.Table))
+		err = v.listPartitions(ctx, backupID.Table)
 	default:
-		directory := source.GetPartitionDirectory(backupID.Table, v.page.PartitionIndex)
-		return v.response, v.recordProblem(v.verifyObjects(ctx, directory))
+		err = v.verifyObjects(ctx, source.GetPartitionDirectory(backupID.Table, v.page.PartitionIndex))
 	}
+	if err = v.recordProblem(err); err == nil && len(v.response.Problems) > 0 {
+		err = source.RequireBackup(ctx, backupID) // The objects of a backup that has expired meanwhile are not lost.
+	}
+	return v.response, err
 }
 
 // recordProblem returns err unless that names a missing or damaged object.
@@ -68,6 +71,10 @@ func (v *verification) listGroups(ctx context.Context, request *keelsonv1.Verify
 		return err
 	}
 	summary, manifest, err := v.source.ReadBackup(ctx, backupID)
+	if summary != nil && request.Table != "" && summary.Backup.Table != request.Table {
+		return repository.NewError(client.ErrNotFound, "found no backup of table %.256q at %s: backup %s is of table %q",
+			request.Table, request.Location.Url, backupID, summary.Backup.Table)
+	}
 	v.response.Backup = summary.GetBackup()
 	for index := 0; index < len(manifest.GetPartitions()); index += partitionsPerGroup {
 		v.addPage(&wire.VerificationPage{BackupId: manifest.BackupId, Manifest: summary.Manifest, PartitionIndex: uint32(index)})

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -14,7 +12,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -73,7 +70,8 @@ func (r *Repository) ReadSummary(ctx context.Context, backupID BackupID) (*wire.
 	return summary, nil
 }
 
-// ReadSummaries returns the intact summaries, in the order of backups, and a problem for each other one.
+// ReadSummaries returns the intact summaries, in the order of backups, and a problem for each damaged one. It omits
+// those that retention has deleted since the listing.
 func (r *Repository) ReadSummaries(
 	ctx context.Context, backups []BackupID,
 ) (summaries []*wire.BackupSummary, problems []string, _ error) {
@@ -94,7 +92,7 @@ func (r *Repository) ReadSummaries(
 	for index, summary := range results {
 		if summary != nil {
 			summaries = append(summaries, summary)
-		} else {
+		} else if !errors.Is(errs[index], errMissing) {
 			problems = append(problems, errs[index].Error())
 		}
 	}
@@ -135,45 +133,4 @@ func (r *Repository) ReadBackup(ctx context.Context, backupID BackupID) (*wire.B
 		return summary, nil, newDamageError(summaryDirectory+summary.Backup.Id, errors.New("it does not match its manifest"))
 	}
 	return summary, manifest, nil
-}
-
-// SelectBackup returns the backup with backupID, or else the newest one. If the repository has backups of several table
-// names, that is the newest one of tableName. A damaged summary that could be the newest is an error.
-func (r *Repository) SelectBackup(ctx context.Context, backupID, tableName string) (BackupID, error) {
-	backups, err := r.ListBackups(ctx)
-	if err != nil {
-		return BackupID{}, err
-	}
-	if backupID != "" {
-		selected, err := ParseBackupID(backupID)
-		if err == nil && !slices.Contains(backups, selected) {
-			err = NewError(client.ErrNotFound,
-				"%s has no backup %s: object %s%s is missing", r.url, selected, summaryDirectory, selected)
-		}
-		return selected, err
-	}
-	newestByName := map[string]*keelsonv1.Backup{}
-	for index, candidate := range backups {
-		if index+1 < len(backups) && backups[index+1].Table == candidate.Table {
-			continue
-		}
-		summary, err := r.ReadSummary(ctx, candidate)
-		if err != nil {
-			return BackupID{}, err
-		}
-		if backup := summary.Backup; !backup.Time.AsTime().Before(newestByName[backup.Table].GetTime().AsTime()) {
-			newestByName[backup.Table] = backup
-		}
-	}
-	names := slices.Sorted(maps.Keys(newestByName))
-	switch {
-	case len(names) == 0:
-		return BackupID{}, NewError(client.ErrNotFound, "%s has no complete backup: %s has no object", r.url, summaryDirectory)
-	case len(names) == 1:
-		tableName = names[0]
-	case newestByName[tableName] == nil:
-		return BackupID{}, NewError(client.ErrInvalidArgument,
-			"%s has backups of the tables %q; name one of them, or a backup ID", r.url, names)
-	}
-	return ParseBackupID(newestByName[tableName].Id)
 }

@@ -92,7 +92,7 @@ func (d Directory) makeCipher(salt []byte) cipher.AEAD {
 	return requireValue(cipher.NewGCM(requireValue(aes.NewCipher(key))))
 }
 
-// WriteObject stores content as a part of the backup with sequence.
+// WriteObject stores content as a part of the backup with sequence, and reads it back.
 func (d Directory) WriteObject(
 	ctx context.Context, sequence uint64, content []byte, buffers *Buffers,
 ) (*wire.ObjectReference, error) {
@@ -105,13 +105,18 @@ func (d Directory) WriteObject(
 		stored = d.makeCipher(salt).Seal(salt, make([]byte, nonceBytes), stored, nil)
 	}
 	reference := &wire.ObjectReference{Sequence: sequence, Checksum: computeChecksum(stored), SizeBytes: uint64(len(stored))}
-	return reference, d.repository.writeBytes(ctx, d.prefix+formatName(reference), stored, false)
+	if err := d.repository.writeBytes(ctx, d.prefix+formatName(reference), stored, false); err != nil {
+		return nil, err
+	}
+	if err := d.CheckObject(ctx, reference, buffers); err != nil {
+		// The result is no *ObjectError, because a repetition replaces the object.
+		return nil, fmt.Errorf("after its upload to %s: %s", d.repository.url, err.Error())
+	}
+	return reference, nil
 }
 
-// ReadObject verifies an object, and puts its content into buffers.Content. An error of validate counts as damage.
-func (d Directory) ReadObject(
-	ctx context.Context, reference *wire.ObjectReference, buffers *Buffers, validate func([]byte) error,
-) error {
+// CheckObject reads an object, and fails with an *ObjectError unless it has the checksum of reference.
+func (d Directory) CheckObject(ctx context.Context, reference *wire.ObjectReference, buffers *Buffers) error {
 	name := d.prefix + formatName(reference)
 	stored, err := d.repository.readBytes(ctx, name, buffers.stored, int64(min(reference.GetSizeBytes(), maxObjectBytes)))
 	if err != nil {
@@ -121,11 +126,22 @@ func (d Directory) ReadObject(
 	if !bytes.Equal(computeChecksum(stored), reference.GetChecksum()) {
 		return newDamageError(name, errChecksum)
 	}
-	if buffers.Content, err = d.decodeObject(stored, buffers.Content); err == nil {
+	return nil
+}
+
+// ReadObject verifies an object, and puts its content into buffers.Content. An error of validate counts as damage.
+func (d Directory) ReadObject(
+	ctx context.Context, reference *wire.ObjectReference, buffers *Buffers, validate func([]byte) error,
+) error {
+	err := d.CheckObject(ctx, reference, buffers)
+	if err != nil {
+		return err
+	}
+	if buffers.Content, err = d.decodeObject(buffers.stored, buffers.Content); err == nil {
 		err = validate(buffers.Content)
 	}
 	if err != nil {
-		return newDamageError(name, err)
+		return newDamageError(d.prefix+formatName(reference), err)
 	}
 	return nil
 }

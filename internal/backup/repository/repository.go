@@ -19,12 +19,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
 	"gocloud.dev/blob/s3blob"
 	"gocloud.dev/gcerrors"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -36,6 +38,8 @@ const (
 	headerName    = "keelson-repository"
 	// transferTimeout bounds the transfer of one object.
 	transferTimeout = 2 * time.Minute
+	// conflictCode answers a conditional write that overlaps another request. The object need not exist.
+	conflictCode = "ConditionalRequestConflict"
 )
 
 // s3Parameters are the query parameters of an s3:// URL. None holds a secret, so a valid URL may be logged.
@@ -186,6 +190,21 @@ func newDamageError(name string, cause error) error {
 
 // writeBytes returns once the object is durable. With mustBeNew, it fails with errExists if the object exists.
 func (r *Repository) writeBytes(ctx context.Context, name string, data []byte, mustBeNew bool) error {
+	const maxAttemptCount, retryDelay = 5, 200 * time.Millisecond
+	for attemptCount := 1; ; attemptCount++ {
+		err := r.uploadBytes(ctx, name, data, mustBeNew)
+		if !hasS3Code(err, conflictCode) || attemptCount == maxAttemptCount || !wait.Sleep(ctx, retryDelay) {
+			return err
+		}
+	}
+}
+
+func hasS3Code(err error, code string) bool {
+	failure, found := errors.AsType[smithy.APIError](err)
+	return found && failure.ErrorCode() == code
+}
+
+func (r *Repository) uploadBytes(ctx context.Context, name string, data []byte, mustBeNew bool) error {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	content := bytes.NewReader(data)
@@ -203,7 +222,8 @@ func (r *Repository) writeBytes(ctx context.Context, name string, data []byte, m
 		return os.Link(file.Name(), filepath.Join(r.directory, name))
 	}
 	err := r.bucket.Upload(ctx, name, content, options)
-	if mustBeNew && (gcerrors.Code(err) == gcerrors.FailedPrecondition || errors.Is(err, os.ErrExist)) {
+	isRefused := gcerrors.Code(err) == gcerrors.FailedPrecondition && !hasS3Code(err, conflictCode)
+	if mustBeNew && (isRefused || errors.Is(err, os.ErrExist)) {
 		return errExists
 	}
 	for path := name; err == nil && r.directory != "" && path != "."; {
@@ -232,14 +252,15 @@ func (r *Repository) readBytes(ctx context.Context, name string, buffer []byte, 
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	reader, err := r.bucket.NewReader(ctx, name, nil)
-	if gcerrors.Code(err) == gcerrors.NotFound {
+	if gcerrors.Code(err) == gcerrors.NotFound && (name == headerName || !hasS3Code(err, "NoSuchBucket")) {
 		return nil, &ObjectError{name, errMissing}
 	}
 	if err == nil {
 		defer reader.Close()
-		size := min(reader.Size(), maxBytes+1)
-		buffer = slices.Grow(buffer[:0], int(size))[:size]
-		_, err = io.ReadFull(reader, buffer)
+		// The size is 0 if the response has no Content-Length.
+		content := bytes.NewBuffer(slices.Grow(buffer[:0], int(min(max(reader.Size(), 0), maxBytes))+bytes.MinRead))
+		_, err = content.ReadFrom(io.LimitReader(reader, maxBytes+1))
+		buffer = content.Bytes()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read object %s from %s: %w", name, r.url, err)
@@ -259,10 +280,13 @@ func (r *Repository) listNames(ctx context.Context, directory, end string) (name
 		if err != nil && err != io.EOF { //nolint:errorlint // A broken connection wraps io.EOF.
 			return nil, fmt.Errorf("list %s in %s: %w", directory, r.url, err)
 		}
-		if err != nil || object.Key >= directory+end {
-			return names, nil
+		if err != nil {
+			slices.Sort(names) // S3 lists a directory bucket in any order.
+			return slices.Compact(names), nil
 		}
-		names = append(names, strings.TrimPrefix(object.Key, directory))
+		if object.Key < directory+end {
+			names = append(names, strings.TrimPrefix(object.Key, directory))
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ func (r *replica) findSuffix(lineage *wire.Lineage) []*wire.Entry {
 }
 
 func isWriteEntry(entry *wire.Entry) bool {
-	return entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE && len(entry.Payload) > 0
+	return entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE && len(entry.Payload) > 0 || entry.Kind == wire.EntryKind_ENTRY_KIND_EXTENT
 }
 
 // findUnsavedSuffix is findSuffix, except that it returns nil for a suffix that has been saved.

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -144,11 +146,8 @@ func (l *Leader) handleGetSuffix(call *adminCall, request *keelsonv1.GetSuffixRe
 			if response.HasMore {
 				page.NextIndex = entry.Index + 1
 			}
-			if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
-				continue
-			}
-			batch := partition.Batch(entry.Payload)
-			if err := batch.ValidateMutations(); err != nil {
+			batch, err := decodeSuffixEntry(entry)
+			if err != nil {
 				call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "entry %d of %q is unreadable: %v", entry.Index, request.Id, err)
 				return
 			}
@@ -158,6 +157,24 @@ func (l *Leader) handleGetSuffix(call *adminCall, request *keelsonv1.GetSuffixRe
 		}
 		call.respondWithResult(page)
 	})
+}
+
+// decodeSuffixEntry returns the mutations of a write, or the puts of a restore's extent.
+func decodeSuffixEntry(entry *wire.Entry) (partition.Batch, error) {
+	if entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE {
+		return entry.Payload, partition.Batch(entry.Payload).ValidateMutations()
+	}
+	if entry.Kind != wire.EntryKind_ENTRY_KIND_EXTENT {
+		return nil, nil
+	}
+	chunk := &wire.Chunk{}
+	if err := chunk.UnmarshalVT(entry.Payload); err != nil {
+		return nil, err
+	}
+	if err := run.VerifyPortable(chunk.Extent, keys.MakeFullRange()); err != nil {
+		return nil, err
+	}
+	return run.DecodePortable(chunk.Extent), nil
 }
 
 func (l *Leader) handleDeleteSuffix(call *adminCall, request *keelsonv1.DeleteSuffixRequest) {

@@ -22,10 +22,7 @@ import (
 // included. Each backup must equal its partition at the cut. oracle_cut.go checks the cuts, and oracle_hold.go the holds.
 var _ = registerFamily(family{name: "backup", setUp: setUpBackups, faults: []fault{{"extents logged", 2, injectExtents}}})
 
-const (
-	backupStepTimeout = 500 * time.Millisecond
-	extentKeyPrefix   = "restored-"
-)
+const backupStepTimeout = 500 * time.Millisecond
 
 // backupState holds the epoch of the latest cut.
 type backupState struct{ epoch uint64 }
@@ -96,7 +93,7 @@ func continueRestore(w *world, t *extraTable) {
 // proposeExtent replaces some items. As in a restore, no client reads them.
 func proposeExtent(w *world, tableID id.Table, partitionCount uint32) {
 	const sortKeyCount, maxValueBytes = 16, 1 << 10
-	partitionKey := fmt.Sprint(extentKeyPrefix, w.random.IntN(activeKeyCount))
+	partitionKey := fmt.Sprint("restored-", w.random.IntN(activeKeyCount))
 	partitionID := id.MakePartition(tableID, keys.FindPartitionIndex(partitionKey, partitionCount))
 	makeKey := func(sortKey int) []byte {
 		return append(keys.AppendKeyPrefix(nil, tableID, partitionKey, keys.KindItem), byte('a'+sortKey))
@@ -119,15 +116,6 @@ func proposeExtent(w *world, tableID id.Table, partitionCount uint32) {
 			primary.ProposeExtent(payload, func(bool) {})
 		}
 	})
-}
-
-// isIrreplaceable reports whether the loss of an entry with batch needs a suffix file. The rows of an extent are in a backup.
-func isIrreplaceable(batch partition.Batch) bool {
-	if len(batch) == 0 {
-		return false
-	}
-	first, rest := batch.SplitFirst()
-	return len(rest) == 0 || first.Operation != partition.OperationDeleteRange || !bytes.Contains(rest, []byte(extentKeyPrefix))
 }
 
 // partitionBackup backs up one partition repeatedly. Each step may run on another primary.

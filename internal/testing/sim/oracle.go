@@ -194,7 +194,7 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 	store := o.getStore(n.storeID)
 	number := id.ConfigurationNumber(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
 	if isEntry {
-		getState[forkOracle](o.world).permitLateLoss(n, record, entryID{number, index}, isIrreplaceable(batch))
+		getState[forkOracle](o.world).permitLateLoss(n, record, entryID{number, index}, len(batch) > 0)
 	}
 	if number < record.forks.firstNumber {
 		if isEntry && !store.isDamaged {
@@ -205,7 +205,7 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 	if isEntry {
 		switch hash := xxh3.Hash(batch); {
 		case !isKnown:
-			entry = committedEntry{number: number, batchHash: hash, isWrite: isIrreplaceable(batch)}
+			entry = committedEntry{number: number, batchHash: hash, isWrite: len(batch) > 0}
 			isKnown = true
 			record.entries[index] = entry
 			record.lastIndex = max(record.lastIndex, index)

@@ -117,6 +117,8 @@ func (s *commandSession) waitForBackupJob(table string, job *keelsonv1.BackupJob
 		case job.Error == "":
 		case job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING:
 			state.blockers = append(state.blockers, job.Error)
+		case job.Restore && state.done:
+			s.command.PrintErrln("Warning: " + escapeText(job.Error))
 		case job.Restore:
 			return state, fmt.Errorf("the restore has failed: %s\nTable %q serves nothing. Repeat the command to resume, or drop the table",
 				job.Error, table)
@@ -167,8 +169,9 @@ func newBackupRestoreCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		return s.printResult(response,
-			"Restored table %q as of %s. Its workflows are paused until `keelson table resume-workflows %[1]s`",
-			response.Table, formatBackupTime(response.Backup))
+			"Restored table %q as of %s, from backup %s of table %q. "+
+				"Its workflows are paused until `keelson table resume-workflows %[1]s`",
+			response.Table, formatBackupTime(response.Backup), response.Backup.Id, response.Backup.Table)
 	})
 }
 

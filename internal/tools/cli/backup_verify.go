@@ -19,7 +19,7 @@ func newBackupVerifyCommand(connection *connectionFlags) *cobra.Command {
 		Use: "verify URL", Short: "Read every object of a backup, and name those that are missing or damaged",
 		Example: "  keelson backup verify file:///mnt/backups",
 	}
-	backupID := command.Flags().String("backup", "", backupIDUsage)
+	backupID := command.Flags().String("backup", "", "the backup's `ID`; by default the newest one of --table, or of the only table at URL")
 	concurrency := command.Flags().Uint16("concurrency", 32, "partitions that the nodes read at a time")
 	return connection.withLocation(command, func(s *commandSession, location *keelsonv1.BackupLocation) error {
 		total, err := invokeMethod(s, s.admin.VerifyBackup,

@@ -939,7 +939,8 @@ func (x *ListBackupsResponse) GetNextPageToken() string {
 type VerifyBackupRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location *BackupLocation        `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	// As in RestoreBackupRequest. Both are ignored with a page token.
+	// Empty for the newest backup. table may be empty if the repository has backups of one table name; otherwise the backup
+	// must be of that table. Both are ignored with a page token.
 	BackupId      string `protobuf:"bytes,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	Table         string `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	PageToken     []byte `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`

@@ -82,7 +82,7 @@ func (x BackupTask_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupTask_Type.Descriptor instead.
 func (BackupTask_Type) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{10, 0}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // RepositoryHeader marks a URL as a repository.
@@ -297,6 +297,7 @@ type BackupManifest struct {
 	BackupId      string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	Settings      *v1.TableSettings      `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Partitions    []*PartitionBackup     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Verification  *VerificationPass      `protobuf:"bytes,4,opt,name=verification,proto3" json:"verification,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +353,93 @@ func (x *BackupManifest) GetPartitions() []*PartitionBackup {
 	return nil
 }
 
+func (x *BackupManifest) GetVerification() *VerificationPass {
+	if x != nil {
+		return x.Verification
+	}
+	return nil
+}
+
+// VerificationPass is the reading of all inherited objects, by one backup or by consecutive ones. Ages are of partition 0.
+type VerificationPass struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartAge int64                  `protobuf:"varint,1,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
+	// The start_age of the latest earlier pass that was completed, or 0.
+	VerifiedAge int64 `protobuf:"varint,2,opt,name=verified_age,json=verifiedAge,proto3" json:"verified_age,omitempty"`
+	// This backup reads the objects whose position is below target_fraction.
+	BackupId       string  `protobuf:"bytes,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	TargetFraction float64 `protobuf:"fixed64,4,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
+	// That backup makes the whole pass.
+	IsWhole       bool `protobuf:"varint,5,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerificationPass) Reset() {
+	*x = VerificationPass{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationPass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationPass) ProtoMessage() {}
+
+func (x *VerificationPass) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationPass.ProtoReflect.Descriptor instead.
+func (*VerificationPass) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VerificationPass) GetStartAge() int64 {
+	if x != nil {
+		return x.StartAge
+	}
+	return 0
+}
+
+func (x *VerificationPass) GetVerifiedAge() int64 {
+	if x != nil {
+		return x.VerifiedAge
+	}
+	return 0
+}
+
+func (x *VerificationPass) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *VerificationPass) GetTargetFraction() float64 {
+	if x != nil {
+		return x.TargetFraction
+	}
+	return 0
+}
+
+func (x *VerificationPass) GetIsWhole() bool {
+	if x != nil {
+		return x.IsWhole
+	}
+	return false
+}
+
 type PartitionBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An ObjectList. Unset before the first upload.
@@ -360,14 +448,18 @@ type PartitionBackup struct {
 	LastEntry  *EntryIdentity `protobuf:"bytes,2,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	TotalBytes uint64         `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// The version of the entry of the cut.
-	CutVersion    uint64 `protobuf:"varint,4,opt,name=cut_version,json=cutVersion,proto3" json:"cut_version,omitempty"`
+	CutVersion uint64 `protobuf:"varint,4,opt,name=cut_version,json=cutVersion,proto3" json:"cut_version,omitempty"`
+	// The manifest's VerificationPass has read the objects with a lower position.
+	VerifiedFraction float64 `protobuf:"fixed64,5,opt,name=verified_fraction,json=verifiedFraction,proto3" json:"verified_fraction,omitempty"`
+	// A partition.Horizon. It covers the items in the objects that had expired at the cut.
+	ExpiryHorizon []byte `protobuf:"bytes,6,opt,name=expiry_horizon,json=expiryHorizon,proto3" json:"expiry_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionBackup) Reset() {
 	*x = PartitionBackup{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +471,7 @@ func (x *PartitionBackup) String() string {
 func (*PartitionBackup) ProtoMessage() {}
 
 func (x *PartitionBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +484,7 @@ func (x *PartitionBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBackup.ProtoReflect.Descriptor instead.
 func (*PartitionBackup) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionBackup) GetObjects() *ObjectReference {
@@ -423,6 +515,20 @@ func (x *PartitionBackup) GetCutVersion() uint64 {
 	return 0
 }
 
+func (x *PartitionBackup) GetVerifiedFraction() float64 {
+	if x != nil {
+		return x.VerifiedFraction
+	}
+	return 0
+}
+
+func (x *PartitionBackup) GetExpiryHorizon() []byte {
+	if x != nil {
+		return x.ExpiryHorizon
+	}
+	return nil
+}
+
 // EntryIdentity names a log entry. The age differs if the number and the index are reused after a rollback of all disks.
 type EntryIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -435,7 +541,7 @@ type EntryIdentity struct {
 
 func (x *EntryIdentity) Reset() {
 	*x = EntryIdentity{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +553,7 @@ func (x *EntryIdentity) String() string {
 func (*EntryIdentity) ProtoMessage() {}
 
 func (x *EntryIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +566,7 @@ func (x *EntryIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryIdentity.ProtoReflect.Descriptor instead.
 func (*EntryIdentity) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EntryIdentity) GetIndex() uint64 {
@@ -498,7 +604,7 @@ type ObjectList struct {
 
 func (x *ObjectList) Reset() {
 	*x = ObjectList{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +616,7 @@ func (x *ObjectList) String() string {
 func (*ObjectList) ProtoMessage() {}
 
 func (x *ObjectList) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +629,7 @@ func (x *ObjectList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectList.ProtoReflect.Descriptor instead.
 func (*ObjectList) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ObjectList) GetBase() *BackupBase {
@@ -562,13 +668,15 @@ type BackupBase struct {
 	InheritedCount uint32             `protobuf:"varint,6,opt,name=inherited_count,json=inheritedCount,proto3" json:"inherited_count,omitempty"`
 	ComparedCount  uint32             `protobuf:"varint,7,opt,name=compared_count,json=comparedCount,proto3" json:"compared_count,omitempty"`
 	Patches        []*ObjectReference `protobuf:"bytes,8,rep,name=patches,proto3" json:"patches,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The entry at end_index. A history without it cannot continue the base.
+	EndEntry      *EntryIdentity `protobuf:"bytes,9,opt,name=end_entry,json=endEntry,proto3" json:"end_entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupBase) Reset() {
 	*x = BackupBase{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +688,7 @@ func (x *BackupBase) String() string {
 func (*BackupBase) ProtoMessage() {}
 
 func (x *BackupBase) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +701,7 @@ func (x *BackupBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupBase.ProtoReflect.Descriptor instead.
 func (*BackupBase) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupBase) GetChunks() []*ObjectReference {
@@ -652,6 +760,13 @@ func (x *BackupBase) GetPatches() []*ObjectReference {
 	return nil
 }
 
+func (x *BackupBase) GetEndEntry() *EntryIdentity {
+	if x != nil {
+		return x.EndEntry
+	}
+	return nil
+}
+
 // BackupControl is the stored record of a table's jobs, in its partition 0.
 type BackupControl struct {
 	state                protoimpl.MessageState       `protogen:"open.v1"`
@@ -660,17 +775,19 @@ type BackupControl struct {
 	// The age at which the schedule starts the next backup.
 	DueAge int64 `protobuf:"varint,3,opt,name=due_age,json=dueAge,proto3" json:"due_age,omitempty"`
 	// The age of the cut of the latest backup in the schedule's repository, or at which the schedule was set.
-	ProtectedAge  int64              `protobuf:"varint,4,opt,name=protected_age,json=protectedAge,proto3" json:"protected_age,omitempty"`
-	Jobs          []*BackupJobRecord `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	CutEpoch      uint64             `protobuf:"varint,6,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
-	LastSequence  uint64             `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProtectedAge int64              `protobuf:"varint,4,opt,name=protected_age,json=protectedAge,proto3" json:"protected_age,omitempty"`
+	Jobs         []*BackupJobRecord `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	CutEpoch     uint64             `protobuf:"varint,6,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
+	LastSequence uint64             `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// The checksum of the manifest from which the table is restored.
+	RestoredChecksum []byte `protobuf:"bytes,8,opt,name=restored_checksum,json=restoredChecksum,proto3" json:"restored_checksum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupControl) Reset() {
 	*x = BackupControl{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +799,7 @@ func (x *BackupControl) String() string {
 func (*BackupControl) ProtoMessage() {}
 
 func (x *BackupControl) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +812,7 @@ func (x *BackupControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupControl.ProtoReflect.Descriptor instead.
 func (*BackupControl) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupControl) GetSchedule() *v1.SetBackupScheduleRequest {
@@ -747,6 +864,13 @@ func (x *BackupControl) GetLastSequence() uint64 {
 	return 0
 }
 
+func (x *BackupControl) GetRestoredChecksum() []byte {
+	if x != nil {
+		return x.RestoredChecksum
+	}
+	return nil
+}
+
 type BackupJobRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *v1.BackupJob          `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -760,15 +884,17 @@ type BackupJobRecord struct {
 	// A further request has joined the job since it took its latest cut.
 	NeedsCut bool `protobuf:"varint,7,opt,name=needs_cut,json=needsCut,proto3" json:"needs_cut,omitempty"`
 	// Once this is set, the content of the backup is decided.
-	Summary       *BackupSummary `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
-	Full          bool           `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summary *BackupSummary `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
+	Full    bool           `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`
+	// The interval of the schedule that started the job, or 0 once a request has started or joined it.
+	IntervalSeconds uint64 `protobuf:"varint,10,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupJobRecord) Reset() {
 	*x = BackupJobRecord{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +906,7 @@ func (x *BackupJobRecord) String() string {
 func (*BackupJobRecord) ProtoMessage() {}
 
 func (x *BackupJobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +919,7 @@ func (x *BackupJobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJobRecord.ProtoReflect.Descriptor instead.
 func (*BackupJobRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupJobRecord) GetJob() *v1.BackupJob {
@@ -859,6 +985,13 @@ func (x *BackupJobRecord) GetFull() bool {
 	return false
 }
 
+func (x *BackupJobRecord) GetIntervalSeconds() uint64 {
+	if x != nil {
+		return x.IntervalSeconds
+	}
+	return 0
+}
+
 // BackupTask is the body of the invocation "Backup" on the primary of a partition.
 type BackupTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -876,13 +1009,15 @@ type BackupTask struct {
 	OldestSequence uint64           `protobuf:"varint,10,opt,name=oldest_sequence,json=oldestSequence,proto3" json:"oldest_sequence,omitempty"`
 	AdminMethod    string           `protobuf:"bytes,11,opt,name=admin_method,json=adminMethod,proto3" json:"admin_method,omitempty"`
 	AdminBody      []byte           `protobuf:"bytes,12,opt,name=admin_body,json=adminBody,proto3" json:"admin_body,omitempty"`
+	// PREPARE: VerificationPass.target_fraction.
+	TargetFraction float64 `protobuf:"fixed64,13,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupTask) Reset() {
 	*x = BackupTask{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1029,7 @@ func (x *BackupTask) String() string {
 func (*BackupTask) ProtoMessage() {}
 
 func (x *BackupTask) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1042,7 @@ func (x *BackupTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTask.ProtoReflect.Descriptor instead.
 func (*BackupTask) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupTask) GetType() BackupTask_Type {
@@ -994,6 +1129,13 @@ func (x *BackupTask) GetAdminBody() []byte {
 	return nil
 }
 
+func (x *BackupTask) GetTargetFraction() float64 {
+	if x != nil {
+		return x.TargetFraction
+	}
+	return 0
+}
+
 type BackupTaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A client.Code, or empty after a success.
@@ -1012,7 +1154,7 @@ type BackupTaskResult struct {
 
 func (x *BackupTaskResult) Reset() {
 	*x = BackupTaskResult{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1166,7 @@ func (x *BackupTaskResult) String() string {
 func (*BackupTaskResult) ProtoMessage() {}
 
 func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1179,7 @@ func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskResult.ProtoReflect.Descriptor instead.
 func (*BackupTaskResult) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupTaskResult) GetErrorCode() string {
@@ -1105,7 +1247,7 @@ type VerificationPage struct {
 
 func (x *VerificationPage) Reset() {
 	*x = VerificationPage{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1259,7 @@ func (x *VerificationPage) String() string {
 func (*VerificationPage) ProtoMessage() {}
 
 func (x *VerificationPage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1272,7 @@ func (x *VerificationPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPage.ProtoReflect.Descriptor instead.
 func (*VerificationPage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VerificationPage) GetBackupId() string {
@@ -1188,13 +1330,20 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x06backup\x18\x01 \x01(\v2\x12.keelson.v1.BackupR\x06backup\x12<\n" +
 	"\bmanifest\x18\x02 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\bmanifest\x12'\n" +
 	"\x0fparent_sequence\x18\x03 \x01(\x04R\x0eparentSequence\x12\x10\n" +
-	"\x03age\x18\x04 \x01(\x03R\x03age\"\xa6\x01\n" +
+	"\x03age\x18\x04 \x01(\x03R\x03age\"\xed\x01\n" +
 	"\x0eBackupManifest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12@\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2 .keelson.wire.v1.PartitionBackupR\n" +
-	"partitions\"\xce\x01\n" +
+	"partitions\x12E\n" +
+	"\fverification\x18\x04 \x01(\v2!.keelson.wire.v1.VerificationPassR\fverification\"\xb3\x01\n" +
+	"\x10VerificationPass\x12\x1b\n" +
+	"\tstart_age\x18\x01 \x01(\x03R\bstartAge\x12!\n" +
+	"\fverified_age\x18\x02 \x01(\x03R\vverifiedAge\x12\x1b\n" +
+	"\tbackup_id\x18\x03 \x01(\tR\bbackupId\x12'\n" +
+	"\x0ftarget_fraction\x18\x04 \x01(\x01R\x0etargetFraction\x12\x19\n" +
+	"\bis_whole\x18\x05 \x01(\bR\aisWhole\"\xa2\x02\n" +
 	"\x0fPartitionBackup\x12:\n" +
 	"\aobjects\x18\x01 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\aobjects\x12=\n" +
 	"\n" +
@@ -1202,7 +1351,9 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
 	"totalBytes\x12\x1f\n" +
 	"\vcut_version\x18\x04 \x01(\x04R\n" +
-	"cutVersion\"O\n" +
+	"cutVersion\x12+\n" +
+	"\x11verified_fraction\x18\x05 \x01(\x01R\x10verifiedFraction\x12%\n" +
+	"\x0eexpiry_horizon\x18\x06 \x01(\fR\rexpiryHorizon\"O\n" +
 	"\rEntryIdentity\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x10\n" +
@@ -1211,7 +1362,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"ObjectList\x12/\n" +
 	"\x04base\x18\x01 \x01(\v2\x1b.keelson.wire.v1.BackupBaseR\x04base\x128\n" +
 	"\tnext_base\x18\x02 \x01(\v2\x1b.keelson.wire.v1.BackupBaseR\bnextBase\x122\n" +
-	"\x03log\x18\x03 \x03(\v2 .keelson.wire.v1.ObjectReferenceR\x03log\"\xc5\x02\n" +
+	"\x03log\x18\x03 \x03(\v2 .keelson.wire.v1.ObjectReferenceR\x03log\"\x82\x03\n" +
 	"\n" +
 	"BackupBase\x128\n" +
 	"\x06chunks\x18\x01 \x03(\v2 .keelson.wire.v1.ObjectReferenceR\x06chunks\x12\x1f\n" +
@@ -1222,7 +1373,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursor\x12'\n" +
 	"\x0finherited_count\x18\x06 \x01(\rR\x0einheritedCount\x12%\n" +
 	"\x0ecompared_count\x18\a \x01(\rR\rcomparedCount\x12:\n" +
-	"\apatches\x18\b \x03(\v2 .keelson.wire.v1.ObjectReferenceR\apatches\"\xbd\x02\n" +
+	"\apatches\x18\b \x03(\v2 .keelson.wire.v1.ObjectReferenceR\apatches\x12;\n" +
+	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xea\x02\n" +
 	"\rBackupControl\x12@\n" +
 	"\bschedule\x18\x01 \x01(\v2$.keelson.v1.SetBackupScheduleRequestR\bschedule\x124\n" +
 	"\x16schedule_repository_id\x18\x02 \x01(\x06R\x14scheduleRepositoryId\x12\x17\n" +
@@ -1230,7 +1382,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\rprotected_age\x18\x04 \x01(\x03R\fprotectedAge\x124\n" +
 	"\x04jobs\x18\x05 \x03(\v2 .keelson.wire.v1.BackupJobRecordR\x04jobs\x12\x1b\n" +
 	"\tcut_epoch\x18\x06 \x01(\x04R\bcutEpoch\x12#\n" +
-	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\"\x90\x03\n" +
+	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\x12+\n" +
+	"\x11restored_checksum\x18\b \x01(\fR\x10restoredChecksum\"\xbb\x03\n" +
 	"\x0fBackupJobRecord\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\x126\n" +
 	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12#\n" +
@@ -1242,7 +1395,9 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0fparent_sequence\x18\x06 \x01(\x04R\x0eparentSequence\x12\x1b\n" +
 	"\tneeds_cut\x18\a \x01(\bR\bneedsCut\x128\n" +
 	"\asummary\x18\b \x01(\v2\x1e.keelson.wire.v1.BackupSummaryR\asummary\x12\x12\n" +
-	"\x04full\x18\t \x01(\bR\x04full\"\xee\x04\n" +
+	"\x04full\x18\t \x01(\bR\x04full\x12)\n" +
+	"\x10interval_seconds\x18\n" +
+	" \x01(\x04R\x0fintervalSeconds\"\x97\x05\n" +
 	"\n" +
 	"BackupTask\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.BackupTask.TypeR\x04type\x12\x19\n" +
@@ -1259,7 +1414,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	" \x01(\x04R\x0eoldestSequence\x12!\n" +
 	"\fadmin_method\x18\v \x01(\tR\vadminMethod\x12\x1d\n" +
 	"\n" +
-	"admin_body\x18\f \x01(\fR\tadminBody\"r\n" +
+	"admin_body\x18\f \x01(\fR\tadminBody\x12'\n" +
+	"\x0ftarget_fraction\x18\r \x01(\x01R\x0etargetFraction\"r\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_PREPARE\x10\x01\x12\f\n" +
@@ -1297,58 +1453,61 @@ func file_keelson_wire_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(BackupTask_Type)(0),                // 0: keelson.wire.v1.BackupTask.Type
 	(*RepositoryHeader)(nil),            // 1: keelson.wire.v1.RepositoryHeader
 	(*ObjectReference)(nil),             // 2: keelson.wire.v1.ObjectReference
 	(*BackupSummary)(nil),               // 3: keelson.wire.v1.BackupSummary
 	(*BackupManifest)(nil),              // 4: keelson.wire.v1.BackupManifest
-	(*PartitionBackup)(nil),             // 5: keelson.wire.v1.PartitionBackup
-	(*EntryIdentity)(nil),               // 6: keelson.wire.v1.EntryIdentity
-	(*ObjectList)(nil),                  // 7: keelson.wire.v1.ObjectList
-	(*BackupBase)(nil),                  // 8: keelson.wire.v1.BackupBase
-	(*BackupControl)(nil),               // 9: keelson.wire.v1.BackupControl
-	(*BackupJobRecord)(nil),             // 10: keelson.wire.v1.BackupJobRecord
-	(*BackupTask)(nil),                  // 11: keelson.wire.v1.BackupTask
-	(*BackupTaskResult)(nil),            // 12: keelson.wire.v1.BackupTaskResult
-	(*VerificationPage)(nil),            // 13: keelson.wire.v1.VerificationPage
-	(*v1.Backup)(nil),                   // 14: keelson.v1.Backup
-	(*v1.TableSettings)(nil),            // 15: keelson.v1.TableSettings
-	(*v1.SetBackupScheduleRequest)(nil), // 16: keelson.v1.SetBackupScheduleRequest
-	(*v1.BackupJob)(nil),                // 17: keelson.v1.BackupJob
-	(*v1.BackupLocation)(nil),           // 18: keelson.v1.BackupLocation
+	(*VerificationPass)(nil),            // 5: keelson.wire.v1.VerificationPass
+	(*PartitionBackup)(nil),             // 6: keelson.wire.v1.PartitionBackup
+	(*EntryIdentity)(nil),               // 7: keelson.wire.v1.EntryIdentity
+	(*ObjectList)(nil),                  // 8: keelson.wire.v1.ObjectList
+	(*BackupBase)(nil),                  // 9: keelson.wire.v1.BackupBase
+	(*BackupControl)(nil),               // 10: keelson.wire.v1.BackupControl
+	(*BackupJobRecord)(nil),             // 11: keelson.wire.v1.BackupJobRecord
+	(*BackupTask)(nil),                  // 12: keelson.wire.v1.BackupTask
+	(*BackupTaskResult)(nil),            // 13: keelson.wire.v1.BackupTaskResult
+	(*VerificationPage)(nil),            // 14: keelson.wire.v1.VerificationPage
+	(*v1.Backup)(nil),                   // 15: keelson.v1.Backup
+	(*v1.TableSettings)(nil),            // 16: keelson.v1.TableSettings
+	(*v1.SetBackupScheduleRequest)(nil), // 17: keelson.v1.SetBackupScheduleRequest
+	(*v1.BackupJob)(nil),                // 18: keelson.v1.BackupJob
+	(*v1.BackupLocation)(nil),           // 19: keelson.v1.BackupLocation
 }
 var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
-	14, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
+	15, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
 	2,  // 1: keelson.wire.v1.BackupSummary.manifest:type_name -> keelson.wire.v1.ObjectReference
-	15, // 2: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
-	5,  // 3: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
-	2,  // 4: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
-	6,  // 5: keelson.wire.v1.PartitionBackup.last_entry:type_name -> keelson.wire.v1.EntryIdentity
-	8,  // 6: keelson.wire.v1.ObjectList.base:type_name -> keelson.wire.v1.BackupBase
-	8,  // 7: keelson.wire.v1.ObjectList.next_base:type_name -> keelson.wire.v1.BackupBase
-	2,  // 8: keelson.wire.v1.ObjectList.log:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 9: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 10: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
-	16, // 11: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
-	10, // 12: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
-	17, // 13: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
-	18, // 14: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
-	2,  // 15: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
-	3,  // 16: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
-	0,  // 17: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
-	18, // 18: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
-	5,  // 19: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
-	5,  // 20: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
-	5,  // 21: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
-	2,  // 22: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 23: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 2: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
+	6,  // 3: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
+	5,  // 4: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
+	2,  // 5: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
+	7,  // 6: keelson.wire.v1.PartitionBackup.last_entry:type_name -> keelson.wire.v1.EntryIdentity
+	9,  // 7: keelson.wire.v1.ObjectList.base:type_name -> keelson.wire.v1.BackupBase
+	9,  // 8: keelson.wire.v1.ObjectList.next_base:type_name -> keelson.wire.v1.BackupBase
+	2,  // 9: keelson.wire.v1.ObjectList.log:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 10: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 11: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
+	7,  // 12: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
+	17, // 13: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
+	11, // 14: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
+	18, // 15: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
+	19, // 16: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
+	2,  // 17: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
+	3,  // 18: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
+	0,  // 19: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
+	19, // 20: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
+	6,  // 21: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
+	6,  // 22: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
+	6,  // 23: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
+	2,  // 24: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 25: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_backup_proto_init() }
@@ -1362,7 +1521,7 @@ func file_keelson_wire_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_backup_proto_rawDesc), len(file_keelson_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

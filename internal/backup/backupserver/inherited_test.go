@@ -1,0 +1,38 @@
+package backupserver
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestScheduledBackupsOfLargeTableShareOnePass(t *testing.T) {
+	const keepHours, passHours = 40, 40 / passesPerKeep
+	backedUp := &wire.PartitionBackup{TotalBytes: 1 << 40}
+	manifest := &wire.BackupManifest{Partitions: []*wire.PartitionBackup{backedUp}}
+	record := &wire.BackupJobRecord{Job: &keelsonv1.BackupJob{}, IntervalSeconds: 3600, KeepSeconds: keepHours * 3600}
+	getAge := func(hour int) int64 { return int64(1+hour) * time.Hour.Microseconds() }
+	var expectedAge int64
+	for hour := range 25 {
+		record.Job.BackupId = fmt.Sprint(hour)
+		testutil.RequireEqual(t, isVerificationPlanned(manifest, record), false)
+		planVerification(manifest, record, getAge(hour))
+		testutil.RequireEqual(t, isVerificationPlanned(manifest, record), true)
+		testutil.RequireValue(t, "the start of the share", backedUp.VerifiedFraction, float64(hour%passHours)/passHours)
+		backedUp.VerifiedFraction = manifest.Verification.TargetFraction
+		if hour%passHours == passHours-1 {
+			expectedAge = getAge(hour + 1 - passHours)
+		}
+		testutil.RequireValue(t, "the verified age", getVerifiedAge(manifest), expectedAge)
+	}
+
+	record.IntervalSeconds = 0 // A request joins the job.
+	testutil.RequireEqual(t, isVerificationPlanned(manifest, record), false)
+	planVerification(manifest, record, getAge(25))
+	testutil.RequireValue(t, "the share of a request", manifest.Verification.TargetFraction-backedUp.VerifiedFraction, 1)
+	testutil.RequireValue(t, "the verified age", getVerifiedAge(manifest), expectedAge)
+}

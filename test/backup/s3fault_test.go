@@ -1,0 +1,97 @@
+package backup_test
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func TestUnorderedListingRestoresNewestBackup(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 20)
+	url := server.makeURL("repository")
+	server.listsDescending.Store(true)
+	for range 3 {
+		items.changeItems(t, c.client, 1, 64)
+		c.createBackup(url)
+	}
+	c.requireRestoredItems(url, "restored", items)
+	time.Sleep(time.Second)
+	c.createBackup(url, "--keep", "1s")
+	testutil.RequireValue(t, "the kept backups", len(server.listKeys("repository/backups/")), 1)
+	c.requireSuccess("backup", "verify", url)
+}
+
+func TestResponseWithoutLengthIsNoDamage(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 200)
+	server.omitsLength.Store(true)
+	items.changeItems(t, c.client, 1, 1024)
+	c.createBackup(server.makeURL("repository"))
+	c.requireRestoredItems(server.makeURL("repository"), "restored", items)
+}
+
+func TestConflictOfConditionalWriteIsRetried(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 20)
+	var refusedKeys sync.Map
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodPut && !strings.Contains(key, "/tables/") && !strings.Contains(key, "/pins/") {
+			if _, wasRefused := refusedKeys.LoadOrStore(key, true); !wasRefused {
+				return s3Error{http.StatusConflict, "ConditionalRequestConflict"}
+			}
+		}
+		return s3Error{}
+	})
+	items.changeItems(t, c.client, 1, 64)
+	c.createBackup(server.makeURL("repository"))
+	c.requireRestoredItems(server.makeURL("repository"), "restored", items)
+}
+
+func TestCompleteRestoreSucceedsDespiteFailedCleanup(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 20)
+	url := server.makeURL("repository")
+	items.changeItems(t, c.client, 1, 64)
+	c.createBackup(url)
+	var deleteCount atomic.Int64
+	server.setHook(func(method, _ string) s3Error {
+		if method == http.MethodDelete && deleteCount.Add(1) <= 3 {
+			return accessDenied
+		}
+		return s3Error{}
+	})
+	c.requireRestoredItems(url, "retried", items)
+	testutil.RequireValue(t, "the pins after the retries", len(server.listKeys("repository/pins/")), 0)
+
+	// The cancellation ends the retries, like their timeout.
+	server.setHook(func(method, _ string) s3Error {
+		if method != http.MethodDelete {
+			return s3Error{}
+		}
+		_, _ = c.runCommand("backup", "cancel", "--table", "cancelled") // The next attempt repeats it.
+		return accessDenied
+	})
+	c.requireRestoredItems(url, "cancelled", items)
+}
+
+func TestListOmitsBackupThatExpiresMeanwhile(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	expiredID, keptID := c.createBackup(url).BackupID, c.createBackup(url).BackupID
+	server.setHook(func(_, key string) s3Error {
+		if key == "repository/backups/"+expiredID {
+			server.deleteObject(key)
+		}
+		return s3Error{}
+	})
+	if output := c.requireSuccess("backup", "list", url); strings.Contains(output, expiredID) || !strings.Contains(output, keptID) {
+		t.Fatalf("the list is %q, expected only backup %s", output, keptID)
+	}
+}
