@@ -177,13 +177,9 @@ func (r *replica) recordDoubtIndex(message *wire.PeerMessage, isNewPrimary bool)
 		r.doubt.requestCount = 0
 		r.scheduleTick(r.host.now)
 	}
-	commit := id.Index(message.CommitIndex)
-	switch {
-	case message.DoubtToken == r.host.doubtToken:
+	// Any other APPEND can have been sent before this process started.
+	if message.DoubtToken == r.host.doubtToken {
 		r.doubt.index = id.Index(message.HintIndex)
-	case r.doubt.index == 0 && r.host.environment.GetClusterVersion() == id.ClusterVersion1 && r.log.containsEntry(r.promised, commit):
-		// A primary of release 0.1.0 repeats no token. A commit index within its term is the closest substitute.
-		r.doubt.index = commit
 	}
 }
 

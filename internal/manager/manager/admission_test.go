@@ -148,7 +148,42 @@ func TestStoreWithMoreVotesDisplacesRunningNode(t *testing.T) {
 	testutil.RequireValue(t, "the admission of the running process", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_REFUSED)
 }
 
-// A peer's high-water mark exposed a rollback. The copy meets the manager's older mark, and its store still votes.
+// The copy meets the manager's mark, and its store still votes. Only the peers knew that it is outdated.
+func TestCopyAtAnotherAddressDoesNotDisplaceRunningNode(t *testing.T) {
+	for name, replaceStore := range map[string]func(*fakeCluster, *fakeNode){
+		"quarantined store": (*fakeCluster).quarantineStore,
+		"empty disk and stale mark": func(c *fakeCluster, n *fakeNode) {
+			c.unmountDirectory(n)
+			c.runFor(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, 3, 4, Options{})
+			c.holdsCopies = true
+			clone := c.cloneProcess(c.nodes[0])
+			clone.RecoveredPosition += 4096
+			replaceStore(c, c.nodes[0])
+			c.startNodes(c.nodes[0])
+			c.runFor(5 * time.Second)
+			c.replaceLeader()
+			testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_REFUSED)
+		})
+	}
+}
+
+func TestMovedVolumeWithStaleMarkReturnsForQuorum(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	c.killNodes(c.nodes[1])
+	moved := c.unmountDirectory(c.nodes[0]).heartbeat
+	moved.Address = "moved:7410"
+	c.runFor(time.Minute)
+	c.startNodes(c.nodes[0])
+	c.runFor(5 * time.Second)
+	testutil.RequireValue(t, "the admission of the volume", c.awaitVerdict(moved, time.Minute), wire.Admission_ADMISSION_ADMITTED)
+}
+
+// A peer's high-water mark exposed a rollback at a new address. The copy starts at the store's last active address, meets
+// the manager's older mark, and its store still votes.
 func TestCopyBehindQuarantinedStoreDoesNotDisplaceRunningNode(t *testing.T) {
 	const quarantinedPosition = 8192
 	for name, test := range map[string]struct {
@@ -163,16 +198,18 @@ func TestCopyBehindQuarantinedStoreDoesNotDisplaceRunningNode(t *testing.T) {
 		"corrupt quarantined WAL": {position: quarantinedPosition - 1, isIncomplete: true, expected: wire.Admission_ADMISSION_ADMITTED},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, 3, 4, Options{})
+			c := startCluster(t, 3, 3, 4, Options{ReplaceDelay: time.Second})
 			c.holdsCopies = true
 			n := c.nodes[0]
 			clone := c.cloneProcess(n)
+			clone.Address, n.heartbeat.Address = n.heartbeat.Address, clone.Address
 			clone.RecoveredPosition = test.position
 			clone.ActivatedIncarnations = test.incarnations
 			c.quarantineStore(n)
 			n.quarantinedStores[0].EndPosition = quarantinedPosition
 			n.quarantinedStores[0].Incomplete = test.isIncomplete
 			c.startNodes(n)
+			c.runFor(10 * time.Second)
 			testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), test.expected)
 		})
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -40,14 +42,52 @@ func TestVoterThatIsLongDeadCostsNoWait(t *testing.T) {
 	}
 }
 
-func TestCommittedDeathShortensWaitOfNextLeader(t *testing.T) {
+// A node that is down may be only cut off, so the age of its mark is the time since its last heartbeat.
+func TestWaitDependsOnAgeOfMark(t *testing.T) {
+	for silence, expected := range map[time.Duration]time.Duration{4 * time.Second: 0, 8 * time.Second: 20 * time.Second} {
+		c := startCluster(t, 3, 3, 1, Options{})
+		voters := c.listVoters(0)
+		c.killNodes(voters[0], voters[1])
+		c.runFor(silence)
+		c.startNodes(voters[1])
+		c.requireWaitEnd(expected)
+	}
+}
+
+// The kernel delivers the heartbeats of a dead process when its link heals.
+func TestDelayedHeartbeatDoesNotShortenWait(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	voters := c.listVoters(0)
+	heartbeat := proto.CloneOf(voters[1].heartbeat)
+	heartbeat.Clock = &wire.ClockSample{MonotonicTime: int64(time.Hour)}
+	c.requestAdmission(heartbeat)
 	c.killNodes(voters[0], voters[1])
 	c.runFor(time.Minute)
-	c.replaceLeader()
+	heartbeat.Clock.MonotonicTime += int64(time.Second)
+	c.requestAdmission(heartbeat)
 	c.startNodes(voters[1])
-	c.requireWaitEnd(3 * time.Second)
+	c.requireWaitEnd(20 * time.Second)
+}
+
+// The primary is cut off from the manager, but the restarted voter acknowledges its entries.
+func TestServiceUnderCutOffPrimaryStartsNewWait(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.killNodes(voters[1], voters[2])
+	voters[0].isMuted = true
+	c.leader.SetAlive(c.now, voters[0].getID(), false)
+	for range 2 {
+		c.runFor(time.Minute)
+		c.startNodes(voters[1])
+		c.runFor(8 * time.Second)
+		c.requireWrite(0)
+		c.killNodes(voters[1])
+	}
+	c.runFor(time.Minute)
+	c.startNodes(voters[1], voters[2])
+	c.runFor(time.Second)
+	testutil.RequireValue(t, "the duration of the restart wait",
+		time.Duration(c.state.GetNodeRecord(voters[1].getID()).RestartWait.RequiredDuration), 20*time.Second)
 }
 
 func TestUnobservedRestartWaitsForHolder(t *testing.T) {
@@ -105,7 +145,7 @@ func TestHolderThatStartsOnAnotherStoreExtendsNoWait(t *testing.T) {
 	voters := c.listVoters(0)
 	c.killNodes(voters[1])
 	c.unmountDirectory(voters[0])
-	c.runFor(3 * time.Second)
+	c.runFor(time.Second)
 	c.startNodes(voters[0])
 	c.runFor(3 * time.Second)
 	c.startNodes(voters[1])
@@ -118,10 +158,11 @@ func TestNewLeaderWaitsForHolderThatRunsOnAnotherStore(t *testing.T) {
 	voters := c.listVoters(0)
 	c.killNodes(voters[1])
 	c.unmountDirectory(voters[0])
-	c.startNodes(voters[0])
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_SEAL)
+	c.startNodes(voters[0], voters[1])
 	c.runFor(5 * time.Second)
 	c.replaceLeader()
-	c.startNodes(voters[1])
+	c.dropsCommand = nil
 	c.requireWaitEnd(3 * time.Second)
 }
 
@@ -155,15 +196,18 @@ func TestLaggingVoterFetchesLogDuringWait(t *testing.T) {
 
 // The primary has one more entry than the others, and reaches only the manager.
 func TestFailoverSkipsLogThatCannotBeFetched(t *testing.T) {
-	c := startCluster(t, 3, 3, 1, Options{})
-	voters := c.listVoters(0)
-	c.killNodes(voters[1])
-	voters[0].isCutOff = true
-	c.writeEntry(c.getPartition(0).id)
-	c.runFor(time.Minute)
-	c.startNodes(voters[1])
-	c.runUntil(20*time.Second, "another voter is the primary", func() bool { return c.listVoters(0)[0] != voters[0] })
-	c.requireWrite(0)
+	// The longer outage adds a restart wait.
+	for outage, timeout := range map[time.Duration]time.Duration{4 * time.Second: 20 * time.Second, time.Minute: 25 * time.Second} {
+		c := startCluster(t, 3, 3, 1, Options{})
+		voters := c.listVoters(0)
+		c.killNodes(voters[1])
+		voters[0].isCutOff = true
+		c.writeEntry(c.getPartition(0).id)
+		c.runFor(outage)
+		c.startNodes(voters[1])
+		c.runUntil(timeout, "another voter is the primary", func() bool { return c.listVoters(0)[0] != voters[0] })
+		c.requireWrite(0)
+	}
 }
 
 // A voter that has failed as the primary is normally the last choice for the source, but it is the only one that

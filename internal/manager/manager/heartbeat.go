@@ -133,7 +133,7 @@ func (l *Leader) commitHighWaterMarks() {
 	}
 	l.nextHighWaterMarks = l.now + markInterval
 	for _, n := range l.nodes {
-		if wait := n.takeRestartProgress(); wait != nil || n.record.HighWaterMark > n.committedHighWaterMark {
+		if wait := l.takeRestartProgress(n); wait != nil || n.record.HighWaterMark > n.committedHighWaterMark {
 			n.committedHighWaterMark = n.record.HighWaterMark
 			message := l.commands.getOpen().message
 			message.HighWaterMarks = append(message.HighWaterMarks, &wire.StoreHighWaterMark{

@@ -50,9 +50,10 @@ type Leader struct {
 	// failoverTime is the last time at which an unavailable partition became available.
 	failoverTime time.Duration
 
-	// inheritsObservations and verdictTimes are set by InheritObservations.
+	// inheritsObservations, verdictTimes and followerTime are set by InheritObservations.
 	inheritsObservations bool
 	verdictTimes         map[id.Node]time.Duration
+	followerTime         time.Duration
 
 	isBootstrapped bool
 	// proposedClusterVersion runs ahead of State.clusterVersion, which alone permits a format.

@@ -51,8 +51,9 @@ type node struct {
 	isSlow                  bool
 	// claims are the processes that contradict the record; see decideClaim.
 	claims []*claim
-	// quarantinedStores are those of the current process that an inventory has described.
-	quarantinedStores []*quarantinedStore
+	// quarantinedStoreIDs are as in the heartbeat, and quarantinedStores those that an inventory has described.
+	quarantinedStoreIDs []uint64
+	quarantinedStores   []*quarantinedStore
 	// awaitsDownVoters is as in the heartbeat. mayExit is true once the stopping process has been told so.
 	awaitsDownVoters, mayExit bool
 	// respondToHandover answers the latest heartbeat of a stopping node.
@@ -72,8 +73,9 @@ type node struct {
 	inventory         inventory
 	storeList         nodeStoreList
 	quarantine        quarantineList
-	// observationTime is the latest time at which the manager is known to have heard the node, or never.
-	observationTime time.Duration
+	// observationTime is the time at which the node sent the latest heartbeat that the manager has handled, or never.
+	// observedMonotonicTime is the process's own clock at that time, or 0.
+	observationTime, observedMonotonicTime time.Duration
 	// committedContactDuration is that of the record's RestartWait in State.
 	committedContactDuration int64
 	// storeHeartbeatTimes holds the last heartbeatTime of each store that the node has left under this Leader.
@@ -197,7 +199,6 @@ func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
 	}
 	if n := l.nodesByID[nodeID]; n != nil && n.isRegistered() && n.record.Down == alive {
 		n.record.Down = !alive
-		l.recordObservedDeath(n)
 		if n.record.Down {
 			l.commands.getOpen().message.NodeFailureCount++
 		}

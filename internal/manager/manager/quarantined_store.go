@@ -46,6 +46,7 @@ func (l *Leader) deleteQuarantinedStore(n *node, store id.Store) bool {
 
 // updateQuarantinedStores forgets the stores that heartbeat no longer lists, and requests the contents of new ones.
 func (l *Leader) updateQuarantinedStores(n *node, heartbeat *wire.Heartbeat) {
+	n.quarantinedStoreIDs = heartbeat.QuarantinedStoreIds
 	n.quarantinedStores = slices.DeleteFunc(n.quarantinedStores, func(store *quarantinedStore) bool {
 		return !slices.Contains(heartbeat.QuarantinedStoreIds, store.StoreId)
 	})

@@ -7,6 +7,9 @@ import (
 
 // trackRestart precedes updateNode for an admitted heartbeat, while the record still names the previous process.
 func (l *Leader) trackRestart(n *node, heartbeat *wire.Heartbeat) {
+	if r := n.record; r.StoreId != 0 && r.StoreId != heartbeat.StoreId {
+		n.ensureHistory().HasRecentMark = l.isEndObserved(n) && getRemainingDuration(r.RestartWait) == 0
+	}
 	l.advanceRestartWait(n, heartbeat)
 	if heartbeat.Incarnation == n.record.Incarnation {
 		return

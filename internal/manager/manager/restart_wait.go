@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -10,21 +11,23 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// If the manager saw a process die, the store's high-water mark is about a second old, and a rollback that it does not
-// show has lost at most that second. After any other restart the mark can be arbitrarily stale, so no failover rests on the
-// node's replicas in doubt until its wire.RestartWait has ended.
+// A process can acknowledge entries from its last heartbeat until its successor starts: no verdict of the failure detector
+// tells a dead process from one that is cut off. If that interval is short, the store's high-water mark is recent, and a
+// rollback that it does not show has lost at most those seconds. After any other restart the mark can be arbitrarily stale,
+// so no failover rests on the node's replicas in doubt until its wire.RestartWait has ended.
 
 const (
 	// unobservedRestartTimeout is the duration of a wire.RestartWait.
 	unobservedRestartTimeout = 20 * time.Second
-	// observationTimeout bounds the time from a process's last heartbeat to the verdict or to the next process, for a death
-	// that counts as observed. It allows for the failure detector's longest flap penalty.
+	// observationTimeout bounds the time from a process's last heartbeat to the next process, for a mark that counts as recent.
 	observationTimeout = 6 * time.Second
 )
 
 // InheritObservations tells a new Leader that its predecessor handled the nodes' heartbeats until just now. The nodes that
-// are not down then count as heard at the start of the term, and the others at their verdictTimes.
-func (l *Leader) InheritObservations(verdictTimes map[id.Node]time.Duration) {
+// are not down then count as heard at the start of the term, and the others at their verdictTimes. Those before
+// followerTime are only upper bounds: the member was not following the log yet.
+func (l *Leader) InheritObservations(verdictTimes map[id.Node]time.Duration, followerTime time.Duration) {
+	l.followerTime = followerTime
 	l.inheritsObservations = true
 	l.verdictTimes = verdictTimes
 }
@@ -33,6 +36,8 @@ func (l *Leader) InheritObservations(verdictTimes map[id.Node]time.Duration) {
 func (l *Leader) loadRestartWait(n *node) {
 	if l.inheritsObservations && !n.record.Down {
 		n.observationTime = l.now
+	} else if verdictTime := l.verdictTimes[n.ID]; verdictTime > l.followerTime {
+		n.observationTime = verdictTime - liveness.MaxContactGap
 	}
 	if wait := n.record.RestartWait; wait == nil || wait.Incarnation != n.record.Incarnation {
 		// An earlier release has registered the process.
@@ -43,12 +48,27 @@ func (l *Leader) loadRestartWait(n *node) {
 	n.committedContactDuration = n.record.RestartWait.ContactDuration
 }
 
-// recordObservedDeath follows a verdict about n.
-func (l *Leader) recordObservedDeath(n *node) {
-	n.record.ObservedDeathIncarnation = 0
-	if n.record.Down && l.now <= n.observationTime+observationTimeout {
-		n.record.ObservedDeathIncarnation = n.record.Incarnation
+// recordObservation dates an admitted heartbeat while the record still names the previous process. A heartbeat that was
+// delayed by a cut link or a paused manager advances the time only by its distance from its predecessor.
+func (l *Leader) recordObservation(n *node, heartbeat *wire.Heartbeat) {
+	// rateToleranceDivisor allows for a slow or suspended clock of the node.
+	const rateToleranceDivisor = 8
+	monotonicTime := time.Duration(heartbeat.Clock.GetMonotonicTime())
+	switch interval := monotonicTime - n.observedMonotonicTime; {
+	case heartbeat.Incarnation != n.record.Incarnation || n.observedMonotonicTime == 0:
+		n.observationTime = l.now
+	case interval > 0:
+		n.observationTime = min(l.now, n.observationTime+interval+interval/rateToleranceDivisor)
+	default:
+		return
 	}
+	n.observedMonotonicTime = monotonicTime
+}
+
+// isEndObserved reports whether the high-water mark of n covers all but the last seconds of its recorded process, provided
+// that this process has ended by now.
+func (l *Leader) isEndObserved(n *node) bool {
+	return n.hasStopped() || l.now <= n.observationTime+observationTimeout
 }
 
 // advanceRestartWait handles an admitted heartbeat while the record still names the previous process.
@@ -64,7 +84,7 @@ func (l *Leader) advanceRestartWait(n *node, heartbeat *wire.Heartbeat) {
 	}
 	wait := r.RestartWait
 	wait.ContactDuration = min(max(wait.ContactDuration, contactDuration), wait.RequiredDuration)
-	n.observationTime = l.now
+	l.recordObservation(n, heartbeat)
 }
 
 // makeRestartWait returns the wait of a new process. It continues that of the previous one, unless that process may have
@@ -72,13 +92,12 @@ func (l *Leader) advanceRestartWait(n *node, heartbeat *wire.Heartbeat) {
 func (l *Leader) makeRestartWait(n *node, heartbeat *wire.Heartbeat) *wire.RestartWait {
 	r := n.record
 	previous := r.RestartWait
-	remaining := previous.GetRequiredDuration() - previous.GetContactDuration()
-	isObserved := r.Down && r.ObservedDeathIncarnation == r.Incarnation || l.now <= n.observationTime+observationTimeout
+	remaining := getRemainingDuration(previous)
 	wait := &wire.RestartWait{Incarnation: heartbeat.Incarnation}
 	switch {
 	case r.StoreId != heartbeat.StoreId && heartbeat.ClusterId == 0:
 		// A new store has acknowledged nothing.
-	case r.StoreId == heartbeat.StoreId && (isObserved || n.hasStopped() || remaining > 0 && !previous.HasServed):
+	case r.StoreId == heartbeat.StoreId && (l.isEndObserved(n) || remaining > 0 && !previous.HasServed):
 		wait.RequiredDuration = remaining
 	default:
 		wait.RequiredDuration = int64(unobservedRestartTimeout)
@@ -86,14 +105,23 @@ func (l *Leader) makeRestartWait(n *node, heartbeat *wire.Heartbeat) *wire.Resta
 	return wait
 }
 
-// takeRestartProgress returns the wait of n if it has advanced since it was last committed, and otherwise nil.
-func (n *node) takeRestartProgress() *wire.RestartWait {
+func getRemainingDuration(wait *wire.RestartWait) int64 {
+	return wait.GetRequiredDuration() - wait.GetContactDuration()
+}
+
+// mayCommitEntries reports whether a primary of p may be running, even if it is cut off from the manager.
+func (l *Leader) mayCommitEntries(p *partitionState) bool {
+	return !p.health.isUnavailable() ||
+		p.pendingNumber == 0 && p.incarnation != 0 && l.getNode(p.primary).record.Incarnation == p.incarnation
+}
+
+// takeRestartProgress returns the wait of n if it has changed since it was last committed, and otherwise nil.
+func (l *Leader) takeRestartProgress(n *node) *wire.RestartWait {
 	wait := n.record.RestartWait
-	if wait.GetContactDuration() <= n.committedContactDuration {
+	if getRemainingDuration(wait) > 0 && !wait.HasServed && slices.ContainsFunc(n.partitions, l.mayCommitEntries) {
+		wait.HasServed = true
+	} else if wait.GetContactDuration() <= n.committedContactDuration {
 		return nil
-	}
-	for _, p := range n.partitions {
-		wait.HasServed = wait.HasServed || n.condition.isReachable && !p.health.isUnavailable()
 	}
 	n.committedContactDuration = wait.ContactDuration
 	return proto.CloneOf(wait)
@@ -105,7 +133,7 @@ func (l *Leader) getRestartDeadline(n *node) time.Duration {
 	if wait.GetRequiredDuration() == 0 {
 		return never
 	}
-	remaining := time.Duration(wait.RequiredDuration - wait.ContactDuration)
+	remaining := time.Duration(getRemainingDuration(wait))
 	deadline := n.heartbeatTime + remaining
 	if remaining == 0 {
 		deadline = never

@@ -93,6 +93,22 @@ func (n *node) hasQuarantinedLongerWAL(heartbeat *wire.Heartbeat) bool {
 	})
 }
 
+// isSuspectedCopy reports whether the sender, away from its store's last active address, may be outdated although it meets
+// the high-water mark. If the registered process has quarantined that store, the sender is certainly a copy. Otherwise it
+// may be a volume that was moved, which is believed if the mark is recent or a quorum needs its vote.
+func (l *Leader) isSuspectedCopy(n *node, heartbeat *wire.Heartbeat) bool {
+	history := n.findHistory(heartbeat.StoreId)
+	if address := history.GetAddress(); address == heartbeat.Address || address == "" && (!heartbeat.Moved || heartbeat.Active) {
+		return false
+	}
+	if slices.Contains(n.quarantinedStoreIDs, heartbeat.StoreId) {
+		return true
+	}
+	return history != nil && !history.HasRecentMark && !slices.ContainsFunc(n.partitions, func(p *partitionState) bool {
+		return p.hasVoter(n.ID, id.Store(heartbeat.StoreId)) && !p.hasQuorum(l.isReachable)
+	})
+}
+
 // recordActivation adds an active process to the history of the current store, and reports whether that has changed.
 func (n *node) recordActivation(heartbeat *wire.Heartbeat) (hasChanged bool) {
 	history := n.ensureHistory()

@@ -93,7 +93,7 @@ func (m *Member) startLeading(number uint64) {
 	m.term.leader = manager.NewLeader(m.now, m.state, options, leaderOutput{m}, m.config.Random)
 	if m.predecessor.isCurrent(m.now) {
 		m.verdictTimes.recordVerdicts(m.now, m.getNodes())
-		m.term.leader.InheritObservations(m.verdictTimes.byNode)
+		m.term.leader.InheritObservations(m.verdictTimes.byNode, m.predecessor.start+liveness.MaxContactGap)
 	}
 	nodes := m.getNodes().sorted
 	m.detector.StartLeading(m.now, func(yield func(id.Node, bool) bool) {

@@ -58,7 +58,7 @@ func TestNextLeaderObservesCrashOfItsPredecessorsRack(t *testing.T) {
 		s.runFor(3 * time.Second)
 		s.findLeader().stopProcess(true)
 		s.primary.stopProcess(true)
-		s.runFor(10 * time.Second)
+		s.runFor(5 * time.Second)
 		s.startNodes(s.primary)
 		s.requireWriteWithin(s.now, 2*time.Second)
 	})

@@ -37,6 +37,9 @@ var _ = registerMutants([]mutant{
 	{name: "quarantined-wal-ignored", test: "TestCopyBehindQuarantinedStoreDoesNotDisplaceRunningNode", testPackage: "manager/manager", edits: []edit{
 		{admissionPath, " && !n.hasQuarantinedLongerWAL(heartbeat)", ""},
 	}},
+	{name: "suspected-copy-displaces", test: "TestCopyAtAnotherAddressDoesNotDisplaceRunningNode", testPackage: "manager/manager", edits: []edit{
+		{admissionPath, " && !l.isSuspectedCopy(n, heartbeat)", ""},
+	}},
 	{name: "votes-decide-at-one-address", test: "TestDelayedHeartbeatsOfFormerStoreDisplaceNothing", testPackage: "manager/manager", edits: []edit{
 		{admissionPath, "mayBothRun := heartbeat.Address != r.Address", "mayBothRun := true"},
 	}},

@@ -9,8 +9,15 @@ var _ = registerMutants([]mutant{
 		"manager/manager/pair.go", "if !x.isVerified && !y.isVerified {", "if false {",
 	}}},
 	{name: "every-death-observed", test: "TestUnobservedRestartWaitsForHolder", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/restart_wait.go", "(isObserved || ", "(isObserved || true || ",
+		"manager/manager/restart_wait.go", "(l.isEndObserved(n) || ", "(true || ",
 	}}},
+	{name: "verdict-dates-mark", test: "TestRollbackAfterManagerLinkCutWaitsForHolder", edits: []edit{{
+		"manager/manager/restart_wait.go", "return n.hasStopped() || ", "return n.hasStopped() || n.record.Down || ",
+	}}},
+	{name: "delayed-append-ends-doubt", test: "TestDelayedAppendDoesNotEndDoubt", edits: []edit{
+		{"dataplane/replica/doubt.go", "if message.DoubtToken == r.host.doubtToken {", "{"},
+		{"dataplane/replica/doubt.go", "id.Index(message.HintIndex)", "id.Index(max(message.HintIndex, message.CommitIndex))"},
+	}},
 	{name: "restart-ends-restart-wait", test: "TestFurtherRestartKeepsDeadline", testPackage: "manager/manager", edits: []edit{{
 		"manager/manager/restart_wait.go", "wait.RequiredDuration = remaining", "wait.RequiredDuration = 0",
 	}}},

@@ -264,12 +264,10 @@ type NodeRecord struct {
 	// history cannot be compared with its high-water mark, and is never admitted again.
 	StoreHistories []*StoreHistory `protobuf:"bytes,40,rep,name=store_histories,json=storeHistories,proto3" json:"store_histories,omitempty"`
 	// The latest clean stop of the store.
-	CleanStop *CleanStop `protobuf:"bytes,41,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
-	// With down: the process whose heartbeats the manager handled until just before that verdict, or 0.
-	ObservedDeathIncarnation uint64       `protobuf:"fixed64,70,opt,name=observed_death_incarnation,json=observedDeathIncarnation,proto3" json:"observed_death_incarnation,omitempty"`
-	RestartWait              *RestartWait `protobuf:"bytes,71,opt,name=restart_wait,json=restartWait,proto3" json:"restart_wait,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	CleanStop     *CleanStop   `protobuf:"bytes,41,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
+	RestartWait   *RestartWait `protobuf:"bytes,71,opt,name=restart_wait,json=restartWait,proto3" json:"restart_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -407,13 +405,6 @@ func (x *NodeRecord) GetCleanStop() *CleanStop {
 	return nil
 }
 
-func (x *NodeRecord) GetObservedDeathIncarnation() uint64 {
-	if x != nil {
-		return x.ObservedDeathIncarnation
-	}
-	return 0
-}
-
 func (x *NodeRecord) GetRestartWait() *RestartWait {
 	if x != nil {
 		return x.RestartWait
@@ -429,7 +420,7 @@ type RestartWait struct {
 	Incarnation      uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RequiredDuration int64  `protobuf:"varint,2,opt,name=required_duration,json=requiredDuration,proto3" json:"required_duration,omitempty"`
 	ContactDuration  int64  `protobuf:"varint,3,opt,name=contact_duration,json=contactDuration,proto3" json:"contact_duration,omitempty"`
-	// A partition of the node has had a primary during the wait, so the process may have acknowledged entries.
+	// A partition of the node may have had a primary during the wait, so the process may have acknowledged entries.
 	HasServed     bool `protobuf:"varint,4,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -505,7 +496,9 @@ type StoreHistory struct {
 	Former             bool   `protobuf:"varint,4,opt,name=former,proto3" json:"former,omitempty"`
 	FinalHighWaterMark uint64 `protobuf:"varint,5,opt,name=final_high_water_mark,json=finalHighWaterMark,proto3" json:"final_high_water_mark,omitempty"`
 	// The latest processes that were active on the store, oldest first.
-	Starts        []*ProcessStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
+	Starts []*ProcessStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
+	// With former: final_high_water_mark lacks at most the last seconds in which the store was active.
+	HasRecentMark bool `protobuf:"varint,7,opt,name=has_recent_mark,json=hasRecentMark,proto3" json:"has_recent_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +573,13 @@ func (x *StoreHistory) GetStarts() []*ProcessStart {
 		return x.Starts
 	}
 	return nil
+}
+
+func (x *StoreHistory) GetHasRecentMark() bool {
+	if x != nil {
+		return x.HasRecentMark
+	}
+	return false
 }
 
 type ProcessStart struct {
@@ -1029,7 +1029,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
 	"adminCalls\x12?\n" +
 	"\n" +
-	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xa4\x05\n" +
+	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xec\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1048,22 +1048,22 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x14earlier_incarnations\x18\r \x03(\x06R\x13earlierIncarnations\x12F\n" +
 	"\x0fstore_histories\x18( \x03(\v2\x1d.keelson.wire.v1.StoreHistoryR\x0estoreHistories\x129\n" +
 	"\n" +
-	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12<\n" +
-	"\x1aobserved_death_incarnation\x18F \x01(\x06R\x18observedDeathIncarnation\x12?\n" +
-	"\frestart_wait\x18G \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\"\xa6\x01\n" +
+	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12?\n" +
+	"\frestart_wait\x18G \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWaitJ\x04\bF\x10G\"\xa6\x01\n" +
 	"\vRestartWait\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\x11required_duration\x18\x02 \x01(\x03R\x10requiredDuration\x12)\n" +
 	"\x10contact_duration\x18\x03 \x01(\x03R\x0fcontactDuration\x12\x1d\n" +
 	"\n" +
-	"has_served\x18\x04 \x01(\bR\thasServed\"\xe7\x01\n" +
+	"has_served\x18\x04 \x01(\bR\thasServed\"\x8f\x02\n" +
 	"\fStoreHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06former\x18\x04 \x01(\bR\x06former\x121\n" +
 	"\x15final_high_water_mark\x18\x05 \x01(\x04R\x12finalHighWaterMark\x125\n" +
-	"\x06starts\x18\x06 \x03(\v2\x1d.keelson.wire.v1.ProcessStartR\x06starts\"L\n" +
+	"\x06starts\x18\x06 \x03(\v2\x1d.keelson.wire.v1.ProcessStartR\x06starts\x12&\n" +
+	"\x0fhas_recent_mark\x18\a \x01(\bR\rhasRecentMark\"L\n" +
 	"\fProcessStart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa5\x01\n" +

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The manager declares the node down while it still acknowledges writes, so the verdict does not date its mark.
+func TestRollbackAfterManagerLinkCutWaitsForHolder(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, rolledBack, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+		manager := s.managers[0].machine
+		s.dropMessages(matchPeerMessageTo(lagging), func(from, to *machine, _ any) bool {
+			return from == rolledBack.machine && to == manager || from == manager && to == rolledBack.machine
+		})
+		s.runFor(8 * time.Second)
+		image := rolledBack.captureImage()
+		s.commitWrite()
+		s.stopNodes(holder)
+		s.restoreImageUnseen(rolledBack, image)
+		s.oracle.getStore(image.storeID).restartWaitEnd = s.now + minRestartWait
+		s.dropMessages()
+		s.requireNoNewPrimary(func() {
+			s.startNodes(rolledBack)
+			s.runFor(15 * time.Second)
+		})
+		s.startNodes(holder)
+		s.requirePromptWrite()
+	})
+}
+
+// The schedule of seed 7750024632 at commit 2d6563a: at cluster version 1, the duplicate of an APPEND from before the
+// rollback reaches the new process.
+func TestDelayedAppendDoesNotEndDoubt(t *testing.T) {
+	runScriptWith(t, 3, func(p *parameters) { p.creationVersion = id.ClusterVersion1 }, func(s *script) {
+		holder, rolledBack, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+		var delayed *wire.PeerMessage
+		s.dropMessages(func(_, to *machine, message any) bool {
+			if peer, _ := message.(*wire.PeerMessage); to == rolledBack.machine && len(peer.GetEntries()) > 0 {
+				delayed = proto.CloneOf(peer)
+			}
+			return false
+		})
+		s.commitWrite()
+		s.runFor(time.Second)
+		s.dropMessages(matchPeerMessageTo(lagging), func(_, to *machine, _ any) bool { return to == s.managers[0].machine })
+		image := rolledBack.captureImage()
+		s.commitWrite()
+		s.stopNodes(holder)
+		s.restoreImageUnseen(rolledBack, image)
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(rolledBack)
+			rolledBack.process.runAction(func() {
+				rolledBack.findShard(delayed.Partition).HandleMessage(replica.Peer{Node: holder.id, Store: holder.storeID}, delayed)
+			})
+			s.dropMessages()
+			s.runFor(500 * time.Millisecond)
+		})
+		s.startNodes(holder)
+		s.requirePromptWrite()
+	})
+}
