@@ -162,21 +162,16 @@ func mapUndoneMessages(recorded *roundRecord) map[string]bool {
 // omitUndoneMessages keeps the messages that were sent after the rollback. Partitions are rolled back independently, so
 // an earlier one may have lost its sending or its receiving step. A workflow's message to itself is omitted only if it
 // has lost its sending step, whose transfer was in progress. A sending step can be lost only within the rollback's interval.
-// Such a transfer has a higher sequence number than the restored history's pending messages, which it therefore supersedes.
-func omitUndoneMessages(recorded *roundRecord, sent, received map[[2]string][]string) {
+func omitUndoneMessages(recorded *roundRecord, messageLists ...map[[2]string][]string) {
 	stepTimes, isUndone := mapStepTimes(recorded), mapUndoneMessages(recorded)
-	isSuperseded := map[[2]string]bool{}
-	for pair, nonces := range received {
-		isSuperseded[pair] = slices.ContainsFunc(nonces, func(nonce string) bool { return stepTimes[nonce] == 0 && isUndone[nonce] })
-	}
-	for _, messages := range []map[[2]string][]string{sent, received} {
+	for _, messages := range messageLists {
 		for pair, nonces := range messages {
 			messages[pair] = slices.DeleteFunc(nonces, func(nonce string) bool {
 				sendTime, isCommitted := stepTimes[nonce]
 				if !isCommitted {
 					return isUndone[nonce]
 				}
-				return (pair[0] != pair[1] || isSuperseded[pair]) && sendTime <= recorded.Rollback.End
+				return pair[0] != pair[1] && sendTime <= recorded.Rollback.End
 			})
 		}
 	}

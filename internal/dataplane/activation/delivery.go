@@ -46,7 +46,7 @@ func (s *Service) deliverOutbox(source *outbox) {
 		s.startTask(source.delivery)
 		s.config.Output.SendTransfer(source.delivery.id, primary.GetTable(), &wire.TransferRequest{
 			Type: key.destination.name, Id: key.destinationID, SenderType: key.sender.workflowType, SenderId: key.sender.workflowID, Messages: effects,
-			TableId: uint64(primary.GetID().GetTable()), CutEpoch: primary.cutMark.Epoch,
+			TableId: uint64(primary.GetID().GetTable()), CutEpoch: primary.cutMark.Epoch, NextVersion: primary.GetNextVersion(),
 		})
 		return
 	}

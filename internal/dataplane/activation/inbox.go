@@ -108,7 +108,7 @@ func (s *Service) commitMessages(workflow *instance, batch *partition.Batch, nex
 	}
 }
 
-// handleTransfer stores the messages that follow the sender's last sequence number. A sender always starts at the
+// handleTransfer stores the messages that have not arrived before. A sender always starts at the
 // first message that it has not seen accepted, so there is no gap.
 func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRequest, respond partition.Responder) error {
 	key := instanceKey{request.Type, request.Id}
@@ -131,31 +131,49 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 	stored, _ := primary.Get(senderKey)
 	next := workflow.control
 	result := &wire.TransferResponse{CutEpoch: primary.cutMark.Epoch}
-	last := decodeSenderSequence(stored)
-	advanced := false
-	for index, message := range request.Messages {
-		sequence := senderSequence{id.ConfigurationNumber(message.ConfigurationNumber), message.Version, message.EffectIndex}
-		if sequence.isAfter(last) {
-			delay := time.Duration(message.DelayMs) * time.Millisecond
-			received := &wire.StoredMessage{
-				Method: message.Method, Payload: message.Payload, Time: int64(primary.GetTime()),
-				Cause: s.findTransferCause(primary, instanceKey{request.SenderType, request.SenderId}, message),
-			}
-			if next.hasEnded() {
-				s.storeDeadLetter(workflow, batch, &next, received, index)
-			} else if err := s.storeMessage(workflow, batch, &next, received, delay, index); err != nil {
-				result.Error = err.Error()
-				break
-			}
-			last = sequence
-			advanced = true
+	stored = bytes.Clone(stored)
+	sender := decodeSenderRecord(stored)
+	for index := range request.Messages {
+		if err := s.receiveMessage(workflow, batch, &next, &sender, request, index); err != nil {
+			result.Error = err.Error()
+			break
 		}
 		result.AcceptedCount++
 	}
-	if advanced {
-		batch.Put(senderKey, last.encodeRecord(primary.GetClusterVersion()))
+	if record := sender.encodeRecord(primary.GetClusterVersion()); !bytes.Equal(record, stored) {
+		batch.Put(senderKey, record)
 	}
 	s.commitMessages(workflow, batch, next, kv.RespondAfter(makeBodyResponse(result), respond))
+	return nil
+}
+
+// receiveMessage stores request.Messages[index] unless it is a duplicate, and adds it to sender.
+func (s *Service) receiveMessage(workflow *instance, batch *partition.Batch, next *control, sender *senderRecord,
+	request *wire.TransferRequest, index int,
+) error {
+	message := request.Messages[index]
+	sequence := senderSequence{id.ConfigurationNumber(message.ConfigurationNumber), message.Version, message.EffectIndex}
+	digest := s.computeMessageDigest(message)
+	received := &wire.StoredMessage{
+		Method: message.Method, Payload: message.Payload, Time: int64(workflow.primary.GetTime()),
+		Cause: s.findTransferCause(workflow.primary, instanceKey{request.SenderType, request.SenderId}, message),
+	}
+	// Only a forced recovery revives a message that later ones have overtaken. A restore raises the same bits, and clears
+	// the number.
+	isRecovered := sequence.number != 0 &&
+		request.NextVersion>>partition.VersionIndexBits > message.Version>>partition.VersionIndexBits
+	switch status := sender.classifyMessage(sequence, digest); {
+	case status == receiptDuplicate || status == receiptUnknown && !isRecovered:
+		digest = 0
+	case status == receiptUnknown || next.hasEnded():
+		s.storeDeadLetter(workflow, batch, next, received, index)
+	default:
+		delay := time.Duration(message.DelayMs) * time.Millisecond
+		if err := s.storeMessage(workflow, batch, next, received, delay, index); err != nil {
+			return err
+		}
+	}
+	sender.addMessage(sequence, digest)
 	return nil
 }
 

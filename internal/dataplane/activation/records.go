@@ -27,8 +27,7 @@ const (
 	kindOutbox keys.Kind = 'o'
 	// kindEffect + destination + sequence number holds a wire.StoredMessage.
 	kindEffect keys.Kind = 'e'
-	// kindSender + sender type + sender ID holds the senderSequence of the last message from that workflow. It is
-	// never deleted.
+	// kindSender + sender type + sender ID holds a senderRecord. It is never deleted.
 	kindSender keys.Kind = 's'
 	// kindDeadLetter + version + index holds a wire.StoredMessage. See deadletter.go.
 	kindDeadLetter keys.Kind = 'x'

@@ -7,8 +7,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// unnumberedSequenceBytes is the size of a kindSender record without a configuration number.
-const unnumberedSequenceBytes = 12
+// The sizes of an encoded senderSequence without and with a configuration number.
+const unnumberedSequenceBytes, numberedSequenceBytes = 12, 20
 
 // senderSequence orders the messages from one workflow to another. The zero value precedes every message.
 type senderSequence struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // A permitted loss, which is a fork or a discarded range, breaks the history of the keys that it touches. The checker
@@ -21,12 +22,15 @@ type historyOracle struct {
 	relays map[int64]string
 	// forwardCounts holds, by amount, the number of times that a relay's handler has forwarded a charge.
 	forwardCounts map[int64]int
+	// forwardCauses holds, by amount, the cause in each transfer of a charge.
+	forwardCauses map[int64][]string
 }
 
 func setUpHistory(w *world) {
 	o := getState[historyOracle](w)
 	o.relays = map[int64]string{}
 	o.forwardCounts = map[int64]int{}
+	o.forwardCauses = map[int64][]string{}
 	w.hooks.onResult.subscribe(func(event handlerEvent) {
 		if event.task.Method == methodForward {
 			o.forwardCounts[int64(binary.BigEndian.Uint64(event.task.Input))]++
@@ -43,6 +47,14 @@ func (w *world) recordLoss() {
 
 func (w *world) recordRelay(operation *checker.Operation, relayID string) {
 	getState[historyOracle](w).relays[operation.Step.Cents] = relayID
+}
+
+func (w *world) recordTransfer(transfer *wire.TransferRequest) {
+	o := getState[historyOracle](w)
+	for _, message := range transfer.Messages {
+		cents := int64(binary.BigEndian.Uint64(message.Payload))
+		o.forwardCauses[cents] = append(o.forwardCauses[cents], string(message.Cause))
+	}
 }
 
 func (w *world) checkHistory(options checker.Options) {
@@ -109,11 +121,15 @@ func (w *world) getCheckedHistory() *checker.History {
 	return history
 }
 
-// mayBeForwardedTwice reports whether a relay that a loss has touched has run its forwarding step for operation again.
-// The receiver keeps the message of the lost step, and takes the second one as new.
+// mayBeForwardedTwice reports whether a relay that a loss has touched has forwarded operation again without a common cause.
+// The relay has then lost the Send itself or the step that set its timer, or the cluster had version 1.
 func (w *world) mayBeForwardedTwice(operation checker.Operation) bool {
 	o := getState[historyOracle](w)
-	return operation.Kind == checker.KindSend && o.forwardCounts[operation.Step.Cents] > 1 &&
+	if operation.Kind != checker.KindSend || o.forwardCounts[operation.Step.Cents] <= 1 {
+		return false
+	}
+	causes := o.forwardCauses[operation.Step.Cents]
+	return slices.ContainsFunc(causes, func(cause string) bool { return cause == "" || cause != causes[0] }) &&
 		w.isTouchedByLoss(o.relays[operation.Step.Cents], operation.Start)
 }
 

@@ -192,6 +192,7 @@ func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer 
 		}
 	}
 	w.counters["path: message between workflows"]++
+	w.recordTransfer(transfer)
 	o.process.runAfter(handlerTimeout, func() { finish(&wire.TransferResponse{Error: "timeout"}) })
 	partitionID := w.findPartition(transfer.Id)
 	route, _ := o.agent.GetRouting().GetRoute(partitionID)

@@ -421,7 +421,9 @@ type TransferRequest struct {
 	// The sender's table. The transfer is routed by table name, which a later table can reuse.
 	TableId uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// The latest cut of a backup that the sender's partition has marked.
-	CutEpoch      uint64 `protobuf:"varint,7,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
+	CutEpoch uint64 `protobuf:"varint,7,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
+	// The next version of the sender's partition, which shows a forced recovery since a message's step. 0 up to release 0.3.0.
+	NextVersion   uint64 `protobuf:"varint,8,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +503,13 @@ func (x *TransferRequest) GetTableId() uint64 {
 func (x *TransferRequest) GetCutEpoch() uint64 {
 	if x != nil {
 		return x.CutEpoch
+	}
+	return 0
+}
+
+func (x *TransferRequest) GetNextVersion() uint64 {
+	if x != nil {
+		return x.NextVersion
 	}
 	return 0
 }
@@ -751,7 +760,7 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
 	"loss_count\x18\x06 \x01(\rR\tlossCount\x12\x1f\n" +
 	"\vpool_failed\x18\a \x01(\bR\n" +
-	"poolFailed\"\xe7\x01\n" +
+	"poolFailed\"\x8a\x02\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
@@ -760,7 +769,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\tsender_id\x18\x04 \x01(\tR\bsenderId\x12:\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1e.keelson.wire.v1.StoredMessageR\bmessages\x12\x19\n" +
 	"\btable_id\x18\x06 \x01(\x04R\atableId\x12\x1b\n" +
-	"\tcut_epoch\x18\a \x01(\x04R\bcutEpoch\"l\n" +
+	"\tcut_epoch\x18\a \x01(\x04R\bcutEpoch\x12!\n" +
+	"\fnext_version\x18\b \x01(\x04R\vnextVersion\"l\n" +
 	"\x10TransferResponse\x12%\n" +
 	"\x0eaccepted_count\x18\x01 \x01(\rR\racceptedCount\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1b\n" +

@@ -345,6 +345,11 @@ func (m *TransferRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.CutEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutEpoch))
 		i--
@@ -726,6 +731,9 @@ func (m *TransferRequest) SizeVT() (n int) {
 	}
 	if m.CutEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CutEpoch))
+	}
+	if m.NextVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1877,6 +1885,25 @@ func (m *TransferRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CutEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextVersion", wireType)
+			}
+			m.NextVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3411,6 +3438,25 @@ func (m *TransferRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CutEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextVersion", wireType)
+			}
+			m.NextVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

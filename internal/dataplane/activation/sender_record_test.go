@@ -1,0 +1,80 @@
+package activation
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const recoveredVersion = 1 << partition.VersionIndexBits
+
+func makeTransferMessage(number, version uint64, cause byte, payload string) *wire.StoredMessage {
+	return &wire.StoredMessage{
+		Method: "method", Payload: []byte(payload), ConfigurationNumber: number, Version: version,
+		Cause: bytes.Repeat([]byte{cause}, causeBytes),
+	}
+}
+
+// transferMessages sends messages to workflow "a", and returns the size of its inbox.
+func (f *fixture) transferMessages(nextVersion uint64, messages ...*wire.StoredMessage) (inboxCount uint64) {
+	f.expectCode(f.invokeMethod(MethodTransfer, &wire.TransferRequest{
+		Type: testType, Id: "a", SenderType: testType, SenderId: "b", TableId: 1, Messages: messages, NextVersion: nextVersion,
+	}), wire.Code_CODE_OK)
+	return f.describeWorkflow("a").InboxCount
+}
+
+func TestPendingMessagesOfRecoveredLogArriveOnce(t *testing.T) {
+	f := newFixture(t)
+	outbox := []*wire.StoredMessage{
+		makeTransferMessage(5, 10, 1, ""), makeTransferMessage(5, 11, 2, ""), makeTransferMessage(6, 12, 3, ""),
+	}
+	f.transferMessages(11, outbox[0])
+	f.transferMessages(recoveredVersion+12, makeTransferMessage(7, recoveredVersion+11, 4, "abandoned"))
+	for range 2 {
+		testutil.RequireValue(t, "the inbox count", f.transferMessages(2*recoveredVersion, outbox...), 4)
+	}
+}
+
+func TestFirstMessageOfRecoveredLogArrives(t *testing.T) {
+	f := newFixture(t)
+	f.transferMessages(recoveredVersion+12, makeTransferMessage(7, recoveredVersion+11, 1, "abandoned"))
+	testutil.RequireValue(t, "the inbox count", f.transferMessages(2*recoveredVersion, makeTransferMessage(5, 10, 2, "")), 2)
+}
+
+func TestRecoveredMessageBelowAllMarksBecomesDeadLetter(t *testing.T) {
+	f := newFixture(t)
+	for index := range uint64(maxSenderMarks + 1) {
+		f.transferMessages(0, makeTransferMessage(10+index, 20+index, byte(index), ""))
+	}
+	testutil.RequireValue(t, "the inbox count", f.transferMessages(21, makeTransferMessage(10, 20, 0, "")), maxSenderMarks+1)
+	f.expectDeadLetters("")
+	f.transferMessages(recoveredVersion, makeTransferMessage(5, 10, 100, "pending"))
+	f.expectDeadLetters("pending")
+}
+
+func TestMessageOfRepeatedStepArrivesOnce(t *testing.T) {
+	f := newFixture(t)
+	f.transferMessages(0, makeTransferMessage(5, 10, 1, "charge"), makeTransferMessage(5, 11, 2, "charge"))
+	testutil.RequireValue(t, "the inbox count after the repeated steps",
+		f.transferMessages(0, makeTransferMessage(6, 10, 2, "charge"), makeTransferMessage(6, 11, 1, "charge")), 2)
+	testutil.RequireValue(t, "the inbox count after another payload and another cause",
+		f.transferMessages(0, makeTransferMessage(7, 10, 1, "refund"), makeTransferMessage(7, 11, 3, "charge")), 4)
+}
+
+func TestMessageOfRepeatedStepArrivesOnceAfterDeepRollback(t *testing.T) {
+	const messageCount = maxSenderDigests + 1
+	f := newFixture(t)
+	for index := range uint64(messageCount) {
+		f.transferMessages(0, makeTransferMessage(5, 10+index, byte(index), ""))
+	}
+	var violation error
+	if inboxCount := f.transferMessages(0, makeTransferMessage(6, 10, 0, "")); inboxCount != messageCount {
+		violation = fmt.Errorf("the inbox has %d messages, expected %d", inboxCount, messageCount)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
