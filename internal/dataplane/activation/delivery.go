@@ -25,7 +25,7 @@ func (s *Service) deliverOutbox(source *outbox) {
 	}
 	primary := source.primary
 	key := source.key
-	if !s.reserveDelivery(source) {
+	if s.awaitOverdueConfirmation(source) || !s.reserveDelivery(source) {
 		return
 	}
 	chosen := source.reservation.budget.member
@@ -51,10 +51,16 @@ func (s *Service) deliverOutbox(source *outbox) {
 		return
 	}
 	source.member = chosen
-	source.delivery.worker = chosen.worker
-	source.delivery.timeout = sinkTimeout
-	source.delivery.setConcurrencyLimit(chosen.worker, source.lossCount)
 	chosen.addLoad(1)
+	s.confirmDelivery(source, effects)
+}
+
+// sendDelivery sends the effects of source.delivery to source.member.
+func (s *Service) sendDelivery(source *outbox, effects []*wire.StoredMessage) {
+	primary, key, receiver := source.primary, source.key, source.member.worker
+	source.delivery.worker = receiver
+	source.delivery.timeout = sinkTimeout
+	source.delivery.setConcurrencyLimit(receiver, source.lossCount)
 	s.startTask(source.delivery)
 	delivery := &keelsonv1.Delivery{
 		Id: source.delivery.id, Sink: key.destination.name, Table: primary.GetTable().GetName(),
@@ -64,7 +70,7 @@ func (s *Service) deliverOutbox(source *outbox) {
 		idempotencyKey := formatIdempotencyKey(primary.getOriginalID(), effect)
 		delivery.Effects = append(delivery.Effects, &keelsonv1.SinkEffect{IdempotencyKey: idempotencyKey, Payload: effect.Payload})
 	}
-	s.sendToWorker(chosen.worker, &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{delivery}})
+	s.sendToWorker(receiver, &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{delivery}})
 }
 
 // reserveDelivery chooses a worker for a sink, and is reserveBudget.

@@ -51,7 +51,7 @@ type outbox struct {
 	effectLimit uint64
 	// lossCount is read from the control record at the start of a delivery, and saved at its end.
 	lossCount int
-	// isLoading is true while the start or the end of a delivery waits for a load.
+	// isLoading is true while the start or the end of a delivery waits for a load, or for an overdue confirmation.
 	isLoading bool
 }
 

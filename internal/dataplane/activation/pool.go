@@ -213,7 +213,7 @@ func (s *Service) releaseSlot(target *pool, slot *link[*primaryState]) {
 func reclaimSlots(target *pool) {
 	for slot := target.slots.first; slot != nil; {
 		next := slot.next
-		if code, _ := slot.value.CheckCapacity(); code == wire.Code_CODE_UNAVAILABLE {
+		if code, _ := slot.value.CheckCapacity(); code == wire.Code_CODE_UNAVAILABLE || slot.value.isConfirmationOverdue {
 			slot.unlinkEntry()
 		}
 		slot = next

@@ -286,7 +286,7 @@ func (s *Service) runQueue(target *queue, isRetry bool) {
 		s.reportWaiting(target.pool)
 		return
 	}
-	if code, _ := primary.CheckCapacity(); code != wire.Code_CODE_OK {
+	if code, _ := primary.CheckCapacity(); code != wire.Code_CODE_OK || primary.isConfirmationOverdue {
 		s.delayQueue(target, sweepInterval)
 		return
 	}

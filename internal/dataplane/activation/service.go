@@ -111,6 +111,8 @@ type Service struct {
 	lastTaskID uint64
 	// timedTasks have a deadline. fencedTasks were cancelled, and their workers have not answered.
 	timedTasks, fencedTasks list[*task]
+	// unconfirmedDeliveries wait for a quorum, oldest first, and hold their budgets.
+	unconfirmedDeliveries list[*task]
 	// idleInstances is ordered by the time of the last use.
 	idleInstances list[*instance]
 	timedQueues   queueHeap
@@ -162,6 +164,8 @@ type primaryState struct {
 	cutMark     CutMark
 	// isPaused holds messages, timers, Run functions and effects. They stay in the schedule for a later primary.
 	isPaused bool
+	// isConfirmationOverdue is true while a delivery has exceeded confirmationTimeout.
+	isConfirmationOverdue bool
 	// committedVersion is at least the version of every committed effect, and below that of every uncommitted one.
 	committedVersion uint64
 	// uncommittedBytes is the size of the uncommitted steps, except for small ones of calls, which the call limits bound.
@@ -303,6 +307,7 @@ func (s *Service) Tick() {
 	if now >= s.nextSweep {
 		s.nextSweep = NoDeadline
 		s.sweepTasks(now)
+		s.sweepUnconfirmedDeliveries(now)
 		s.sweepPools(now)
 	}
 	if now >= s.resumeDeadline {

@@ -25,7 +25,7 @@ type task struct {
 	// worker is nil for a transfer.
 	worker     *worker
 	workerLink link[*task]
-	// stateLink is in Service.timedTasks or Service.fencedTasks.
+	// stateLink is in Service.timedTasks, Service.fencedTasks or Service.unconfirmedDeliveries.
 	stateLink link[*task]
 	// since is the start time, or the time of the fence.
 	since, timeout time.Duration
