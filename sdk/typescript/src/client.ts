@@ -1,9 +1,8 @@
-import { randomInt, randomUUID } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
+import { randomUUID } from "node:crypto";
 import { durationFromMs } from "@bufbuild/protobuf/wkt";
-import { type CallOptions, Code, ConnectError, createClient } from "@connectrpc/connect";
+import { Code, ConnectError, createClient } from "@connectrpc/connect";
 import { Connection, type ConnectionOptions, getEndpoints } from "./connection.js";
-import { checkDelay, checkString, checkStrings, type Value } from "./encoding.js";
+import { checkDelay, checkString, checkStrings, formatError, type Value } from "./encoding.js";
 import { type Item, StoreService } from "./gen/keelson/v1/store_pb.js";
 import {
   type DescribeResponse,
@@ -11,11 +10,13 @@ import {
   type WorkflowStatus,
   type WorkflowSummary,
 } from "./gen/keelson/v1/workflow_pb.js";
+import { Invoker, OutcomeUnknownError, type RequestOptions } from "./invoker.js";
 import {
   type Condition,
   type ExpiryOptions,
   encodeCondition,
   encodeMutation,
+  hasExpiry,
   type Mutation,
   type ScanOptions,
   scanPages,
@@ -24,14 +25,6 @@ import { decodeJson, encodeJson } from "./json.js";
 import type { InputOf, MethodName, OutputOf, WorkflowReference } from "./workflow.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
-const MIN_BACKOFF_MS = 10;
-const MAX_BACKOFF_MS = 500;
-
-/** Every error of a node has this header. */
-const OUTCOME_HEADER = "keelson-outcome";
-const TRANSIENT_CODES = [Code.Unavailable, Code.DeadlineExceeded, Code.Canceled];
-/** A repetition would get the same refusal, from a node or from a proxy. */
-const CREDENTIAL_CODES = [Code.Unauthenticated, Code.PermissionDenied];
 
 export interface ClientOptions extends ConnectionOptions {
   /** The default is "default". */
@@ -40,43 +33,10 @@ export interface ClientOptions extends ConnectionOptions {
   timeoutMs?: number;
 }
 
-export interface RequestOptions {
-  timeoutMs?: number;
-  signal?: AbortSignal;
-}
-
 export interface WriteOptions extends RequestOptions {
   /** For 24 hours, a repetition with this ID returns the first result. The default is a random ID. */
   requestId?: string;
   conditions?: Condition[];
-}
-
-/** The call may or may not have been applied. Repeating it with `requestId` is safe. */
-export class OutcomeUnknownError extends ConnectError {
-  override name = "OutcomeUnknownError";
-
-  constructor(
-    readonly requestId: string,
-    cause: ConnectError,
-    code: Code = cause.code === Code.DeadlineExceeded ? Code.DeadlineExceeded : Code.Unavailable,
-  ) {
-    super(`the outcome of request ${requestId} is unknown: ${cause.rawMessage}`, code, undefined, undefined, cause);
-  }
-
-  /** ConnectError's own check accepts every ConnectError. */
-  static override [Symbol.hasInstance](value: unknown): boolean {
-    return Object.prototype.isPrototypeOf.call(OutcomeUnknownError.prototype, value as object);
-  }
-}
-
-/** The code of an error from a proxy or from the transport says nothing about the request. */
-function isOutcomeUnknown(error: ConnectError): boolean {
-  return error.metadata.get(OUTCOME_HEADER) !== "not-applied" || TRANSIENT_CODES.includes(error.code);
-}
-
-/** A node has refused the delivery that it got, but a proxy may have made an earlier one that was applied. */
-function isRefusedDelivery(error: ConnectError): boolean {
-  return error.metadata.get(OUTCOME_HEADER) === "attempt-not-applied" && !TRANSIENT_CODES.includes(error.code);
 }
 
 function selectRequestId({ requestId }: { requestId?: string }): string {
@@ -88,40 +48,34 @@ function createStubs(connection: Connection) {
     connection,
     store: createClient(StoreService, connection.transport),
     workflows: createClient(WorkflowService, connection.transport),
+    strictStore: createClient(StoreService, connection.strictTransport),
+    strictWorkflows: createClient(WorkflowService, connection.strictTransport),
   };
 }
 
 type Stubs = ReturnType<typeof createStubs>;
-
-/** How a call that changes state is repeated. */
-interface Deduplication {
-  requestId: string;
-  /** An error with this code is the logged result of requestId, whichever attempt produced it. */
-  loggedCode?: Code;
-}
 
 /**
  * Reads and writes items and invokes workflows. It retries on the other endpoints until the deadline, and every
  * attempt of a call has the same request ID. A failure is a ConnectError.
  */
 export class Client {
-  readonly #stubs: Stubs[];
+  readonly #invoker: Invoker<Stubs>;
   readonly #table: string;
-  readonly #timeoutMs: number;
-  #preferredIndex: number;
 
   constructor(options: ClientOptions = {}) {
-    this.#stubs = getEndpoints(options).map((endpoint) => createStubs(new Connection(endpoint, options)));
-    this.#preferredIndex = randomInt(this.#stubs.length);
+    const stubs = getEndpoints(options).map((endpoint) => createStubs(new Connection(endpoint, options)));
+    this.#invoker = new Invoker(stubs, options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
     this.#table = options.table ?? "";
-    this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
   }
 
   /** Returns undefined if the item is absent. */
   async get(partitionKey: string, sortKey: string, options: RequestOptions = {}): Promise<Item | undefined> {
     checkStrings({ partitionKey, sortKey });
     return (
-      await this.#invoke(options, ({ store }, call) => store.get({ table: this.#table, partitionKey, sortKey }, call))
+      await this.#invoker.invokeMethod(options, ({ store }, call) =>
+        store.get({ table: this.#table, partitionKey, sortKey }, call),
+      )
     ).item;
   }
 
@@ -129,7 +83,9 @@ export class Client {
   scan(partitionKey: string, options: ScanOptions & RequestOptions = {}): AsyncGenerator<Item> {
     checkStrings({ partitionKey });
     return scanPages(options, (page) =>
-      this.#invoke(options, ({ store }, call) => store.scan({ ...page, table: this.#table, partitionKey }, call)),
+      this.#invoker.invokeMethod(options, ({ store }, call) =>
+        store.scan({ ...page, table: this.#table, partitionKey }, call),
+      ),
     );
   }
 
@@ -146,7 +102,7 @@ export class Client {
   > {
     let pageToken = "";
     do {
-      const page = await this.#invoke(options, ({ store }, call) =>
+      const page = await this.#invoker.invokeMethod(options, ({ store }, call) =>
         store.scanTable({ table: this.#table, segment, segmentCount, pageToken }, call),
       );
       for (const { partitionKey, items } of page.groups) for (const item of items) yield { ...item, partitionKey };
@@ -168,10 +124,8 @@ export class Client {
       conditions: options.conditions?.map(encodeCondition),
       mutations: mutations.map(encodeMutation),
     };
-    return this.#invoke(options, ({ store }, call) => store.write(request, call), {
-      requestId,
-      loggedCode: Code.FailedPrecondition,
-    });
+    const stubName = request.mutations.some(hasExpiry) ? "strictStore" : "store";
+    return this.#invoker.invokeMethod(options, (stubs, call) => stubs[stubName].write(request, call), requestId);
   }
 
   /** Returns the item's new version. */
@@ -208,7 +162,7 @@ export class Client {
   ): Promise<{ workflowCount: number; undeliveredEffectCount: bigint }> {
     const requestId = selectRequestId(options);
     const request = { table: this.#table, ...checkStrings({ partitionKey }), requestId };
-    return this.#invoke(options, ({ store }, call) => store.purge(request, call), { requestId });
+    return this.#invoker.invokeMethod(options, ({ store }, call) => store.purge(request, call), requestId);
   }
 
   /** Runs one step and returns its output after the step has committed. */
@@ -226,10 +180,17 @@ export class Client {
       input: encodeJson("input", input),
       requestId,
     };
-    return decodeJson(
-      "the output of the committed step",
-      (await this.#invoke(options, ({ workflows }, call) => workflows.call(request, call), { requestId })).output,
+    const { output } = await this.#invoker.invokeMethod(
+      options,
+      ({ workflows }, call) => workflows.call(request, call),
+      requestId,
     );
+    try {
+      return decodeJson("the output", output);
+    } catch (cause) {
+      const message = `the step has committed, but its output cannot be decoded: ${formatError(cause)}`;
+      throw new OutcomeUnknownError(requestId, new ConnectError(message, Code.AlreadyExists, {}, [], cause));
+    }
   }
 
   /** Returns once the message is stored in the workflow's inbox. */
@@ -248,12 +209,14 @@ export class Client {
       requestId,
       delay: durationFromMs(checkDelay(options.delayMs ?? 0)),
     };
-    await this.#invoke(options, ({ workflows }, call) => workflows.send(request, call), { requestId });
+    await this.#invoker.invokeMethod(options, ({ workflows }, call) => workflows.send(request, call), requestId);
   }
 
   async describeWorkflow(type: string, id: string, options: RequestOptions = {}): Promise<DescribeResponse> {
     checkStrings({ type, id });
-    return this.#invoke(options, ({ workflows }, call) => workflows.describe({ table: this.#table, type, id }, call));
+    return this.#invoker.invokeMethod(options, ({ workflows }, call) =>
+      workflows.describe({ table: this.#table, type, id }, call),
+    );
   }
 
   async *listWorkflows({
@@ -263,7 +226,7 @@ export class Client {
   }: { type?: string; status?: WorkflowStatus } & RequestOptions = {}): AsyncGenerator<WorkflowSummary> {
     let pageToken = "";
     do {
-      const page = await this.#invoke(options, ({ workflows }, call) =>
+      const page = await this.#invoker.invokeMethod(options, ({ workflows }, call) =>
         workflows.list({ table: this.#table, type, status, pageToken }, call),
       );
       yield* page.workflows;
@@ -283,7 +246,11 @@ export class Client {
       skipMessage,
       requestId: selectRequestId(options),
     };
-    await this.#invokeOnce(options, request.requestId, ({ workflows }, call) => workflows.retry(request, call));
+    await this.#invoker.invokeMethod(
+      options,
+      ({ strictWorkflows }, call) => strictWorkflows.retry(request, call),
+      request.requestId,
+    );
   }
 
   /** Deletes up to 100 dead letters that describeWorkflow has listed. */
@@ -295,7 +262,11 @@ export class Client {
   ): Promise<void> {
     const requestId = selectRequestId(options);
     const request = { table: this.#table, ...checkStrings({ type, id }), deadLetterIds, requestId };
-    await this.#invokeOnce(options, requestId, ({ workflows }, call) => workflows.deleteDeadLetters(request, call));
+    await this.#invoker.invokeMethod(
+      options,
+      ({ strictWorkflows }, call) => strictWorkflows.deleteDeadLetters(request, call),
+      requestId,
+    );
   }
 
   /** Ends a workflow, discards its timers and turns its pending messages into dead letters. */
@@ -310,63 +281,14 @@ export class Client {
       delete: deleteState,
       requestId: selectRequestId(options),
     };
-    await this.#invokeOnce(options, request.requestId, ({ workflows }, call) => workflows.cancel(request, call));
+    await this.#invoker.invokeMethod(
+      options,
+      ({ strictWorkflows }, call) => strictWorkflows.cancel(request, call),
+      request.requestId,
+    );
   }
 
   close(): void {
-    for (const { connection } of this.#stubs) connection.close();
-  }
-
-  #getPreferredStubs(): Stubs {
-    return this.#stubs[this.#preferredIndex] as Stubs;
-  }
-
-  /** Makes one attempt, because a node of release 0.1.0 ignores the request ID of an operator's change. */
-  async #invokeOnce(
-    { timeoutMs = this.#timeoutMs, signal }: RequestOptions,
-    requestId: string,
-    attempt: (stubs: Stubs, options: CallOptions) => Promise<unknown>,
-  ): Promise<void> {
-    try {
-      await attempt(this.#getPreferredStubs(), { signal, timeoutMs });
-    } catch (thrown) {
-      const error = ConnectError.from(thrown);
-      if (isRefusedDelivery(error)) throw new OutcomeUnknownError(requestId, error, error.code);
-      throw isOutcomeUnknown(error) ? new OutcomeUnknownError(requestId, error) : error;
-    }
-  }
-
-  async #invoke<T>(
-    { timeoutMs = this.#timeoutMs, signal }: RequestOptions,
-    attempt: (stubs: Stubs, options: CallOptions) => Promise<T>,
-    deduplication?: Deduplication,
-  ): Promise<T> {
-    const deadline = performance.now() + timeoutMs;
-    let anyOutcomeUnknown = false;
-    for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
-      const stubs = this.#getPreferredStubs();
-      try {
-        return await attempt(stubs, { signal, timeoutMs: Math.max(Math.ceil(deadline - performance.now()), 1) });
-      } catch (thrown) {
-        const error = ConnectError.from(thrown);
-        const isFromNode = error.metadata.has(OUTCOME_HEADER);
-        const isTransient = isFromNode ? TRANSIENT_CODES.includes(error.code) : !CREDENTIAL_CODES.includes(error.code);
-        if (!anyOutcomeUnknown && isRefusedDelivery(error))
-          throw deduplication ? new OutcomeUnknownError(deduplication.requestId, error, error.code) : error;
-        anyOutcomeUnknown ||= isOutcomeUnknown(error);
-        if (isTransient && stubs === this.#getPreferredStubs())
-          this.#preferredIndex = (this.#preferredIndex + 1) % this.#stubs.length;
-        const isRetryable = isTransient || (anyOutcomeUnknown && error.code === Code.ResourceExhausted);
-        if (isRetryable && !signal?.aborted && performance.now() + backoffMs < deadline) {
-          await sleep(backoffMs * (0.5 + Math.random() / 2));
-          continue;
-        }
-        // "Not applied" describes only the last attempt: an earlier one may have been applied.
-        const isLoggedResult = isFromNode && [deduplication?.loggedCode, Code.AlreadyExists].includes(error.code);
-        throw deduplication && anyOutcomeUnknown && !isLoggedResult
-          ? new OutcomeUnknownError(deduplication.requestId, error)
-          : error;
-      }
-    }
+    for (const { connection } of this.#invoker.endpoints) connection.close();
   }
 }

@@ -1,7 +1,7 @@
 import { type ClientHttp2Session, type ClientHttp2Stream, connect, type OutgoingHttpHeaders } from "node:http2";
-import type { SecureContextOptions } from "node:tls";
+import { checkServerIdentity, type PeerCertificate, type ConnectionOptions as TlsOptions } from "node:tls";
 import type { Transport } from "@connectrpc/connect";
-import { createGrpcTransport } from "@connectrpc/connect-node";
+import { createGrpcTransport, type GrpcTransportOptions } from "@connectrpc/connect-node";
 
 const PING_INTERVAL_MS = 500;
 /** Counting intervals instead of time keeps a blocked event loop from closing a healthy connection. */
@@ -9,14 +9,19 @@ const MAX_SILENT_INTERVAL_COUNT = 3;
 
 /** Node.js refuses new streams above this much queued data. Its default is 10, which is three large writes. */
 const MAX_SESSION_MEGABYTES = 1024;
+/** With the default of 64 KiB, a scan page takes 64 round trips, and a ping of the node waits behind it. */
+const RECEIVE_WINDOW_BYTES = 16 << 20;
 
 const DEVELOPMENT_ENDPOINTS = ["127.0.0.1:7411", "127.0.0.1:7413", "127.0.0.1:7415"];
 
 export interface ConnectionOptions {
   /** HOST:PORT of the HTTP port of one or more nodes. The default is the cluster of `keelson dev`. */
   endpoints?: string[];
-  /** PEM contents of the authority, and of the client's certificate and key unless it has a token. */
-  tls?: Pick<SecureContextOptions, "ca" | "cert" | "key">;
+  /**
+   * PEM contents of the authority, and of the client's certificate and key unless it has a token. The server's
+   * certificate needs the role "node", unless `checkServerIdentity` replaces that check for a proxy.
+   */
+  tls?: Pick<TlsOptions, "ca" | "cert" | "key" | "checkServerIdentity">;
   /** A bearer token. It requires `tls`. */
   token?: string;
 }
@@ -30,6 +35,8 @@ export interface ConnectionOptions {
  */
 export class Connection {
   readonly transport: Transport;
+  /** Sends JSON. An earlier release refuses a field that it does not know there, and would ignore it in protobuf. */
+  readonly strictTransport: Transport;
   readonly #baseUrl: string;
   #session: { http2: ClientHttp2Session; streamCount: number; silentIntervalCount: number } | undefined;
 
@@ -38,7 +45,7 @@ export class Connection {
     private readonly options: ConnectionOptions,
   ) {
     this.#baseUrl = `${options.tls ? "https" : "http"}://${address}`;
-    this.transport = createGrpcTransport({
+    const transportOptions: GrpcTransportOptions = {
       baseUrl: this.#baseUrl,
       acceptCompression: [],
       sessionManager: {
@@ -48,7 +55,9 @@ export class Connection {
           if (this.#session) this.#session.silentIntervalCount = 0;
         },
       },
-    });
+    };
+    this.transport = createGrpcTransport(transportOptions);
+    this.strictTransport = createGrpcTransport({ ...transportOptions, useBinaryFormat: false });
   }
 
   close(): void {
@@ -70,7 +79,13 @@ export class Connection {
   }
 
   #dial() {
-    const http2 = connect(this.#baseUrl, { ...this.options.tls, maxSessionMemory: MAX_SESSION_MEGABYTES });
+    const http2 = connect(this.#baseUrl, {
+      ...this.options.tls,
+      checkServerIdentity: this.options.tls?.checkServerIdentity ?? checkNodeIdentity,
+      maxSessionMemory: MAX_SESSION_MEGABYTES,
+      settings: { initialWindowSize: RECEIVE_WINDOW_BYTES },
+    });
+    http2.once("connect", () => http2.destroyed || http2.setLocalWindowSize(RECEIVE_WINDOW_BYTES));
     const session = { http2, streamCount: 0, silentIntervalCount: 0 };
     const timer = setInterval(() => {
       if (session.streamCount === 0 || http2.destroyed) return;
@@ -87,6 +102,12 @@ export class Connection {
     http2.once("close", () => clearInterval(timer));
     return session;
   }
+}
+
+function checkNodeIdentity(host: string, certificate: PeerCertificate): Error | undefined {
+  if (![certificate.subject?.OU].flat().includes("node"))
+    return new Error(`server certificate ${JSON.stringify(certificate.subject?.CN)} lacks the role "node"`);
+  return checkServerIdentity(host, certificate);
 }
 
 /** Validates options and returns their endpoints. */

@@ -1,8 +1,12 @@
+import { inspect } from "node:util";
+
 /** A string is stored as UTF-8. */
 export type Value = Uint8Array | string;
 
 /** The limit of a delay, and of the distance between a timer and its step: 100 years. */
 export const MAX_DELAY_MS = 100 * 365 * 24 * 3_600_000;
+
+const MAX_ERROR_LENGTH = 2048;
 
 const encoder = new TextEncoder();
 
@@ -40,7 +44,14 @@ export function checkDelay(delayMs: number): number {
   return Math.ceil(delayMs);
 }
 
-/** Returns a message that is not empty, because an empty error field means success, and that is valid UTF-8. */
+/** Returns short, valid UTF-8 for any thrown value. It is not empty, because an empty error field means success. */
 export function formatError(error: unknown): string {
-  return String((error instanceof Error && error.message) || String(error) || "unknown error").toWellFormed();
+  let message = "";
+  try {
+    if (error instanceof Error) message = String(error.message || error);
+    else message = error instanceof Object || typeof error !== "object" ? String(error) : inspect(error);
+  } catch {
+    // A getter, a proxy or a toString method of the value has thrown.
+  }
+  return message.slice(0, MAX_ERROR_LENGTH).toWellFormed() || "unknown error";
 }

@@ -16,8 +16,9 @@ import { type ItemReader, Step } from "./step.js";
 import type { Stream } from "./stream.js";
 import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
 
-/** The node checks the exact limits of a step. A result above this size would instead close the whole stream. */
-const MAX_RESULT_BYTES = 6 << 20;
+/** The node checks the exact limits of a step. A result above these would instead close the whole stream. */
+const MAX_RESULT_BYTES = (8 << 20) - 1024;
+const MAX_RESULT_CHANGE_COUNT = 100_000;
 /** After this time a delivery starts no further effect. The node stores the progress and sends the rest again. */
 const DELIVERY_REPORT_INTERVAL_MS = 1000;
 /** The time for which a run function or a delivery counts against its concurrency limit. */
@@ -74,7 +75,13 @@ export class Executor {
       // Encoding here also turns a value that protobuf refuses into a failure of this task alone.
       const byteCount = toBinary(TaskResultSchema, result).length;
       if (byteCount > MAX_RESULT_BYTES)
-        throw new RangeError(`the step's result has ${byteCount} bytes; the limit of a write is 4 MiB`);
+        throw new RangeError(`the step's result has ${byteCount} bytes; the limit is ${MAX_RESULT_BYTES} bytes`);
+      const { mutations, conditions, timers, effects } = result;
+      const changeCount = mutations.length + conditions.length + timers.length + effects.length;
+      if (changeCount > MAX_RESULT_CHANGE_COUNT)
+        throw new RangeError(
+          `the step has ${changeCount} mutations, conditions, timers and effects; the limit is 1000 of each`,
+        );
       this.stream.send({ results: [result] });
     } catch (error) {
       this.stream.send({ results: [{ id: task.id, error: formatError(error) }] });

@@ -1,10 +1,11 @@
 export { Code, ConnectError } from "@connectrpc/connect";
-export { Client, type ClientOptions, OutcomeUnknownError, type RequestOptions, type WriteOptions } from "./client.js";
+export { Client, type ClientOptions, type WriteOptions } from "./client.js";
 export type { ConnectionOptions } from "./connection.js";
 export type { Value } from "./encoding.js";
 export { FencedError } from "./executor.js";
 export type { Item } from "./gen/keelson/v1/store_pb.js";
 export { type DescribeResponse, WorkflowStatus, type WorkflowSummary } from "./gen/keelson/v1/workflow_pb.js";
+export { OutcomeUnknownError, type RequestOptions } from "./invoker.js";
 export type { Condition, ExpiryOptions, Mutation, ScanOptions } from "./items.js";
 export type { Step } from "./step.js";
 export { RegistrationError } from "./stream.js";

@@ -61,6 +61,8 @@ function encodeExpiry({ ttlMs, expireTime }: ExpiryOptions): Partial<Pick<Put, "
   if (ttlMs !== undefined) throw new TypeError("ttlMs and expireTime exclude each other");
   if (!(expireTime instanceof Date) || Number.isNaN(expireTime.getTime()))
     throw new TypeError(`expireTime is ${expireTime}, expected a valid Date`);
+  if (expireTime.getUTCFullYear() < 1 || expireTime.getUTCFullYear() > 9999)
+    throw new RangeError(`expireTime is ${expireTime.toISOString()}; its year must be from 1 to 9999`);
   return { expireTime: timestampFromDate(expireTime) };
 }
 
@@ -95,6 +97,10 @@ export function encodeMutation(mutation: Mutation): MutationMessage {
       },
     },
   });
+}
+
+export function hasExpiry({ operation: { case: kind, value } }: MutationMessage): boolean {
+  return kind === "put" ? Boolean(value.ttl ?? value.expireTime) : kind === "increment" && Boolean(value.ttl);
 }
 
 /** Yields the items of consecutive pages. */

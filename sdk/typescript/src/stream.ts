@@ -11,8 +11,11 @@ import {
 
 /** The node pings more often than this, so a longer silence means that the stream is broken. */
 const RECEIVE_TIMEOUT_MS = 3000;
-/** A batch holds what became ready in one turn of the event loop, up to this size plus one message. */
-const MAX_BATCH_BYTES = 1 << 20;
+/**
+ * A batch holds what became ready in one turn of the event loop up to this size, or one larger message. A field has at
+ * least 2 bytes, so this also keeps it within the node's limit of 131,072 fields.
+ */
+const MAX_BATCH_BYTES = 256 << 10;
 
 /** The node refuses the registration, and would refuse it again. */
 export class RegistrationError extends Error {
@@ -86,6 +89,11 @@ function* mergeBatches(batches: WorkerBatch[]): Generator<WorkerBatch> {
   let merged: WorkerBatch | undefined;
   let byteCount = 0;
   for (const batch of batches) {
+    const addedBytes = toBinary(WorkerBatchSchema, batch).length;
+    if (merged && byteCount + addedBytes > MAX_BATCH_BYTES) {
+      yield merged;
+      [merged, byteCount] = [undefined, 0];
+    }
     if (merged) {
       merged.results.push(...batch.results);
       merged.reads.push(...batch.reads);
@@ -94,11 +102,7 @@ function* mergeBatches(batches: WorkerBatch[]): Generator<WorkerBatch> {
       merged.drain ||= batch.drain;
     }
     merged ??= batch;
-    byteCount += toBinary(WorkerBatchSchema, batch).length;
-    if (byteCount >= MAX_BATCH_BYTES) {
-      yield merged;
-      [merged, byteCount] = [undefined, 0];
-    }
+    byteCount += addedBytes;
   }
   if (merged) yield merged;
 }

@@ -70,6 +70,55 @@ test("expiry and purge", async () => {
   assert.deepEqual(await collectValues(client.scan("customer-1")), []);
 });
 
+test("a key keeps a leading U+FEFF", async () => {
+  const key = "\uFEFFkey";
+  await client.put(key, key, "", { ttlMs: 3_600_000 });
+  const items = (await collectValues(client.scanTable())).filter((item) => item.partitionKey.endsWith("key"));
+  assert.deepEqual(
+    items.map((item) => [item.partitionKey, item.sortKey]),
+    [[key, key]],
+  );
+});
+
+test("a large result commits, and an oversized result or an odd error fails only its step", async () => {
+  const workflow = defineWorkflow({
+    name: "limits",
+    createState: () => ({}),
+    methods: {
+      writeMuch(step) {
+        for (let index = 0; index < 4; index++) {
+          step.putItem(String(index), "x".repeat(1_000_000));
+          step.emit("discard", "x".repeat(1_000_000));
+        }
+      },
+      emitOften(step) {
+        for (let index = 0; index < 140_000; index++) step.emit("discard", 0);
+      },
+      throwLongMessage() {
+        throw new Error("x".repeat(9 << 20));
+      },
+      throwBareObject() {
+        throw Object.create(null);
+      },
+    },
+  });
+  const shutdown = new AbortController();
+  const options = { endpoints: cluster.endpoints, signal: shutdown.signal, onWarning: () => {} };
+  const worker = runWorker({ ...options, workflows: [workflow], sinks: { discard: () => {} } });
+  try {
+    await client.call(workflow, "id", "writeMuch", undefined);
+    for (const [method, message] of [
+      ["emitOften", /the limit is/],
+      ["throwLongMessage", /xxx/],
+      ["throwBareObject", /null prototype/],
+    ] as const)
+      await assert.rejects(client.call(workflow, "id", method, undefined), { code: Code.Aborted, message });
+  } finally {
+    shutdown.abort();
+    await worker;
+  }
+});
+
 test("a scan crosses pages", async () => {
   const sortKeys = Array.from({ length: 1200 }, (_, index) => String(index).padStart(4, "0"));
   for (const half of [sortKeys.slice(0, 600), sortKeys.slice(600)])

@@ -3,42 +3,67 @@ import { once } from "node:events";
 import { createServer } from "node:http2";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { HandlerContext } from "@connectrpc/connect";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { StoreService } from "../src/gen/keelson/v1/store_pb.js";
-import { Client, Code, ConnectError, OutcomeUnknownError } from "../src/index.js";
+import { WorkflowService } from "../src/gen/keelson/v1/workflow_pb.js";
+import { Client, Code, ConnectError, declareWorkflow, OutcomeUnknownError } from "../src/index.js";
+import { waitUntil } from "./cluster.js";
 
 /** A bare code is the error of a node. */
-type Answer = Code | { proxyCode: Code } | { deliveryCode: Code } | "reset" | "success";
+type Answer =
+  | Code
+  | { proxyCode: Code }
+  | { deliveryCode: Code }
+  | { unknownCode: Code }
+  | { delayMs: number }
+  | "reset"
+  | "success";
 
-/** Starts a server that gives answers in order and repeats the last, and returns a client of it. */
-async function startScriptedServer(context: TestContext, answers: Answer[]) {
+/** Starts servers that together give answers in order and repeat the last, and returns a client of them. */
+async function startScriptedServer(context: TestContext, answers: Answer[], serverCount = 1) {
   const requestIds: string[] = [];
-  let resetConnection = () => {};
-  const server = createServer(
-    connectNodeAdapter({
-      routes: (router) =>
-        router.rpc(StoreService.method.write, ({ requestId }) => {
-          const answer = answers[Math.min(requestIds.push(requestId), answers.length) - 1];
-          if (answer === "reset") resetConnection();
-          if (typeof answer === "number")
-            throw new ConnectError("scripted", answer, { "keelson-outcome": "not-applied" });
-          if (typeof answer === "object" && "deliveryCode" in answer)
-            throw new ConnectError("scripted", answer.deliveryCode, { "keelson-outcome": "attempt-not-applied" });
-          if (typeof answer === "object") throw new ConnectError("from a proxy", answer.proxyCode);
-          return { version: 7n };
-        }),
-    }),
-  );
-  server.on("session", (session) => {
-    resetConnection = () => session.destroy();
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  const client = new Client({ endpoints: [`127.0.0.1:${(server.address() as AddressInfo).port}`] });
-  context.after(() => {
-    client.close();
-    server.close();
-  });
-  return { client, requestIds };
+  const serverIndexes: number[] = [];
+  const contentTypes: unknown[] = [];
+  const endpoints: string[] = [];
+  for (let serverIndex = 0; serverIndex < serverCount; serverIndex++) {
+    let resetConnection = () => {};
+    const answerRequest = async ({ requestId }: { requestId: string }, { requestHeader, signal }: HandlerContext) => {
+      const answer = answers[Math.min(requestIds.push(requestId), answers.length) - 1];
+      serverIndexes.push(serverIndex);
+      contentTypes.push(requestHeader.get("content-type"));
+      if (answer === "reset") resetConnection();
+      if (typeof answer === "number") throw new ConnectError("scripted", answer, { "keelson-outcome": "not-applied" });
+      if (typeof answer === "object") {
+        if ("deliveryCode" in answer)
+          throw new ConnectError("scripted", answer.deliveryCode, { "keelson-outcome": "attempt-not-applied" });
+        if ("unknownCode" in answer)
+          throw new ConnectError("scripted", answer.unknownCode, { "keelson-outcome": "unknown" });
+        if ("proxyCode" in answer) throw new ConnectError("from a proxy", answer.proxyCode);
+        await sleep(answer.delayMs, undefined, { signal });
+      }
+      return { version: 7n, output: new TextEncoder().encode("9007199254740993") };
+    };
+    const server = createServer(
+      connectNodeAdapter({
+        routes: (router) =>
+          router
+            .rpc(StoreService.method.write, answerRequest)
+            .rpc(WorkflowService.method.call, answerRequest)
+            .rpc(WorkflowService.method.cancel, (...args) => answerRequest(...args).then(() => ({}))),
+      }),
+    );
+    server.on("session", (session) => {
+      resetConnection = () => session.destroy();
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    endpoints.push(`127.0.0.1:${(server.address() as AddressInfo).port}`);
+    context.after(() => void server.close());
+  }
+  const client = new Client({ endpoints });
+  context.after(() => client.close());
+  return { client, requestIds, serverIndexes, contentTypes };
 }
 
 test("every attempt of a write has the same request ID", async (context) => {
@@ -110,4 +135,62 @@ test("retries end at the deadline", async (context) => {
 test("invalid options are refused", () => {
   assert.throws(() => new Client({ endpoints: ["http://127.0.0.1:0"] }), /is not HOST:PORT/);
   assert.throws(() => new Client({ endpoints: ["127.0.0.1:0"], token: "secret" }), /requires tls/);
+});
+
+test("the reason of an abort is not the result of the call", async (context) => {
+  const { client, requestIds } = await startScriptedServer(context, [{ delayMs: 60_000 }]);
+  const controller = new AbortController();
+  const put = client.put("key", "", "value", { signal: controller.signal });
+  await waitUntil("the server has the request", () => requestIds.length > 0);
+  controller.abort(new ConnectError("of another call", Code.FailedPrecondition, { "keelson-outcome": "not-applied" }));
+  await assert.rejects(put, OutcomeUnknownError);
+});
+
+test("an applied request without a usable reply is never reported as not applied", async (context) => {
+  const { client } = await startScriptedServer(context, ["success", { unknownCode: Code.AlreadyExists }]);
+  const workflow = declareWorkflow<{ charge(input: number): number }>("shipment");
+  for (const message of [/has committed.*JavaScript rounds/, /scripted/]) {
+    await assert.rejects(client.call(workflow, "id", "charge", 1, { requestId: "r1" }), {
+      name: "OutcomeUnknownError",
+      code: Code.AlreadyExists,
+      requestId: "r1",
+      message,
+    });
+  }
+});
+
+test("a cancellation is repeated on another endpoint", async (context) => {
+  const { client, requestIds, serverIndexes } = await startScriptedServer(context, ["reset", "success"], 2);
+  await client.cancelWorkflow("type", "id");
+  assert.deepEqual([new Set(requestIds).size, new Set(serverIndexes).size], [1, 2]);
+});
+
+test("a call leaves an endpoint that answers only pings, and so do later calls", async (context) => {
+  const { client, serverIndexes } = await startScriptedServer(context, [{ delayMs: 60_000 }, "success"], 2);
+  for (const _ of [1, 2]) assert.equal(await client.put("key", "", "value"), 7n);
+  assert.deepEqual(serverIndexes.slice(1), Array(2).fill(1 - (serverIndexes[0] ?? 0)));
+});
+
+test("a slow attempt still succeeds after other endpoints have refused", async (context) => {
+  const answers = [{ delayMs: 3000 }, { deliveryCode: Code.ResourceExhausted }];
+  const { client, requestIds } = await startScriptedServer(context, answers, 2);
+  assert.equal(await client.put("key", "", "value"), 7n);
+  assert.ok(requestIds.length > 1);
+});
+
+test("a write with an expiry is JSON, whose unknown fields every release refuses", async (context) => {
+  const { client, contentTypes } = await startScriptedServer(context, ["success"]);
+  await client.put("key", "", "value");
+  await client.put("key", "", "value", { ttlMs: 1 });
+  await client.put("key", "", "value", { expireTime: new Date() });
+  await client.increment("key", "", 1, { ttlMs: 1 });
+  assert.deepEqual(contentTypes, ["application/grpc+proto", ...Array(3).fill("application/grpc+json")]);
+  await assert.rejects(client.put("key", "", "value", { expireTime: new Date(8.64e15) }), RangeError);
+});
+
+test("a timeout may exceed the range of the gRPC header", async (context) => {
+  const { client } = await startScriptedServer(context, ["success"]);
+  for (const timeoutMs of [Infinity, 2 ** 40])
+    assert.equal(await client.put("key", "", "value", { timeoutMs, signal: AbortSignal.timeout(10_000) }), 7n);
+  await assert.rejects(client.put("key", "", "value", { timeoutMs: Number.NaN }), RangeError);
 });

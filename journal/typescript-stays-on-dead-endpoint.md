@@ -1,0 +1,18 @@
+# TypeScript: calls stayed on a dead or isolated endpoint
+
+**Found by** an independent test of the clients. With one of three nodes dead, a third of the clients failed every
+`cancelWorkflow`. With one cut off from the cluster, a third of the puts waited for their whole 40 s.
+
+**Cause.** Cancel, retry and the deletion of dead letters had their own single attempt, which never changed the endpoint.
+Other calls gave one attempt all the time, and an isolated node answers pings.
+
+**Fix.** The single attempt is deleted. It existed because 0.1.0 ignores the request ID of those calls; they now travel
+as JSON, which that release's port refuses instead. After 2 s without an answer, a further attempt with the same request ID
+starts on another endpoint, and the endpoint that answers is preferred from then on.
+
+A timeout for each attempt is simpler, but a query or an upload that takes 5 s would be restarted until the deadline.
+
+**Cost.** A call that takes over 2 s is sent again, after 2, 6, 14 s and so on, with at most one attempt for each endpoint.
+
+**Tests.** `retry.test.ts`: "a cancellation is repeated on another endpoint", "a call leaves an endpoint that answers only
+pings, and so do later calls", "a slow attempt still succeeds after other endpoints have refused".

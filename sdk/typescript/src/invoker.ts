@@ -1,0 +1,174 @@
+import { randomInt } from "node:crypto";
+import { type CallOptions, Code, ConnectError } from "@connectrpc/connect";
+import { formatError } from "./encoding.js";
+
+const MIN_BACKOFF_MS = 10;
+const MAX_BACKOFF_MS = 500;
+/**
+ * After this time without an answer, a further attempt starts on another endpoint, and the delay doubles. A node that is
+ * cut off from the cluster answers pings and holds a call until its deadline. The earlier attempts continue, because a
+ * slow handler looks the same.
+ */
+const HEDGE_DELAY_MS = 2000;
+/** A node limits the deadline to this. */
+const MAX_ATTEMPT_TIMEOUT_MS = 300_000;
+
+/** Every error of a node has this header. */
+const OUTCOME_HEADER = "keelson-outcome";
+const TRANSIENT_CODES = [Code.Unavailable, Code.DeadlineExceeded, Code.Canceled];
+/** A repetition would get the same refusal, from a node or from a proxy. */
+const CREDENTIAL_CODES = [Code.Unauthenticated, Code.PermissionDenied];
+/** With "not-applied", these are the logged result of a request ID, whichever attempt produced it. */
+const LOGGED_CODES = [Code.FailedPrecondition, Code.Aborted];
+
+export interface RequestOptions {
+  timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
+/**
+ * The call may or may not have been applied. Repeating it with `requestId` is safe. With Code.AlreadyExists it was
+ * applied, and its reply has been purged or cannot be decoded.
+ */
+export class OutcomeUnknownError extends ConnectError {
+  override name = "OutcomeUnknownError";
+
+  constructor(
+    readonly requestId: string,
+    cause: ConnectError,
+    code: Code = [Code.DeadlineExceeded, Code.AlreadyExists].includes(cause.code) ? cause.code : Code.Unavailable,
+  ) {
+    const summary =
+      code === Code.AlreadyExists
+        ? `request ${requestId} was applied`
+        : `the outcome of request ${requestId} is unknown`;
+    super(`${summary}: ${cause.rawMessage}`, code, undefined, undefined, cause);
+  }
+
+  /** ConnectError's own check accepts every ConnectError. */
+  static override [Symbol.hasInstance](value: unknown): boolean {
+    return Object.prototype.isPrototypeOf.call(OutcomeUnknownError.prototype, value as object);
+  }
+}
+
+type AttemptResult<T> = { endpointIndex: number } & ({ response: T } | { error: ConnectError });
+
+/** The code of an error from a proxy or from the transport says nothing about the request. */
+function isOutcomeUnknown(error: ConnectError): boolean {
+  return error.metadata.get(OUTCOME_HEADER) !== "not-applied" || TRANSIENT_CODES.includes(error.code);
+}
+
+/** A node has refused the delivery that it got, but a proxy may have made an earlier one that was applied. */
+function isRefusedDelivery(error: ConnectError): boolean {
+  return error.metadata.get(OUTCOME_HEADER) === "attempt-not-applied" && !TRANSIENT_CODES.includes(error.code);
+}
+
+function isTransient({ metadata, code }: ConnectError): boolean {
+  return metadata.has(OUTCOME_HEADER) ? TRANSIENT_CODES.includes(code) : !CREDENTIAL_CODES.includes(code);
+}
+
+/** Returns what the caller gets for the last error of a call. */
+function classifyError(error: ConnectError, followsUnknownOutcome: boolean, requestId?: string): Error {
+  if (requestId === undefined) return error;
+  if (!error.metadata.has(OUTCOME_HEADER)) {
+    const code = error.code === Code.DeadlineExceeded ? error.code : Code.Unavailable;
+    return new OutcomeUnknownError(requestId, error, code);
+  }
+  if (!followsUnknownOutcome && isRefusedDelivery(error)) return new OutcomeUnknownError(requestId, error, error.code);
+  // Only a logged result also describes the earlier attempts.
+  const isNotApplied = !isOutcomeUnknown(error) && (!followsUnknownOutcome || LOGGED_CODES.includes(error.code));
+  return isNotApplied ? error : new OutcomeUnknownError(requestId, error);
+}
+
+/** Returns the first of results, or undefined after timeoutMs. */
+async function waitForFirst<T>(results: Iterable<Promise<T>>, timeoutMs?: number): Promise<T | undefined> {
+  let timer: NodeJS.Timeout | undefined;
+  const timeout = new Promise<undefined>((resolve) => {
+    if (timeoutMs !== undefined) timer = setTimeout(() => resolve(undefined), timeoutMs);
+  });
+  return Promise.race([...results, timeout]).finally(() => clearTimeout(timer));
+}
+
+/** Runs the attempts of calls on a set of endpoints, until each has a result or its deadline. */
+export class Invoker<Endpoint> {
+  #preferredIndex: number;
+
+  constructor(
+    readonly endpoints: Endpoint[],
+    private readonly defaultTimeoutMs: number,
+  ) {
+    this.#preferredIndex = randomInt(endpoints.length);
+  }
+
+  /** A call that changes state has a requestId. */
+  async invokeMethod<T>(
+    { timeoutMs = this.defaultTimeoutMs, signal }: RequestOptions,
+    sendRequest: (endpoint: Endpoint, options: CallOptions) => Promise<T>,
+    requestId?: string,
+  ): Promise<T> {
+    if (typeof timeoutMs !== "number" || Number.isNaN(timeoutMs))
+      throw new RangeError(`timeoutMs is ${timeoutMs}; it must be a number`);
+    const deadline = performance.now() + timeoutMs;
+    // Connect would throw the reason of the caller's signal as if it were the response.
+    const cancellation = new AbortController();
+    const handleAbort = () =>
+      cancellation.abort(new ConnectError(formatError(signal?.reason), Code.Canceled, {}, [], signal?.reason));
+    if (signal?.aborted) handleAbort();
+    signal?.addEventListener("abort", handleAbort);
+
+    const attempts = new Map<number, Promise<AttemptResult<T>>>();
+    let followsUnknownOutcome = false;
+    let [nextIndex, backoffMs, hedgeDelayMs] = [this.#preferredIndex, MIN_BACKOFF_MS, HEDGE_DELAY_MS];
+    try {
+      for (let result: AttemptResult<T> | undefined; ; ) {
+        let delayMs = hedgeDelayMs;
+        if (!result) {
+          while (attempts.has(nextIndex)) nextIndex = this.#getNextIndex(nextIndex);
+          if (attempts.size > 0) delayMs = hedgeDelayMs *= 2;
+          attempts.set(nextIndex, this.#runAttempt(nextIndex, sendRequest, cancellation.signal, deadline));
+          nextIndex = this.#getNextIndex(nextIndex);
+        } else if ("response" in result) {
+          this.#preferredIndex = result.endpointIndex;
+          return result.response;
+        } else {
+          const { error, endpointIndex } = result;
+          if (isTransient(error) && endpointIndex === this.#preferredIndex)
+            this.#preferredIndex = this.#getNextIndex(endpointIndex);
+          if (attempts.size === 0) delayMs = backoffMs * (0.5 + Math.random() / 2);
+          backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+          const mayBeApplied: boolean = followsUnknownOutcome || attempts.size > 0;
+          const isRetryable = isTransient(error) || (mayBeApplied && error.code === Code.ResourceExhausted);
+          const hasTime = attempts.size > 0 || performance.now() + delayMs < deadline;
+          if (!isRetryable || !hasTime || signal?.aborted) throw classifyError(error, followsUnknownOutcome, requestId);
+          followsUnknownOutcome = true;
+        }
+        const mayStartAttempt =
+          attempts.size === 0 || (attempts.size < this.endpoints.length && performance.now() + delayMs < deadline);
+        result = await waitForFirst(attempts.values(), mayStartAttempt ? delayMs : undefined);
+        if (result) attempts.delete(result.endpointIndex);
+      }
+    } finally {
+      signal?.removeEventListener("abort", handleAbort);
+      if (attempts.size > 0) cancellation.abort();
+    }
+  }
+
+  #getNextIndex(endpointIndex: number): number {
+    return (endpointIndex + 1) % this.endpoints.length;
+  }
+
+  async #runAttempt<T>(
+    endpointIndex: number,
+    sendRequest: (endpoint: Endpoint, options: CallOptions) => Promise<T>,
+    signal: AbortSignal,
+    deadline: number,
+  ): Promise<AttemptResult<T>> {
+    const timeoutMs = Math.min(Math.max(Math.ceil(deadline - performance.now()), 1), MAX_ATTEMPT_TIMEOUT_MS);
+    try {
+      const response = await sendRequest(this.endpoints[endpointIndex] as Endpoint, { signal, timeoutMs });
+      return { endpointIndex, response };
+    } catch (thrown) {
+      return { endpointIndex, error: ConnectError.from(thrown) };
+    }
+  }
+}
