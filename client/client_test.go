@@ -294,6 +294,23 @@ func TestClockOffsetIsLearnedOnce(t *testing.T) {
 	}
 }
 
+// An earlier operation may have applied the request ID, and only the primary's lookup can tell.
+func TestRequestIDThatWasNotLookedUpHasUnknownOutcome(t *testing.T) {
+	for _, code := range []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED} {
+		_, c := startCluster(t, func(int, *wire.Request) *wire.Response { return &wire.Response{Code: code} },
+			client.WithDefaultTimeout(300*time.Millisecond))
+		for _, requestID := range []string{"", "r1"} {
+			_, writeError := c.Write(t.Context(), client.Write{PartitionKey: "k", RequestID: requestID})
+			_, cancelError := c.CancelWorkflow(t.Context(), &keelsonv1.CancelRequest{Id: "k", RequestId: requestID})
+			for _, err := range []error{writeError, cancelError} {
+				if err == nil || client.IsOutcomeUnknown(err) != (requestID != "") {
+					t.Errorf("the error after %v with the request ID %q is %v", code, requestID, err)
+				}
+			}
+		}
+	}
+}
+
 func TestOverloadCausesFewRetries(t *testing.T) {
 	var attemptCount, exhaustedCount atomic.Int64
 	_, c := startCluster(t, func(int, *wire.Request) *wire.Response {

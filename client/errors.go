@@ -18,7 +18,8 @@ const (
 	ErrConditionFailed Code = "failed_precondition"
 	ErrInvalidArgument Code = "invalid_argument"
 	ErrNotFound        Code = "not_found"
-	// ErrAlreadyExists has one exception, with Error.OutcomeUnknown set: a request ID was applied, and Purge has erased its reply.
+	// ErrAlreadyExists has one exception, with Error.OutcomeUnknown set: the request was applied, and its reply has been
+	// purged or cannot be decoded.
 	ErrAlreadyExists Code = "already_exists"
 	// ErrResourceExhausted means a full disk, a full inbox or a lasting overload.
 	ErrResourceExhausted Code = "resource_exhausted"
@@ -55,7 +56,8 @@ var codesByWireCode = map[wire.Code]Code{
 type Error struct {
 	Code    Code
 	Message string
-	// OutcomeUnknown is true if the operation may have been applied, or may still be.
+	// OutcomeUnknown is true if the operation may have been applied, or may still be. That includes an earlier
+	// operation with the same request ID, if an outage or an overload has prevented the lookup of that ID.
 	OutcomeUnknown bool
 	cause          error
 }

@@ -54,6 +54,9 @@ func (c *Client) invokeMessage(ctx context.Context, target destination, method s
 	if err != nil {
 		return &Error{Code: ErrInvalidArgument, Message: fmt.Sprintf("encode the request of %s: %v", method, err)}
 	}
+	if identified, isIdentified := request.(interface{ GetRequestId() string }); isIdentified {
+		target.hasRequestID = identified.GetRequestId() != ""
+	}
 	body, err = c.invokeSerialized(ctx, target, &wire.Invocation{Method: method, Body: body})
 	if err != nil {
 		return err

@@ -27,6 +27,8 @@ type destination struct {
 	byIndex bool
 	// position replaces key in a table scan.
 	position *keys.TablePosition
+	// hasRequestID is true if the caller may be repeating an earlier operation. Do leaves that judgement to the gateway.
+	hasRequestID bool
 }
 
 // operation is the state of one client operation across its attempts. It is pooled, and it embeds the messages of
@@ -126,6 +128,9 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 	}
 	if connected.wouldIgnoreExpiry(o.request.Write) {
 		return true, o.makeError(ErrConditionFailed, kv.ErrExpiryUnsupported.Error())
+	}
+	if o.request.ReadOnly && id.ClusterVersion(connected.conn.GetWireVersion()) == id.ClusterVersion1 {
+		return true, o.makeError(ErrInvalidArgument, "a Call requires a requestId while its primary runs release 0.1.0")
 	}
 	if limiter := connected.limiters.findLimiter(o); limiter != nil && limiter.isActive.Load() && !o.retry.IsUncertain() {
 		return o.sendWithSlot(target, connected, now, limiter)
@@ -287,12 +292,16 @@ func (o *operation) makeError(code Code, message string) error {
 	if o.retry.IsUncertain() {
 		code = ErrUnavailable
 	}
-	return &Error{Code: code, Message: message, OutcomeUnknown: o.retry.IsUncertain()}
+	isTransient := code == ErrUnavailable || code == ErrResourceExhausted
+	return &Error{Code: code, Message: message, OutcomeUnknown: isTransient && o.mayBeApplied()}
 }
+
+// mayBeApplied is for an operation that ends without the primary's result. Its request ID was then not looked up.
+func (o *operation) mayBeApplied() bool { return o.retry.IsUncertain() || o.destination.hasRequestID }
 
 // makeInterruptionError returns the error after the deadline, a cancellation or Close.
 func (o *operation) makeInterruptionError() error {
-	failure := &Error{Code: ErrDeadlineExceeded, OutcomeUnknown: o.retry.IsUncertain(), cause: context.DeadlineExceeded}
+	failure := &Error{Code: ErrDeadlineExceeded, OutcomeUnknown: o.mayBeApplied(), cause: context.DeadlineExceeded}
 	if o.cluster.lifetime.Err() != nil {
 		failure.Code = ErrCanceled
 		failure.cause = errClosed

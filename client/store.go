@@ -156,7 +156,7 @@ type WriteResult struct {
 
 // Write executes write at most once. If a condition does not hold, the error is ErrConditionFailed.
 func (c *Client) Write(ctx context.Context, write Write) (WriteResult, error) {
-	o := c.cluster.newOperation(destination{table: c.table, key: write.PartitionKey})
+	o := c.cluster.newOperation(destination{table: c.table, key: write.PartitionKey, hasRequestID: write.RequestID != ""})
 	defer o.releaseToPool()
 	o.write.Table = c.table
 	o.write.PartitionKey = write.PartitionKey

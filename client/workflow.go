@@ -34,7 +34,7 @@ func (c *Client) Call(ctx context.Context, message Message) (CallResult, error) 
 	if message.Delay != 0 {
 		return CallResult{}, &Error{Code: ErrInvalidArgument, Message: "a call cannot have the delay " + message.Delay.String() + "; use Send"}
 	}
-	o := c.cluster.newOperation(destination{table: c.table, key: message.ID})
+	o := c.cluster.newOperation(destination{table: c.table, key: message.ID, hasRequestID: message.RequestID != ""})
 	defer o.releaseToPool()
 	o.request.Call = &keelsonv1.CallRequest{
 		Table: c.table, Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
@@ -47,7 +47,7 @@ func (c *Client) Call(ctx context.Context, message Message) (CallResult, error) 
 
 // Send returns after message is stored in the workflow's inbox.
 func (c *Client) Send(ctx context.Context, message Message) error {
-	o := c.cluster.newOperation(destination{table: c.table, key: message.ID})
+	o := c.cluster.newOperation(destination{table: c.table, key: message.ID, hasRequestID: message.RequestID != ""})
 	defer o.releaseToPool()
 	o.request.Send = &keelsonv1.SendRequest{
 		Table: c.table, Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,

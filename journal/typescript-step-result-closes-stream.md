@@ -11,4 +11,5 @@
 **Elsewhere.** A result with over 131,072 effects closed the stream at the node's field limit, in the Go SDK too. Both
 now fail only that step. There is no cost.
 
-**Test.** `cluster.test.ts`: "a large result commits, and an oversized result or an odd error fails only its step".
+**Tests.** `cluster.test.ts`: "a large result commits, and an oversized result or an odd error fails only its step".
+`TestResultWithVeryManyEffectsStaysWithinFieldLimit`.

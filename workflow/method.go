@@ -48,7 +48,10 @@ func (m Method[I, O]) makeRequest(workflowID string, input I, options []CallOpti
 	for _, option := range options {
 		option(&request)
 	}
-	return request, message.err
+	if message.err != nil {
+		return request, &client.Error{Code: client.ErrInvalidArgument, Message: message.err.Error()}
+	}
+	return request, nil
 }
 
 // Call runs the method as one step of a workflow, and returns its output after the step has committed.
@@ -58,14 +61,15 @@ func (m Method[I, O]) Call(ctx context.Context, caller Caller, workflowID string
 		return output, err
 	}
 	if err := codec.For[O]().CheckEncoding(); err != nil {
-		return output, fmt.Errorf("output of method %q: %w", m.name, err)
+		return output, &client.Error{Code: client.ErrInvalidArgument, Message: fmt.Sprintf("output of method %q: %v", m.name, err)}
 	}
 	result, err := caller.Call(ctx, request)
 	if err != nil {
 		return output, err
 	}
 	if err := codec.For[O]().DecodeKnownFields(result.Output, &output); err != nil {
-		return output, fmt.Errorf("method %q has committed, but its output cannot be decoded: %w", m.name, err)
+		message := fmt.Sprintf("method %q has committed, but its output cannot be decoded: %v", m.name, err)
+		return output, &client.Error{Code: client.ErrAlreadyExists, Message: message, OutcomeUnknown: true}
 	}
 	return output, nil
 }

@@ -241,6 +241,12 @@ func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveredCount int,
 	if size := e.result.SizeVT(); err == nil && size > maxResultBytes {
 		err = fmt.Errorf("the step's result is %d bytes; the limit is %d bytes", size, maxResultBytes)
 	}
+	// The node checks the exact limits. Near wire.MaxWorkerBatchFields it would close the stream instead.
+	const maxChangeCount = 100_000
+	changeCount := len(e.result.Mutations) + len(e.result.Conditions) + len(e.result.Timers) + len(e.result.Effects)
+	if err == nil && changeCount > maxChangeCount {
+		err = fmt.Errorf("the step has %d mutations, conditions, timers and effects; the limit is 1000 of each", changeCount)
+	}
 	var message string
 	if err != nil {
 		message = err.Error()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // scriptedStream lets a test play the node.
@@ -108,4 +109,21 @@ func TestIsolatedDeliveryThatHangsDelaysTheNextForTheSuspectDuration(t *testing.
 		testutil.RequireValue(t, "its delay", time.Since(start), suspectDuration)
 		stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1, 2}}
 	})
+}
+
+func TestResultWithVeryManyEffectsStaysWithinFieldLimit(t *testing.T) {
+	definition := NewType[int]("type")
+	Handle(definition, NewMethod[struct{}, int]("type", "emit"), func(step *Step[int], _ struct{}) (int, error) {
+		for range wire.MaxWorkerBatchFields {
+			step.Emit("sink", 0)
+		}
+		return 0, nil
+	})
+	worker := NewWorker(Config{})
+	worker.Register(definition)
+	stream := startStream(t, worker)
+	stream.toWorker <- &keelsonv1.NodeBatch{Tasks: []*keelsonv1.Task{{Id: 7, Type: "type", Method: "emit", Input: []byte("{}")}}}
+	encoded, err := (<-stream.fromWorker).MarshalVT()
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, wire.CheckWorkerBatchFields(encoded))
 }

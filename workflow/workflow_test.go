@@ -75,6 +75,19 @@ func TestFailedStepChangesNothing(t *testing.T) {
 	}
 }
 
+func TestUndecodableOutputIsNotReportedAsNotApplied(t *testing.T) {
+	harness := startCounter(t, func(step *workflow.Step[counter]) error { step.State.Total++; return nil })
+	_, err := workflow.NewMethod[struct{}, string]("counter", "run").Call(t.Context(), harness, "a", struct{}{})
+	if !client.IsOutcomeUnknown(err) || !errors.Is(err, client.ErrAlreadyExists) {
+		t.Errorf("the error of the committed call is %v, expected %v with an unknown outcome", err, client.ErrAlreadyExists)
+	}
+	_, err = workflow.NewMethod[chan int, int]("counter", "run").Call(t.Context(), harness, "a", nil)
+	if !errors.Is(err, client.ErrInvalidArgument) {
+		t.Errorf("the error for an invalid input is %v, expected %v", err, client.ErrInvalidArgument)
+	}
+	expectTotal(t, harness, 1)
+}
+
 func TestPeriodicTimerSurvivesFailover(t *testing.T) {
 	harness := startCounter(t, func(step *workflow.Step[counter]) error {
 		step.State.Total++

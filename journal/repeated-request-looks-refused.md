@@ -1,0 +1,16 @@
+# The repetition of an applied request ID was reported as not applied
+
+**Found by** an independent test of the CLI. An increment exited with 6 and was applied. Its documented repetition met a
+partition without a quorum and exited with 5, "nothing was applied".
+
+**Cause.** The Go client judged only its own attempts. That is true of the operation, but the caller asks about the
+request ID, and a loop that repeats while the outcome is unknown ends with the wrong answer.
+
+**Fix.** With a request ID, an operation that an outage, an overload, its deadline or a cancellation ends without the
+primary's result has an unknown outcome. The HTTP port's `attempt-not-applied` already said so.
+
+Marking every refusal would be stricter, but such a loop would then never end for a missing table or a missing grant.
+
+**Cost.** The first use of an ID also gets exit code 6 instead of 5 in an outage.
+
+**Test.** `TestRequestIDThatWasNotLookedUpHasUnknownOutcome`.
