@@ -7,4 +7,6 @@
 **Fix.** The SDK needs 2.17, which sets `ignoreBOM`. That covers every string field. The first plan, `configureTextEncoding`,
 would have changed a global of 2.13 that the application's other protobuf code shares. There is no cost.
 
+The generator stays at 2.13, because later ones need Node.js 22. An override gives it the same runtime.
+
 **Test.** `cluster.test.ts`: "a key keeps a leading U+FEFF".
