@@ -55,6 +55,9 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, id.ConfigurationNumber(command.Number))
 	case command.Type == wire.CommandType_COMMAND_TYPE_FINALIZE:
 		r.primary.finalizeConfiguration()
+		if command.VerifyData {
+			r.primary.startVerification()
+		}
 	case command.Type == wire.CommandType_COMMAND_TYPE_SET_LEARNERS:
 		r.primary.setLearners(command.Learners)
 	case command.Type == wire.CommandType_COMMAND_TYPE_DISCARD_RANGES:
@@ -197,6 +200,7 @@ func (r *replica) makeResponse(responseType wire.ResponseType, number id.Configu
 	}
 	if r.primary != nil && (isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_STALLED) {
 		response.Followers = r.primary.describeFollowers()
+		response.NeedsVerification = !r.primary.isVerified()
 	}
 	if isStatus && r.copy != nil {
 		response.TotalBytes = r.copy.totalBytes

@@ -166,6 +166,8 @@ type Host struct {
 	// replayError describes the first WAL record that Replay could not interpret.
 	replayError error
 
+	// verifying lists the primaries that are to read all their data. Only the first one reads.
+	verifying []*Primary
 	// doubtToken identifies this process to the primaries.
 	doubtToken uint64
 	// absentNumbers holds the admitted numbers of the partitions that list the store and have no replica here.

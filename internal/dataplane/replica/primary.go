@@ -64,6 +64,7 @@ type Primary struct {
 	overlay      overlay
 	clock        primaryClock
 	scrubVote    *scrubVote
+	verification verification
 	// proposedHorizon is nil until the term has an expiry entry.
 	proposedHorizon partition.Horizon
 	// discardIndex is the latest entry that deletes damaged ranges.
@@ -301,6 +302,7 @@ func (p *Primary) stopServing() {
 	}
 	p.completions = nil
 	p.failReads()
+	p.stopVerification()
 	p.loader.Stop()
 	if wasServing {
 		p.host.config.Observer.StopPrimary(p)
@@ -323,6 +325,7 @@ func (p *Primary) handleTick() {
 	}
 	p.evictEntries()
 	p.hedgeRound()
+	p.continueVerification()
 	if p.finalIndex == 0 && h.now >= p.nextReadyResponse {
 		p.respondReady()
 	}

@@ -80,7 +80,8 @@ func (m mover) ListMovable(load *placement.Node) iter.Seq2[id.Partition, []*plac
 
 func (m mover) MoveReplica(partition id.Partition, from, to *placement.Node) {
 	p := m.leader.findPartition(partition)
-	if m.leader.getNode(to.ID).hasQuarantinedReplica(p) {
+	// A node that has not listed its replicas may hold an obsolete one, which the learner would overwrite.
+	if to.IsUninspected || m.leader.getNode(to.ID).hasQuarantinedReplica(p) {
 		return
 	}
 	replaced := p.voters[slices.IndexFunc(p.voters, func(voter replicaMember) bool { return voter.node == from.ID })]

@@ -108,7 +108,8 @@ func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 	}
 	t.pollTime = l.now
 	l.wakeAt(p, l.now+interval)
-	command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_FINALIZE, Number: uint64(p.number)}
+	command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_FINALIZE, Number: uint64(p.number), VerifyData: t.needsVerification}
+	t.needsVerification = false
 	if interval == pollInterval {
 		l.sendLazyCommand(p, p.getPrimaryMember(), command)
 	} else {

@@ -58,6 +58,10 @@ type task struct {
 	// needsStatus is true until the primary reports that it is finalized and has only the recorded learner.
 	needsStatus bool
 	pollTime    time.Duration
+	// needsVerification makes the next poll ask the primary to read all its data.
+	needsVerification bool
+	// Until copyEvidenceExpiry, the completed copy of a new voter replaces that read.
+	copyEvidenceExpiry time.Duration
 	// status is a response of the primary that has not been acted on.
 	status *wire.ReplicaResponse
 	// moveTarget is the node that is to become the primary before moveDeadline.

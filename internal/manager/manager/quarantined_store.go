@@ -2,16 +2,24 @@ package manager
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
+
+// maxVerificationGap is the time for which the deletion of a store can be impossible before its verifications are void.
+const maxVerificationGap = 10 * time.Second
 
 // quarantinedStore is a store that the directory of a node's current process has set aside.
 type quarantinedStore struct {
 	*wire.QuarantinedStore
 	// isDeletionRequested is true if the operator has asked for the deletion.
 	isDeletionRequested bool
+	// verified holds the partitions whose data has been read for the deletion. Those reads end at different times.
+	verified map[id.Partition]bool
+	// deletableTime is the latest time at which the deletion lacked only evidence.
+	deletableTime time.Duration
 }
 
 // recordQuarantinedStores takes the stores of an inventory.
@@ -124,19 +132,33 @@ func (l *Leader) listDependentPartitions(n *node, store *quarantinedStore) (part
 func (l *Leader) listObsoleteStores(n *node) (stores []uint64) {
 	for _, store := range n.quarantinedStores {
 		partitions, isDeletable := l.listDependentPartitions(n, store)
-		if store.isDeletionRequested || isDeletable && !slices.ContainsFunc(partitions, func(p *partitionState) bool { return !l.isFullyRedundant(p) }) {
+		lacksEvidence := func(p *partitionState) bool { return !l.isFullyRedundant(p) || !store.verified[p.id] }
+		if store.isDeletionRequested || isDeletable && !slices.ContainsFunc(partitions, lacksEvidence) {
 			stores = append(stores, store.StoreId)
 		}
 	}
 	return stores
 }
 
-// requestStoreEvidence asks for the statuses on which a later listObsoleteStores rests.
+// requestStoreEvidence asks for the statuses and verifications on which a later listObsoleteStores rests.
 func (l *Leader) requestStoreEvidence(n *node) {
 	for _, store := range n.quarantinedStores {
-		partitions, _ := l.listDependentPartitions(n, store)
+		partitions, isDeletable := l.listDependentPartitions(n, store)
+		if store.verified == nil || l.now > store.deletableTime+maxVerificationGap {
+			store.verified = map[id.Partition]bool{}
+		}
+		if isDeletable {
+			store.deletableTime = l.now
+		}
 		for _, p := range partitions {
-			l.requestRedundancy(p)
+			switch {
+			case !l.isFullyRedundant(p):
+				l.requestRedundancy(p)
+			case l.isDataVerified(p):
+				store.verified[p.id] = true
+			case !store.verified[p.id]:
+				l.requestVerification(p)
+			}
 		}
 	}
 }

@@ -304,6 +304,7 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 		message.CopyCount++
 		l.repairs.recordCompletion(l.now, p)
 		t.copy = copyProgress{}
+		t.copyEvidenceExpiry = l.now + redundancyLifetime
 	}
 	for _, m := range p.voters {
 		if !slices.Contains(next.voters, m) {

@@ -21,6 +21,8 @@ type redundancy struct {
 	// intactCount is the number of voters that were caught up with all their data.
 	intactCount uint8
 	hasDamage   bool
+	// isDataVerified is true if the primary had just read all its data, so that it has no undetected damage either.
+	isDataVerified bool
 	// forks tell which other copies hold writes that the partition has lost.
 	forks []*wire.Fork
 }
@@ -32,7 +34,10 @@ func (l *Leader) recordRedundancy(p *partitionState, status *wire.ReplicaRespons
 			return decodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
 		}))
 	})
-	p.redundancy = redundancy{expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount), hasDamage: l.hasRepairableDamage(status), forks: status.Configuration.GetForks()}
+	p.redundancy = redundancy{
+		expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount), hasDamage: l.hasRepairableDamage(status),
+		isDataVerified: !status.NeedsVerification, forks: status.Configuration.GetForks(),
+	}
 }
 
 // hasRepairableDamage ignores a voter whose store is lost. The primary's last knowledge of it never changes, and it does
@@ -65,6 +70,19 @@ func (p *partitionState) countFullRedundancy() int {
 // call requestRedundancy and ask again later.
 func (l *Leader) isFullyRedundant(p *partitionState) bool {
 	return l.hasIntactVoters(p, p.countFullRedundancy())
+}
+
+// isDataVerified reports whether all data of p has just been read without damage, by its primary or for the copy of a new
+// voter. If it is false, call requestVerification and ask again later.
+func (l *Leader) isDataVerified(p *partitionState) bool {
+	return p.redundancy.isDataVerified && l.now < p.redundancy.expiry || p.task != nil && l.now < p.task.copyEvidenceExpiry
+}
+
+func (l *Leader) requestVerification(p *partitionState) {
+	t := l.getTask(p)
+	t.needsVerification = true
+	t.needsStatus = true
+	l.markDirty(p)
 }
 
 // requestRedundancy asks the primary for a status if that could make isFullyRedundant true.
@@ -101,10 +119,11 @@ func (l *Leader) deleteObsoleteReplicas(p *partitionState) {
 	l.wakeAt(p, l.now+pollInterval)
 	for _, m := range t.obsoleteReplicas {
 		switch count := l.countRequiredVoters(p, m); {
-		case l.hasIntactVoters(p, count):
+		case l.hasIntactVoters(p, count) && (m == t.cancelledLearner || l.isDataVerified(p)):
 			t.deleteTime = l.now
 			l.sendDeleteCommand(p, m)
 		case l.mayHaveIntactVoters(p, count):
+			t.needsVerification = l.hasIntactVoters(p, count)
 			l.pollPrimary(p, pollInterval)
 		}
 	}

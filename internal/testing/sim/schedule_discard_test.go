@@ -24,31 +24,40 @@ func TestOlderItemsOfRebuiltVoterCanBeKept(t *testing.T) {
 		s.runFor(time.Second)
 		s.stopNodes(lagging)
 		s.writeUnrecordedItem()
-		stopWorkload := s.startWorkload(5 * time.Millisecond)
-		s.waitUntil("the WAL exceeds its retention limit", func() bool { return s.primary.core.CountCheckpoints() > 10 })
-		stopWorkload()
+		s.exceedLogRetention()
 		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
 		s.damageRange(keyRange, s.primary, s.secondaries[1])
 		s.startNodes(lagging)
 		s.runFor(10 * time.Second)
-		isDiscarded := false
-		s.repeatUntil("the range is discarded", func() {
-			s.operator.callAdmin("DiscardLostRanges", &keelsonv1.DiscardLostRangesRequest{Confirm: true, KeepItemsNode: lagging.name}, func(body []byte) {
-				response := &keelsonv1.DiscardLostRangesResponse{}
-				mustSucceed(response.UnmarshalVT(body))
-				isDiscarded = isDiscarded || response.Discarded
-			})
-			// The first discard must fail.
-			s.runFor(time.Second)
-			s.operator.callAdmin("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: lagging.name}, nil)
-		}, func() bool { return isDiscarded })
-		s.waitForDamageRepair(s.nodes...)
-		for _, voter := range s.nodes {
-			if rows := voter.data.rows.List(keyRange); len(rows) != 1 || !bytes.Equal(rows[0].Value, expected) {
-				s.reportViolation("needed copy deleted: %s has the rows %v, expected the older item of %s", voter.name, rows, lagging.name)
-			}
-		}
+		s.requireItemAfterDiscard(lagging, keyRange, expected)
 	})
+}
+
+func (s *script) exceedLogRetention() {
+	stopWorkload := s.startWorkload(5 * time.Millisecond)
+	s.waitUntil("the WAL exceeds its retention limit", func() bool { return s.primary.core.CountCheckpoints() > 10 })
+	stopWorkload()
+}
+
+// requireItemAfterDiscard discards the lost ranges, keeps the items of lagging, and checks the item in keyRange.
+func (s *script) requireItemAfterDiscard(lagging *node, keyRange keys.Range, expected []byte) {
+	isDiscarded := false
+	s.repeatUntil("the range is discarded", func() {
+		s.operator.callAdmin("DiscardLostRanges", &keelsonv1.DiscardLostRangesRequest{Confirm: true, KeepItemsNode: lagging.name}, func(body []byte) {
+			response := &keelsonv1.DiscardLostRangesResponse{}
+			mustSucceed(response.UnmarshalVT(body))
+			isDiscarded = isDiscarded || response.Discarded
+		})
+		// The first discard must fail.
+		s.runFor(time.Second)
+		s.operator.callAdmin("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: lagging.name}, nil)
+	}, func() bool { return isDiscarded })
+	s.waitForDamageRepair(s.nodes...)
+	for _, voter := range s.nodes {
+		if rows := voter.data.rows.List(keyRange); len(rows) != 1 || !bytes.Equal(rows[0].Value, expected) {
+			s.reportViolation("needed copy deleted: %s has the rows %v, expected the older item of %s", voter.name, rows, lagging.name)
+		}
+	}
 }
 
 func TestRetryAfterDiscardOfSessionsIsNotExecuted(t *testing.T) {

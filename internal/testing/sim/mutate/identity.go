@@ -50,7 +50,13 @@ var _ = registerMutants([]mutant{
 		{admissionPath, "return l.decideAddress(n, heartbeat)", "return admitted"},
 	}},
 	{name: "store-deleted-without-status", test: "TestQuarantinedStoreWaitsForFullRedundancy", edits: []edit{
-		{quarantinedStorePath, "!l.isFullyRedundant(p)", "false"},
+		{quarantinedStorePath, "!l.isFullyRedundant(p) || !store.verified[p.id]", "false"},
+	}},
+	{name: "store-deleted-without-verification", test: "TestUndetectedDamageKeepsQuarantinedStore", edits: []edit{
+		{quarantinedStorePath, " || !store.verified[p.id]", ""},
+	}},
+	{name: "replica-deleted-without-verification", test: "TestUndetectedDamageKeepsObsoleteReplica", edits: []edit{
+		{"manager/manager/redundancy.go", "|| l.isDataVerified(p)):", "|| true):"},
 	}},
 	{name: "abandoned-store-deleted", test: "TestQuarantinedStoreOutlivesForcedRecovery", testPackage: "manager/manager", edits: []edit{
 		{quarantinedStorePath, "case replica.Configuration.GetRecoveryCount() != p.recoveryCount:", "case false:"},

@@ -206,7 +206,9 @@ type ReplicaCommand struct {
 	Name      string      `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
 	KeyRanges []*KeyRange `protobuf:"bytes,30,rep,name=key_ranges,json=keyRanges,proto3" json:"key_ranges,omitempty"`
 	// DISCARD_RANGES: the items that the primary still has in key_ranges replace the lost ones.
-	KeepItems     bool `protobuf:"varint,31,opt,name=keep_items,json=keepItems,proto3" json:"keep_items,omitempty"`
+	KeepItems bool `protobuf:"varint,31,opt,name=keep_items,json=keepItems,proto3" json:"keep_items,omitempty"`
+	// FINALIZE: the primary reads all its data, and then sends another STATUS.
+	VerifyData    bool `protobuf:"varint,40,opt,name=verify_data,json=verifyData,proto3" json:"verify_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *ReplicaCommand) GetKeepItems() bool {
 	return false
 }
 
+func (x *ReplicaCommand) GetVerifyData() bool {
+	if x != nil {
+		return x.VerifyData
+	}
+	return false
+}
+
 type ReplicaResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Type      ResponseType           `protobuf:"varint,1,opt,name=type,proto3,enum=keelson.wire.v1.ResponseType" json:"type,omitempty"`
@@ -391,9 +400,11 @@ type ReplicaResponse struct {
 	// STATUS: the ranges that the replica has yet to fetch again.
 	DamagedRanges []*KeyRange `protobuf:"bytes,30,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
 	// The replica has a damaged range, or its repair is not durable yet.
-	Damaged       bool `protobuf:"varint,31,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Damaged bool `protobuf:"varint,31,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The primary has not just read all its data. Releases before 0.4.0 never set it.
+	NeedsVerification bool `protobuf:"varint,40,opt,name=needs_verification,json=needsVerification,proto3" json:"needs_verification,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaResponse) Reset() {
@@ -576,6 +587,13 @@ func (x *ReplicaResponse) GetDamagedRanges() []*KeyRange {
 func (x *ReplicaResponse) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *ReplicaResponse) GetNeedsVerification() bool {
+	if x != nil {
+		return x.NeedsVerification
 	}
 	return false
 }
@@ -985,7 +1003,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\x8b\x05\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\xac\x05\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -1010,7 +1028,9 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"key_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\tkeyRanges\x12\x1d\n" +
 	"\n" +
-	"keep_items\x18\x1f \x01(\bR\tkeepItemsJ\x04\b \x10!\"\xcc\x06\n" +
+	"keep_items\x18\x1f \x01(\bR\tkeepItems\x12\x1f\n" +
+	"\vverify_data\x18( \x01(\bR\n" +
+	"verifyDataJ\x04\b \x10!\"\xfb\x06\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1045,7 +1065,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"quarantine\x18\x14 \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
 	"quarantine\x12@\n" +
 	"\x0edamaged_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12\x18\n" +
-	"\adamaged\x18\x1f \x01(\bR\adamaged\"\x91\x02\n" +
+	"\adamaged\x18\x1f \x01(\bR\adamaged\x12-\n" +
+	"\x12needs_verification\x18( \x01(\bR\x11needsVerification\"\x91\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +
