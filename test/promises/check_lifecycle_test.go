@@ -180,17 +180,6 @@ func (s expiringState) explainsRead(observed expiringState, readKeys []string, s
 	return true
 }
 
-// boundExpiryTime returns the times by which a read within span may judge expiry.
-// After a cold start the cluster's time lacks the outage at first.
-func (r *roundRecord) boundExpiryTime(span interval) interval {
-	// maxClockLag is the difference from the wall clocks that the cluster's time corrects only slowly (docs/time.md).
-	const maxClockLag = time.Second
-	if slices.ContainsFunc(r.ExpiryDelays, func(delay interval) bool { return span.End >= delay.Start && span.Start <= delay.End }) {
-		return interval{0, span.End}
-	}
-	return interval{span.Start - maxClockLag, span.End}
-}
-
 // findKeyState returns false if the scan may have read the key's items at several times.
 func (s *tableScan) findKeyState(key string) (_ expiringState, isSnapshot bool) {
 	state := expiringState{}
@@ -213,7 +202,7 @@ func (v violations) checkExpiringKey(recorded *roundRecord, key *expiringKey) {
 	named, states := &keyHistory{Key: key.Key}, []expiringState{{}}
 	var observations []observation
 	for index, current := range key.Operations {
-		if current.Error != "" || !states[index].explainsRead(current.Observed, current.ReadKeys, recorded.boundExpiryTime(current.interval)) {
+		if current.Error != "" || !states[index].explainsRead(current.Observed, current.ReadKeys, current.interval) {
 			v.addViolation(promiseExpiry, named, "operation %d is %+v, after the state %+v", index, current, slices.Collect(maps.Values(states[index])))
 		}
 		states = append(states, current.State)
@@ -225,7 +214,7 @@ func (v violations) checkExpiringKey(recorded *roundRecord, key *expiringKey) {
 			observations = append(observations, observation{
 				id: fmt.Sprintf("%s in %v", id, scan.interval), start: stateSpan.Start, end: stateSpan.End,
 				matchesState: func(index int) bool {
-					return states[index].explainsRead(observed, registerKeys, recorded.boundExpiryTime(scan.interval))
+					return states[index].explainsRead(observed, registerKeys, scan.interval)
 				},
 			})
 		}

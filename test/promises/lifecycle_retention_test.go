@@ -35,18 +35,13 @@ func (f *fixture) checkRetention(l *load, _ *rand.Rand) {
 		}
 		return nil
 	})
-	isDeleted := false
 	f.retryUntilSuccess("workflow "+workflowID+" is deleted", func(ctx context.Context) error {
 		description, err := table.DescribeWorkflow(ctx, &keelsonv1.DescribeRequest{Type: accountType, Id: workflowID})
-		// A retention that starts right after a cold start lasts a minute longer, for which only a long run waits.
-		if isDeleted = errors.Is(err, client.ErrNotFound); isDeleted || *duration == 0 && l.isStopping.Load() {
+		if errors.Is(err, client.ErrNotFound) {
 			return nil
 		}
 		return errors.Join(err, fmt.Errorf("it is {%v}", description))
 	})
-	if !isDeleted {
-		return
-	}
 	deletionDelay := readMonotonicClock() - cancelStart
 	repeated, second := callWorkflow("first"), callWorkflow("second")
 	var stepItem client.Item

@@ -155,7 +155,8 @@ func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDurati
 		f.startLoad(fmt.Sprintf("r%d-", round), transports)
 		for _, current := range pending[:scenarioCount] {
 			f.waitUntilRecovered()
-			f.runScenario(current)
+			f.Logf("scenario: %s", current.name)
+			current.run(f)
 		}
 		pending = pending[scenarioCount:]
 		f.waitUntilRecovered()
@@ -166,21 +167,6 @@ func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDurati
 	}
 	for _, key := range earlierKeys {
 		f.requireItemsRemain(key)
-	}
-}
-
-func (f *fixture) runScenario(current scenario) {
-	// clockReportDelay lets the heartbeats carry the wall clocks to the manager, and its time back to the nodes.
-	const clockReportDelay = 10 * time.Second
-	f.Logf("scenario: %s", current.name)
-	start, earlierPIDs := readMonotonicClock(), map[int]bool{}
-	for _, node := range listRunning(f.ListNodes()) {
-		earlierPIDs[node.GetPID()] = true
-	}
-	current.run(f)
-	if !slices.ContainsFunc(listRunning(f.ListNodes()), func(node *harness.Process) bool { return earlierPIDs[node.GetPID()] }) {
-		f.requireProgress()
-		f.load.record.ExpiryDelays = append(f.load.record.ExpiryDelays, interval{start, readMonotonicClock() + clockReportDelay})
 	}
 }
 

@@ -167,8 +167,6 @@ type roundRecord struct {
 	ExpiringKeys []*expiringKey
 	// Pauses last from the end of a command that pauses the workflows until the start of the next that resumes them.
 	Pauses []interval
-	// ExpiryDelays cover each restart of all nodes.
-	ExpiryDelays []interval
 	// FastColdStarts last from a start of all servers, while most clocks are ahead, until the clocks' correction.
 	FastColdStarts []interval
 }

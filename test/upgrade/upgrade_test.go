@@ -138,3 +138,7 @@ func TestFinalizationWaitsForRunningServersAndExcludesOthers(t *testing.T) {
 	load.WaitForProgress()
 	load.Check()
 }
+
+func TestRollingUpgradeFromFormat3(t *testing.T) {
+	testRollingUpgrade(t, harness.GetFormat3Binary(t), 3, "reads versions up to 3")
+}

@@ -15,3 +15,6 @@ func NewClock(initial time.Duration) Clock { return Clock{readRawClock() - initi
 
 // GetTime never decreases.
 func (c Clock) GetTime() time.Duration { return readRawClock() - c.origin }
+
+// GetOrigin returns the machine's monotonic time at which c read 0. Processes with equal ReadBootID share that time.
+func (c Clock) GetOrigin() time.Duration { return c.origin }

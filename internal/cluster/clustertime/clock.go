@@ -17,68 +17,132 @@ const (
 	StepThreshold = time.Second
 	// StepDelay is the time for which a step must persist before the cluster's time follows it.
 	StepDelay = 10 * time.Minute
-	// MaxRestartGap is the longest downtime that a cold start takes from the wall clocks at once. A longer one is a step.
-	MaxRestartGap = time.Minute
+	// MaxReadingAge is the lag that new timers allow for in a reading whose delay is unknown.
+	MaxReadingAge = time.Minute
+
+	stepThreshold = id.Time(StepThreshold / time.Microsecond)
 )
 
 // ConvertDuration returns duration in the unit of id.Time.
 func ConvertDuration(duration time.Duration) id.Time { return id.Time(duration / time.Microsecond) }
 
+// Gap tells what is known about the time that a Clock has missed because it resumed from a stored or delayed reading.
+// A higher value knows less.
+type Gap int
+
+const (
+	// GapClosed applies if the clock has kept running, or a majority of the nodes has confirmed it.
+	GapClosed Gap = iota
+	// GapMeasured applies if the pending step, which may be 0, is the missed time within StepThreshold.
+	GapMeasured
+	// GapUnbounded applies if the pending step is only a lower bound of the missed time.
+	GapUnbounded
+	// GapUnknown applies until a majority of the nodes has reported its wall clocks.
+	GapUnknown
+)
+
 // Clock maps the monotonic time of one process to the cluster's time. A nil Clock means that the time is unknown.
 type Clock struct {
 	// offset is the cluster's time minus the monotonic time.
 	offset id.Time
-	// presentOffset is the present time minus the monotonic time, or 0. It counts only while hasGap is true.
-	presentOffset id.Time
+	gap    Gap
+	// boot is set in the clocks of a Follower.
+	boot Boot
 	// wire.ClusterTime describes the other fields.
 	revision                  uint64
-	hasGap                    bool
-	suspectedLag              id.Time
+	pendingStep               id.Time
+	pendingDuration           time.Duration
 	unsettledStep, settleTime id.Time
+	hasUnsettledOutage        bool
+	isGapDisputed             bool
+	stepTotal                 id.Time
 }
 
 func decodeClock(now time.Duration, reading *wire.ClusterTime) *Clock {
 	clock := &Clock{
 		offset: id.Time(reading.Time) - ConvertDuration(now), revision: reading.Revision,
-		hasGap: reading.HasGap, suspectedLag: id.Time(reading.SuspectedLag),
+		stepTotal: id.Time(reading.StepTotal), isGapDisputed: reading.HasGap && reading.IsGapDisputed,
+		pendingStep: id.Time(reading.PendingStep), pendingDuration: time.Duration(reading.PendingDuration),
 		unsettledStep: id.Time(reading.UnsettledStep), settleTime: id.Time(reading.SettleTime),
+		hasUnsettledOutage: reading.HasUnsettledOutage,
 	}
-	if reading.PresentTime != 0 {
-		clock.presentOffset = id.Time(reading.PresentTime) - ConvertDuration(now)
+	// A manager of release 0.3.0 or 0.2.0 sets only PresentTime and SuspectedLag.
+	if reading.PresentTime > reading.Time {
+		clock.pendingStep = id.Time(reading.PresentTime - reading.Time)
+	} else if !reading.HasGap && id.Time(reading.SuspectedLag) > stepThreshold {
+		clock.pendingStep = id.Time(reading.SuspectedLag)
+	}
+	switch {
+	case !reading.HasGap:
+	case reading.IsGapMeasured:
+		clock.gap = GapMeasured
+	case reading.PresentTime != 0:
+		clock.gap = GapUnbounded
+	default:
+		clock.gap = GapUnknown
 	}
 	return clock
 }
 
-// ResumeClock returns a Clock that continues at now from a stored reading, or nil if stored is nil.
+// ResumeClock returns a Clock that continues at now from a reading of unknown age, or nil if stored is nil.
 func ResumeClock(now time.Duration, stored *wire.ClusterTime) *Clock {
 	if stored == nil {
 		return nil
 	}
 	clock := decodeClock(now, stored)
-	clock.hasGap = true
+	clock.gap = GapUnknown
 	return clock
 }
 
 // GetTime returns the cluster's time at the monotonic time now.
 func (c *Clock) GetTime(now time.Duration) id.Time { return ConvertDuration(now) + c.offset }
 
-// GetUnacceptedGap returns the present time minus the cluster's time. It is 0 except after a cold start.
+// GetGap returns what is known about the time that c has missed.
+func (c *Clock) GetGap() Gap { return c.gap }
+
+// GetStepTotal returns the sum of the steps forward that were no outage.
+func (c *Clock) GetStepTotal() id.Time { return c.stepTotal }
+
+// GetUnacceptedGap returns the present time, which handlers see, minus the cluster's time. It is 0 except after a cold
+// start, where the cluster's time continues from the stored one so that wrong clocks fire no earlier timer.
 func (c *Clock) GetUnacceptedGap() id.Time {
-	if !c.hasGap || c.presentOffset == 0 {
+	if c.gap == GapClosed || c.gap == GapUnknown {
 		return 0
 	}
-	return max(c.presentOffset-c.offset, 0)
+	return max(c.pendingStep, 0)
 }
 
 // GetUncertainty returns by how much GetTime may turn out to be behind, or 0 if nothing suggests that it is.
-func (c *Clock) GetUncertainty(now time.Duration, wallTime id.Time) id.Time {
+func (c *Clock) GetUncertainty() id.Time {
 	switch {
-	case c.hasGap:
-		return max(c.suspectedLag, c.GetUnacceptedGap(), wallTime-c.GetTime(now)) + ConvertDuration(MaxRestartGap)
-	case c.suspectedLag > 0:
-		return c.suspectedLag + ConvertDuration(StepThreshold)
+	case c.gap == GapUnknown || c.gap != GapClosed && c.isGapDisputed:
+		return unbounded
+	case c.gap == GapUnbounded:
+		return max(c.pendingStep, 0) + ConvertDuration(MaxReadingAge)
+	case c.gap == GapMeasured || c.pendingStep > 0:
+		return max(c.pendingStep, 0) + stepThreshold
 	default:
 		return 0
+	}
+}
+
+// raiseOffset moves the time forward to offset. A pending step forward keeps its target, unless it was resumed together
+// with the time and has the same lag.
+func (c *Clock) raiseOffset(offset id.Time) {
+	if offset <= c.offset {
+		return
+	}
+	if c.pendingStep > 0 && c.gap != GapUnknown {
+		c.pendingStep = max(c.offset+c.pendingStep-offset, 0)
+	}
+	c.offset = offset
+}
+
+// raisePendingStep takes the pending step forward of other if its target is later.
+func (c *Clock) raisePendingStep(other *Clock) {
+	step := other.offset + other.pendingStep - c.offset
+	if other.gap != GapUnknown && other.pendingStep > 0 && step > stepThreshold {
+		c.pendingStep = max(c.pendingStep, step)
 	}
 }
 
@@ -88,11 +152,16 @@ func (c *Clock) EncodeReading(now time.Duration) *wire.ClusterTime {
 		return nil
 	}
 	reading := &wire.ClusterTime{
-		Time: int64(c.GetTime(now)), Revision: c.revision, HasGap: c.hasGap, SuspectedLag: int64(c.suspectedLag),
-		UnsettledStep: int64(c.unsettledStep), SettleTime: int64(c.settleTime),
+		Time: int64(c.GetTime(now)), Revision: c.revision, HasGap: c.gap != GapClosed, IsGapMeasured: c.gap == GapMeasured,
+		PendingStep: int64(c.pendingStep), PendingDuration: int64(c.pendingDuration), SuspectedLag: int64(max(c.pendingStep, 0)),
+		UnsettledStep: int64(c.unsettledStep), SettleTime: int64(c.settleTime), HasUnsettledOutage: c.hasUnsettledOutage,
+		StepTotal: int64(c.stepTotal), IsGapDisputed: c.isGapDisputed,
 	}
-	if gap := c.GetUnacceptedGap(); gap > 0 {
-		reading.PresentTime = reading.Time + int64(gap)
+	if c.gap == GapMeasured || c.gap == GapUnbounded {
+		reading.PresentTime = reading.Time + int64(c.GetUnacceptedGap())
+	}
+	if c.boot.ID != 0 {
+		reading.BootId, reading.BootTime = c.boot.ID, int64(now+c.boot.Offset)
 	}
 	return reading
 }

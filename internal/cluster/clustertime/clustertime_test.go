@@ -11,22 +11,30 @@ import (
 
 const trueTimeOrigin id.Time = 1e15
 
+var registeredNodes = []id.Node{0, 1, 2}
+
 // testCluster is a leader and three nodes, whose monotonic clocks all read now.
 type testCluster struct {
 	*testing.T
-	now         time.Duration
-	leader      *Estimator
+	now    time.Duration
+	leader *Estimator
+	// nodes are those that reach the leader.
 	nodes       []id.Node
 	followers   [3]*Follower
 	clockErrors [3]time.Duration
 }
 
-func newTestCluster(t *testing.T) *testCluster {
+func newUnstartedCluster(t *testing.T) *testCluster {
 	c := &testCluster{T: t, now: time.Second, nodes: []id.Node{0, 1, 2}}
 	c.leader = NewEstimator(c.now, uint64(c.now), nil, OriginWallClocks, StepDelay)
 	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, nil)
+		c.followers[index] = NewFollower(c.now, Boot{}, nil)
 	}
+	return c
+}
+
+func newTestCluster(t *testing.T) *testCluster {
+	c := newUnstartedCluster(t)
 	c.runFor(handoverDuration)
 	return c
 }
@@ -50,7 +58,7 @@ func (c *testCluster) runFor(duration time.Duration) {
 			c.leader.AddSample(c.now, node, report)
 			c.followers[node].HandleResponse(c.now, c.makeResponse(report))
 		}
-		c.leader.UpdateClock(c.now, c.nodes, true)
+		c.leader.UpdateClock(c.now, registeredNodes, true)
 	}
 }
 
@@ -85,7 +93,7 @@ func TestStepIsAcceptedOnlyAfterUninterruptedDelay(t *testing.T) {
 			c.runFor(StepDelay - time.Second)
 			c.requireOffset(0)
 			testutil.RequireEqual(t, c.leader.GetPendingStep(), ConvertDuration(clockError))
-			testutil.RequireEqual(t, c.followers[0].GetClock().GetUncertainty(c.now, 0) > 0, clockError > 0)
+			testutil.RequireEqual(t, c.followers[0].GetClock().GetUncertainty() > 0, clockError > 0)
 		}
 		c.runFor(3 * time.Second)
 		c.requireOffset(step)
@@ -111,7 +119,6 @@ func TestNewLeaderContinuesRunningClocks(t *testing.T) {
 			committed = nil
 		}
 		c.runFor(time.Hour)
-		// This step is below MaxRestartGap, so it passes if the leader takes the restart for a cold start.
 		c.clockErrors = [3]time.Duration{30 * time.Second, 30 * time.Second, 30 * time.Second}
 		c.leader = NewEstimator(c.now, uint64(c.now), ResumeClock(c.now, committed), origin, StepDelay)
 		c.runFor(time.Minute)
@@ -125,15 +132,16 @@ func TestHeartbeatFromBeforeColdStartHidesNoDowntime(t *testing.T) {
 	c.now += 3 * time.Second
 	c.leader = NewEstimator(c.now, uint64(c.now), ResumeClock(c.now, stored), OriginWallClocks, StepDelay)
 	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, stored)
+		c.followers[index] = NewFollower(c.now, Boot{}, stored)
 	}
 	c.leader.AddSample(c.now, 0, delayed)
-	c.leader.UpdateClock(c.now, c.nodes[:1], true)
+	c.leader.UpdateClock(c.now, registeredNodes, true)
+	c.runFor(time.Second)
 	for range 2 * sampleLifetime / time.Second {
 		c.runFor(time.Second)
-		testutil.RequireEqual(t, c.leader.GetPendingStep(), 0)
+		c.requireGap(3 * time.Second)
 	}
-	c.requireOffset(0)
+	c.requireExpiryOffsets(-3*time.Second, 0)
 }
 
 func TestRebuiltManagerWaitsForStoredTime(t *testing.T) {
@@ -154,7 +162,7 @@ func TestRebuiltManagerWithoutStoredTimeTakesMedianAfterStepDelay(t *testing.T) 
 	c := newTestCluster(t)
 	c.leader = NewEstimator(c.now, uint64(c.now), nil, OriginNodes, StepDelay)
 	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, nil)
+		c.followers[index] = NewFollower(c.now, Boot{}, nil)
 	}
 	c.runFor(StepDelay + time.Second)
 	c.requireOffset(0)
@@ -188,7 +196,7 @@ func TestReadingFromBeforeStepIsIgnored(t *testing.T) {
 }
 
 func TestStoredTimeIsDroppedOnlyUnderReleasedManager(t *testing.T) {
-	follower := NewFollower(time.Second, &wire.ClusterTime{Time: int64(trueTimeOrigin)})
+	follower := NewFollower(time.Second, Boot{}, &wire.ClusterTime{Time: int64(trueTimeOrigin)})
 	follower.HandleResponse(time.Second, &wire.HeartbeatResponse{Admission: wire.Admission_ADMISSION_PENDING})
 	testutil.RequireEqual(t, follower.GetClock() != nil, true)
 	follower.HandleResponse(time.Second, &wire.HeartbeatResponse{Admission: wire.Admission_ADMISSION_ADMITTED})

@@ -1,7 +1,6 @@
 package clustertime
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -10,35 +9,13 @@ import (
 )
 
 const (
-	// sampleLifetime keeps clocks that were wrong at different times from forming a majority.
-	sampleLifetime = 5 * time.Second
 	// handoverDuration is the time in which a new leader takes the cluster's time from the nodes that still have it.
 	handoverDuration = 10 * time.Second
+	// maxClosingLag is the lag with which a gap closes during the handover. Afterwards only the slew corrects it.
+	maxClosingLag = 20 * time.Millisecond
 	// slewDivisor limits the correction of a difference below StepThreshold to 0.1% of the elapsed time.
 	slewDivisor = 1000
-	// unbounded is the upper bound of a sample that has none. Sums of offsets do not overflow it.
-	unbounded = id.Time(math.MaxInt64 / 4)
 )
-
-// interval bounds a wall clock minus the leader's monotonic clock. Message delays widen it and never shift it.
-type interval struct{ lower, upper id.Time }
-
-// isNear reports whether offset is within StepThreshold of the interval.
-func (i interval) isNear(offset id.Time) bool {
-	threshold := ConvertDuration(StepThreshold)
-	return i.lower-threshold <= offset && offset <= i.upper+threshold
-}
-
-type sample struct {
-	interval
-	receiveTime time.Duration
-}
-
-// pendingStep is a disagreement between the median and the cluster's time.
-type pendingStep struct {
-	offset    id.Time
-	startTime time.Duration
-}
 
 // Origin tells where a manager that has committed no time can get one.
 type Origin int
@@ -55,24 +32,21 @@ const (
 
 // Estimator is the manager leader's clock. It follows the median of the nodes' wall clocks slowly, and follows a step
 // of that median only after the step has persisted for the step delay.
+//
+// Wall clocks have no effect except through findMedian, over all registered nodes. A node that is down or cut off
+// therefore counts against every change.
 type Estimator struct {
 	leaderID  uint64
 	clock     *Clock
 	stepDelay time.Duration
 	startTime time.Duration
 	origin    Origin
-	// resumedOffset is the highest offset that a stored or running clock supports. A gap is measured from it.
-	resumedOffset id.Time
-	// firstMedian is the median from which this Estimator has started the cluster's time, or nil.
-	firstMedian *sample
-	// From runningSince until runningUntil, reports of running clocks keep the wall clocks from filling the gap.
-	runningSince, runningUntil time.Duration
-	samples                    map[id.Node]sample
-	pending                    *pendingStep
-	updateTime                 time.Duration
-	// confirmation.go describes nodeCount and isConfirmed.
-	nodeCount   int
-	isConfirmed bool
+	// maxGapOffset is the highest offset that the median may give a clock with a gap at once. Any higher one is a step.
+	maxGapOffset id.Time
+	// hasMeasuredGap is true once a majority has measured the gap during this term.
+	hasMeasuredGap bool
+	samples        map[id.Node]sample
+	updateTime     time.Duration
 }
 
 // NewEstimator returns the Estimator of a leader's term. leaderID names the term and is not 0. committed is the
@@ -80,10 +54,14 @@ type Estimator struct {
 func NewEstimator(now time.Duration, leaderID uint64, committed *Clock, origin Origin, stepDelay time.Duration) *Estimator {
 	e := &Estimator{leaderID: leaderID, stepDelay: stepDelay, startTime: now, origin: origin, samples: map[id.Node]sample{}, updateTime: now}
 	if committed != nil {
-		e.clock = ResumeClock(now, committed.EncodeReading(now))
-		e.resumedOffset = e.clock.offset
+		e.resumeReading(now, committed.EncodeReading(now))
 	}
 	return e
+}
+
+func (e *Estimator) resumeReading(now time.Duration, reading *wire.ClusterTime) {
+	e.clock = ResumeClock(now, reading)
+	e.maxGapOffset = e.clock.offset + stepThreshold
 }
 
 // SetOrigin replaces the argument of NewEstimator.
@@ -101,136 +79,111 @@ func (e *Estimator) DescribeTime(now time.Duration, report *wire.ClockSample, re
 	response.LeaderClock = &wire.LeaderClock{LeaderId: e.leaderID, MonotonicTime: int64(ConvertDuration(now))}
 }
 
-// AddSample records the clocks in a node's heartbeat. A node of release 0.1.0 reports nil.
-func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.ClockSample) {
+// AddSample records the clocks in a node's heartbeat. A node of release 0.1.0 reports nil. The result is true for a
+// node's first sample and its first bounded one, after which UpdateClock should precede the next Promote.
+func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.ClockSample) (isFirst bool) {
 	if report == nil {
-		return
+		return false
 	}
 	wallTime := id.Time(report.WallTime)
-	added := sample{interval{lower: wallTime - ConvertDuration(now), upper: unbounded}, now}
-	if report.LeaderClock.GetLeaderId() == e.leaderID {
+	added := sample{interval: interval{lower: wallTime - ConvertDuration(now), upper: unbounded}, receiveTime: now}
+	isBounded := report.LeaderClock.GetLeaderId() == e.leaderID
+	if isBounded {
 		added.upper = max(added.lower, wallTime-id.Time(report.LeaderClock.MonotonicTime))
 	}
-	if report.ClusterTime != nil {
-		e.adoptClock(now, decodeClock(now, report.ClusterTime))
+	if reading := report.ClusterTime; reading != nil {
+		e.adoptReading(now, reading, isBounded)
+		added.isRunning = !reading.HasGap && reading.Revision == e.clock.revision
 	}
-	_, isKnown := e.samples[node]
+	previous, isKnown := e.samples[node]
 	e.samples[node] = added
-	if !isKnown {
-		// A Promote can precede the next UpdateClock.
-		e.updatePresentTime(now)
-	}
-	e.raiseSuspectedLag(added.lower)
+	return !isKnown || isBounded && previous.upper == unbounded
 }
 
 // AddReading takes the cluster's time, which may be nil, from a node whose wall clock does not count yet.
 func (e *Estimator) AddReading(now time.Duration, reading *wire.ClusterTime) {
-	if reading != nil && (e.clock == nil || e.clock.hasGap) {
-		e.adoptClock(now, ResumeClock(now, reading))
+	if reading != nil && (e.clock == nil || e.clock.gap != GapClosed) {
+		e.adoptReading(now, reading, false)
 	}
 }
 
-// adoptClock continues from the clock of a node that has outlived the previous leader, or has stored a later time.
-func (e *Estimator) adoptClock(now time.Duration, reported *Clock) {
-	switch {
-	case e.clock == nil, e.clock.hasGap && reported.revision > e.clock.revision:
-		e.clock = &Clock{offset: reported.offset, presentOffset: reported.presentOffset, revision: reported.revision, hasGap: true}
-		e.clock.unsettledStep, e.clock.settleTime = reported.unsettledStep, reported.settleTime
-		e.resumedOffset = reported.offset
-	case reported.revision > e.clock.revision:
-		// The step that the node has seen was never committed.
-		e.clock.revision = reported.revision + 1
-	case reported.revision == e.clock.revision && reported.offset > e.clock.offset && (e.clock.hasGap || now < e.startTime+handoverDuration):
-		e.clock.offset = reported.offset
-		e.resumedOffset = reported.offset
+// adoptReading continues from the clock of a node that has outlived the previous leader, or has stored a later time.
+// Unless isFromThisTerm is true, the reading may be the delayed one of a process that ended before an outage.
+func (e *Estimator) adoptReading(now time.Duration, reading *wire.ClusterTime, isFromThisTerm bool) {
+	mayAdopt := e.clock == nil || e.clock.gap != GapClosed || e.isInHandover(now)
+	if e.clock == nil || mayAdopt && reading.Revision > e.clock.revision {
+		e.resumeReading(now, reading)
 	}
-	if e.clock.hasGap && !reported.hasGap && reported.revision == e.clock.revision {
-		e.noteRunningClock(now)
+	clock, reported := e.clock, decodeClock(now, reading)
+	if reported.revision > clock.revision {
+		// The manager's log lacks the step that the node has seen.
+		clock.revision = reported.revision + 1
 	}
-}
-
-// noteRunningClock records evidence that the cluster has not been down. A single report may be the delayed one of a
-// process that has ended since, so only reports that keep arriving close the gap.
-func (e *Estimator) noteRunningClock(now time.Duration) {
-	if now >= e.runningUntil {
-		e.runningSince = now
+	if !mayAdopt || reported.revision != clock.revision {
+		return
 	}
-	e.runningUntil = now + sampleLifetime
-	if now-e.runningSince >= sampleLifetime {
-		e.clock.hasGap = false
+	clock.stepTotal = max(clock.stepTotal, reported.stepTotal)
+	if downtime := reported.offset - clock.offset; downtime > 0 {
+		// The node has subtracted the maximum drift from the downtime, and its clock may have been slow by as much.
+		e.maxGapOffset = max(e.maxGapOffset, reported.offset+stepThreshold+2*downtime/driftDivisor)
+		clock.raiseOffset(reported.offset)
 	}
-}
-
-// findMedian returns the interval of the median wall clock of nodes, and the highest wall clock. found is false unless
-// a majority of nodes have a recent sample.
-func (e *Estimator) findMedian(now time.Duration, nodes []id.Node) (median interval, highest id.Time, found bool) {
-	var lowers, uppers []id.Time
-	for _, node := range nodes {
-		if latest, exists := e.samples[node]; exists && now-latest.receiveTime <= sampleLifetime {
-			lowers = append(lowers, latest.lower)
-			uppers = append(uppers, latest.upper)
+	if isFromThisTerm && reported.gap < clock.gap {
+		if reported.gap != GapClosed {
+			e.limitResumedStep(reported.offset + reported.pendingStep)
 		}
+		clock.gap = reported.gap
+		clock.raisePendingStep(reported)
 	}
-	if len(lowers) == 0 {
-		return interval{}, -unbounded, false
-	}
-	slices.Sort(lowers)
-	slices.Sort(uppers)
-	highest = lowers[len(lowers)-1]
-	majority := len(nodes)/2 + 1
-	if len(lowers) < majority {
-		return interval{}, highest, false
-	}
-	return interval{lower: lowers[len(lowers)-majority], upper: uppers[majority-1]}, highest, true
 }
 
-// UpdateClock compares the cluster's time with the wall clocks of nodes, which are the nodes that are not known to be
-// down. A new cluster without tables has no timer, and follows a step at once.
-func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bool) {
-	elapsed := now - e.updateTime
-	e.updateTime = now
-	median, highest, found := e.findMedian(now, nodes)
-	switch {
-	case !found:
-	case e.clock == nil:
-		if e.mayStartFromWallClocks(now, hasTables) {
-			e.startClock(now, median)
-			e.firstMedian = &sample{median, now}
-		}
-	case e.correctsFirstMedian(now, median):
-		e.firstMedian = nil
-		// applyStep would prefer a pending step within median, which has not lasted for the step delay.
-		e.pending = nil
-		e.applyStep(median)
-	case !hasTables && e.origin == OriginWallClocks && !median.isNear(e.clock.offset):
-		e.applyStep(median)
+// limitResumedStep runs before a pending step from an earlier term becomes the present time. The step keeps its duration
+// only if this term's evidence, supportedOffset, agrees with it.
+func (e *Estimator) limitResumedStep(supportedOffset id.Time) {
+	clock := e.clock
+	switch supported := supportedOffset - clock.offset; {
+	case clock.gap != GapUnknown || clock.pendingStep <= max(supported, 0):
+	case clock.pendingStep <= supported+stepThreshold:
+		clock.pendingStep = max(supported, 0)
 	default:
-		e.followMedian(now, elapsed, median)
+		clock.pendingStep, clock.pendingDuration = 0, 0
 	}
-	switch {
-	case e.clock == nil:
-	case e.clock.hasGap || e.pending != nil && e.pending.offset > e.clock.offset:
-		e.clock.suspectedLag = max(highest-e.clock.offset, e.GetPendingStep(), 0)
-	case found:
-		e.clock.suspectedLag = 0
-	}
-	e.updateConfirmation(now, len(nodes))
-	e.updatePresentTime(now)
 }
 
-// correctsFirstMedian reports whether median shows that the time has started from delayed samples. That is no step of
-// the wall clocks: the first median allowed the new one.
-func (e *Estimator) correctsFirstMedian(now time.Duration, median interval) bool {
-	first := e.firstMedian
-	return first != nil && now <= first.receiveTime+sampleLifetime && median.lower > e.clock.offset+ConvertDuration(StepThreshold) &&
-		median.lower <= min(first.upper, first.lower+ConvertDuration(sampleLifetime))
+func (e *Estimator) isInHandover(now time.Duration) bool { return now < e.startTime+handoverDuration }
+
+// UpdateClock compares the cluster's time with the wall clocks of nodes, which are all registered nodes. A new cluster
+// without tables has no timer, and follows a step at once.
+func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bool) {
+	elapsed := min(now-e.updateTime, sampleLifetime)
+	e.updateTime = now
+	samples := e.listRecentSamples(now, nodes)
+	median, found := findMedian(samples, len(nodes))
+	switch {
+	case !found, e.clock == nil && !e.mayStartFromWallClocks(now, hasTables):
+		return
+	case e.clock == nil:
+		e.startClock(now, median)
+	case !hasTables && e.origin == OriginWallClocks && !(interval{median.lower, median.lower}).isNear(e.clock.offset):
+		// The first table can precede the upper bounds of the nodes that have just registered.
+		e.clock.revision++
+		e.restartAtMedian(median)
+	case e.clock.gap != GapClosed && slices.ContainsFunc(samples, func(s sample) bool { return s.isRunning }):
+		// The next heartbeat of that node closes the gap, unless its process has ended.
+		return
+	}
+	if e.clock.gap != GapClosed {
+		e.narrowGap(now, median, samples)
+	}
+	e.followMedian(now, elapsed, median)
+	e.hasMeasuredGap = e.clock.gap == GapMeasured && (e.hasMeasuredGap || median.isNarrow())
 }
 
 // mayStartFromWallClocks keeps a few empty nodes from setting the time of a rebuilt manager before the others answer.
 func (e *Estimator) mayStartFromWallClocks(now time.Duration, hasTables bool) bool {
 	switch e.origin {
 	case OriginNodesOrWallClocks:
-		return hasTables && now >= e.startTime+handoverDuration
+		return hasTables && !e.isInHandover(now)
 	case OriginNodes:
 		return now >= e.startTime+e.stepDelay
 	default:
@@ -238,78 +191,129 @@ func (e *Estimator) mayStartFromWallClocks(now time.Duration, hasTables bool) bo
 	}
 }
 
-func (e *Estimator) followMedian(now, elapsed time.Duration, median interval) {
-	clock := e.clock
-	if clock.hasGap && median.lower <= e.resumedOffset+ConvertDuration(MaxRestartGap) {
-		if now >= e.runningUntil {
-			clock.offset = max(clock.offset, median.lower)
-		} else if median.lower > clock.offset+ConvertDuration(StepThreshold) {
-			return
-		}
-		// A delayed sample hides a part of the gap, so the gap stays open until the upper bound rules that out.
-		clock.hasGap = median.upper > clock.offset+ConvertDuration(StepThreshold)
-	}
-	target := clampOffset(clock.offset, median.lower, median.upper)
-	switch {
-	case e.pending != nil && median.isNear(e.pending.offset) && median.isNear(clock.offset) && median.upper-median.lower > ConvertDuration(StepThreshold):
-		// The samples are too imprecise to confirm or to refute the step.
-	case median.isNear(clock.offset):
-		e.pending = nil
-		e.settleStep(now)
-		limit := ConvertDuration(min(elapsed, sampleLifetime) / slewDivisor)
-		clock.offset = clampOffset(target, clock.offset-limit, clock.offset+limit)
-	case e.pending == nil || !median.isNear(e.pending.offset):
-		e.pending = &pendingStep{offset: target, startTime: now}
-	default:
-		e.pending.offset = clampOffset(e.pending.offset, median.lower, median.upper)
-		if now-e.pending.startTime >= e.stepDelay {
-			e.addUnsettledStep(now, e.applyStep(median))
-		}
+// startClock sets a time that nothing precedes. After a rebuild, items exist, and all of that time is an outage to them.
+func (e *Estimator) startClock(now time.Duration, median interval) {
+	e.clock = &Clock{}
+	e.restartAtMedian(median)
+	if e.origin == OriginNodes {
+		e.clock.addUnsettledStep(now, e.clock.GetTime(now))
+		e.clock.hasUnsettledOutage = true
 	}
 }
 
-// applyStep moves the cluster's time into median, and returns the change.
-func (e *Estimator) applyStep(median interval) id.Time {
-	previous := *e.clock
-	target := previous.offset
-	if e.pending != nil && median.isNear(e.pending.offset) {
-		target = e.pending.offset
+// restartAtMedian leaves a gap for the delay of the samples.
+func (e *Estimator) restartAtMedian(median interval) {
+	e.clock.offset, e.clock.gap = median.lower, GapUnbounded
+	e.clock.pendingStep, e.clock.pendingDuration = 0, 0
+	e.maxGapOffset = min(median.upper, median.lower+ConvertDuration(sampleLifetime)) + stepThreshold
+}
+
+// narrowGap records what median tells about the gap. Wall clocks that are behind the stored time do not bound it.
+func (e *Estimator) narrowGap(now time.Duration, median interval, samples []sample) {
+	clock := e.clock
+	if median.lower <= e.maxGapOffset {
+		clock.raiseOffset(median.lower)
 	}
-	e.clock = &Clock{offset: clampOffset(target, median.lower, median.upper), revision: previous.revision + 1}
-	e.clock.unsettledStep, e.clock.settleTime = previous.unsettledStep, previous.settleTime
-	e.pending = nil
-	e.isConfirmed = true
-	return e.clock.offset - previous.offset
+	e.limitResumedStep(median.lower)
+	clock.isGapDisputed = false
+	switch {
+	case !median.isNarrow() || median.upper < clock.offset-stepThreshold:
+		clock.gap = min(clock.gap, GapUnbounded)
+		presentOffset := max(clock.offset, median.lower)
+		clock.isGapDisputed = median.lower < clock.offset-ConvertDuration(sampleLifetime) ||
+			slices.ContainsFunc(samples, func(s sample) bool { return !s.isNear(presentOffset) })
+	case !median.isNear(clock.offset), e.isInHandover(now) && median.upper-clock.offset > ConvertDuration(maxClosingLag):
+		clock.gap = GapMeasured
+		e.maxGapOffset = min(e.maxGapOffset, clock.offset+stepThreshold)
+	default:
+		clock.gap = GapClosed
+	}
+}
+
+func (e *Estimator) followMedian(now, elapsed time.Duration, median interval) {
+	clock := e.clock
+	difference := clampOffset(clock.offset, median.lower, median.upper) - clock.offset
+	pendingOffset := clock.offset + clock.pendingStep
+	isConfirmed := median.isNarrow() && median.isNear(clock.offset)
+	switch {
+	case clock.pendingStep != 0 && median.isNear(pendingOffset) && !isConfirmed:
+		clock.pendingStep = clampOffset(pendingOffset, median.lower, median.upper) - clock.offset
+		if !median.isNarrow() {
+			return
+		}
+		if clock.pendingDuration += elapsed; clock.pendingDuration >= e.stepDelay {
+			e.applyStep(now, clock.pendingStep)
+		}
+	case median.isNear(clock.offset):
+		clock.pendingStep, clock.pendingDuration = 0, 0
+		limit := ConvertDuration(elapsed / slewDivisor)
+		clock.offset += clampOffset(difference, -limit, limit)
+		if isConfirmed && clock.GetTime(now) >= clock.settleTime {
+			e.SettleSteps()
+		}
+	default:
+		if clock.gap == GapMeasured && (e.hasMeasuredGap || clock.pendingDuration > 0) {
+			// The clocks have moved since they measured the outage, and timers have been set by that measurement.
+			clock.stepTotal += max(difference-max(clock.pendingStep, 0), 0)
+		}
+		clock.pendingStep, clock.pendingDuration = difference, 0
+	}
+}
+
+func (e *Estimator) applyStep(now time.Duration, step id.Time) {
+	clock := e.clock
+	if clock.gap == GapClosed {
+		clock.stepTotal += max(step, 0)
+	} else if step > 0 {
+		clock.hasUnsettledOutage = true
+	}
+	clock.offset += step
+	clock.revision++
+	clock.gap, clock.pendingStep, clock.pendingDuration = GapClosed, 0, 0
+	clock.isGapDisputed = false
+	clock.addUnsettledStep(now, step)
 }
 
 // AcceptStep moves the cluster's time to the median at once, and returns the change. It fails unless a majority of
 // nodes have a recent sample, and those bound the median to StepThreshold. A delayed sample would confirm a wrong time.
 func (e *Estimator) AcceptStep(now time.Duration, nodes []id.Node) (step id.Time, succeeded bool) {
-	median, _, found := e.findMedian(now, nodes)
-	if !found || median.upper-median.lower > ConvertDuration(StepThreshold) {
+	median, found := findMedian(e.listRecentSamples(now, nodes), len(nodes))
+	if !found || !median.isNarrow() {
 		return 0, false
 	}
 	if e.clock == nil {
 		e.startClock(now, median)
 	}
-	step = e.applyStep(median)
-	e.addUnsettledStep(now, step)
+	target := e.clock.offset
+	if median.isNear(target + e.clock.pendingStep) {
+		target += e.clock.pendingStep
+	}
+	step = clampOffset(target, median.lower, median.upper) - e.clock.offset
+	e.applyStep(now, step)
 	return step, true
 }
 
 // GetPendingStep returns the median minus the cluster's time while a step waits for the step delay, and otherwise 0.
+// It omits a step from an earlier term until the nodes have reported.
 func (e *Estimator) GetPendingStep() id.Time {
-	if e.pending == nil {
+	if e.clock == nil || e.clock.gap == GapUnknown {
 		return 0
 	}
-	return e.pending.offset - e.clock.offset
+	return e.clock.pendingStep
 }
 
-// GetAcceptTime returns the monotonic time at which the pending step, which must exist, is accepted.
-func (e *Estimator) GetAcceptTime() time.Duration { return e.pending.startTime + e.stepDelay }
+// GetRemainingDelay returns the time for which the pending step, which must exist, has yet to persist.
+func (e *Estimator) GetRemainingDelay() time.Duration {
+	return max(e.stepDelay-e.clock.pendingDuration, 0)
+}
+
+// HasUnmeasuredGap reports whether the time still has no upper bound although the handover has ended.
+func (e *Estimator) HasUnmeasuredGap(now time.Duration) bool {
+	return e.clock != nil && e.clock.gap > GapMeasured && !e.isInHandover(now)
+}
 
 // HasWrongClock reports whether the latest sample of node differs from the cluster's time by more than StepThreshold.
 func (e *Estimator) HasWrongClock(node id.Node) bool {
 	latest, exists := e.samples[node]
-	return exists && e.clock != nil && !e.clock.hasGap && !latest.isNear(e.clock.offset)
+	return exists && e.clock != nil && e.clock.gap <= GapMeasured && !latest.isNear(e.clock.offset)
 }

@@ -11,6 +11,7 @@ import (
 type Follower struct {
 	// clock is replaced and never modified, so other goroutines may keep it.
 	clock *Clock
+	boot  Boot
 	// heartbeatTime is the send time of the latest heartbeat that has been answered.
 	heartbeatTime time.Duration
 	// leaderOffset is at most the monotonic time of the leader leaderID minus the node's.
@@ -19,8 +20,17 @@ type Follower struct {
 }
 
 // NewFollower returns a Follower that starts from the last reading in the node's WAL, which may be nil.
-func NewFollower(now time.Duration, stored *wire.ClusterTime) *Follower {
-	return &Follower{clock: ResumeClock(now, stored)}
+func NewFollower(now time.Duration, boot Boot, stored *wire.ClusterTime) *Follower {
+	f := &Follower{boot: boot}
+	if stored != nil {
+		f.setClock(boot.resumeClock(now, stored))
+	}
+	return f
+}
+
+func (f *Follower) setClock(next *Clock) {
+	next.boot = f.boot
+	f.clock = next
 }
 
 // GetClock returns the current Clock, which may be nil.
@@ -41,7 +51,7 @@ func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatRes
 	switch {
 	case response.Admission != wire.Admission_ADMISSION_ADMITTED || response.HandoverComplete:
 		return
-	case heartbeatTime == 0 && f.clock != nil && f.clock.hasGap:
+	case heartbeatTime == 0 && f.clock != nil && f.clock.gap != GapClosed:
 		// A manager of release 0.1.0 would never close the gap.
 		f.clock = nil
 		return
@@ -59,33 +69,46 @@ func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatRes
 		return
 	}
 	roundTrip := now - heartbeatTime
-	next.hasGap = next.hasGap || roundTrip > StepThreshold/2
-	if f.clock != nil && next.revision == f.clock.revision {
-		next.offset = clampOffset(f.clock.offset, next.offset, next.offset+ConvertDuration(roundTrip))
-		if next.presentOffset != 0 {
-			next.presentOffset = clampOffset(f.clock.presentOffset, next.presentOffset, next.presentOffset+ConvertDuration(roundTrip))
-		}
-		// A clock that has kept running has no gap, whatever a new leader knows.
-		next.hasGap = next.hasGap && f.clock.hasGap
+	if roundTrip > StepThreshold/2 {
+		next.gap = max(next.gap, GapUnbounded)
 	}
-	f.clock = next
+	if own := f.clock; own != nil && next.revision == own.revision {
+		delay, pendingOffset := ConvertDuration(roundTrip), next.offset+next.pendingStep
+		next.offset = clampOffset(own.offset, next.offset, next.offset+delay)
+		if next.pendingStep > 0 {
+			next.pendingStep = max(clampOffset(own.offset+own.pendingStep, pendingOffset, pendingOffset+delay)-next.offset, 0)
+		}
+		if own.gap < next.gap {
+			// The node keeps what it knows about the gap, whatever a new leader knows.
+			if next.gap == GapUnknown {
+				next.pendingStep = own.pendingStep
+			}
+			next.gap = own.gap
+			next.raisePendingStep(own)
+		}
+	}
+	f.setClock(next)
 }
 
-// HandleReading raises the clock and its suspected lag to a reading of unknown age, which may be nil.
+// HandleReading raises the clock and its pending step to a reading of unknown age, which may be nil.
 func (f *Follower) HandleReading(now time.Duration, reading *wire.ClusterTime) {
 	if reading == nil {
 		return
 	}
 	next := decodeClock(now, reading)
+	next.gap = max(next.gap, GapUnbounded)
 	switch {
 	case f.clock == nil || next.revision > f.clock.revision:
-		f.clock = ResumeClock(now, reading)
+		f.setClock(next)
 	case next.revision == f.clock.revision:
 		raised := *f.clock
-		raised.offset = max(raised.offset, next.offset)
-		raised.presentOffset = max(raised.presentOffset, next.presentOffset)
-		raised.suspectedLag = max(raised.suspectedLag, next.suspectedLag)
-		f.clock = &raised
+		if raised.gap == GapUnknown {
+			raised.gap, raised.pendingStep = next.gap, 0
+		}
+		raised.raiseOffset(next.offset)
+		raised.raisePendingStep(next)
+		raised.isGapDisputed = raised.isGapDisputed || next.isGapDisputed
+		f.setClock(&raised)
 	}
 }
 

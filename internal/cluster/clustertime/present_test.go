@@ -8,19 +8,20 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
+const outageDuration = 25 * time.Hour
+
 // startCold restarts the leader and all nodes from the stored time.
 func (c *testCluster) startCold(clockErrors [3]time.Duration) {
 	stored := c.leader.EncodeReading(c.now)
 	c.replaceLeader()
 	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, stored)
+		c.followers[index] = NewFollower(c.now, Boot{}, stored)
 	}
 	c.clockErrors = clockErrors
 }
 
 func (c *testCluster) replaceLeader() {
 	c.leader = NewEstimator(c.now, uint64(c.now), ResumeClock(c.now, c.leader.EncodeReading(c.now)), OriginWallClocks, StepDelay)
-	c.leader.SetNodeCount(len(c.followers))
 }
 
 func (c *testCluster) requireGap(expected time.Duration) {
@@ -30,7 +31,9 @@ func (c *testCluster) requireGap(expected time.Duration) {
 
 // promoteAfterHeartbeat passes the leader's reading to node 0 without a tick.
 func (c *testCluster) promoteAfterHeartbeat(node id.Node) {
-	c.leader.AddSample(c.now, node, c.makeSample(node))
+	if c.leader.AddSample(c.now, node, c.makeSample(node)) {
+		c.leader.UpdateClock(c.now, registeredNodes, true)
+	}
 	c.followers[0].HandleReading(c.now, c.leader.EncodeReading(c.now))
 }
 
@@ -43,7 +46,7 @@ func TestPresentTimeIsMedianFromSecondHeartbeatUntilAcceptance(t *testing.T) {
 	c.requireGap(outageDuration)
 	c.runFor(time.Minute)
 	c.replaceLeader()
-	for range StepDelay / time.Second {
+	for range (StepDelay - time.Minute) / time.Second {
 		c.runFor(time.Second)
 		c.requireGap(outageDuration)
 		c.requireOffset(0)

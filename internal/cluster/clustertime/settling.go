@@ -9,8 +9,8 @@ import (
 // Expiry deletes data, so it believes a step later than timers do. Until the step has settled, the time before it may be
 // the right one. Expiry then deletes by the earlier of the two times, and a new time to live starts at the later one.
 //
-// Only the leader settles a step, and only while the wall clocks agree with it. A node that is cut off from the
-// correction therefore never does.
+// Only the leader settles a step, and only while a majority of the nodes' wall clocks agrees with it. A node that is cut
+// off from the correction therefore never does.
 
 // SettleDelay is the time after which expiry follows an accepted step.
 const SettleDelay = time.Hour
@@ -20,26 +20,50 @@ func (c *Clock) GetExpiryTime(now time.Duration) id.Time {
 	return c.GetTime(now) - max(c.unsettledStep, 0)
 }
 
-// GetUnsettledStepBack returns by how much an unsettled step has lowered the time, or 0.
-func (c *Clock) GetUnsettledStepBack() id.Time { return max(-c.unsettledStep, 0) }
+// GetLatestExpiryTime returns the time by which items have expired if the wall clocks are right about an outage. It equals
+// GetExpiryTime unless an outage is unsettled. The node's wallTime stands in for a majority that has not reported yet.
+func (c *Clock) GetLatestExpiryTime(now time.Duration, wallTime id.Time) id.Time {
+	earliest, median := c.GetExpiryTime(now), c.GetTime(now)+c.pendingStep
+	switch {
+	case c.gap == GapUnknown:
+		return max(earliest, wallTime)
+	case c.gap == GapUnbounded:
+		return max(earliest, median, wallTime)
+	case c.gap == GapMeasured:
+		return max(earliest, refineLowerBound(median, wallTime))
+	case c.hasUnsettledOutage:
+		return max(earliest, min(median, c.GetTime(now)))
+	default:
+		return earliest
+	}
+}
+
+// GetLifetimeStart returns the time at which a new time to live starts, or 0 if the time has no upper bound.
+func (c *Clock) GetLifetimeStart(now time.Duration, wallTime id.Time) id.Time {
+	if c.gap > GapMeasured {
+		return 0
+	}
+	start := c.GetTime(now)
+	if c.GetUncertainty() > 0 {
+		start = refineLowerBound(start+max(c.pendingStep, 0), wallTime)
+	}
+	return max(start, c.GetTime(now)-c.unsettledStep)
+}
+
+// refineLowerBound lets one wall clock choose the time within the StepThreshold that a majority leaves open.
+func refineLowerBound(lower, wallTime id.Time) id.Time {
+	return clampOffset(wallTime, lower, lower+stepThreshold)
+}
 
 // addUnsettledStep follows a change of the time by step. A correction cancels the step that it reverses.
-func (e *Estimator) addUnsettledStep(now time.Duration, step id.Time) {
-	e.clock.unsettledStep += step
-	e.clock.settleTime = e.clock.GetTime(now) + ConvertDuration(SettleDelay)
-}
-
-// startClock sets a time that nothing precedes. After a rebuild, items exist, and all of that time is a step to them.
-func (e *Estimator) startClock(now time.Duration, median interval) {
-	e.clock = &Clock{offset: median.lower}
-	if e.origin == OriginNodes {
-		e.addUnsettledStep(now, e.clock.GetTime(now))
+func (c *Clock) addUnsettledStep(now time.Duration, step id.Time) {
+	c.unsettledStep += step
+	if c.settleTime == 0 || max(step, -step) > stepThreshold {
+		c.settleTime = c.GetTime(now) + ConvertDuration(SettleDelay)
 	}
 }
 
-// settleStep runs while the median agrees with the cluster's time.
-func (e *Estimator) settleStep(now time.Duration) {
-	if clock := e.clock; clock.settleTime != 0 && clock.GetTime(now) >= clock.settleTime {
-		clock.unsettledStep, clock.settleTime = 0, 0
-	}
+// SettleSteps makes expiry follow the cluster's time, which must be known.
+func (e *Estimator) SettleSteps() {
+	e.clock.unsettledStep, e.clock.settleTime, e.clock.hasUnsettledOutage = 0, 0, false
 }

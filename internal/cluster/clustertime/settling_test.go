@@ -18,7 +18,7 @@ func (c *testCluster) requireExpiryOffsets(expectedExpiry, expectedStart time.Du
 	clock, trueTime := c.followers[0].GetClock(), trueTimeOrigin+ConvertDuration(c.now)
 	testutil.RequireValue(c, "the offset of the expiry time", clock.GetExpiryTime(c.now)-trueTime, ConvertDuration(expectedExpiry))
 	testutil.RequireValue(c, "the offset of the start of a time to live",
-		clock.GetTime(c.now)+clock.GetUnsettledStepBack()-trueTime, ConvertDuration(expectedStart))
+		clock.GetLifetimeStart(c.now, 0)-trueTime, ConvertDuration(expectedStart))
 }
 
 func TestExpiryFollowsStepAfterSettleDelay(t *testing.T) {

@@ -25,16 +25,12 @@ func TestDelayedFirstSampleIsNoStep(t *testing.T) {
 }
 
 func TestCorrectionOfFirstMedianAcceptsNoPendingStep(t *testing.T) {
-	c := &testCluster{T: t, now: time.Second, nodes: []id.Node{0, 1, 2}}
-	c.leader = NewEstimator(c.now, uint64(c.now), nil, OriginWallClocks, StepDelay)
-	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, nil)
-	}
+	c := newUnstartedCluster(t)
 	c.runFor(time.Second)
 	c.clockErrors = [3]time.Duration{2 * time.Second, time.Hour, time.Hour}
 	c.runFor(time.Second)
 	// The median of these two nodes spans both the correction and the pending step.
 	c.nodes = []id.Node{0, 1}
-	c.runFor(2 * time.Second)
-	c.requireOffset(2 * time.Second)
+	c.runFor(2 * sampleLifetime)
+	c.requireOffset(0)
 }

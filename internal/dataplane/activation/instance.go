@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -226,6 +227,13 @@ func (s *Service) prepareActivation(workflow *instance, method string, balance b
 			workflow.pool.waiters.pushEntry(&workflow.waitLink, workflow)
 			s.reportWaiting(workflow.pool)
 		}
+		return false
+	}
+	if workflow.primary.GetTimeGap() == clustertime.GapUnknown {
+		// The handler would see the time from before the outage.
+		s.releaseReservation(&workflow.reservation)
+		resume := s.suspendInstance(workflow)
+		s.deferWork(workflow.primary, sweepInterval, func() { resume(true) })
 		return false
 	}
 	if workflow.primary.uncommittedBytes > maxUncommittedBytes {

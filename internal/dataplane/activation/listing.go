@@ -55,7 +55,8 @@ func (s *Service) putListing(primary *primaryState, batch *partition.Batch, key 
 	value := makeListingValue(primary, current)
 	if current.hasEnded() && primary.GetClusterVersion() >= id.ClusterVersion3 {
 		value.endTime = primary.GetLifetimeStart()
-		s.scheduleRetention(primary, value.endTime)
+		// While that time is unknown, the entry has none, and the next scan adds it.
+		s.scheduleRetention(primary, max(value.endTime, 1))
 	}
 	s.putListingValue(primary, batch, key, value)
 }

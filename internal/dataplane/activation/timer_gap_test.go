@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -68,4 +69,26 @@ func TestCorrectedClocksKeepDelayAndDateOfNewTimer(t *testing.T) {
 	f.primary.UnacceptedGap = 0
 	f.expectTimerAfter("earlier", 10*time.Hour-time.Minute)
 	f.expectTimerAfter("new", outage-9*time.Hour)
+}
+
+func TestStepWithoutOutageShortensNoDelay(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.setTimer("a", time.Hour, true)
+	f.stepTime(year)
+	f.primary.StepTotal += convertDuration(year)
+	f.failOver(true)
+	f.expectTimerAfter("a", time.Hour)
+}
+
+func TestNoHandlerRunsWhileGapIsUnknown(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.primary.TimeGap = clustertime.GapUnknown
+	f.submitRequest(makeSend("a", "message"))
+	f.advanceTime(time.Minute)
+	testutil.RequireValue(t, "the number of tasks", len(f.tasks), 0)
+	f.primary.TimeGap = clustertime.GapUnbounded
+	f.advanceTime(time.Second)
+	f.takeTask()
 }

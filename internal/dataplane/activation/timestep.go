@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -17,8 +18,8 @@ import (
 //
 //   - After a long outage the cluster's time lags the present time until the manager accepts the gap. A timer that is set
 //     meanwhile is indexed that much earlier, so it is punctual while earlier timers wait.
-//   - A step forward makes such a timer due in the index, as it does a delay that was set while the step was pending. They
-//     are indexed again.
+//   - A step forward makes timers due in the index. It counts for a delay only if it is an outage that began after the delay
+//     was set. The other delays, and the dates that have not come, are indexed again.
 //   - After a step back, the delays that were set while the time was ahead are late. A sweep advances them.
 //
 // The age is a lower bound of the elapsed time, so none of this makes a timer early.
@@ -33,12 +34,12 @@ const (
 )
 
 // timeReading holds simultaneous readings of a primary's clocks.
-type timeReading struct{ time, presentTime, age, uncertainty id.Time }
+type timeReading struct{ time, presentTime, age, uncertainty, stepTotal id.Time }
 
 func readClocks(primary *primaryState) timeReading {
 	return timeReading{
 		time: primary.GetTime(), presentTime: primary.GetPresentTime(), age: primary.GetAge(),
-		uncertainty: primary.GetTimeUncertainty(),
+		uncertainty: primary.GetTimeUncertainty(), stepTotal: primary.GetStepTotal(),
 	}
 }
 
@@ -54,6 +55,7 @@ func (r timeReading) setDelay(primary *primaryState, timer *wire.StoredMessage, 
 	if uncertainty > 0 && delay > 0 {
 		timer.LatestTime = timer.Time + int64(uncertainty)
 	}
+	timer.TimeWithoutSteps = max(timer.Time, timer.LatestTime) - int64(r.stepTotal)
 	// The step may have begun before a step back, whose sweep may have ended since.
 	if remaining, isLate := findLateDelay(primary, timer); isLate {
 		protectAdvancedTimer(timer)
@@ -89,15 +91,21 @@ func findDate(timer *wire.StoredMessage) (date id.Time, isDate bool) {
 }
 
 // computeRemainingDelay returns a positive duration for a timer that must not run yet although its index is due. The age
-// omits the downtime of a cold start, so LatestTime bounds the postponement of a delay.
+// omits the downtime of a cold start, so findLatestTime bounds the postponement of a delay.
 func computeRemainingDelay(primary *primaryState, timer *wire.StoredMessage) id.Time {
 	if date, isDate := findDate(timer); isDate {
 		return date - primary.GetPresentTime()
 	}
-	if timer.LatestTime == 0 {
-		return 0
+	return min(id.Time(timer.MinAge)-primary.GetAge(), findLatestTime(primary, timer)-primary.GetTime())
+}
+
+// findLatestTime returns the cluster's time by which a delay has certainly ended, or 0 if that is its index.
+func findLatestTime(primary *primaryState, timer *wire.StoredMessage) id.Time {
+	latest := id.Time(timer.LatestTime)
+	if total := primary.GetStepTotal(); timer.TimeWithoutSteps != 0 && total != 0 {
+		latest = max(latest, id.Time(timer.TimeWithoutSteps)+total)
 	}
-	return min(id.Time(timer.MinAge)-primary.GetAge(), id.Time(timer.LatestTime)-primary.GetTime())
+	return latest
 }
 
 // computeDueTime returns the time at which a handler's clock reaches the timer.
@@ -105,7 +113,9 @@ func computeDueTime(primary *primaryState, timer *wire.StoredMessage) id.Time {
 	if date, isDate := findDate(timer); isDate {
 		return date
 	}
-	if timer.LatestTime == 0 {
+	// A bound that only allows for the delay of a reading implies no step, so the index is the time that the handler chose.
+	margin, readingAge := findLatestTime(primary, timer)-id.Time(timer.Time), convertDuration(clustertime.MaxReadingAge)
+	if margin <= offsetTolerance || readingAge <= margin && margin <= readingAge+offsetTolerance {
 		return id.Time(timer.Time)
 	}
 	return max(id.Time(timer.Time), primary.GetPresentTime()+computeRemainingDelay(primary, timer))

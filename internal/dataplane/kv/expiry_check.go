@@ -13,6 +13,19 @@ var errExpiryNotLogged = &partition.LoadError{
 	Message: "an item has reached its expiry time, and the partition's disks have no space to log its deletion",
 }
 
+// errExpiryUndecided refuses an operation that has met an item which has expired if the wall clocks are right about an
+// outage, and must not be deleted if they are wrong.
+var errExpiryUndecided = &partition.LoadError{
+	Code: wire.Code_CODE_UNAVAILABLE,
+	Message: "an item has expired by the nodes' clocks, which expiry does not follow yet after an outage; " +
+		"if they are right, run `keelson cluster accept-time --settle`",
+}
+
+var errLifetimeStartUnknown = &partition.LoadError{
+	Code:    wire.Code_CODE_UNAVAILABLE,
+	Message: "a time to live cannot start until a majority of the nodes' clocks agree on the time",
+}
+
 // expiryCheck decides for one operation which items have expired. Every read, condition and increment uses it.
 type expiryCheck struct {
 	primary partition.Primary
@@ -38,7 +51,12 @@ func (c *expiryCheck) expireItemIfDue(item partition.ItemHeader) bool {
 	isCovered := c.primary.GetHorizon().CoversItem(item)
 	// A reader of committed state precedes the entries that are not applied.
 	if !item.IsDue(c.evaluationTime) && (!isCovered || c.readsCommitted) {
-		return false
+		// The lag is relative, because evaluationTime stands still during a wait.
+		if !item.IsDue(c.evaluationTime + c.primary.GetLatestExpiryTime() - c.primary.GetExpiryTime()) {
+			return false
+		}
+		c.hasExpiredItem, c.refusal = true, errExpiryUndecided
+		return true
 	}
 	c.hasExpiredItem = true
 	if isCovered {

@@ -48,6 +48,8 @@ func (r *ReadSet) CountReads() int { return len(r.ranges) }
 // IsStale reports whether a write has been evaluated for a key after a read of the set covered that key, or an item that
 // was read has expired by evaluationTime. The step's EvaluateChanges must get the same time.
 func (r *ReadSet) IsStale(primary partition.Primary, evaluationTime id.Time) bool {
+	// An item that may have expired in an outage counts too, and refuses the next run.
+	evaluationTime = max(evaluationTime, primary.GetLatestExpiryTime())
 	return r.isStale || r.firstExpiring.IsDue(evaluationTime) || primary.GetHorizon().CoversItem(r.firstExpiring)
 }
 

@@ -93,41 +93,45 @@ func EncodeExpireTime(item partition.ItemHeader) *timestamppb.Timestamp {
 }
 
 // computePutExpiry returns the expiry time of a validated put, or 0.
-func computePutExpiry(primary partition.Primary, put *keelsonv1.Put) id.Time {
+func (c *expiryCheck) computePutExpiry(put *keelsonv1.Put) id.Time {
 	switch {
 	case put.GetNeverExpires():
 		return 0
 	case put.GetExpireTime() != nil:
 		return decodeExpireTime(put.ExpireTime)
 	default:
-		return computeExpiry(primary, put.GetTtl())
+		return c.computeExpiry(put.GetTtl())
 	}
 }
 
 // computeExpiry returns the end of ttl, or of the table's default if that is nil, or 0.
-func computeExpiry(primary partition.Primary, ttl *durationpb.Duration) id.Time {
+func (c *expiryCheck) computeExpiry(ttl *durationpb.Duration) id.Time {
 	if ttl == nil {
-		if ttl = primary.GetTable().GetSettings().GetDefaultTtl(); ttl == nil {
+		if ttl = c.primary.GetTable().GetSettings().GetDefaultTtl(); ttl == nil {
 			return 0
 		}
 	}
-	return primary.GetLifetimeStart() + id.Time((ttl.AsDuration() + time.Microsecond - 1).Microseconds())
+	start := c.primary.GetLifetimeStart()
+	if start == 0 {
+		c.refusal = errLifetimeStartUnknown
+	}
+	return start + id.Time((ttl.AsDuration() + time.Microsecond - 1).Microseconds())
 }
 
 // computeCounterExpiry returns the expiry time after the last of mutations, which increments the item stored, or 0.
-func computeCounterExpiry(primary partition.Primary, stored partition.ItemHeader, mutations []*keelsonv1.Mutation) id.Time {
+func (c *expiryCheck) computeCounterExpiry(stored partition.ItemHeader, mutations []*keelsonv1.Mutation) id.Time {
 	sortKey := getSortKey(mutations[len(mutations)-1])
 	for _, mutation := range slices.Backward(mutations) {
 		switch ttl := mutation.GetIncrement().GetTtl(); {
 		case getSortKey(mutation) != sortKey:
 		case mutation.GetPut() != nil:
-			return computePutExpiry(primary, mutation.GetPut())
+			return c.computePutExpiry(mutation.GetPut())
 		case mutation.GetDelete() != nil || ttl != nil:
-			return computeExpiry(primary, ttl)
+			return c.computeExpiry(ttl)
 		}
 	}
 	if stored.Version == 0 {
-		return computeExpiry(primary, nil)
+		return c.computeExpiry(nil)
 	}
 	return stored.ExpireTime
 }

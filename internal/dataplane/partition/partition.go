@@ -5,6 +5,7 @@ package partition
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -89,9 +90,16 @@ type Primary interface {
 	GetPresentTime() id.Time
 	// GetTimeUncertainty returns by how much GetTime may turn out to be behind, or 0 if nothing suggests that it is.
 	GetTimeUncertainty() id.Time
+	// GetTimeGap tells what is known about the time that GetTime has missed in an outage.
+	GetTimeGap() clustertime.Gap
+	// GetStepTotal returns the sum of GetTime's steps forward that were no outage.
+	GetStepTotal() id.Time
 	// GetExpiryTime returns the time by which items expire: the earliest that may be the right one, or 0.
 	GetExpiryTime() id.Time
-	// GetLifetimeStart returns the time at which a new time to live starts: the latest that may be the right one.
+	// GetLatestExpiryTime exceeds GetExpiryTime after an outage. An item that is due between them may or may not have expired.
+	GetLatestExpiryTime() id.Time
+	// GetLifetimeStart returns the time at which a new time to live starts: the latest that may be the right one, or 0
+	// if that is unknown.
 	GetLifetimeStart() id.Time
 	// GetHorizon includes uncommitted entries. A Reader omits only the items that applied entries cover.
 	GetHorizon() Horizon

@@ -90,9 +90,31 @@ func advanceTime(latest *id.Time, now id.Time) id.Time {
 func (p *Primary) GetTimeUncertainty() id.Time {
 	h := p.host
 	if clock := h.environment.GetClusterClock(); clock != nil {
-		return clock.GetUncertainty(h.now, h.wallTime)
+		return clock.GetUncertainty()
 	}
-	return max(h.wallTime-p.GetTime(), 0) + clustertime.ConvertDuration(clustertime.MaxRestartGap)
+	return max(h.wallTime-p.GetTime(), 0) + clustertime.ConvertDuration(clustertime.MaxReadingAge)
+}
+
+// GetTimeGap implements partition.Primary. It is never GapUnknown while the partition may have to do without the
+// cluster's time, as with nodes of release 0.1.0, which report no clocks.
+func (p *Primary) GetTimeGap() clustertime.Gap {
+	clock := p.host.environment.GetClusterClock()
+	switch {
+	case clock == nil:
+		return clustertime.GapUnbounded
+	case p.GetClusterVersion() < id.ClusterVersion2:
+		return min(clock.GetGap(), clustertime.GapUnbounded)
+	default:
+		return clock.GetGap()
+	}
+}
+
+// GetStepTotal implements partition.Primary.
+func (p *Primary) GetStepTotal() id.Time {
+	if clock := p.host.environment.GetClusterClock(); clock != nil {
+		return clock.GetStepTotal()
+	}
+	return 0
 }
 
 // stampRecord sets record.ClusterTime. Checkpoints rewrite state records, so the WAL always retains a reading.

@@ -17,13 +17,20 @@ func (p *Primary) GetExpiryTime() id.Time {
 	return 0
 }
 
+// GetLatestExpiryTime implements partition.Primary.
+func (p *Primary) GetLatestExpiryTime() id.Time {
+	if clock := p.host.environment.GetClusterClock(); clock != nil {
+		return clock.GetLatestExpiryTime(p.host.now, p.host.wallTime)
+	}
+	return p.host.wallTime
+}
+
 // GetLifetimeStart implements partition.Primary.
 func (p *Primary) GetLifetimeStart() id.Time {
-	lag := p.GetTimeUncertainty()
 	if clock := p.host.environment.GetClusterClock(); clock != nil {
-		lag = max(lag, clock.GetUnsettledStepBack())
+		return clock.GetLifetimeStart(p.host.now, p.host.wallTime)
 	}
-	return p.GetTime() + lag
+	return 0
 }
 
 // GetHorizon implements partition.Primary.

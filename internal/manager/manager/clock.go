@@ -10,7 +10,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// timeCommitInterval adds to the gap of a cold start, so it is well below clustertime.MaxRestartGap.
+// timeCommitInterval adds to the gap of a cold start in an idle cluster.
 const timeCommitInterval = 10 * time.Second
 
 // committedTime is the latest cluster time in State.
@@ -44,7 +44,6 @@ type leaderClock struct {
 func (l *Leader) loadClock() {
 	l.state.AnchorClusterTime(l.now)
 	l.clock.Estimator = clustertime.NewEstimator(l.now, l.commands.leaderID, l.state.time.clock, l.findClockOrigin(), l.options.ClockStepDelay)
-	l.clock.SetNodeCount(len(l.state.nodes))
 }
 
 // findClockOrigin can change during a term, when a rebuilt manager learns the cluster version from a node.
@@ -66,35 +65,35 @@ func (l *Leader) addPendingReading(heartbeat *wire.Heartbeat, admission wire.Adm
 	}
 }
 
-// listClockSources returns the nodes over which the median is taken.
+// listClockSources returns the nodes over which the median is taken, including those that are down. A rebuilt manager
+// knows them only when its wait has ended, and knows a silent node only as a holder of replicas.
 func (l *Leader) listClockSources() []id.Node {
+	if l.isRebuildWaiting() {
+		return nil
+	}
 	sources := make([]id.Node, 0, len(l.nodes))
 	for _, n := range l.nodes {
-		if n.isRegistered() && !n.record.Down && !n.record.Removed {
+		if n.isRegistered() || !n.record.Removed && len(n.partitions) > 0 {
 			sources = append(sources, n.ID)
 		}
 	}
 	return sources
 }
 
-func (l *Leader) countRegisteredNodes() int {
-	nodeCount := 0
-	for _, n := range l.nodes {
-		if n.isRegistered() {
-			nodeCount++
-		}
+// addClockSample takes the clocks in an admitted heartbeat.
+func (l *Leader) addClockSample(n *node, heartbeat *wire.Heartbeat) {
+	if l.clock.AddSample(l.now, n.ID, heartbeat.Clock) {
+		l.updateClock()
 	}
-	return nodeCount
 }
 
 func (l *Leader) updateClock() {
-	l.clock.SetNodeCount(l.countRegisteredNodes())
 	l.clock.SetOrigin(l.findClockOrigin())
 	l.clock.UpdateClock(l.now, l.listClockSources(), len(l.tables) > 0)
 	l.commitTime()
 }
 
-// commitTime commits each accepted step at once, and otherwise the time at an interval.
+// commitTime commits each pending, accepted or settled step at once, and otherwise the time at an interval.
 func (l *Leader) commitTime() {
 	reading := l.clock.EncodeReading(l.now)
 	previous := l.clock.proposed
@@ -102,7 +101,7 @@ func (l *Leader) commitTime() {
 		return
 	}
 	isChanged := previous == nil || reading.Revision != previous.Revision || reading.HasGap != previous.HasGap ||
-		(reading.PresentTime == 0) != (previous.PresentTime == 0)
+		(reading.PendingStep == 0) != (previous.PendingStep == 0) || reading.SettleTime != previous.SettleTime
 	if !isChanged && l.now < l.clock.proposalTime+timeCommitInterval {
 		return
 	}
@@ -122,13 +121,28 @@ func convertTime(difference id.Time) time.Duration {
 // describeTime adds the cluster's time to the response to an admitted heartbeat.
 func (l *Leader) describeTime(heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
 	l.clock.DescribeTime(l.now, heartbeat.Clock, response)
+	response.ClusterTime = l.encodeCommittedReading()
 }
 
-func (l *Leader) handleAcceptTime(call *adminCall, _ *keelsonv1.AcceptTimeRequest) {
+// encodeCommittedReading returns the cluster's time for a node, or nil while a step or its settling is not committed.
+func (l *Leader) encodeCommittedReading() *wire.ClusterTime {
+	reading, committed := l.clock.EncodeReading(l.now), l.state.time.reading
+	if committed != nil && (reading.GetRevision() != committed.Revision || reading.GetSettleTime() != committed.SettleTime) {
+		return nil
+	}
+	return reading
+}
+
+func (l *Leader) handleAcceptTime(call *adminCall, request *keelsonv1.AcceptTimeRequest) {
+	l.updateClock()
 	step, succeeded := l.clock.AcceptStep(l.now, l.listClockSources())
 	if !succeeded {
-		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "a majority of the running nodes have not reported their clocks yet")
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "no majority of the registered nodes has reported clocks that agree within %v; "+
+			"start or remove the nodes that are down, and correct the wrong clocks", clustertime.StepThreshold)
 		return
+	}
+	if request.Settle {
+		l.clock.SettleSteps()
 	}
 	l.commitTime()
 	call.respondWithResult(&keelsonv1.AcceptTimeResponse{StepSeconds: convertTime(step).Seconds()})
@@ -139,6 +153,11 @@ func (l *Leader) describeClocks(problems *problem.List, status *keelsonv1.GetSta
 	reading := l.clock.EncodeReading(l.now)
 	status.ClusterTime = reading.GetTime()
 	status.UnsettledClockStepSeconds = convertTime(id.Time(reading.GetUnsettledStep())).Seconds()
+	if l.clock.HasUnmeasuredGap(l.now) && len(l.tables) > 0 {
+		problems.Addf(problem.Clock, "The length of the last outage is unknown, so writes with a time to live are refused, and "+
+			"workflows may wait. A majority of the registered nodes must run with correct clocks. Correct the clocks, and start "+
+			"or remove the nodes that are down.")
+	}
 	if step := convertTime(l.clock.GetPendingStep()); step != 0 {
 		status.PendingClockStepSeconds = step.Seconds()
 		direction := "ahead of"
@@ -146,12 +165,12 @@ func (l *Leader) describeClocks(problems *problem.List, status *keelsonv1.GetSta
 			direction = "behind"
 		}
 		users := "handlers and timers"
-		if reading.GetPresentTime() != 0 {
-			users = "the timers from before the outage"
+		if reading.GetPresentTime() > reading.GetTime() {
+			users = "expiry and the timers from before the outage"
 		}
 		problems.Addf(problem.Clock, "Most nodes' clocks are %v %s the cluster's time, which %s use. It steps to them in %v. "+
 			"If they are wrong, correct them first. If they are right, `keelson cluster accept-time` ends the wait.",
-			step.Abs().Round(time.Second), direction, users, max(l.clock.GetAcceptTime()-l.now, 0).Round(time.Second))
+			step.Abs().Round(time.Second), direction, users, l.clock.GetRemainingDelay().Round(time.Second))
 		return
 	}
 	var names []string

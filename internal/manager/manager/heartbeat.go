@@ -36,7 +36,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 	l.updateNode(n, heartbeat)
 	l.recordStoreListVersion(n, heartbeat.StoreListVersion)
 	l.answerRestart(n, heartbeat, response)
-	l.clock.AddSample(now, n.ID, heartbeat.Clock)
+	l.addClockSample(n, heartbeat)
 	l.updateQuarantinedStores(n, heartbeat)
 	l.describeProgress(n, heartbeat, response)
 	l.requestStoreEvidence(n)

@@ -85,7 +85,7 @@ func (l *Leader) sendBatch(batch *nodeBatch) {
 	for _, n := range batch.nodes {
 		for replicaCommands := range slices.Chunk(n.replicaCommands, maxCommandCount) {
 			l.output.SendCommands(n.ID, &wire.ReplicaCommands{
-				Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, ReplicaCommands: replicaCommands, ClusterTime: l.clock.EncodeReading(l.now),
+				Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, ReplicaCommands: replicaCommands, ClusterTime: l.encodeCommittedReading(),
 			})
 		}
 		n.replicaCommands = nil

@@ -46,6 +46,8 @@ type Identity struct {
 	ActiveAddress string
 	// StoredTime is the last reading of the cluster's time in the WAL, or nil.
 	StoredTime *wire.ClusterTime
+	// Boot measures the time since StoredTime, unless the machine has restarted.
+	Boot clustertime.Boot
 }
 
 // Health describes the node's disk.
@@ -144,7 +146,7 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 		managers:  managerList{addresses: identity.ManagerAddresses},
 		proxy:     leaderProxy{directUntil: now + proxyDelay},
 		heartbeat: heartbeatState{sendAt: now},
-		clock:     clustertime.NewFollower(now, identity.StoredTime),
+		clock:     clustertime.NewFollower(now, identity.Boot, identity.StoredTime),
 		admission: admission{isNew: identity.ClusterID == 0},
 		storeList: newStoreListState(&identity),
 		routing:   routingState{table: routing.New()},

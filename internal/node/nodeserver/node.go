@@ -24,6 +24,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/monotonic"
 	"github.com/dilworth-freight/keelson/internal/base/version"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	"github.com/dilworth-freight/keelson/internal/node/controlclient"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
@@ -156,6 +157,7 @@ func (n *node) recoverCore() error {
 		Identity: agent.Identity{
 			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
 			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses, AwaitsDownVoters: n.config.QuorumWait > 0,
+			Boot: clustertime.Boot{ID: monotonic.ReadBootID(), Offset: n.coreClock.GetOrigin()},
 		},
 		ShardCount: n.getShardCount(), Driver: coreDriver{n}, Directory: directory, Logger: n.logger,
 		Limits: limits, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

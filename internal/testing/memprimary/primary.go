@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/testing/memhost"
@@ -21,6 +22,8 @@ type Primary struct {
 	Time, TimeStep, TimeUncertainty id.Time
 	// UnacceptedGap is the present time minus Time.
 	UnacceptedGap id.Time
+	TimeGap       clustertime.Gap
+	StepTotal     id.Time
 	// Capacity is the result of CheckCapacity.
 	Capacity wire.Code
 	// ClusterVersion is the result of GetClusterVersion. 0 selects the newest.
@@ -93,6 +96,7 @@ func (p *Primary) Stop(keepUncommitted bool) *Primary {
 		p.host.DiscardUnsyncedRecords()
 	}
 	next := &Primary{Time: p.Time, TimeStep: p.TimeStep, UnacceptedGap: p.UnacceptedGap, ClusterVersion: p.ClusterVersion, disk: p.disk}
+	next.TimeGap, next.StepTotal = p.TimeGap, p.StepTotal
 	next.startTerm(number + 1)
 	return next
 }
@@ -134,8 +138,22 @@ func (p *Primary) GetPresentTime() id.Time { return p.Time + p.UnacceptedGap }
 // GetExpiryTime implements partition.Primary.
 func (p *Primary) GetExpiryTime() id.Time { return p.Time }
 
+// GetLatestExpiryTime implements partition.Primary.
+func (p *Primary) GetLatestExpiryTime() id.Time { return p.GetPresentTime() }
+
+// GetTimeGap implements partition.Primary.
+func (p *Primary) GetTimeGap() clustertime.Gap { return p.TimeGap }
+
+// GetStepTotal implements partition.Primary.
+func (p *Primary) GetStepTotal() id.Time { return p.StepTotal }
+
 // GetLifetimeStart implements partition.Primary.
-func (p *Primary) GetLifetimeStart() id.Time { return p.Time + p.GetTimeUncertainty() }
+func (p *Primary) GetLifetimeStart() id.Time {
+	if p.TimeGap > clustertime.GapMeasured {
+		return 0
+	}
+	return p.Time + p.GetTimeUncertainty()
+}
 
 // CheckCapacity implements partition.Primary.
 func (p *Primary) CheckCapacity() (wire.Code, string) { return p.Capacity, "" }

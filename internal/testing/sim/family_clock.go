@@ -34,8 +34,8 @@ const (
 	longOutage      = 25 * time.Hour
 	// requestRetention is the promised life of a request ID.
 	requestRetention = 24 * time.Hour
-	// canaryTolerance allows for the downtime that each cold start takes from the wall clocks.
-	canaryTolerance = 10 * time.Minute
+	// canaryTolerance allows for wrong clocks within clustertime.StepThreshold, first behind and then ahead.
+	canaryTolerance = 2 * clustertime.StepThreshold
 )
 
 type clockFaults struct {
@@ -43,6 +43,10 @@ type clockFaults struct {
 	shortStepDelay time.Duration
 	// hasWrongClock is true once any node's clock has been wrong.
 	hasWrongClock bool
+	// hasWrongFirstClock is true if that was before the creation of the first table.
+	hasWrongFirstClock bool
+	// wrongNodes holds the nodes whose clocks have been wrong.
+	wrongNodes map[*machine]bool
 	// mayFollowWrongClock is true once the manager was entitled to accept a wrong time.
 	mayFollowWrongClock bool
 	// canaryTimes holds the true time at which each canary was requested.
@@ -71,6 +75,7 @@ func (w *world) getClockStepDelay() time.Duration {
 
 func setUpClock(w *world) {
 	c := getState[clockFaults](w)
+	c.wrongNodes = map[*machine]bool{}
 	c.requestTimes = map[string]id.Time{}
 	c.entries = map[entryName]entryTimes{}
 	w.hooks.onRecord.subscribe(func(event recordEvent) { c.checkRecord(w, event) })
@@ -94,11 +99,18 @@ func setClocks(w *world, machines []*machine, offset time.Duration) {
 		w.writeTrace("the clock of %s is off by %v", stepped.name, offset)
 		stepped.wallOffset = clustertime.ConvertDuration(offset)
 		if _, isNode := stepped.program.(*node); isNode && offset != 0 {
-			c.hasWrongClock = true
+			c.hasWrongClock, c.wrongNodes[stepped] = true, true
 			// A cluster without tables follows a step at once.
-			c.mayFollowWrongClock = c.mayFollowWrongClock || w.getClockStepDelay() != 0 || !w.oracle.isTableFinalized()
+			c.hasWrongFirstClock = c.hasWrongFirstClock || !w.oracle.isTableFinalized()
+			c.mayFollowWrongClock = c.mayFollowWrongClock || c.hasWrongFirstClock ||
+				w.getClockStepDelay() != 0 && !c.hasCorrectMajority()
 		}
 	}
+}
+
+// hasCorrectMajority reports whether wrong clocks cannot have been a majority, whichever nodes were registered.
+func (c *clockFaults) hasCorrectMajority() bool {
+	return len(c.wrongNodes) <= 1 && !c.hasWrongFirstClock
 }
 
 func drawClockOffset(w *world) time.Duration {
@@ -190,14 +202,16 @@ func (c *clockFaults) checkTask(w *world, task *keelsonv1.Task) {
 	}
 }
 
-// checkStatus requires that pauses, delays and short restarts never look like a step.
+// checkStatus requires that pauses, delays and restarts of processes never look like a step. A power loss is a step forward.
 func (c *clockFaults) checkStatus(w *world, status *keelsonv1.GetStatusResponse) {
 	if status.PendingClockStepSeconds == 0 {
 		return
 	}
 	w.counters["path: clock step pending"]++
-	// A manager that was down for this long, or that has lost its state, may see a long gap.
-	if !c.hasWrongClock && w.outageDuration == 0 && w.now < clustertime.MaxRestartGap {
+	hasLostPower := slices.ContainsFunc(w.nodes, func(n *node) bool { return n.powerLossCount > 0 })
+	lag := convertTime(w.getTrueTime()-id.Time(status.ClusterTime)) + expiryTolerance
+	isDowntime := (hasLostPower || w.outageDuration > 0) && 0 < status.PendingClockStepSeconds && status.PendingClockStepSeconds <= lag.Seconds()
+	if !c.hasWrongClock && !isDowntime {
 		w.reportViolation("false step: every clock is right, but the status has a pending step of %v s", status.PendingClockStepSeconds)
 	}
 }

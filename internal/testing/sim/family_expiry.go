@@ -15,7 +15,7 @@ import (
 )
 
 // The expiry family writes items with a time to live, and purges keys (family_purge.go). It checks against the true time
-// that no item expires early, and that neither an item that a read has missed nor an older value returns.
+// that no item expires early or late, and that neither an item that a read has missed nor an older value returns.
 var _ = registerFamily(family{name: "expiry", setUp: setUpExpiry, faults: []fault{{"key purged", 1, injectPurge}}})
 
 // expiryTolerance applies while every clock is right.
@@ -72,7 +72,7 @@ func (e *expiryState) runLoad(w *world) {
 func (e *expiryState) startPut(w *world, partitionKey, sortKey string, ttl time.Duration, done func(succeeded bool)) {
 	access := itemAccess{partitionKey: partitionKey, sortKey: sortKey, isPut: true, start: w.now}
 	access.trueTime = w.getTrueTime() + clustertime.ConvertDuration(ttl)
-	put := &keelsonv1.Put{SortKey: sortKey, Value: fmt.Append(nil, w.now), Ttl: durationpb.New(ttl)}
+	put := &keelsonv1.Put{SortKey: sortKey, Value: fmt.Append(nil, ttl), Ttl: durationpb.New(ttl)}
 	write := &keelsonv1.WriteRequest{PartitionKey: partitionKey, Mutations: []*keelsonv1.Mutation{{Operation: &keelsonv1.Mutation_Put{Put: put}}}}
 	w.callKey(partitionKey, &wire.Request{Write: write}, func(response *wire.Response, isUncertain bool) {
 		if access.end, access.version = w.now, response.GetWrite().GetVersion(); access.version != 0 || isUncertain {
@@ -85,6 +85,7 @@ func (e *expiryState) startPut(w *world, partitionKey, sortKey string, ttl time.
 // startRead gets one sort key, or scans all.
 func (e *expiryState) startRead(w *world, partitionKey string, sortKeys []string, done func(succeeded bool)) {
 	request, start := &wire.Request{Scan: &keelsonv1.ScanRequest{PartitionKey: partitionKey}}, w.now
+	trueStart := w.getTrueTime()
 	if len(sortKeys) == 1 {
 		request = &wire.Request{Get: &keelsonv1.GetRequest{PartitionKey: partitionKey, SortKey: sortKeys[0]}}
 	}
@@ -96,6 +97,9 @@ func (e *expiryState) startRead(w *world, partitionKey string, sortKeys []string
 		versions := map[string]uint64{}
 		for _, item := range append(response.Scan.GetItems(), response.Get.GetItem()) {
 			versions[item.GetSortKey()] = item.GetVersion()
+			if item != nil {
+				checkExpireTime(w, item, trueStart)
+			}
 		}
 		for _, sortKey := range sortKeys {
 			e.accesses = append(e.accesses, itemAccess{
@@ -104,6 +108,19 @@ func (e *expiryState) startRead(w *world, partitionKey string, sortKeys []string
 		}
 		done(true)
 	})
+}
+
+// checkExpireTime checks an item that a read has returned. Its value is its time to live.
+func checkExpireTime(w *world, item *keelsonv1.Item, readStart id.Time) {
+	clocks, expireTime := getState[clockFaults](w), id.Time(item.ExpireTime.AsTime().UnixMicro())
+	if lateness := convertTime(readStart - expireTime); lateness > clustertime.StepThreshold && !clocks.hasWrongClock {
+		w.reportViolation("item expired late: a read has returned {%v} %v after its expiry time", item, lateness)
+	}
+	ttl, err := time.ParseDuration(string(item.Value))
+	excess := convertTime(expireTime-w.getTrueTime()) - ttl
+	if err != nil || excess > expiryTolerance && !clocks.hasWrongClock || excess > canaryTolerance && clocks.hasCorrectMajority() {
+		w.reportViolation("time to live extended: {%v} has gained at least %v", item, excess)
+	}
 }
 
 func isSuccess(response *wire.Response) bool {

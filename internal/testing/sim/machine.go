@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 )
 
 const (
@@ -37,8 +38,9 @@ type machine struct {
 	// isSilent means that a machine which is down does not refuse connections.
 	isSilent bool
 	// isHeldDown prevents a restart.
-	isHeldDown bool
-	wallOffset id.Time
+	isHeldDown     bool
+	wallOffset     id.Time
+	powerLossCount uint64
 }
 
 func (w *world) addMachine(name string, software program) *machine {
@@ -54,6 +56,11 @@ func (w *world) listServers() []*machine {
 
 func (m *machine) getWallTime() id.Time {
 	return m.world.getTrueTime() + m.wallOffset
+}
+
+// getBoot returns the monotonic clock that the machine's processes share until it loses power.
+func (m *machine) getBoot() clustertime.Boot {
+	return clustertime.Boot{ID: (m.powerLossCount+1)*maxMachineCount + uint64(m.index), Offset: m.process.origin}
 }
 
 // isRunning reports whether the machine has a process that handles events.
@@ -77,6 +84,9 @@ func (m *machine) stopProcess(losesPower bool) {
 	wasUp := m.process != nil
 	m.process = nil
 	m.isSilent = losesPower
+	if losesPower {
+		m.powerLossCount++
+	}
 	m.program.handleStop(losesPower)
 	for _, peer := range w.machines {
 		if wasUp && !losesPower && peer != m {

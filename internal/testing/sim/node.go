@@ -74,6 +74,7 @@ func (n *node) startProcess(*process) {
 	n.core = nodecore.New(nodecore.Config{
 		Identity: agent.Identity{
 			Name: n.name, Rack: n.rack, Address: n.getAddress(), HTTPAddress: n.name + ":2", ManagerAddresses: w.listManagerAddresses(),
+			Boot: n.getBoot(),
 		},
 		Limits: nodecore.Limits{
 			CheckpointBytes: w.checkpointBytes, RetentionBytes: w.retentionBytes, BatchBytes: segmentSize / 4, BacklogBytes: maxBacklogBytes,

@@ -45,6 +45,25 @@ func (s *script) restartServers(whileDown func()) {
 	s.commitWrite()
 }
 
+// rebootServers is restartServers with a loss of the machines' monotonic clocks.
+func (s *script) rebootServers(whileDown func()) {
+	for _, server := range s.listServers() {
+		server.stopProcess(true)
+	}
+	s.restartServers(whileDown)
+}
+
+// requireReadSuccess reads an item of putExpiring once.
+func (s *script) requireReadSuccess(sortKey string, expected bool) {
+	isDone := false
+	getState[expiryState](s.world).startRead(s.world, "expiring", []string{sortKey}, func(succeeded bool) {
+		if isDone = true; succeeded != expected {
+			s.reportViolation("wrong expiry: the success of a read of %q is %v, expected %v", sortKey, succeeded, expected)
+		}
+	})
+	s.waitUntil("a read ends", func() bool { return isDone })
+}
+
 func (s *script) acceptTime() {
 	s.repeatUntil("the time is accepted", func() { s.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{}, nil) },
 		func() bool { return s.counters["admin: AcceptTime"] > 0 })
@@ -229,12 +248,86 @@ func TestRestoreRepeatsStoredKeysAndReusesNone(t *testing.T) {
 	}
 }
 
-// Idle nodes append nothing, so the time in their WALs is older than MaxRestartGap.
+// Idle nodes append nothing, so the time in their WALs is old.
 func TestCommittedTimeCoversIdleNodes(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.runFor(2 * time.Minute)
-		s.restartServers(func() {})
+		s.rebootServers(func() {})
 		s.runFor(3 * time.Second)
+		if gap := convertTime(s.primary.core.GetClusterClock().GetUnacceptedGap()); gap > 15*time.Second {
+			s.reportViolation("wrong time: a reboot without downtime has left a gap of %v", gap)
+		}
+	})
+}
+
+func TestColdStartWithClocksSlightlyAheadExpiresNothing(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		for _, restart := range []func(whileDown func()){s.restartServers, s.rebootServers} {
+			s.putExpiring("a", 40*time.Second)
+			restart(func() { setClocks(s.world, s.listServers(), 50*time.Second) })
+			s.runFor(2 * time.Second)
+			s.requireReadSuccess("a", false)
+			setClocks(s.world, s.listServers(), 0)
+			s.requireExpired("a", false)
+		}
+	})
+}
+
+func TestItemThatExpiredInOutageIsNeverRead(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.putExpiring("expired", canaryDelay)
+		s.putExpiring("live", 2*longOutage)
+		s.rebootServers(func() { s.outageDuration += longOutage })
+		for range 2 {
+			s.requireReadSuccess("expired", false)
+			s.requireReadSuccess("live", true)
+			s.acceptTime()
+		}
+		s.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{Settle: true}, nil)
+		s.requireExpired("expired", true)
+		s.requireExpired("live", false)
+	})
+}
+
+func TestAcceptedStepOfRunningClocksShortensNoDelay(t *testing.T) {
+	runScriptWith(t, 3, addWorker, func(s *script) {
+		s.runFor(3 * time.Second)
+		s.sendCanaries()
+		setClocks(s.world, s.listServers(), longOutage)
+		s.runFor(3 * time.Second)
+		s.acceptTime()
+		s.waitPastQueuePoll()
+	})
+}
+
+func TestOutageThatAllClocksMissedShortensNoLaterDelay(t *testing.T) {
+	runScriptWith(t, 3, addWorker, func(s *script) {
+		s.rebootServers(func() {
+			s.outageDuration += longOutage
+			setClocks(s.world, s.listServers(), -longOutage)
+		})
+		s.runFor(3 * time.Second)
+		s.sendCanaries()
+		setClocks(s.world, s.listServers(), 0)
+		s.runFor(3 * time.Second)
+		s.acceptTime()
+		s.waitPastQueuePoll()
 		s.requireTrueTime()
+	})
+}
+
+func TestClockAloneWithManagerFiresNoTimer(t *testing.T) {
+	runScriptWith(t, 3, addWorker, func(s *script) {
+		getState[clockFaults](s.world).shortStepDelay = time.Second
+		s.restartServers(func() {})
+		s.sendCanaries()
+		wrong, leader := s.primary.machine, s.managers[0].machine
+		setClocks(s.world, []*machine{wrong}, longOutage)
+		isSeparated := func(m *machine) bool { return m == wrong || m == leader }
+		s.dropMessages(func(from, to *machine, _ any) bool { return isSeparated(from) != isSeparated(to) })
+		s.waitPastQueuePoll()
+		s.requireTrueTime()
+		s.dropMessages()
+		s.waitPastQueuePoll()
 	})
 }

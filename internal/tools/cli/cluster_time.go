@@ -16,12 +16,18 @@ func newAcceptTimeCommand(connection *connectionFlags) *cobra.Command {
 		Example: "  keelson cluster accept-time",
 		Args:    requireArguments,
 	}
+	request := &keelsonv1.AcceptTimeRequest{}
+	command.Flags().BoolVar(&request.Settle, "settle", false, "also expire items by that time now, instead of in an hour")
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
-		if err := confirm("Timers that are due by the nodes' clocks fire at once. `keelson status` shows the size of the step."); err != nil {
+		effect := "Timers that are due by the nodes' clocks fire at once."
+		if request.Settle {
+			effect += " Items and workflows that have expired by those clocks are deleted for good."
+		}
+		if err := confirm(effect + " `keelson status` shows the size of the step."); err != nil {
 			return err
 		}
-		response, err := invokeMethod(s, s.admin.AcceptTime, &keelsonv1.AcceptTimeRequest{})
+		response, err := invokeMethod(s, s.admin.AcceptTime, request)
 		if err != nil {
 			return err
 		}

@@ -94,7 +94,8 @@ func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.Lis
 		rows = append(rows, []any{"Manager rebuild", fmt.Sprintf("%d partitions left", status.PartitionsRebuilding)})
 	}
 	if status.UnsettledClockStepSeconds >= 1 {
-		rows = append(rows, []any{"Expiry", formatSeconds(status.UnsettledClockStepSeconds) + " late, until an hour after the step of the cluster's time"})
+		rows = append(rows, []any{"Expiry", formatSeconds(status.UnsettledClockStepSeconds) +
+			" late, until an hour after the step of the cluster's time or `keelson cluster accept-time --settle`"})
 	}
 	return append(rows, warnings...)
 }

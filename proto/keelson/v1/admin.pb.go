@@ -2003,7 +2003,9 @@ func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 }
 
 type AcceptTimeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Expiry follows the accepted time at once, instead of an hour later. If the clocks are ahead, items are deleted early.
+	Settle        bool `protobuf:"varint,1,opt,name=settle,proto3" json:"settle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2036,6 +2038,13 @@ func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AcceptTimeRequest.ProtoReflect.Descriptor instead.
 func (*AcceptTimeRequest) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *AcceptTimeRequest) GetSettle() bool {
+	if x != nil {
+		return x.Settle
+	}
+	return false
 }
 
 type AcceptTimeResponse struct {
@@ -4649,8 +4658,9 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +
-	"\x12RemoveNodeResponse\"\x13\n" +
-	"\x11AcceptTimeRequest\"7\n" +
+	"\x12RemoveNodeResponse\"+\n" +
+	"\x11AcceptTimeRequest\x12\x16\n" +
+	"\x06settle\x18\x01 \x01(\bR\x06settle\"7\n" +
 	"\x12AcceptTimeResponse\x12!\n" +
 	"\fstep_seconds\x18\x01 \x01(\x01R\vstepSeconds\"\x18\n" +
 	"\x16FinalizeUpgradeRequest\"B\n" +

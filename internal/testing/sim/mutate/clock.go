@@ -3,18 +3,19 @@ package main
 const (
 	estimatorPath = "cluster/clustertime/estimator.go"
 	followerPath  = "cluster/clustertime/follower.go"
+	samplePath    = "cluster/clustertime/sample.go"
 	timeStepPath  = "dataplane/activation/timestep.go"
 )
 
 var _ = registerMutants([]mutant{
 	{name: "step-accepted-at-once", test: "TestStepOfAllClocksFiresNoTimer", edits: []edit{
-		{estimatorPath, "now-e.pending.startTime >= e.stepDelay", "true"},
+		{estimatorPath, "clock.pendingDuration >= e.stepDelay", "true"},
 	}},
 	{name: "long-gap-accepted-at-once", test: "TestColdStartWithClocksAheadFiresNoTimer", edits: []edit{
-		{estimatorPath, "clock.hasGap && median.lower <= e.resumedOffset+ConvertDuration(MaxRestartGap)", "clock.hasGap"},
+		{estimatorPath, "median.lower <= e.maxGapOffset", "true"},
 	}},
 	{name: "short-gap-is-step", test: "TestShortRestartLosesNoTime", edits: []edit{
-		{estimatorPath, "e.resumedOffset+ConvertDuration(MaxRestartGap)", "e.resumedOffset"},
+		{"cluster/clustertime/boot.go", "b.ID == 0", "true"},
 	}},
 	{name: "time-not-stored-on-nodes", test: "TestColdRebuildResumesStoredTime", edits: []edit{
 		{"node/nodecore/clock.go", "c.stored = record.ClusterTime", "c.stored = nil"},
@@ -26,37 +27,49 @@ var _ = registerMutants([]mutant{
 		{estimatorPath, "max(added.lower, wallTime-id.Time(report.LeaderClock.MonotonicTime))", "added.lower"},
 	}},
 	{name: "sample-for-earlier-leader", test: "TestHeartbeatFromBeforeColdStartHidesNoDowntime", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "if report.LeaderClock.GetLeaderId() == e.leaderID {", "if added.upper = added.lower; false {"},
+		{estimatorPath, "report.LeaderClock.GetLeaderId() == e.leaderID", "report.LeaderClock != nil"},
 	}},
 	{name: "delayed-response-is-exact", test: "TestDelayedMessagesMoveNoClock", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, "next.offset+ConvertDuration(roundTrip)", "next.offset"},
+		{followerPath, "next.offset+delay", "next.offset"},
 	}},
 	{name: "reading-from-before-step", test: "TestReadingFromBeforeStepIsIgnored", testPackage: "cluster/clustertime", edits: []edit{
 		{followerPath, "case next.revision == f.clock.revision:", "default:"},
 	}},
 	{name: "minority-of-clocks", test: "TestMinorityOfClocksHasNoEffect", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "lower: lowers[len(lowers)-majority], upper: uppers[majority-1]", "lower: highest, upper: uppers[len(uppers)-1]"},
+		{samplePath, "lower: lowers[len(lowers)-majority], upper: uppers[majority-1]", "lower: slices.Max(lowers), upper: uppers[len(uppers)-1]"},
 	}},
 	{name: "running-nodes-confirm-time", test: "TestMinorityOfNodesDoesNotConfirmTime", testPackage: "cluster/clustertime", edits: []edit{
-		{"cluster/clustertime/confirmation.go", "max(e.nodeCount, runningCount)/2", "runningCount/2"},
+		{samplePath, "nodeCount/2", "len(samples)/2"},
 	}},
-	{name: "suspected-lag-waits-for-tick", test: "TestReadingCarriesSuspectedLagOfLatestSample", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "e.raiseSuspectedLag(added.lower)", ""},
+	{name: "reading-omits-dispute", test: "TestReadingCarriesDisputeOfLatestSample", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, " || next.isGapDisputed", " && true"},
 	}},
-	{name: "reading-omits-suspected-lag", test: "TestReadingCarriesSuspectedLagOfLatestSample", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, "raised.suspectedLag = max(raised.suspectedLag, next.suspectedLag)", ""},
+	{name: "unbounded-samples-settle-step", test: "TestLeaderChangeSettlesNoCorrectedStep", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "isConfirmed := median.isNarrow() && ", "isConfirmed := "},
 	}},
-	{name: "correction-accepts-pending-step", test: "TestCorrectionOfFirstMedianAcceptsNoPendingStep", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "for the step delay.\n\t\te.pending = nil", "for the step delay."},
+	{name: "down-nodes-have-no-vote", test: "TestClockAloneWithManagerFiresNoTimer", edits: []edit{
+		{"manager/manager/clock.go", "n.isRegistered() || !n.record.Removed && len(n.partitions) > 0", "n.isRegistered() && !n.record.Down"},
 	}},
-	{name: "leader-change-is-cold-start", test: "TestNewLeaderContinuesRunningClocks", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "e.noteRunningClock(now)\n", ""},
+	{name: "cold-start-gains-minute", test: "TestColdStartWithClocksSlightlyAheadExpiresNothing", edits: []edit{
+		{estimatorPath, "median.lower <= e.maxGapOffset", "median.lower <= e.maxGapOffset+ConvertDuration(time.Minute)"},
+	}},
+	{name: "undecided-item-is-read", test: "TestItemThatExpiredInOutageIsNeverRead", edits: []edit{
+		{"dataplane/kv/expiry_check.go", " + c.primary.GetLatestExpiryTime() - c.primary.GetExpiryTime()", ""},
+	}},
+	{name: "step-counts-for-delay", test: "TestAcceptedStepOfRunningClocksShortensNoDelay", edits: []edit{
+		{estimatorPath, "clock.stepTotal += max(step, 0)", ""},
+	}},
+	{name: "missed-outage-counts-for-delay", test: "TestOutageThatAllClocksMissedShortensNoLaterDelay", edits: []edit{
+		{timeStepPath, "timer.TimeWithoutSteps != 0 && total != 0", "false"},
+	}},
+	{name: "leader-change-is-cold-start", test: "TestNewLeaderTakesNoStepOfRunningClocksForPresentTime", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "return s.isRunning", "return false"},
 	}},
 	{name: "delayed-report-closes-gap", test: "TestHeartbeatFromBeforeColdStartHidesNoDowntime", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "now-e.runningSince >= sampleLifetime", "true"},
+		{estimatorPath, "isFromThisTerm && reported.gap", "reported.gap"},
 	}},
 	{name: "rebuild-trusts-empty-nodes", test: "TestRebuiltManagerWaitsForStoredTime", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "if e.mayStartFromWallClocks(now, hasTables) {", "if true {"},
+		{estimatorPath, "!e.mayStartFromWallClocks(now, hasTables)", "false"},
 	}},
 	{name: "pending-node-drops-stored-time", test: "TestStoredTimeIsDroppedOnlyUnderReleasedManager", testPackage: "cluster/clustertime", edits: []edit{
 		{followerPath, "response.Admission != wire.Admission_ADMISSION_ADMITTED || ", ""},
@@ -77,13 +90,13 @@ var _ = registerMutants([]mutant{
 		{"dataplane/kv/session_clock.go", "min(c.pendingOffset, offset)", "offset"},
 	}},
 	{name: "timer-not-postponed", test: "TestAcceptedGapFiresNoLaterTimer", edits: []edit{
-		{timeStepPath, "if timer.LatestTime == 0 {\n\t\treturn 0", "if true {\n\t\treturn 0"},
+		{timeStepPath, "latest := id.Time(timer.LatestTime)", "latest := id.Time(0)"},
 	}},
 	{name: "date-not-stored", test: "TestAcceptedGapFiresOnlyEarlierTimer", testPackage: "dataplane/activation", edits: []edit{
 		{timeStepPath, "if id.Time(timer.Time) != date {", "if false {"},
 	}},
 	{name: "present-time-waits-for-tick", test: "TestPresentTimeIsMedianFromSecondHeartbeatUntilAcceptance", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "if !isKnown {", "if !isKnown && false {"},
+		{estimatorPath, "return !isKnown ||", "return isKnown &&"},
 	}},
 	{name: "time-offset-not-stored", test: "TestStepBackKeepsDelaysAndDates", testPackage: "dataplane/activation", edits: []edit{
 		{timeStepPath, "if !primary.sweep.isRunning {", "if false {"},

@@ -19,7 +19,7 @@ var _ = registerMutants([]mutant{
 		"cluster/clustertime/settling.go", " - max(c.unsettledStep, 0)", "",
 	}}},
 	{name: "lifetime-starts-at-wrong-time", test: "TestAcceptedWrongTimeExpiresNothing", edits: []edit{{
-		"dataplane/replica/expiry.go", "return p.GetTime() + lag", "return p.GetTime()",
+		"cluster/clustertime/settling.go", "max(start, c.GetTime(now)-c.unsettledStep)", "start",
 	}}},
 	{
 		name: "horizon-ignores-versions", testPackage: "dataplane/kv", test: "TestWrongTimeDeletesNothingThatIsWrittenAfterItsCorrection",

@@ -16,7 +16,7 @@ var _ = registerMutants([]mutant{
 		"manager/manager/doubt.go", "max(n.observationTime, l.verdictTimes[n.ID])", "n.observationTime",
 	}}},
 	{name: "delayed-samples-accept-time", testPackage: "cluster/clustertime", test: "TestDelayedSamplesAcceptNoTime", edits: []edit{{
-		"cluster/clustertime/estimator.go", "if !found || median.upper-median.lower > ConvertDuration(StepThreshold) {", "if !found {",
+		"cluster/clustertime/estimator.go", "if !found || !median.isNarrow() {", "if !found {",
 	}}},
 	{name: "lagging-follower-is-caught-up", testPackage: "dataplane/replica", test: "TestFollowerWithoutEntriesOfEarlierTermIsNotCaughtUp", edits: []edit{{
 		"dataplane/replica/follower.go", " && f.match >= p.changeIndex &&", " &&",

@@ -30,13 +30,28 @@ type ClusterTime struct {
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The time resumed from a stored or delayed value, and the time since that value is not accounted for yet.
 	HasGap bool `protobuf:"varint,3,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
-	// The microseconds by which some wall clocks are ahead, while the manager has neither accepted nor ruled that out.
+	// pending_step if that is positive. Releases 0.2.0 and 0.3.0 have only this field.
 	SuspectedLag int64 `protobuf:"varint,4,opt,name=suspected_lag,json=suspectedLag,proto3" json:"suspected_lag,omitempty"`
-	// The median of the wall clocks while a long gap waits for its acceptance, and otherwise 0. Handlers see this time.
+	// The time that handlers see during a gap: time plus a pending step forward. 0 while nothing is known about the gap.
 	PresentTime int64 `protobuf:"fixed64,5,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
 	// The sum of the steps, in microseconds, that expiry does not follow yet. The manager resets it from settle_time on.
 	UnsettledStep int64 `protobuf:"zigzag64,6,opt,name=unsettled_step,json=unsettledStep,proto3" json:"unsettled_step,omitempty"`
 	SettleTime    int64 `protobuf:"fixed64,7,opt,name=settle_time,json=settleTime,proto3" json:"settle_time,omitempty"`
+	// unsettled_step includes a step that closed a gap.
+	HasUnsettledOutage bool `protobuf:"varint,8,opt,name=has_unsettled_outage,json=hasUnsettledOutage,proto3" json:"has_unsettled_outage,omitempty"`
+	// present_time is at most 1 s behind, according to a majority of the wall clocks or to a machine's monotonic clock.
+	IsGapMeasured bool `protobuf:"varint,9,opt,name=is_gap_measured,json=isGapMeasured,proto3" json:"is_gap_measured,omitempty"`
+	// The median of the wall clocks minus time, in microseconds, while that waits for its acceptance.
+	PendingStep int64 `protobuf:"zigzag64,10,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
+	// The nanoseconds for which a majority of the nodes has confirmed pending_step, under any leader.
+	PendingDuration int64 `protobuf:"varint,11,opt,name=pending_duration,json=pendingDuration,proto3" json:"pending_duration,omitempty"`
+	// The sum of the steps forward that were no outage, in microseconds.
+	StepTotal int64 `protobuf:"varint,12,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
+	// No majority agrees on the gap, and some wall clock contradicts present_time.
+	IsGapDisputed bool `protobuf:"varint,13,opt,name=is_gap_disputed,json=isGapDisputed,proto3" json:"is_gap_disputed,omitempty"`
+	// In a node's reading, the ID of its machine's monotonic clock or 0, and the nanoseconds on that clock.
+	BootId        uint64 `protobuf:"fixed64,14,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	BootTime      int64  `protobuf:"varint,15,opt,name=boot_time,json=bootTime,proto3" json:"boot_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +131,62 @@ func (x *ClusterTime) GetUnsettledStep() int64 {
 func (x *ClusterTime) GetSettleTime() int64 {
 	if x != nil {
 		return x.SettleTime
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetHasUnsettledOutage() bool {
+	if x != nil {
+		return x.HasUnsettledOutage
+	}
+	return false
+}
+
+func (x *ClusterTime) GetIsGapMeasured() bool {
+	if x != nil {
+		return x.IsGapMeasured
+	}
+	return false
+}
+
+func (x *ClusterTime) GetPendingStep() int64 {
+	if x != nil {
+		return x.PendingStep
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetPendingDuration() int64 {
+	if x != nil {
+		return x.PendingDuration
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetStepTotal() int64 {
+	if x != nil {
+		return x.StepTotal
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetIsGapDisputed() bool {
+	if x != nil {
+		return x.IsGapDisputed
+	}
+	return false
+}
+
+func (x *ClusterTime) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetBootTime() int64 {
+	if x != nil {
+		return x.BootTime
 	}
 	return 0
 }
@@ -253,7 +324,7 @@ var File_keelson_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\xe6\x01\n" +
+	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\x8b\x04\n" +
 	"\vClusterTime\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
@@ -262,7 +333,17 @@ const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\fpresent_time\x18\x05 \x01(\x10R\vpresentTime\x12%\n" +
 	"\x0eunsettled_step\x18\x06 \x01(\x12R\runsettledStep\x12\x1f\n" +
 	"\vsettle_time\x18\a \x01(\x10R\n" +
-	"settleTime\"\xd3\x01\n" +
+	"settleTime\x120\n" +
+	"\x14has_unsettled_outage\x18\b \x01(\bR\x12hasUnsettledOutage\x12&\n" +
+	"\x0fis_gap_measured\x18\t \x01(\bR\risGapMeasured\x12!\n" +
+	"\fpending_step\x18\n" +
+	" \x01(\x12R\vpendingStep\x12)\n" +
+	"\x10pending_duration\x18\v \x01(\x03R\x0fpendingDuration\x12\x1d\n" +
+	"\n" +
+	"step_total\x18\f \x01(\x03R\tstepTotal\x12&\n" +
+	"\x0fis_gap_disputed\x18\r \x01(\bR\risGapDisputed\x12\x17\n" +
+	"\aboot_id\x18\x0e \x01(\x06R\x06bootId\x12\x1b\n" +
+	"\tboot_time\x18\x0f \x01(\x03R\bbootTime\"\xd3\x01\n" +
 	"\vClockSample\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x10R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x12?\n" +

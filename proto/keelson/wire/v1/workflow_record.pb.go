@@ -194,8 +194,11 @@ type StoredMessage struct {
 	Relative bool `protobuf:"varint,11,opt,name=relative,proto3" json:"relative,omitempty"`
 	// The configuration number of the step that sent a message to another workflow. 0 at cluster version 1.
 	ConfigurationNumber uint64 `protobuf:"fixed64,12,opt,name=configuration_number,json=configurationNumber,proto3" json:"configuration_number,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For a relative timer, the later of time and latest_time, minus ClusterTime.step_total, when it was set.
+	// The timer waits for min_age, but not beyond this value plus the current total. Release 0.3.0 ignores it.
+	TimeWithoutSteps int64 `protobuf:"varint,20,opt,name=time_without_steps,json=timeWithoutSteps,proto3" json:"time_without_steps,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredMessage) Reset() {
@@ -308,6 +311,13 @@ func (x *StoredMessage) GetRelative() bool {
 func (x *StoredMessage) GetConfigurationNumber() uint64 {
 	if x != nil {
 		return x.ConfigurationNumber
+	}
+	return 0
+}
+
+func (x *StoredMessage) GetTimeWithoutSteps() int64 {
+	if x != nil {
+		return x.TimeWithoutSteps
 	}
 	return 0
 }
@@ -734,7 +744,7 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	" \x01(\x04R\tinboxBase\x12.\n" +
 	"\x13dead_letter_version\x18\v \x01(\x04R\x11deadLetterVersion\x12*\n" +
 	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\x12!\n" +
-	"\ffailed_cause\x18\r \x01(\fR\vfailedCause\"\xf5\x02\n" +
+	"\ffailed_cause\x18\r \x01(\fR\vfailedCause\"\xa3\x03\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +
@@ -749,7 +759,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"latestTime\x12\x1a\n" +
 	"\brelative\x18\v \x01(\bR\brelative\x121\n" +
-	"\x14configuration_number\x18\f \x01(\x06R\x13configurationNumber\"\xd8\x01\n" +
+	"\x14configuration_number\x18\f \x01(\x06R\x13configurationNumber\x12,\n" +
+	"\x12time_without_steps\x18\x14 \x01(\x03R\x10timeWithoutSteps\"\xd8\x01\n" +
 	"\rOutboxControl\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\x04R\x04tail\x12\x1b\n" +

@@ -163,6 +163,13 @@ func (m *StoredMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeWithoutSteps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeWithoutSteps))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ConfigurationNumber != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfigurationNumber))
@@ -661,6 +668,9 @@ func (m *StoredMessage) SizeVT() (n int) {
 	}
 	if m.ConfigurationNumber != 0 {
 		n += 9
+	}
+	if m.TimeWithoutSteps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeWithoutSteps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1440,6 +1450,25 @@ func (m *StoredMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ConfigurationNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeWithoutSteps", wireType)
+			}
+			m.TimeWithoutSteps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeWithoutSteps |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2973,6 +3002,25 @@ func (m *StoredMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ConfigurationNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeWithoutSteps", wireType)
+			}
+			m.TimeWithoutSteps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeWithoutSteps |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,34 @@
+package clustertime
+
+import (
+	"time"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// driftDivisor bounds the error of a monotonic clock to 500 ppm, which is the most that the kernel corrects for NTP.
+const driftDivisor = 2000
+
+// Boot is the monotonic clock of a machine. It outlives a process, so it measures a restart without any wall clock.
+type Boot struct {
+	// ID changes when the clock starts again. It is 0 if the system has no such ID.
+	ID uint64
+	// Offset is the machine's monotonic time minus the process's.
+	Offset time.Duration
+}
+
+// resumeClock continues a reading that this node has stored.
+func (b Boot) resumeClock(now time.Duration, stored *wire.ClusterTime) *Clock {
+	elapsed := ConvertDuration(now + b.Offset - time.Duration(stored.BootTime))
+	if b.ID == 0 || stored.BootId != b.ID || elapsed < 0 {
+		return ResumeClock(now, stored)
+	}
+	clock, maxDrift := decodeClock(now, stored), elapsed/driftDivisor
+	clock.offset += elapsed - maxDrift
+	// The gap stays open, because the monotonic clock omits the time for which the machine was suspended.
+	clock.gap = max(clock.gap, GapMeasured)
+	if 2*maxDrift > stepThreshold {
+		clock.gap = GapUnknown
+	}
+	return clock
+}
