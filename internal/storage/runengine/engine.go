@@ -94,7 +94,7 @@ func Open(directory string, common engine.Options, options Options) (*Engine, er
 	e.files = fileTable{fileSystem: options.FS, directory: directory, maxOpenCount: options.MaxOpenFiles}
 	e.manifest = manifest{fileSystem: options.FS, directory: directory, minRewriteBytes: options.Tuning.MinManifestRewriteBytes}
 	e.nextExpiryTimes = map[id.Partition]id.Time{}
-	e.erasure.files = map[uint64]*dataFile{}
+	e.erasure.files, e.erasure.existingFiles = map[uint64]*dataFile{}, map[uint64]*dataFile{}
 	e.commitWriter = &extentWriter{engine: e}
 	if err := e.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), e.Close())

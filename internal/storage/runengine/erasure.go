@@ -24,6 +24,8 @@ type erasureState struct {
 	deletionCount uint64
 	// files holds the listed files until their deletion.
 	files map[uint64]*dataFile
+	// existingFiles holds all files. A writer can extend one in which no current version has a segment.
+	existingFiles map[uint64]*dataFile
 }
 
 func (f *dataFile) hasDeadExtent() bool { return f.usedBytes > f.liveExtentBytes }
@@ -71,19 +73,13 @@ func (e *Engine) EraseFiles() {
 	// The last extent of a shared file begins below its limit, and ends with a row of any size.
 	const maxRowBytes = 8 << 20
 	maxSharedBytes := e.options.Tuning.MaxSharedFileBytes + 2*e.options.Tuning.MaxExtentBytes + maxRowBytes
-	for _, partitionID := range e.ListPartitions() {
-		e.mutex.Lock()
-		if p := e.partitions[partitionID]; p != nil {
-			for member := range p.current.iterateSegments {
-				if file := member.extent.file; file.sizeBytes <= maxSharedBytes && file.hasDeadExtent() {
-					e.erasure.files[file.number] = file
-				}
-			}
-		}
-		e.mutex.Unlock()
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	for number, file := range e.erasure.existingFiles {
+		if file.sizeBytes <= maxSharedBytes && file.hasDeadExtent() {
+			e.erasure.files[number] = file
+		}
+	}
 	for _, number := range e.erasure.listFileNumbers() {
 		e.markSparseLocked(e.erasure.files[number])
 	}

@@ -99,3 +99,26 @@ func TestErasureRewritesOnlyAffectedFiles(t *testing.T) {
 		t.Fatalf("the erasure has written %d bytes, expected one file of at most %d", mergedBytes, fileBytes)
 	}
 }
+
+// Between a merge and the next sync, the file of the flushes has no segment of a current version, and is still extended.
+func TestErasureCoversSharedFileWithoutLiveExtent(t *testing.T) {
+	f := newFixture(t, 0, 40)
+	f.options.Tuning = Tuning{}
+	f.openEngine()
+	model := f.models[0]
+	prefix, secret := model.prefixes[1], f.drawIncompressibleValue(16)
+	f.commitChanges(modelChange{model: model, puts: rowMap{string(prefix): secret}})
+	f.syncEngine()
+	f.engine.requestRangeMerge(model.id, keys.MakeFullRange())
+	_, err := f.engine.runMerges()
+	testutil.RequireNoError(t, err)
+	deleted := keys.RangeSet{{Start: prefix, End: keys.MakePrefixEnd(prefix)}}
+	f.commitChanges(modelChange{model: model, Change: engine.Change{Deleted: deleted}})
+	f.engine.EraseFiles()
+	f.commitChanges(modelChange{model: model, puts: rowMap{string(prefix): "later"}})
+	f.finishMaintenance()
+	if paths := f.listFilesWith([]string{secret}); len(paths) > 0 {
+		t.Fatalf("the files %q hold the deleted row", paths)
+	}
+	f.checkAllRows()
+}

@@ -180,7 +180,9 @@ func (t *fileTable) closeAll() (err error) {
 func (e *Engine) newFileLocked() *dataFile {
 	e.lastFileNumber++
 	e.statistics.fileCount.Add(1)
-	return &dataFile{number: e.lastFileNumber, referenceCount: 1}
+	file := &dataFile{number: e.lastFileNumber, referenceCount: 1}
+	e.erasure.existingFiles[file.number] = file
+	return file
 }
 
 func (e *Engine) releaseFileLocked(file *dataFile) {
@@ -229,6 +231,7 @@ func (e *Engine) deleteFiles() (hasDeleted bool, err error) {
 		e.mutex.Lock()
 		e.diskBytes -= file.sizeBytes
 		delete(e.erasure.files, file.number)
+		delete(e.erasure.existingFiles, file.number)
 		e.mutex.Unlock()
 	}
 	return len(obsolete) > 0, errors.Join(err, e.deleteQuarantinedFiles())

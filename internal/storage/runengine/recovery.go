@@ -258,6 +258,7 @@ func (r *recovery) removeUnlistedFiles() error {
 		case !isData:
 		case !isQuarantined && file != nil && file.referenceCount > 0:
 			r.diskBytes += file.sizeBytes
+			r.erasure.existingFiles[number] = file
 			r.statistics.fileCount.Add(1)
 		case !isQuarantined && !hasDamage && !slices.Contains(r.damage.damagedFiles, number):
 			if err := r.options.FS.Remove(path); err != nil {
