@@ -51,6 +51,9 @@ type durabilityWaiter struct {
 
 // BeginSync precedes a call of SyncBatch on the WAL. Syncs do not overlap.
 func (n *Node) BeginSync() {
+	if n.GetClusterVersion() >= id.ClusterVersion4 {
+		n.log.EnableStartCheck()
+	}
 	n.commit.requestedEnd = n.log.GetEnd()
 	n.setAdmissionEnd(n.commit.requestedEnd)
 	n.commit.syncStart.Store(int64(n.driver.GetTime()))

@@ -116,6 +116,7 @@ type Log interface {
 	NewReader() *wal.Reader
 	Release(before id.Position) error
 	RemoveSpares() error
+	EnableStartCheck()
 	RetireSegments() (id.Position, error)
 	GetFirst() id.Position
 	GetDurable() id.Position

@@ -47,7 +47,9 @@ func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	}, conversion.Options{
 		IsRunsEnabled: d.GetIdentity().FormatVersion >= id.ClusterVersion3,
 		FindRange:     n.core.FindReplicaRange, HasSpace: d.space.HasSpace,
-		Runs: runengine.Options{Tuning: runengine.Tuning{JitterSeed: uint64(n.id), MaxFileBytes: d.maxFileBytes}},
+		Runs: runengine.Options{
+			IsConfirmed: n.core.IsActive, Tuning: runengine.Tuning{JitterSeed: uint64(n.id), MaxFileBytes: d.maxFileBytes},
+		},
 	})
 	return nodeDatabase{n.database}, err
 }

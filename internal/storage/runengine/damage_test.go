@@ -180,6 +180,44 @@ func TestLossOfBothManifestsQuarantinesAllFiles(t *testing.T) {
 	}
 }
 
+const unlistedValue = "unlisted value"
+
+// makeTruncatedStore returns a closed store whose manifests end at the boundary of a record, so that they look complete.
+func makeTruncatedStore(t *testing.T) *fixture {
+	f := newFixture(t, 0, 40)
+	f.options.Tuning = Tuning{}
+	f.openEngine()
+	f.commitChanges(modelChange{model: f.models[0], puts: rowMap{string(f.models[0].prefixes[1]): unlistedValue}})
+	f.syncEngine()
+	f.closeEngine()
+	for _, name := range manifestNames {
+		file, _, err := f.disk.OpenFile(filepath.Join(testDirectory, name))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, file.Truncate(wal.PageSize))
+	}
+	return f
+}
+
+func TestOnlyManifestThatIsTruncatedDeletesNoFile(t *testing.T) {
+	f := makeTruncatedStore(t)
+	removeFile(f, filepath.Join(testDirectory, manifestNames[0]), 0)
+	testutil.RequireNoError(t, f.tryOpenEngine())
+	testutil.RequireValue(t, "the number of files with the row", len(f.listFilesWith([]string{unlistedValue})), 1)
+	testutil.RequireValue(t, "the damage sequence", f.damage.GetSequence(), 1)
+}
+
+func TestUnlistedFileStaysUntilStateIsConfirmed(t *testing.T) {
+	f, isConfirmed := makeTruncatedStore(t), false
+	f.options.IsConfirmed = func() bool { return isConfirmed }
+	testutil.RequireNoError(t, f.tryOpenEngine())
+	for _, expected := range []int{1, 0} {
+		_, isPending := f.runMaintenance()
+		testutil.RequireValue(t, "the number of files with the row", len(f.listFilesWith([]string{unlistedValue})), expected)
+		testutil.RequireValue(t, "isPending", isPending, !isConfirmed)
+		isConfirmed = true
+	}
+}
+
 func TestMissingDirectoryLosesAllKeys(t *testing.T) {
 	f := makeLayeredStore(t, 0)
 	f.allowsDamage = true

@@ -67,6 +67,8 @@ type Engine struct {
 	merges                mergeScheduler
 	damage                damageState
 	erasure               erasureState
+	// unlistedFiles become obsolete once Options.IsConfirmed is true.
+	unlistedFiles []*dataFile
 	// nextExpiryTimes has, for some partitions, the first time in an ExpirySummary that their horizon does not cover.
 	nextExpiryTimes map[id.Partition]id.Time
 }
@@ -189,7 +191,7 @@ func (e *Engine) RunMaintenance() (hasWorked, isPending bool, err error) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return hasMerged || hasDeleted || isSyncDue && syncErr == nil, e.syncTime != 0 || len(e.merges.postponed) > 0, err
+	return hasMerged || hasDeleted || isSyncDue && syncErr == nil, e.syncTime != 0 || len(e.merges.postponed)+len(e.unlistedFiles) > 0, err
 }
 
 // requestSyncLocked makes maintenance sync after at most delay.

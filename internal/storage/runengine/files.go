@@ -219,6 +219,9 @@ func (e *Engine) deleteFiles() (hasDeleted bool, err error) {
 	e.mutex.Lock()
 	obsolete := e.obsoleteFiles
 	e.obsoleteFiles = nil
+	if len(e.unlistedFiles) > 0 && e.options.IsConfirmed() {
+		obsolete, e.unlistedFiles = append(obsolete, e.unlistedFiles...), nil
+	}
 	e.mutex.Unlock()
 	for _, file := range obsolete {
 		err = errors.Join(err, e.files.closeHandle(file))

@@ -30,7 +30,10 @@ type Options struct {
 	MaxOpenFiles int
 	// OpenConcurrency is the number of indexes that Open reads at once. It is 1 by default if FS is set.
 	OpenConcurrency int
-	Tuning          Tuning
+	// IsConfirmed, unless it is nil, reports whether the caller has found the recovered state consistent with its WAL. Until
+	// then, the files that the manifest does not list are kept: both copies may have lost their last records.
+	IsConfirmed func() bool
+	Tuning      Tuning
 }
 
 // Tuning holds the sizes that tests and the simulator reduce. None changes the result of a read. A field that is 0 gets

@@ -28,6 +28,8 @@ type recovery struct {
 	listedFiles map[uint64]*dataFile
 	// A damaged extent has no index.
 	extents map[extentPosition]*extent
+	// isUnconfirmed is true if the other copy cannot show that the loaded manifest has all its records.
+	isUnconfirmed bool
 }
 
 type extentPosition struct{ fileNumber, offset uint64 }
@@ -127,6 +129,10 @@ func (r *recovery) loadManifest(wasCreated bool) ([]*wire.ManifestRecord, error)
 	case m.copies[other].sequence+1 < m.sequence:
 		// A crash loses at most one record of a copy.
 		r.logDamagedFile(filepath.Join(m.directory, manifestNames[other]), errors.New("the copy is incomplete"))
+		r.isUnconfirmed = true
+	default:
+		// A new store writes the first copy first.
+		r.isUnconfirmed = len(loaded[0].records) == 0
 	}
 	m.snapshotBytes.Store(int64(loaded[best].records[0].SizeVT()))
 	if r.common.IsReadOnly {
@@ -248,6 +254,8 @@ func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.Rang
 // removeUnlistedFiles deletes what a crash has left. After damage such a file may hold lost rows, so it is quarantined.
 func (r *recovery) removeUnlistedFiles() error {
 	hasDamage := r.common.Damage.GetSequence() > 0
+	// On a full disk, the replay of the WAL may need their space.
+	defersRemoval := r.options.IsConfirmed != nil && r.options.GetAvailableBytes() > 4*r.options.Tuning.MaxFileBytes
 	r.damage.damagedFiles = slices.DeleteFunc(r.damage.damagedFiles, func(number uint64) bool { return !r.hasFile(formatFileName(number)) })
 	for _, name := range r.names {
 		number, isData := parseFileName(name)
@@ -260,8 +268,11 @@ func (r *recovery) removeUnlistedFiles() error {
 			r.diskBytes += file.sizeBytes
 			r.erasure.existingFiles[number] = file
 			r.statistics.fileCount.Add(1)
-		case !isQuarantined && !hasDamage && !slices.Contains(r.damage.damagedFiles, number):
-			if err := r.options.FS.Remove(path); err != nil {
+		case !isQuarantined && !hasDamage && !r.isUnconfirmed && !slices.Contains(r.damage.damagedFiles, number):
+			if defersRemoval {
+				r.unlistedFiles = append(r.unlistedFiles, &dataFile{number: number})
+				r.statistics.fileCount.Add(1)
+			} else if err := r.options.FS.Remove(path); err != nil {
 				return err
 			}
 		default:

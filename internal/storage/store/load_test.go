@@ -13,6 +13,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -188,32 +190,74 @@ func TestLoadsThatOverlapWritesMatchModel(t *testing.T) {
 // Under this budget, loads wait and end early.
 func TestLoadsThatWaitForTheBudgetMatchModel(t *testing.T) { runOverlappingLoads(t, 1<<10) }
 
+// staleEngine ends cursors of queries with engine.ErrStale, as damage to another key range of their files does.
+type staleEngine struct {
+	engine.Engine
+	random       *rand.Rand
+	failureCount int
+}
+
+func (e *staleEngine) AppendCursors(cursors []engine.Cursor, partitionID id.Partition, query *partition.Query) []engine.Cursor {
+	for _, cursor := range e.Engine.AppendCursors(nil, partitionID, query) {
+		cursors = append(cursors, staleCursor{cursor, e})
+	}
+	return cursors
+}
+
+type staleCursor struct {
+	engine.Cursor
+	owner *staleEngine
+}
+
+func (c staleCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error) {
+	if c.owner.random.IntN(30) == 0 {
+		c.owner.failureCount++
+		return nil, nil, engine.ErrStale
+	}
+	return c.Cursor.ReadRows()
+}
+
+// After engine.ErrStale a read merges its old layers over newer files, and the loader must still present one state.
+func TestLoadsThatRestartMatchModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(0, *testSeed))
+	db := (&runDisk{Disk: memdisk.New()}).openStore(t, 32<<10)
+	stale := &staleEngine{Engine: db.engine, random: random}
+	db.engine = stale
+	checkOverlappingLoads(t, db, random, loading.DefaultBudgetBytes)
+	if stale.failureCount < 100 {
+		t.Fatalf("%d cursors have failed, expected at least 100", stale.failureCount)
+	}
+}
+
 func runOverlappingLoads(t *testing.T, budgetBytes int) {
 	runOnEngines(t, []int64{8 << 10, 128 << 10, 16 << 20}, func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand) {
-		db := disk.openStore(t, memoryBytes)
-		r := &loadRun{t: t, random: random, shard: db.NewShard(), model: newPartitionModel(1)}
-		budget := loading.NewBudget(budgetBytes)
-		r.reader = &testReader{}
-		r.reader.loader = loading.New(r.shard.GetCache(r.model.id), r.reader, budget)
-		for range 10_000 {
-			switch operation := r.random.IntN(100); {
-			case operation < 40:
-				r.reader.loader.ApplyBatch(r.model.applyRandomBatch(r.shard, r.random))
-				r.model.states = r.model.states[len(r.model.states)-1:]
-			case operation < 52:
-				r.startEvent()
-			case operation < 54:
-				r.startSnapshot()
-			case operation < 56:
-				r.shard.WriteBack()
-			}
-			runBackgroundWork(db, random)
-			r.advanceLoads()
-		}
-		r.finishLoads()
-		testutil.RequireValue(t, "the used bytes of the budget", budget.GetUsedBytes(), 0)
-		testutil.RequireNoError(t, db.Close())
+		checkOverlappingLoads(t, disk.openStore(t, memoryBytes), random, budgetBytes)
 	})
+}
+
+func checkOverlappingLoads(t *testing.T, db *DB, random *rand.Rand, budgetBytes int) {
+	r := &loadRun{t: t, random: random, shard: db.NewShard(), model: newPartitionModel(1)}
+	budget := loading.NewBudget(budgetBytes)
+	r.reader = &testReader{}
+	r.reader.loader = loading.New(r.shard.GetCache(r.model.id), r.reader, budget)
+	for range 10_000 {
+		switch operation := r.random.IntN(100); {
+		case operation < 40:
+			r.reader.loader.ApplyBatch(r.model.applyRandomBatch(r.shard, r.random))
+			r.model.states = r.model.states[len(r.model.states)-1:]
+		case operation < 52:
+			r.startEvent()
+		case operation < 54:
+			r.startSnapshot()
+		case operation < 56:
+			r.shard.WriteBack()
+		}
+		runBackgroundWork(db, random)
+		r.advanceLoads()
+	}
+	r.finishLoads()
+	testutil.RequireValue(t, "the used bytes of the budget", budget.GetUsedBytes(), 0)
+	testutil.RequireNoError(t, db.Close())
 }
 
 func TestWritesDoNotWaitWhileEngineIsStalled(t *testing.T) {

@@ -68,6 +68,9 @@ func (s *segmentSet) openFiles() error {
 		s.identity = identity
 		s.live = append(s.live, opened)
 	}
+	if len(s.live) > 0 {
+		s.bounds.logBounds = s.loadBounds(names)
+	}
 	// An earlier process may have renamed a file without syncing the directory.
 	return s.fs.SyncDirectory(s.directory)
 }
@@ -96,6 +99,11 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 	if err := reader.checkTail(end); err != nil {
 		return 0, err
 	}
+	if err := s.bounds.checkRange(s.live[0].start, end); err != nil {
+		return 0, err
+	}
+	s.bounds.hasFirst.Store(s.bounds.first != unknownFirst)
+	s.bounds.logBounds = logBounds{s.live[0].start, end}
 	// Without the truncation, pages of a discarded batch could complete a later torn batch at the same position.
 	s.active = reader.segment
 	size := int64(end - s.active.start)

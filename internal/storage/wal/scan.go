@@ -21,6 +21,7 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (
 	}
 	slices.Sort(names)
 	scanner := logScanner{visit: visit, visitGap: visitGap}
+	var bounds logBounds
 	for _, name := range names {
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue
@@ -28,6 +29,11 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (
 		start, identity, err := parseSegmentName(name)
 		if err != nil {
 			return 0, err
+		}
+		if !scanner.hasStarted {
+			segments.identity = identity
+			bounds = segments.loadBounds(names)
+			scanner.hasStarted, scanner.end = true, min(start, bounds.first)
 		}
 		opened, err := segments.openSegment(start, name)
 		if err != nil {
@@ -38,7 +44,7 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (
 			return 0, err
 		}
 	}
-	if scanner.hasUnreadablePage {
+	if scanner.hasUnreadablePage || scanner.end < bounds.end {
 		visitGap() // An unreadable last batch may be no torn write.
 	}
 	return scanner.end, nil
@@ -57,10 +63,6 @@ type logScanner struct {
 
 func (s *logScanner) scanSegment(reader *segmentReader) error {
 	start := reader.segment.start
-	if !s.hasStarted {
-		s.hasStarted = true
-		s.end = start
-	}
 	s.skipTo(start)
 	for position := start; position < start+id.Position(reader.segment.allocatedSize); {
 		data, err := reader.readBatch(position)

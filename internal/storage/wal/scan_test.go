@@ -19,13 +19,14 @@ func TestScanReportsEachDamagedBatchAsGap(t *testing.T) {
 			expected = append(expected, string(record.payload))
 		}
 		expected[damagedIndex] = gap
+		expectedEnd := recordCount * wal.PageSize
 		if damagedIndex == recordCount-1 {
-			expected = expected[:damagedIndex] // It looks like a torn write.
+			expectedEnd -= wal.PageSize
 		}
 		end, err := wal.Scan("wal", disk,
 			func(record []byte) { visited = append(visited, string(record)) }, func() { visited = append(visited, gap) })
 		testutil.RequireNoError(t, err)
-		testutil.RequireValue(t, "the end", int(end), len(expected)*wal.PageSize)
+		testutil.RequireValue(t, "the end", int(end), expectedEnd)
 		if !slices.Equal(visited, expected) {
 			t.Fatalf("the scan visited %q, expected %q", visited, expected)
 		}

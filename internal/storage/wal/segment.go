@@ -39,6 +39,8 @@ type segment struct {
 	file  File
 	// The writer owns these sizes. Blocks below initializedSize have been written before.
 	allocatedSize, initializedSize int64
+	// isNameUnsynced belongs to the writer. isUnlinked and isRecycled describe a release that lacks its directory sync.
+	isNameUnsynced, isUnlinked, isRecycled bool
 }
 
 // segmentSet owns the files of a log.
@@ -54,6 +56,7 @@ type segmentSet struct {
 	writtenBytes atomic.Uint64
 	// active is the newest segment, or nil. The writer owns it.
 	active *segment
+	bounds boundsFile
 
 	// releaseMutex serializes release.
 	releaseMutex sync.Mutex
@@ -72,8 +75,18 @@ func classifyAllocationError(err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}
+	return classifyOpenError(err)
+}
+
+// classifyOpenError marks a lack of descriptors, which ends an operation before it has had any effect.
+func classifyOpenError(err error) error {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
 	return err
 }
+
+func (s *segmentSet) syncDirectory() error { return classifyOpenError(s.fs.SyncDirectory(s.directory)) }
 
 // writeBatch writes and syncs data. It changes no record if it returns ErrDiskFull.
 func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
@@ -85,6 +98,13 @@ func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 		}
 	}
 	active := s.active
+	// A segment's name is durable before it receives a record.
+	if active.isNameUnsynced {
+		if err := s.syncDirectory(); err != nil {
+			return err
+		}
+		active.isNameUnsynced = false
+	}
 	offset := int64(start - active.start)
 	end := offset + size
 	if end > active.allocatedSize {
@@ -102,7 +122,7 @@ func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 		active.allocatedSize = newSize
 	}
 	if _, err := active.file.WriteAt(data, offset); err != nil {
-		return err
+		return classifyOpenError(err)
 	}
 	s.writtenBytes.Add(uint64(size))
 	if end > active.initializedSize {
@@ -118,7 +138,7 @@ func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 	return active.file.Sync()
 }
 
-// addSegment makes a spare or a new file the active segment. Its name is durable before it receives a record.
+// addSegment makes a spare or a new file the active segment.
 func (s *segmentSet) addSegment(start id.Position) error {
 	name := formatSegmentName(start, s.identity)
 	if spare, found := s.takeSpare(); found {
@@ -131,11 +151,11 @@ func (s *segmentSet) addSegment(start id.Position) error {
 	if err != nil {
 		return classifyAllocationError(err)
 	}
-	s.active = added
+	s.active, added.isNameUnsynced = added, true
 	s.mutex.Lock()
 	s.live = append(s.live, added)
 	s.mutex.Unlock()
-	return s.fs.SyncDirectory(s.directory)
+	return nil
 }
 
 func (s *segmentSet) openSegment(start id.Position, name string) (*segment, error) {
@@ -179,33 +199,38 @@ func (s *segmentSet) removeSpares(keptCount int) (err error) {
 func (s *segmentSet) releaseSegments(before id.Position) error {
 	s.releaseMutex.Lock()
 	defer s.releaseMutex.Unlock()
-	for {
+	kept := s.findSegment(before)
+	if kept == nil || uint64(kept.start) == s.first.Load() {
+		return nil
+	}
+	err := s.recordFirst(kept.start)
+	for err == nil && s.first.Load() < uint64(kept.start) {
 		s.mutex.Lock()
-		if len(s.live) < 2 || s.live[1].start > before {
-			s.mutex.Unlock()
-			return nil
-		}
 		oldest := s.live[0]
 		recycle := len(s.spares) < maxSpareSegments && !s.isRetired(oldest.start)
 		s.mutex.Unlock()
-		if err := s.releaseOldest(oldest, recycle); err != nil {
-			return fmt.Errorf("release WAL segment %s: %w", s.getPath(oldest.name), err)
-		}
+		err = s.releaseOldest(oldest, recycle)
 	}
+	if err == nil || errors.Is(err, ErrDiskFull) {
+		return nil
+	}
+	return fmt.Errorf("release the WAL segment at position %d in %s: %w", s.first.Load(), s.directory, err)
 }
 
 // releaseOldest syncs the directory for each segment. Otherwise a crash could restore an older segment without a
 // newer one, or restore a segment whose content was overwritten.
 func (s *segmentSet) releaseOldest(oldest *segment, recycle bool) error {
 	spare := formatSpareName(oldest.name)
-	if !recycle || s.fs.Rename(s.getPath(oldest.name), s.getPath(spare)) != nil {
+	if !oldest.isUnlinked {
 		// A rename can fail on a full disk, where a removal succeeds.
-		recycle = false
-		if err := s.fs.Remove(s.getPath(oldest.name)); err != nil {
-			return err
+		if oldest.isRecycled = recycle && s.fs.Rename(s.getPath(oldest.name), s.getPath(spare)) == nil; !oldest.isRecycled {
+			if err := s.fs.Remove(s.getPath(oldest.name)); err != nil {
+				return err
+			}
 		}
+		oldest.isUnlinked = true
 	}
-	if err := s.fs.SyncDirectory(s.directory); err != nil {
+	if err := s.syncDirectory(); err != nil {
 		return err
 	}
 	s.readMutex.Lock()
@@ -214,7 +239,10 @@ func (s *segmentSet) releaseOldest(oldest *segment, recycle bool) error {
 	s.first.Store(uint64(s.live[0].start))
 	s.mutex.Unlock()
 	s.readMutex.Unlock()
-	if recycle {
+	if oldest.isRecycled && s.isRetired(oldest.start) {
+		return errors.Join(s.fs.Remove(s.getPath(spare)), oldest.file.Close())
+	}
+	if oldest.isRecycled {
 		s.addSpare(spare)
 	}
 	return oldest.file.Close()
@@ -284,7 +312,9 @@ func (s *segmentSet) closeSegments() error {
 	live := s.live
 	s.live = nil
 	s.mutex.Unlock()
-	var err error
+	s.bounds.mutex.Lock()
+	err := s.bounds.closeFileLocked()
+	s.bounds.mutex.Unlock()
 	for _, open := range live {
 		err = errors.Join(err, open.file.Close())
 	}

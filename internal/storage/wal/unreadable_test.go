@@ -51,7 +51,7 @@ func writePageRecords(t *testing.T) *memdisk.Disk {
 	return disk
 }
 
-func TestUnreadablePageIsCorruptionOnlyBeforeLastBatch(t *testing.T) {
+func TestUnreadablePageIsCorruptionOnlyInSyncedBatch(t *testing.T) {
 	for page := range int64(pageRecordCount + 2) {
 		disk := &failingFS{writePageRecords(t), page, page + 1, medium.ErrUnreadable}
 		scannedCount, gapCount := int64(0), 0
@@ -60,7 +60,7 @@ func TestUnreadablePageIsCorruptionOnlyBeforeLastBatch(t *testing.T) {
 			t.Errorf("page %d: the scan found %d records and %d gaps with error %v", page, scannedCount, gapCount, err)
 		}
 		_, replayed, err := openLog("wal", wal.Options{FS: disk})
-		if page < pageRecordCount-1 {
+		if page < pageRecordCount {
 			testutil.RequireValue(t, "whether the WAL is corrupt", errors.Is(err, wal.ErrCorrupt), true)
 		} else if err != nil || int64(len(replayed)) != min(page, pageRecordCount) {
 			t.Errorf("page %d: %d records were replayed with error %v, expected all before the page", page, len(replayed), err)

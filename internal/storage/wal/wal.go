@@ -3,7 +3,7 @@
 // Each sync writes one batch of records, which starts on a page boundary and is padded to the next one, so no page
 // that holds synced bytes is written again. A batch is written only after all earlier batches are durable. A valid
 // batch header therefore proves that everything before it was synced, and recovery uses that to distinguish a torn
-// tail from corruption. docs/internals/formats.md describes the format.
+// tail from corruption. For the last batch, logBounds is the proof. docs/internals/formats.md describes the format.
 //
 // The package starts no goroutine.
 package wal
@@ -38,7 +38,8 @@ const (
 var (
 	// ErrCorrupt means that synced data is damaged or missing.
 	ErrCorrupt = errors.New("WAL is corrupt")
-	// ErrDiskFull means that Sync could not allocate space. The records stay buffered, and Sync can be retried.
+	// ErrDiskFull means that Sync could not allocate space or a file descriptor. The records stay buffered, and Sync can
+	// be retried.
 	ErrDiskFull = errors.New("disk is full")
 	// ErrOutOfRange means that a position was released or has not been appended.
 	ErrOutOfRange = errors.New("WAL position is out of range")
@@ -163,6 +164,7 @@ func (l *Log) syncThrough(target id.Position) (id.Position, error) {
 			l.failure = fmt.Errorf("sync WAL at position %d: %w", oldest.start, err)
 			break
 		}
+		l.segments.recordEnd(oldest.getEnd())
 
 		l.mutex.Lock()
 		l.durable.Store(uint64(oldest.getEnd()))
@@ -221,7 +223,7 @@ func (l *Log) GetDurable() id.Position { return id.Position(l.durable.Load()) }
 func (l *Log) CountWrittenBytes() uint64 { return l.segments.writtenBytes.Load() }
 
 // Release recycles the segments that end at or below before, except the newest one. It waits for I/O, but it blocks
-// neither Append nor Sync.
+// neither Append nor Sync. Without a free file descriptor it leaves segments to the next call.
 func (l *Log) Release(before id.Position) error { return l.segments.releaseSegments(before) }
 
 // RemoveSpares frees the released segments that wait for their reuse, except for one.

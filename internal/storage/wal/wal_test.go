@@ -45,6 +45,7 @@ func writeSyncedRecords(t testing.TB, count int) (*memdisk.Disk, *wal.Log, []log
 	disk := memdisk.New()
 	log, _, err := openOnDisk(disk)
 	testutil.RequireNoError(t, err)
+	log.EnableStartCheck()
 	var records []loggedRecord
 	for index := range count {
 		records = append(records, appendPayload(log, fmt.Appendf(nil, "record %d", index)))
@@ -127,6 +128,7 @@ func TestRecoveryMatchesModelAfterCrashes(t *testing.T) {
 			}
 			if err == nil {
 				model.checkReplay(t, log, replayed)
+				log.EnableStartCheck()
 				model.runUntilFailure(t, log, disk, random)
 			}
 			if random.IntN(4) > 0 {
@@ -136,13 +138,17 @@ func TestRecoveryMatchesModelAfterCrashes(t *testing.T) {
 	}
 }
 
-func TestDamageIsCorruptionUnlessInLastBatch(t *testing.T) {
+func TestDamageIsCorruptionUnlessInLastBatchWithoutBounds(t *testing.T) {
 	const recordCount = 20
 	original, _, records := writeSyncedRecords(t, recordCount)
 	for index, record := range records {
 		for position := record.start &^ (wal.PageSize - 1); position < record.end; position++ {
 			disk := original.Clone()
 			disk.GetContent(disk.ListPaths()[position/testSegmentSize])[position%testSegmentSize] ^= 0x10
+			if _, _, err := openOnDisk(disk); !errors.Is(err, wal.ErrCorrupt) {
+				t.Fatalf("damage at position %d within the bounds: error %v, expected ErrCorrupt", position, err)
+			}
+			testutil.RequireNoError(t, disk.Remove(boundsPath))
 			_, replayed, err := openOnDisk(disk)
 			if index < recordCount-1 && !errors.Is(err, wal.ErrCorrupt) {
 				t.Fatalf("damage at position %d: error %v, expected ErrCorrupt", position, err)

@@ -132,8 +132,8 @@ func (d *logDevice) handleStop(losesPower bool) {
 	d.log = nil
 }
 
-// corruptSyncedBatch flips a bit in the first record or the header of a segment, unless that is the last batch. Damage
-// to the last batch is indistinguishable from a torn write, so it is a rollback and not corruption.
+// corruptSyncedBatch flips a bit in the first record or the header of a segment, unless that is the last batch. After a power
+// loss, damage to that is indistinguishable from a torn write, so it is a rollback and not corruption.
 func (d *logDevice) corruptSyncedBatch() bool {
 	w := d.machine.world
 	if d.log == nil {

@@ -1,0 +1,126 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+const (
+	// boundsName is a file of one page, which holds one record at boundsPosition: the fields of logBounds.
+	boundsName     = "synced-bounds"
+	boundsPosition = math.MaxUint64
+	boundsSize     = 16
+	unknownFirst   = math.MaxUint64
+)
+
+// logBounds is a range of positions that the segments must hold. They cannot show by themselves that their last batch had
+// been synced, or that the oldest or newest of them is missing.
+type logBounds struct{ first, end id.Position }
+
+// boundsFile stores the logBounds. The end is written after each sync, through the page cache. It therefore survives the
+// process, and a power loss leaves an older end or an invalid record, which require less.
+type boundsFile struct {
+	hasFirst atomic.Bool
+	// mutex guards the fields below. It is not held during a sync.
+	mutex sync.Mutex
+	logBounds
+	// file is nil until it could be opened.
+	file File
+	page [PageSize]byte
+}
+
+// EnableStartCheck makes a later Open detect the loss of the oldest segment. Afterwards the log must not be opened by
+// release 0.3.0 or an earlier one, which would release segments without a record of that.
+func (l *Log) EnableStartCheck() { l.segments.bounds.hasFirst.Store(true) }
+
+// loadBounds takes the names in the directory. A missing, unreadable or invalid record requires nothing.
+func (s *segmentSet) loadBounds(names []string) logBounds {
+	page := make([]byte, PageSize)
+	if slices.Contains(names, boundsName) {
+		if file, _, err := s.fs.OpenFile(s.getPath(boundsName)); err == nil {
+			_, _ = file.ReadAt(page, 0) // The checksum decides.
+			_ = file.Close()
+		}
+	}
+	payload, isValid := s.identity.decodeRecord(page, boundsPosition)
+	if !isValid || len(payload) != boundsSize {
+		return logBounds{first: unknownFirst}
+	}
+	return logBounds{id.Position(binary.LittleEndian.Uint64(payload)), id.Position(binary.LittleEndian.Uint64(payload[8:]))}
+}
+
+// checkRange returns ErrCorrupt unless the recovered range [first, end) covers b.
+func (b logBounds) checkRange(first, end id.Position) error {
+	switch {
+	case first > b.first:
+		return fmt.Errorf("%w: the segments start at position %d, but were released only up to %d", ErrCorrupt, first, b.first)
+	case end < b.end:
+		return fmt.Errorf("%w: valid data ends at position %d, but was synced up to %d", ErrCorrupt, end, b.end)
+	default:
+		return nil
+	}
+}
+
+func (s *segmentSet) writeBoundsLocked() error {
+	b := &s.bounds
+	if b.file == nil {
+		file, _, err := s.fs.OpenFile(s.getPath(boundsName))
+		if err != nil {
+			return err
+		}
+		b.file = file
+	}
+	first := uint64(unknownFirst)
+	if b.hasFirst.Load() {
+		first = uint64(b.first)
+	}
+	frame := binary.LittleEndian.AppendUint64(b.page[:recordHeaderSize], first)
+	s.identity.encodeRecordHeader(binary.LittleEndian.AppendUint64(frame, uint64(b.end)), boundsPosition)
+	_, err := b.file.WriteAt(b.page[:], 0)
+	return err
+}
+
+// recordEnd follows a sync, and precedes its acknowledgement.
+func (s *segmentSet) recordEnd(end id.Position) {
+	s.bounds.mutex.Lock()
+	defer s.bounds.mutex.Unlock()
+	s.bounds.end = end
+	_ = s.writeBoundsLocked() // An older end stays true, and a full disk must not stop the log.
+}
+
+// recordFirst precedes the release of the segments before first. It removes the file if it cannot update it durably. The
+// caller holds releaseMutex.
+func (s *segmentSet) recordFirst(first id.Position) error {
+	b := &s.bounds
+	b.mutex.Lock()
+	b.first = max(b.first, first)
+	err := s.writeBoundsLocked()
+	file := b.file
+	b.mutex.Unlock()
+	if err == nil && file.Sync() == nil {
+		return nil
+	}
+	b.mutex.Lock()
+	_ = b.closeFileLocked() // Its content is not needed.
+	err = s.fs.Remove(s.getPath(boundsName))
+	b.mutex.Unlock()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.syncDirectory()
+}
+
+func (b *boundsFile) closeFileLocked() (err error) {
+	if b.file != nil {
+		err, b.file = b.file.Close(), nil
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package wal_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+const boundsPath = "wal/synced-bounds"
+
+func TestLossOfOldestOrNewestSegmentIsCorruption(t *testing.T) {
+	for _, index := range []int{0, 2} {
+		disk, _, _ := writeSyncedRecords(t, 20)
+		testutil.RequireNoError(t, disk.Remove(disk.ListPaths()[index]))
+		gapCount := 0
+		_, err := wal.Scan("wal", disk, func([]byte) {}, func() { gapCount++ })
+		testutil.RequireNoError(t, err)
+		if _, _, err := openOnDisk(disk); !errors.Is(err, wal.ErrCorrupt) || gapCount != 1 {
+			t.Errorf("without segment %d: error %v and %d gaps, expected ErrCorrupt and 1", index, err, gapCount)
+		}
+	}
+}
+
+func TestDamagedBoundsCostNoRecord(t *testing.T) {
+	original, _, records := writeSyncedRecords(t, 20)
+	for offset := range 32 {
+		disk := original.Clone()
+		disk.GetContent(boundsPath)[offset] ^= 0x10
+		_, replayed, err := openOnDisk(disk)
+		testutil.RequireNoError(t, err)
+		testutil.RequireValue(t, "the number of records", len(replayed), len(records))
+	}
+}
+
+// Until an upgrade is finalized, an earlier release may run on the log, and does not update the bounds.
+func TestEarlierReleaseMayReleaseSegmentsWithoutStartCheck(t *testing.T) {
+	disk := memdisk.New()
+	log, _, err := openOnDisk(disk)
+	testutil.RequireNoError(t, err)
+	for range 3 {
+		appendPayload(log, make([]byte, testSegmentSize))
+	}
+	_, err = log.Sync()
+	testutil.RequireNoError(t, errors.Join(err, disk.Remove(disk.ListPaths()[0])))
+	_, _, err = openOnDisk(disk)
+	testutil.RequireNoError(t, err)
+}
+
+// descriptorDisk fails every failurePeriod-th operation that needs a new descriptor.
+type descriptorDisk struct {
+	*memdisk.Disk
+	failurePeriod, operationCount int
+}
+
+func (d *descriptorDisk) isExhausted() bool {
+	d.operationCount++
+	return d.failurePeriod != 0 && d.operationCount%d.failurePeriod == 0
+}
+
+func (d *descriptorDisk) OpenFile(path string) (wal.File, int64, error) {
+	if d.isExhausted() {
+		return nil, 0, syscall.EMFILE
+	}
+	return d.Disk.OpenFile(path)
+}
+
+func (d *descriptorDisk) SyncDirectory(path string) error {
+	if d.isExhausted() {
+		return syscall.ENFILE
+	}
+	return d.Disk.SyncDirectory(path)
+}
+
+func TestLackOfDescriptorsIsRetryable(t *testing.T) {
+	for seed := range uint64(200) {
+		disk, random, model := &descriptorDisk{Disk: memdisk.New()}, rand.New(rand.NewPCG(seed, 0)), crashModel{}
+		log, _, err := openLog("wal", wal.Options{FS: disk, SegmentSize: testSegmentSize})
+		testutil.RequireNoError(t, err)
+		log.EnableStartCheck()
+		disk.failurePeriod = 2 + random.IntN(4)
+		for range 1 + random.IntN(30) {
+			model.records = append(model.records, appendPayload(log, make([]byte, testSegmentSize/2)))
+			for err = wal.ErrDiskFull; errors.Is(err, wal.ErrDiskFull); {
+				model.durable, err = log.Sync()
+			}
+			testutil.RequireNoError(t, err)
+			if random.IntN(4) == 0 {
+				model.released = model.durable
+				testutil.RequireNoError(t, log.Release(model.released))
+			}
+		}
+		disk.LosePower(random)
+		log, replayed, err := openOnDisk(disk.Disk)
+		testutil.RequireNoError(t, err)
+		model.checkReplay(t, log, replayed)
+	}
+}
