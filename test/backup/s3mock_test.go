@@ -32,6 +32,8 @@ type s3Mock struct {
 	hook     atomic.Pointer[faultHook]
 	// listsDescending reverses the listings, and omitsLength sends objects without Content-Length.
 	listsDescending, omitsLength atomic.Bool
+	// onLargeUpload, if not nil, runs before each upload of over 64 KiB. It must be set before the first request.
+	onLargeUpload func()
 
 	mutex   sync.Mutex
 	objects map[string][]byte
@@ -115,6 +117,9 @@ func (m *s3Mock) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	content, err := io.ReadAll(request.Body)
 	if err != nil {
 		return
+	}
+	if len(content) > 64<<10 && m.onLargeUpload != nil {
+		m.onLargeUpload()
 	}
 	var body []byte
 	failure := (*m.hook.Load())(request.Method, key)

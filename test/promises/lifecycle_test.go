@@ -148,10 +148,6 @@ func (f *fixture) cycleSettings(l *load, random *rand.Rand) {
 	l.record.Pauses = append(l.record.Pauses, pause)
 	f.retryCommand("table", "resume-workflows", "default")
 	sleepRandomly(random, 3*time.Second)
-	if f.combined.exceedsMemory {
-		// Each change starts a term, which discards the running round of a backup. A round of a large table takes seconds.
-		time.Sleep(15 * time.Second)
-	}
 }
 
 func (f *fixture) scanDefaultTable(l *load, random *rand.Rand) {

@@ -1,6 +1,7 @@
 package backupserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/dilworth-freight/keelson/client"
@@ -50,7 +52,7 @@ func (j *job) createBackup(ctx context.Context) error {
 
 // assignSequence names the backup, and chooses its parent.
 func (b *backupJob) assignSequence(ctx context.Context) error {
-	backups, err := b.listTableBackups(ctx)
+	backups, err := b.listTableBackups(ctx, id.Table(b.table.Id))
 	if err != nil {
 		return err
 	}
@@ -64,9 +66,9 @@ func (b *backupJob) assignSequence(ctx context.Context) error {
 	}
 	// The backups of two copies would alternate, so the newest one would hold the data of either.
 	if newestSequence > control.LastSequence && !b.record.Full {
-		return repository.NewError(client.ErrConditionFailed, "%s has backup %s, which this table did not create: "+
-			"a copy of this cluster writes there, or this one was rolled back. Use another URL, or take this one over "+
-			"with `keelson backup create --full`", b.record.Job.Url, backups[len(backups)-1])
+		if err := b.requireAbandoned(ctx, backups[len(backups)-1]); err != nil {
+			return err
+		}
 	}
 	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
 		control.LastSequence = max(control.LastSequence, newestSequence) + 1
@@ -81,9 +83,27 @@ func (b *backupJob) assignSequence(ctx context.Context) error {
 	})
 }
 
-func (b *backupJob) listTableBackups(ctx context.Context) ([]repository.BackupID, error) {
+// requireAbandoned takes a backup that the control record lacks. It fails unless a fork of partition 0 has lost the entry
+// of that backup's cut. The backup is then this table's own, and no other copy continues it.
+func (b *backupJob) requireAbandoned(ctx context.Context, backupID repository.BackupID) error {
+	_, manifest, err := b.repository.ReadBackup(ctx, backupID)
+	if err != nil && !errors.Is(err, client.ErrDataLoss) {
+		return err
+	}
+	if err == nil && len(manifest.Partitions) > 0 && slices.ContainsFunc(b.forks, func(fork *wire.Fork) bool {
+		cut := manifest.Partitions[0].LastEntry
+		return cut.GetNumber() < fork.Number && (cut.GetNumber() > fork.LastNumber || cut.GetIndex() > fork.LastIndex)
+	}) {
+		return nil
+	}
+	return repository.NewError(client.ErrConditionFailed, "%s has backup %s, which this table did not create: "+
+		"a copy of this cluster writes there, or this one was rolled back. Use another URL, or take this one over "+
+		"with `keelson backup create --full`", b.record.Job.Url, backupID)
+}
+
+func (b *backupJob) listTableBackups(ctx context.Context, table id.Table) ([]repository.BackupID, error) {
 	backups, err := b.repository.ListBackups(ctx)
-	return slices.DeleteFunc(backups, func(other repository.BackupID) bool { return uint64(other.Table) != b.table.Id }), err
+	return slices.DeleteFunc(backups, func(other repository.BackupID) bool { return other.Table != table }), err
 }
 
 // loadManifest reads the state from which the job continues. If that is damaged, it uploads everything.
@@ -159,7 +179,7 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 			if err == nil {
 				b.manifest.Partitions[index], isComplete[index] = result.Partition, result.Progress == 1
 				b.setProgress(index, baseShare*result.Progress)
-				hasChanged.CompareAndSwap(false, round > 0 || result.TransferredBytes > 0 || !isComplete[index])
+				hasChanged.CompareAndSwap(false, round > 0 || !isComplete[index] || !proto.Equal(result.Partition, previous))
 			}
 			return err
 		})
@@ -188,7 +208,14 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 		Id: b.backupID.String(), Table: b.table.Name, PartitionCount: b.table.PartitionCount, ReplicaCount: b.table.ReplicaCount,
 		Encrypted: len(b.record.Location.EncryptionKey) > 0,
 	}}
-	err := b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
+	err := b.retryOperation(ctx, func(ctx context.Context) (err error) {
+		summary.Predecessors, err = b.listPredecessors(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
 		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
 		control.CutEpoch += 1 + uint64(rand.Uint32())
 		epoch, record.NeedsCut = control.CutEpoch, false
@@ -197,6 +224,9 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	for _, predecessor := range summary.Predecessors {
+		predecessor.Age = cmp.Or(predecessor.Age, summary.Age)
 	}
 	var needsCut atomic.Bool
 	epochs := make([]uint64, b.table.PartitionCount)
@@ -211,7 +241,14 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 		return err
 	})
 	if err == nil {
+		err = repository.CheckVersionRoom(b.manifest)
+	}
+	if err == nil {
 		summary.Manifest, err = b.writeManifest(ctx)
+	}
+	if parent := (repository.BackupID{Table: b.backupID.Table, Sequence: summary.ParentSequence}); err == nil && parent.Sequence != 0 {
+		// The retention of a table with the same name, in another cluster, may have deleted the inherited objects.
+		err = b.retryOperation(ctx, func(ctx context.Context) error { return b.repository.RequireBackup(ctx, parent) })
 	}
 	if err != nil {
 		return err

@@ -33,6 +33,17 @@ func (s *Service) requestRestore(
 	if err != nil {
 		return nil, err
 	}
+	response, err := s.restoreSelected(ctx, request, source, repositoryID, backupID)
+	if errors.Is(err, client.ErrDataLoss) && errors.Is(source.RequireBackup(ctx, backupID), client.ErrNotFound) {
+		// The client repeats the request, which selects again.
+		err = repository.NewError(client.ErrUnavailable, "backup %s has expired before the restore could pin it", backupID)
+	}
+	return response, err
+}
+
+func (s *Service) restoreSelected(ctx context.Context, request *keelsonv1.RestoreBackupRequest,
+	source *repository.Repository, repositoryID uint64, backupID repository.BackupID,
+) (*keelsonv1.RestoreBackupResponse, error) {
 	summary, manifest, err := source.ReadBackup(ctx, backupID)
 	if err != nil {
 		return nil, err
@@ -42,7 +53,7 @@ func (s *Service) requestRestore(
 		ReplicaCount: cmp.Or(request.ReplicaCount, summary.Backup.ReplicaCount),
 		Settings:     makeRestoredSettings(backupID, manifest.Settings),
 	}
-	table, err := s.ensureRestoredTable(ctx, creation, source, manifest)
+	table, err := s.ensureRestoredTable(ctx, creation, source, backupID, manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +83,7 @@ func makeRestoredSettings(backupID repository.BackupID, backedUp *keelsonv1.Tabl
 }
 
 func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.CreateTableRequest,
-	source *repository.Repository, manifest *wire.BackupManifest,
+	source *repository.Repository, backupID repository.BackupID, manifest *wire.BackupManifest,
 ) (*keelsonv1.TableInfo, error) {
 	connected, err := s.config.GetClient()
 	if err != nil {
@@ -102,9 +113,18 @@ func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.C
 	if origin.VersionEpoch, err = source.ClaimVersionEpoch(ctx, manifest, generation); err != nil {
 		return nil, markFinal(err)
 	}
-	created, err := connected.GetAdmin().CreateTable(ctx, creation)
+	var created *keelsonv1.CreateTableResponse
+	// Retention spares a backup that still exists after its pin was written.
+	if err = source.PinBackup(ctx, backupID, origin.VersionEpoch); err == nil {
+		_, err = source.ReadSummary(ctx, backupID)
+	}
+	if err == nil {
+		created, err = connected.GetAdmin().CreateTable(ctx, creation)
+	}
 	if err != nil && !client.IsOutcomeUnknown(err) {
-		err = errors.Join(err, source.ReleaseVersionEpoch(context.WithoutCancel(ctx), origin.VersionEpoch, generation))
+		ctx := context.WithoutCancel(ctx)
+		err = errors.Join(err, source.UnpinBackup(ctx, backupID, origin.VersionEpoch),
+			source.ReleaseVersionEpoch(ctx, origin.VersionEpoch, generation))
 	}
 	return created.GetTable(), err
 }
@@ -127,7 +147,7 @@ func (j *job) restoreTable(ctx context.Context) error {
 	}
 	if err == nil {
 		j.cleanupErr = j.retryOperation(ctx, func(ctx context.Context) error {
-			return j.repository.UnpinBackup(context.WithoutCancel(ctx), backupID, id.Table(j.table.Id))
+			return j.repository.UnpinBackup(context.WithoutCancel(ctx), backupID, j.table.Settings.GetOrigin().GetVersionEpoch())
 		})
 	}
 	return err
@@ -141,7 +161,7 @@ func (j *job) fillPartitions(ctx context.Context, backupID repository.BackupID) 
 	}
 	var manifest *wire.BackupManifest
 	err = j.retryOperation(ctx, func(ctx context.Context) (err error) {
-		if err = j.repository.PinBackup(ctx, backupID, id.Table(j.table.Id)); err == nil {
+		if err = j.repository.PinBackup(ctx, backupID, j.table.Settings.GetOrigin().GetVersionEpoch()); err == nil {
 			manifest, err = j.readRestoredManifest(ctx, backupID)
 		}
 		return err

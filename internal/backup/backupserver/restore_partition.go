@@ -65,7 +65,7 @@ func (t *task) restorePartition(ctx context.Context) error {
 		return stored, nil
 	})
 	if err == nil {
-		err = t.service.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) (err error) {
+		err = t.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) (err error) {
 			for isDue := true; err == nil && r.position.objectIndex < len(objects) && isDue; isDue = time.Now().Before(deadline) {
 				isChunk := r.position.objectIndex < len(list.Base.GetChunks())
 				err = r.proposeObject(ctx, objects[r.position.objectIndex], isChunk, buffers)
@@ -109,7 +109,9 @@ func (r *partitionRestore) proposeObject(
 		}
 		var err error
 		if isExtent {
-			err = r.proposeExtent(ctx, rows, &buffers.encoder)
+			if err = r.proposeExtent(ctx, rows, &buffers.encoder); err == nil && len(rest) == 0 {
+				err = r.proposeBatch(ctx, nil) // The term may end before the slice does.
+			}
 		} else {
 			err = r.proposeBatch(ctx, rows)
 		}

@@ -21,19 +21,60 @@ const pinDuration = 7 * 24 * time.Hour
 func (b *backupJob) releasePartitions(ctx context.Context) error {
 	var oldestSequence uint64
 	var oldest *wire.BackupManifest
+	var predecessors []*wire.BackupPredecessor
 	expiryErr := b.retryOperation(ctx, func(ctx context.Context) (err error) {
-		oldestSequence, oldest, err = b.deleteExpiredSummaries(ctx)
+		if predecessors, err = b.deletePredecessorSummaries(ctx); err == nil {
+			oldestSequence, oldest, err = b.deleteExpiredSummaries(ctx)
+		}
 		return err
 	})
 	err := b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
-		request := &wire.BackupTask{Type: wire.BackupTask_TYPE_RELEASE, Partition: b.manifest.Partitions[index]}
+		request := &wire.BackupTask{
+			Type: wire.BackupTask_TYPE_RELEASE, Partition: b.manifest.Partitions[index], ExpiredPredecessors: predecessors,
+		}
 		if oldest != nil {
 			request.Oldest, request.OldestSequence = oldest.Partitions[index], oldestSequence
 		}
 		_, err := b.runTask(ctx, index, request)
 		return err
 	})
+	if err == nil {
+		err = b.retryOperation(ctx, func(ctx context.Context) error { return b.deletePredecessorManifests(ctx, predecessors) })
+	}
 	return cmp.Or(expiryErr, err)
+}
+
+// deleteSummaries deletes the leading backups, up to the first that is pinned and for which respectsPin is true. It
+// returns their number. A restore writes its pin and then reads the summary, so the pins are listed again afterwards.
+func (b *backupJob) deleteSummaries(
+	ctx context.Context, backups []repository.BackupID, respectsPin func(repository.BackupID) bool,
+) (int, error) {
+	countUnpinned := func(ctx context.Context) (count int, _ error) {
+		pinnedIDs, err := b.repository.ListPinnedBackups(ctx)
+		for count < len(backups) && (!slices.Contains(pinnedIDs, backups[count].String()) || !respectsPin(backups[count])) {
+			count++
+		}
+		return count, err
+	}
+	count, err := countUnpinned(ctx)
+	if err != nil || count == 0 {
+		return 0, err
+	}
+	backups = backups[:count]
+	summaries, _, err := b.repository.ReadSummaries(ctx, backups)
+	for index := 0; err == nil && index < count; index++ {
+		err = b.repository.DeleteSummary(ctx, backups[index])
+	}
+	undoErr := b.retryOperation(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
+		count, err = countUnpinned(ctx)
+		for _, summary := range summaries {
+			if err == nil && count < len(backups) && summary.Backup.Id >= backups[count].String() {
+				err = b.repository.WriteSummary(ctx, summary)
+			}
+		}
+		return err
+	})
+	return count, cmp.Or(err, undoErr)
 }
 
 // deleteExpiredSummaries returns the oldest kept backup, or nil if none has expired.
@@ -41,7 +82,7 @@ func (b *backupJob) deleteExpiredSummaries(ctx context.Context) (oldestSequence 
 	if b.record.KeepSeconds == 0 {
 		return 0, nil, nil
 	}
-	backups, err := b.listTableBackups(ctx)
+	backups, err := b.listTableBackups(ctx, b.backupID.Table)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -63,10 +104,11 @@ func (b *backupJob) deleteExpiredSummaries(ctx context.Context) (oldestSequence 
 	if b.hasExpiredBackups = b.hasExpiredBackups || expiredCount > 0; !b.hasExpiredBackups || len(backups) == 0 {
 		return 0, nil, nil
 	}
-	for _, expired := range backups[:expiredCount] {
-		if err := b.repository.DeleteSummary(ctx, expired); err != nil {
-			return 0, nil, err
-		}
+	deletedCount, err := b.deleteSummaries(ctx, backups[:expiredCount], func(backupID repository.BackupID) bool {
+		return !slices.Contains(pinnedIDs, backupID.String()) // countExpired has allowed for the other pins.
+	})
+	if err != nil || deletedCount < expiredCount {
+		return 0, nil, err
 	}
 	kept := backups[expiredCount]
 	summary, oldest, err := b.repository.ReadBackup(ctx, kept)
@@ -79,7 +121,7 @@ func (b *backupJob) deleteExpiredSummaries(ctx context.Context) (oldestSequence 
 // getMinKeptAge counts from the verification, and not from the cut. A backup is therefore deleted only if every object
 // of a later one has been found intact since it expired.
 func (b *backupJob) getMinKeptAge() int64 {
-	return getVerifiedAge(b.manifest) - convertSeconds(b.record.KeepSeconds).Microseconds()
+	return min(getVerifiedAge(b.manifest), b.record.Summary.Age) - convertSeconds(b.record.KeepSeconds).Microseconds()
 }
 
 // countExpired returns the number of leading backups that may be deleted: they are from before minAge, and every later
@@ -107,6 +149,9 @@ func countExpired(backups []repository.BackupID, summaries []*wire.BackupSummary
 
 func (t *task) releasePartition(ctx context.Context) error {
 	_, err := t.holdLog(t.getHolderID(), t.request.Partition.GetLastEntry().GetIndex())
+	if err == nil {
+		err = t.deletePredecessorObjects(ctx)
+	}
 	if err != nil || t.request.Oldest == nil {
 		return err
 	}

@@ -60,10 +60,11 @@ type Config struct {
 
 // Service is safe for concurrent use.
 type Service struct {
-	config                      Config
-	chunkBytes                  int
-	requestSlots, transferSlots *semaphore.Weighted
-	bufferPool                  sync.Pool
+	config        Config
+	chunkBytes    int
+	requestSlots  *semaphore.Weighted
+	transferSlots *transferSlots
+	bufferPool    sync.Pool
 	// coordinators maps an id.Table to its *coordinator.
 	coordinators sync.Map
 	// restoringPartitions has the id.Partition of each running restore task.
@@ -81,7 +82,7 @@ func New(config Config) *Service {
 	slotCount := max(min(budgetBytes/maxChunkBytes, int64(config.CoreCount)), 2)
 	return &Service{
 		config: config, chunkBytes: int(min(budgetBytes/slotCount, maxChunkBytes)),
-		requestSlots: semaphore.NewWeighted(maxRequestCount), transferSlots: semaphore.NewWeighted(slotCount),
+		requestSlots: semaphore.NewWeighted(maxRequestCount), transferSlots: newTransferSlots(int(slotCount)),
 		bufferPool:   sync.Pool{New: func() any { return &transferBuffers{} }},
 		repositories: map[locationKey]*repository.Repository{},
 	}
@@ -171,14 +172,19 @@ type transferBuffers struct {
 }
 
 // runTransfers runs transfer with the memory of a slot, and the end of its slice.
-func (s *Service) runTransfers(ctx context.Context, transfer func(buffers *transferBuffers, deadline time.Time) error) error {
-	if err := s.transferSlots.Acquire(ctx, 1); err != nil {
+func (s *Service) runTransfers(
+	ctx context.Context, owner transferOwner, transfer func(buffers *transferBuffers, deadline time.Time) error,
+) error {
+	release, err := s.transferSlots.acquireSlot(ctx, owner)
+	if err != nil {
 		return err
 	}
-	defer s.transferSlots.Release(1)
+	defer release()
 	buffers := s.bufferPool.Get().(*transferBuffers) // The pool holds no other type.
-	defer s.bufferPool.Put(buffers)
-	return transfer(buffers, time.Now().Add(sliceDuration))
+	if err = transfer(buffers, time.Now().Add(sliceDuration)); err == nil {
+		s.bufferPool.Put(buffers) // After an error, an abandoned call may still access them.
+	}
+	return err
 }
 
 // paceTransfer yields to the node's clients. A cancellation of ctx fails the next operation.

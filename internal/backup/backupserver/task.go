@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,10 +20,11 @@ import (
 // task is one wire.BackupTask on the primary of its partition.
 type task struct {
 	*term
-	request   *wire.BackupTask
-	result    *wire.BackupTaskResult
-	backupID  repository.BackupID
-	directory repository.Directory
+	request    *wire.BackupTask
+	result     *wire.BackupTaskResult
+	backupID   repository.BackupID
+	repository *repository.Repository
+	directory  repository.Directory
 }
 
 // sendTask runs request on the primary of a partition.
@@ -85,11 +87,11 @@ func (t *task) executeRequest(ctx context.Context) (err error) {
 	if t.backupID, err = repository.ParseBackupID(request.BackupId); err != nil {
 		return err
 	}
-	opened, err := t.service.reconnectRepository(ctx, request.Location, request.RepositoryId)
+	t.repository, err = t.service.reconnectRepository(ctx, request.Location, request.RepositoryId)
 	if err != nil {
 		return err
 	}
-	t.directory = opened.GetPartitionDirectory(t.backupID.Table, t.partitionID.GetIndex())
+	t.directory = t.repository.GetPartitionDirectory(t.backupID.Table, t.partitionID.GetIndex())
 	switch request.Type {
 	case wire.BackupTask_TYPE_PREPARE, wire.BackupTask_TYPE_CUT:
 		return t.uploadPartition(ctx)
@@ -100,6 +102,17 @@ func (t *task) executeRequest(ctx context.Context) (err error) {
 	default:
 		return repository.NewError(client.ErrInvalidArgument, "backup task type %d is unknown", request.Type)
 	}
+}
+
+// runTransfers is Service.runTransfers, except that it starts no transfer after the end of the term.
+func (t *task) runTransfers(ctx context.Context, transfer func(buffers *transferBuffers, deadline time.Time) error) error {
+	owner := transferOwner{t.request.Location.GetUrl(), t.backupID.Table}
+	return t.service.runTransfers(ctx, owner, func(buffers *transferBuffers, deadline time.Time) error {
+		if _, err := t.readAge(); err != nil {
+			return err
+		}
+		return transfer(buffers, deadline)
+	})
 }
 
 // getHolderID gives a repository and each of its copies a log hold of its own.

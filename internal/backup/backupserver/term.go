@@ -23,13 +23,14 @@ type term struct {
 	partitionID id.Partition
 	table       *wire.Table
 	keyRange    keys.Range
+	forks       []*wire.Fork
 	// primary may be used only in its shard.
 	primary *replica.Primary
 }
 
 // newTerm runs in the shard.
 func (s *Service) newTerm(primary *replica.Primary) *term {
-	return &term{s, primary.GetID(), primary.GetTable(), primary.GetRange(), primary}
+	return &term{s, primary.GetID(), primary.GetTable(), primary.GetRange(), primary.GetConfiguration().GetForks(), primary}
 }
 
 // findTerm returns nil and a hint if this node is not the partition's primary.

@@ -32,30 +32,39 @@ type upload struct {
 	buffers  *transferBuffers
 	deadline time.Time
 	list     *wire.ObjectList
-	// lastEntry is the last entry that list covers.
+	// lastEntry is the last entry that list covers. Both stay consistent after an error.
 	lastEntry *wire.EntryIdentity
 	// verifiedFraction is wire.PartitionBackup.VerifiedFraction.
-	verifiedFraction float64
+	verifiedFraction  float64
+	hasVerifiedObject bool
 }
 
 func (t *task) uploadPartition(ctx context.Context) error {
-	previous := t.request.Partition
+	input := append(mustMarshal(t.request.Partition), t.request.BackupId...)
+	saved, err := t.repository.ReadProgress(ctx, t.partitionID, input)
+	if err != nil {
+		return err
+	}
+	previous := cmp.Or(saved, t.request.Partition)
 	list, err := readObjectList(ctx, t.directory, previous.GetObjects())
 	if err == nil && previous.GetObjects() != nil && t.request.Type == wire.BackupTask_TYPE_PREPARE && !t.request.UploadsLog {
 		err = t.directory.CheckPresence(ctx, listKeptObjects(list))
 	}
+	// The log hold must be renewed even if no coordinator reaches its second round.
+	t.request.UploadsLog = t.request.UploadsLog || saved != nil
 	previousList := mustMarshal(list)
 	u := &upload{task: t, list: list, lastEntry: previous.GetLastEntry(), verifiedFraction: previous.GetVerifiedFraction()}
 	next := &wire.PartitionBackup{Objects: previous.GetObjects()}
 	t.result.Partition = next
-	if err = u.discardIfDamaged(err); err == nil {
-		err = t.service.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) error {
-			u.buffers, u.deadline = buffers, deadline
-			return u.runSlice(ctx)
-		})
-	}
-	if err != nil {
+	if err := u.discardIfDamaged(err); err != nil {
 		return err
+	}
+	sliceErr := t.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) error {
+		u.buffers, u.deadline = buffers, deadline
+		return u.runSlice(ctx)
+	})
+	if sliceErr != nil && !errors.Is(sliceErr, partition.ErrPrimaryStopped) {
+		return sliceErr
 	}
 	next.LastEntry, next.TotalBytes = u.lastEntry, sumObjectBytes(listRestoredObjects(u.list))
 	next.VerifiedFraction = u.verifiedFraction
@@ -63,7 +72,10 @@ func (t *task) uploadPartition(ctx context.Context) error {
 		next.Objects, err = t.directory.WriteMessage(ctx, t.backupID.Sequence, u.list)
 		t.result.TransferredBytes += next.Objects.GetSizeBytes()
 	}
-	return err
+	if err == nil && (t.result.TransferredBytes > 0 || u.hasVerifiedObject) {
+		err = t.repository.SaveProgress(ctx, t.partitionID, input, next)
+	}
+	return cmp.Or(sliceErr, err)
 }
 
 // discardIfDamaged starts the partition's upload again if err names a missing or damaged object, and else returns err.
@@ -96,10 +108,13 @@ func (u *upload) runSlice(ctx context.Context) error {
 func (u *upload) isLogContinuous(ctx context.Context) (bool, error) {
 	isContinuous, err := u.containsEntry(ctx, u.lastEntry)
 	for _, base := range []*wire.BackupBase{u.list.Base, u.list.NextBase} {
-		if isContinuous && base.GetEndIndex() > u.lastEntry.Index {
-			// Release 0.3.0 advances EndIndex without EndEntry.
+		switch {
+		case !isContinuous || base.GetEndIndex() == 0:
+		case base.EndEntry.GetIndex() != base.EndIndex:
+			// Release 0.3.0 stores no EndEntry, and may have continued the base across a fork.
+			isContinuous = base.EndIndex <= u.lastEntry.Index && len(u.forks) == 0
+		case base.EndIndex > u.lastEntry.Index:
 			isContinuous, err = u.containsEntry(ctx, base.EndEntry)
-			isContinuous = isContinuous && base.EndEntry.Index == base.EndIndex
 		}
 	}
 	return isContinuous, err
@@ -221,7 +236,7 @@ func (u *upload) uploadChunk(ctx context.Context) error {
 		return err
 	}
 	u.service.paceTransfer(ctx, readBytes)
-	next.Cursor, next.EndIndex, next.EndEntry = end, appliedIndex, endEntry
+	next.Cursor, next.EndIndex, next.EndEntry = end, appliedIndex, cmp.Or(endEntry, &wire.EntryIdentity{Index: appliedIndex})
 	if isPatch && bytes.Equal(end, keyRange.End) {
 		next.ComparedCount++
 	}
@@ -251,9 +266,9 @@ func (u *upload) appendObject(
 // uploadLog covers the applied entries up to lastIndex.
 func (u *upload) uploadLog(ctx context.Context, lastIndex uint64) error {
 	for u.lastEntry.Index < lastIndex {
-		batch := u.buffers.output[:0]
-		for u.lastEntry.Index < lastIndex && len(batch) < u.service.chunkBytes {
-			entries, err := u.readLog(ctx, u.lastEntry.Index+1, lastIndex)
+		batch, lastRead := u.buffers.output[:0], u.lastEntry
+		for lastRead.Index < lastIndex && len(batch) < u.service.chunkBytes {
+			entries, err := u.readLog(ctx, lastRead.Index+1, lastIndex)
 			if err != nil {
 				return err
 			}
@@ -262,12 +277,13 @@ func (u *upload) uploadLog(ctx context.Context, lastIndex uint64) error {
 					batch = appendSelected(batch, entry.Payload, isMutationBackedUp)
 				}
 			}
-			u.lastEntry = identifyEntry(entries[len(entries)-1])
+			lastRead = identifyEntry(entries[len(entries)-1])
 		}
 		batch = removeOverwritten(batch)
-		if err := u.appendObject(ctx, &u.list.Log, batch, u.lastEntry.Index); err != nil {
+		if err := u.appendObject(ctx, &u.list.Log, batch, lastRead.Index); err != nil {
 			return err
 		}
+		u.lastEntry = lastRead
 		u.service.paceTransfer(ctx, len(batch))
 	}
 	return nil

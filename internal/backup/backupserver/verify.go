@@ -44,7 +44,7 @@ func (s *Service) verifyPage(
 	case v.page.Manifest != nil:
 		err = v.listPartitions(ctx, backupID.Table)
 	default:
-		err = v.verifyObjects(ctx, source.GetPartitionDirectory(backupID.Table, v.page.PartitionIndex))
+		err = v.verifyObjects(ctx, transferOwner{request.Location.Url, backupID.Table})
 	}
 	if err = v.recordProblem(err); err == nil && len(v.response.Problems) > 0 {
 		err = source.RequireBackup(ctx, backupID) // The objects of a backup that has expired meanwhile are not lost.
@@ -75,6 +75,9 @@ func (v *verification) listGroups(ctx context.Context, request *keelsonv1.Verify
 		return repository.NewError(client.ErrNotFound, "found no backup of table %.256q at %s: backup %s is of table %q",
 			request.Table, request.Location.Url, backupID, summary.Backup.Table)
 	}
+	if err == nil {
+		err = repository.CheckVersionRoom(manifest)
+	}
 	v.response.Backup = summary.GetBackup()
 	for index := 0; index < len(manifest.GetPartitions()); index += partitionsPerGroup {
 		v.addPage(&wire.VerificationPage{BackupId: manifest.BackupId, Manifest: summary.Manifest, PartitionIndex: uint32(index)})
@@ -96,13 +99,14 @@ func (v *verification) listPartitions(ctx context.Context, table id.Table) error
 	return nil
 }
 
-func (v *verification) verifyObjects(ctx context.Context, directory repository.Directory) error {
+func (v *verification) verifyObjects(ctx context.Context, owner transferOwner) error {
+	directory := v.source.GetPartitionDirectory(owner.table, v.page.PartitionIndex)
 	list, err := readObjectList(ctx, directory, v.page.Objects)
 	if err != nil {
 		return err
 	}
 	objects := listRestoredObjects(list)
-	return v.service.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) error {
+	return v.service.runTransfers(ctx, owner, func(buffers *transferBuffers, deadline time.Time) error {
 		for isDue := true; int(v.page.VerifiedCount) < len(objects); isDue = time.Now().Before(deadline) {
 			if !isDue {
 				v.addPage(v.page)

@@ -102,7 +102,7 @@ func (r *Repository) ReadSummaries(
 // WriteSummary completes a backup. It may be repeated, and replaces no other summary.
 func (r *Repository) WriteSummary(ctx context.Context, summary *wire.BackupSummary) error {
 	name := summaryDirectory + summary.Backup.Id
-	err := r.createPlainMessage(ctx, name, summary)
+	err := r.writePlainMessage(ctx, name, summary, true)
 	if !errors.Is(err, errExists) {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -15,11 +16,16 @@ import (
 // The high 16 bits of a version or an activation number are the table's version epoch plus the partition's recovery
 // count. A forced recovery under the manager's generation g sets that count just above g*blockSize. A restored table starts
 // in a block above all that the original and the earlier restores can have reached, even after a further manager rebuild.
+//
+// A table that descends from many restores has no such block above it, in any repository. Its restore claims the next
+// single epoch instead, which only a later forced recovery of an earlier table can pass.
 
 const (
 	claimDirectory = "restores/"
-	blockSize      = 1 << (64 - partition.VersionIndexBits - id.EpochBits)
-	blockLimit     = partition.VersionEpochLimit / blockSize
+	// epochClaimPrefix begins the name of a claim of a single epoch.
+	epochClaimPrefix = "epoch-"
+	blockSize        = 1 << (64 - partition.VersionIndexBits - id.EpochBits)
+	blockLimit       = partition.VersionEpochLimit / blockSize
 )
 
 // countReachableBlocks returns the number of blocks from a table's version epoch on that it can use in generation and the next.
@@ -41,15 +47,15 @@ func (r *Repository) ClaimVersionEpoch(
 	if err != nil {
 		return 0, err
 	}
+	if first+countReachableBlocks(generation) > blockLimit {
+		return r.claimSingleEpoch(ctx, manifest, names)
+	}
 	for _, name := range names {
-		if claimed, err := strconv.ParseUint(name, 10, id.EpochBits); err == nil {
-			first = max(first, claimed+1)
-		}
+		first = max(first, parseClaimedEpoch(name)/blockSize+1)
 	}
 	for block := first; block < first+countReachableBlocks(generation); block++ {
 		if block >= blockLimit {
-			return 0, NewError(client.ErrResourceExhausted, "the restores from %s have claimed all %d ranges of versions; "+
-				"delete the newest objects in %s, if no client has used their tables", r.url, blockLimit, claimDirectory)
+			return 0, r.makeExhaustionError()
 		}
 		err := r.writeBytes(ctx, formatClaimName(block), []byte(manifest.BackupId), true)
 		if errors.Is(err, errExists) {
@@ -61,8 +67,72 @@ func (r *Repository) ClaimVersionEpoch(
 	return uint32(first * blockSize), nil
 }
 
+func (r *Repository) makeExhaustionError() error {
+	return NewError(client.ErrResourceExhausted, "the restores from %s have claimed all ranges of versions; "+
+		"delete the newest objects in %s, if no client has used their tables", r.url, claimDirectory)
+}
+
+// parseClaimedEpoch returns the first epoch of a claim, or 0 for any other name.
+func parseClaimedEpoch(name string) uint64 {
+	text, isSingle := strings.CutPrefix(name, epochClaimPrefix)
+	number, err := strconv.ParseUint(text, 10, 16)
+	switch {
+	case err != nil:
+		return 0
+	case isSingle:
+		return number
+	default:
+		return number * blockSize
+	}
+}
+
+// getNextSingleEpoch skips the first epoch of a block, so that an epoch tells the kind of its claim.
+func getNextSingleEpoch(epoch uint64) uint64 {
+	if (epoch+1)%blockSize == 0 {
+		return epoch + 2
+	}
+	return epoch + 1
+}
+
+func findHighestEpoch(manifest *wire.BackupManifest) (epoch uint64) {
+	for _, backedUp := range manifest.Partitions {
+		epoch = max(epoch, backedUp.CutVersion>>partition.VersionIndexBits)
+	}
+	return epoch
+}
+
+// CheckVersionRoom fails if no restore of manifest could issue versions above those of its table.
+func CheckVersionRoom(manifest *wire.BackupManifest) error {
+	if epoch := findHighestEpoch(manifest); getNextSingleEpoch(epoch) >= partition.VersionEpochLimit {
+		return NewError(client.ErrResourceExhausted, "backup %s cannot be restored: restores and forced recoveries have raised "+
+			"the table's version epoch to %d, and the limit is %d; `keelson export` and `keelson import` copy its items to a new table",
+			manifest.BackupId, epoch, partition.VersionEpochLimit-1)
+	}
+	return nil
+}
+
+// claimSingleEpoch takes the names of the existing claims.
+func (r *Repository) claimSingleEpoch(ctx context.Context, manifest *wire.BackupManifest, names []string) (uint32, error) {
+	if err := CheckVersionRoom(manifest); err != nil {
+		return 0, err
+	}
+	epoch := findHighestEpoch(manifest)
+	for _, name := range names {
+		epoch = max(epoch, parseClaimedEpoch(name))
+	}
+	for epoch = getNextSingleEpoch(epoch); epoch < partition.VersionEpochLimit; epoch = getNextSingleEpoch(epoch) {
+		if err := r.writeBytes(ctx, formatEpochClaimName(epoch), []byte(manifest.BackupId), true); !errors.Is(err, errExists) {
+			return uint32(epoch), err
+		}
+	}
+	return 0, r.makeExhaustionError()
+}
+
 // ReleaseVersionEpoch reverses a ClaimVersionEpoch whose table has certainly not been created.
 func (r *Repository) ReleaseVersionEpoch(ctx context.Context, epoch uint32, generation id.Generation) (err error) {
+	if epoch%blockSize != 0 {
+		return r.deleteObject(ctx, formatEpochClaimName(uint64(epoch)))
+	}
 	for offset := range countReachableBlocks(generation) {
 		err = errors.Join(err, r.deleteObject(ctx, formatClaimName(uint64(epoch)/blockSize+offset)))
 	}
@@ -70,3 +140,7 @@ func (r *Repository) ReleaseVersionEpoch(ctx context.Context, epoch uint32, gene
 }
 
 func formatClaimName(block uint64) string { return fmt.Sprintf("%s%04d", claimDirectory, block) }
+
+func formatEpochClaimName(epoch uint64) string {
+	return fmt.Sprint(claimDirectory, epochClaimPrefix, epoch)
+}

@@ -37,7 +37,8 @@ type Message interface {
 	UnmarshalVT([]byte) error
 }
 
-// Buffers is memory that consecutive transfers reuse.
+// Buffers is memory that consecutive transfers reuse. After an error other than an *ObjectError, an abandoned call may
+// still access it.
 type Buffers struct {
 	// Content is the result of ReadObject. WriteObject does not use it, so its caller may.
 	Content []byte
@@ -186,6 +187,12 @@ func (d Directory) CheckPresence(ctx context.Context, references []*wire.ObjectR
 	return err
 }
 
+// HasObjects reports whether the directory has an object of the backups up to lastSequence.
+func (d Directory) HasObjects(ctx context.Context, lastSequence uint64) (bool, error) {
+	names, err := d.repository.listNames(ctx, d.prefix, formatSequence(lastSequence+1))
+	return len(names) > 0, err
+}
+
 // DeleteUnreferenced deletes the objects of the backups up to lastSequence, except for kept.
 func (d Directory) DeleteUnreferenced(ctx context.Context, lastSequence uint64, kept []*wire.ObjectReference) error {
 	isKept := map[string]bool{}
@@ -201,13 +208,13 @@ func (d Directory) DeleteUnreferenced(ctx context.Context, lastSequence uint64, 
 	return err
 }
 
-// createPlainMessage stores a message that is followed by its checksum, or fails with errExists.
-func (r *Repository) createPlainMessage(ctx context.Context, name string, message Message) error {
+// writePlainMessage is writeBytes for a message that is followed by its checksum.
+func (r *Repository) writePlainMessage(ctx context.Context, name string, message Message, mustBeNew bool) error {
 	content, err := message.MarshalVT()
 	if err != nil {
 		return err
 	}
-	return r.writeBytes(ctx, name, append(content, computeChecksum(content)...), true)
+	return r.writeBytes(ctx, name, append(content, computeChecksum(content)...), mustBeNew)
 }
 
 func (r *Repository) readPlainMessage(ctx context.Context, name string, message Message) error {

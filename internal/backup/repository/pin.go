@@ -4,26 +4,25 @@ import (
 	"context"
 	"fmt"
 	"strings"
-
-	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
 // A pin tells the retention of the original table, which may be in another cluster, that a restore needs a backup.
 
 const pinDirectory = "pins/"
 
-func formatPinName(backupID BackupID, restored id.Table) string {
-	return fmt.Sprintf("%s%s.%010x", pinDirectory, backupID, uint64(restored))
+// formatPinName identifies a restore by its version epoch, which is known before its table exists.
+func formatPinName(backupID BackupID, versionEpoch uint32) string {
+	return fmt.Sprintf("%s%s.%d", pinDirectory, backupID, versionEpoch)
 }
 
-// PinBackup records that the table restored is reading a backup. It may be repeated.
-func (r *Repository) PinBackup(ctx context.Context, backupID BackupID, restored id.Table) error {
-	return r.writeBytes(ctx, formatPinName(backupID, restored), []byte(backupID.String()), false)
+// PinBackup records that the restore with versionEpoch is reading a backup. It may be repeated.
+func (r *Repository) PinBackup(ctx context.Context, backupID BackupID, versionEpoch uint32) error {
+	return r.writeBytes(ctx, formatPinName(backupID, versionEpoch), []byte(backupID.String()), false)
 }
 
 // UnpinBackup reverses PinBackup.
-func (r *Repository) UnpinBackup(ctx context.Context, backupID BackupID, restored id.Table) error {
-	return r.deleteObject(ctx, formatPinName(backupID, restored))
+func (r *Repository) UnpinBackup(ctx context.Context, backupID BackupID, versionEpoch uint32) error {
+	return r.deleteObject(ctx, formatPinName(backupID, versionEpoch))
 }
 
 // ListPinnedBackups returns the IDs of the backups with an incomplete restore.

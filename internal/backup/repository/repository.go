@@ -5,12 +5,10 @@
 package repository
 
 import (
-	"bytes"
 	"context"
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/url"
 	"os"
@@ -19,14 +17,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/aws/smithy-go"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/fileblob"
 	"gocloud.dev/blob/s3blob"
-	"gocloud.dev/gcerrors"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/base/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -103,8 +98,10 @@ func Open(ctx context.Context, location *keelsonv1.BackupLocation, mayCreate boo
 	}
 	if parsed.Scheme == fileblob.Scheme {
 		r.directory = filepath.Clean(parsed.Path)
-		r.bucket, err = fileblob.OpenBucket(r.directory, &fileblob.Options{
-			CreateDir: mayCreate, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite,
+		r.bucket, err = runWithTimeout(ctx, r, 0, func(context.Context) (*blob.Bucket, error) {
+			return fileblob.OpenBucket(r.directory, &fileblob.Options{
+				CreateDir: mayCreate, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite,
+			})
 		})
 	} else {
 		r.bucket, err = new(s3blob.URLOpener).OpenBucketURL(ctx, parsed)
@@ -149,7 +146,7 @@ func (r *Repository) ReadID(ctx context.Context, mayCreate bool) (uint64, error)
 	header, err := r.ReadHeader(ctx)
 	if mayCreate && errors.Is(err, client.ErrNotFound) {
 		header = &wire.RepositoryHeader{FormatVersion: formatVersion, Id: rand.Uint64(), KeyCheck: r.computeKeyCheck()}
-		if err = r.createPlainMessage(ctx, headerName, header); errors.Is(err, errExists) {
+		if err = r.writePlainMessage(ctx, headerName, header, true); errors.Is(err, errExists) {
 			header, err = r.ReadHeader(ctx)
 		}
 	}
@@ -186,130 +183,4 @@ func (e *ObjectError) Unwrap() []error {
 
 func newDamageError(name string, cause error) error {
 	return &ObjectError{name, fmt.Errorf("damaged: %w", cause)}
-}
-
-// writeBytes returns once the object is durable. With mustBeNew, it fails with errExists if the object exists.
-func (r *Repository) writeBytes(ctx context.Context, name string, data []byte, mustBeNew bool) error {
-	const maxAttemptCount, retryDelay = 5, 200 * time.Millisecond
-	for attemptCount := 1; ; attemptCount++ {
-		err := r.uploadBytes(ctx, name, data, mustBeNew)
-		if !hasS3Code(err, conflictCode) || attemptCount == maxAttemptCount || !wait.Sleep(ctx, retryDelay) {
-			return err
-		}
-	}
-}
-
-func hasS3Code(err error, code string) bool {
-	failure, found := errors.AsType[smithy.APIError](err)
-	return found && failure.ErrorCode() == code
-}
-
-func (r *Repository) uploadBytes(ctx context.Context, name string, data []byte, mustBeNew bool) error {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	content := bytes.NewReader(data)
-	options := &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: mustBeNew && r.directory == ""}
-	// fileblob syncs nothing, and its IfNotExist is atomic only within one process. Its rename leaves a link as it is.
-	options.BeforeWrite = func(convert func(any) bool) error {
-		var file *os.File
-		if !convert(&file) {
-			return nil
-		}
-		_, err := content.WriteTo(file)
-		if err = errors.Join(err, file.Sync()); err != nil || !mustBeNew {
-			return err
-		}
-		return os.Link(file.Name(), filepath.Join(r.directory, name))
-	}
-	err := r.bucket.Upload(ctx, name, content, options)
-	isRefused := gcerrors.Code(err) == gcerrors.FailedPrecondition && !hasS3Code(err, conflictCode)
-	if mustBeNew && (isRefused || errors.Is(err, os.ErrExist)) {
-		return errExists
-	}
-	for path := name; err == nil && r.directory != "" && path != "."; {
-		path = filepath.Dir(path)
-		err = syncDirectory(filepath.Join(r.directory, path))
-	}
-	if err == nil && r.directory != "" && name == headerName {
-		err = syncDirectory(filepath.Dir(r.directory))
-	}
-	if err != nil {
-		return fmt.Errorf("write object %s to %s: %w", name, r.url, err)
-	}
-	return nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// readBytes reads at most maxBytes+1 bytes, into the memory of buffer if they fit.
-func (r *Repository) readBytes(ctx context.Context, name string, buffer []byte, maxBytes int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	reader, err := r.bucket.NewReader(ctx, name, nil)
-	if gcerrors.Code(err) == gcerrors.NotFound && (name == headerName || !hasS3Code(err, "NoSuchBucket")) {
-		return nil, &ObjectError{name, errMissing}
-	}
-	if err == nil {
-		defer reader.Close()
-		// The size is 0 if the response has no Content-Length.
-		content := bytes.NewBuffer(slices.Grow(buffer[:0], int(min(max(reader.Size(), 0), maxBytes))+bytes.MinRead))
-		_, err = content.ReadFrom(io.LimitReader(reader, maxBytes+1))
-		buffer = content.Bytes()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read object %s from %s: %w", name, r.url, err)
-	}
-	return buffer, nil
-}
-
-// listNames returns the names below end of the objects in directory, in order and without the directory.
-func (r *Repository) listNames(ctx context.Context, directory, end string) (names []string, _ error) {
-	if r.directory != "" {
-		return listFiles(filepath.Join(r.directory, directory), end)
-	}
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	for iterator := r.bucket.List(&blob.ListOptions{Prefix: directory}); ; {
-		object, err := iterator.Next(ctx)
-		if err != nil && err != io.EOF { //nolint:errorlint // A broken connection wraps io.EOF.
-			return nil, fmt.Errorf("list %s in %s: %w", directory, r.url, err)
-		}
-		if err != nil {
-			slices.Sort(names) // S3 lists a directory bucket in any order.
-			return slices.Compact(names), nil
-		}
-		if object.Key < directory+end {
-			names = append(names, strings.TrimPrefix(object.Key, directory))
-		}
-	}
-}
-
-// listFiles replaces the listing of fileblob, which takes an unreadable directory for an empty one, and fails if a file is
-// renamed meanwhile.
-func listFiles(path, end string) (names []string, _ error) {
-	entries, err := os.ReadDir(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	for _, entry := range entries {
-		if entry.Name() < end {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, nil
-}
-
-func (r *Repository) deleteObject(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	if err := r.bucket.Delete(ctx, name); err != nil && gcerrors.Code(err) != gcerrors.NotFound {
-		return fmt.Errorf("delete object %s from %s: %w", name, r.url, err)
-	}
-	return nil
 }

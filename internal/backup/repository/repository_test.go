@@ -1,11 +1,16 @@
 package repository
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -127,7 +132,61 @@ func TestRestoresClaimDisjointVersions(t *testing.T) {
 			t.Fatalf("the epochs %v leave no room for a forced recovery after a manager rebuild", epochs)
 		}
 	}
-	manifest.Partitions[0].CutVersion = (blockLimit - 4) * blockSize << partition.VersionIndexBits
+	manifest.Partitions[0].CutVersion = (blockLimit - 6) * blockSize << partition.VersionIndexBits
 	_, err := r.ClaimVersionEpoch(t.Context(), manifest, generation)
+	testutil.RequireNoError(t, err)
+	_, err = r.ClaimVersionEpoch(t.Context(), manifest, generation)
 	testutil.RequireEqual(t, client.GetCode(err), client.ErrResourceExhausted)
+}
+
+func TestEveryAcceptedGenerationOfRestoresIsRestorable(t *testing.T) {
+	generation := id.Generation(0).MakeNext(1)
+	backedUp := &wire.PartitionBackup{LastEntry: &wire.EntryIdentity{Number: uint64(id.MakeNumber(generation, 1))}}
+	manifest := &wire.BackupManifest{Partitions: []*wire.PartitionBackup{backedUp}}
+	// This is the epoch after 157 restores.
+	restoreCount, epoch, r := 157, uint32(157*3*blockSize), openDirectory(t, nil)
+	for backedUp.CutVersion = uint64(epoch) << partition.VersionIndexBits; CheckVersionRoom(manifest) == nil; restoreCount++ {
+		claimed, err := r.ClaimVersionEpoch(t.Context(), manifest, generation)
+		if err != nil || claimed <= epoch || claimed >= partition.VersionEpochLimit {
+			t.Fatalf("restore %d has epoch %d after %d: %v", restoreCount+1, claimed, epoch, err)
+		}
+		if restoreCount == 160 {
+			second, err := r.ClaimVersionEpoch(t.Context(), manifest, generation)
+			testutil.RequireNoError(t, errors.Join(err, r.ReleaseVersionEpoch(t.Context(), second, generation)))
+			testutil.RequireValue(t, "the epoch of a second restore", second, claimed+1)
+		}
+		epoch, backedUp.CutVersion = claimed, uint64(claimed)<<partition.VersionIndexBits
+	}
+	testutil.RequireValue(t, "the generations of restores", restoreCount, 222)
+}
+
+func TestSuccessorWithEarlierClockIsSelected(t *testing.T) {
+	r, earlier, later := openDirectory(t, nil), BackupID{1, 7}, BackupID{2, 1}
+	testutil.RequireNoError(t, errors.Join(r.WriteSummary(t.Context(), &wire.BackupSummary{
+		Backup: &keelsonv1.Backup{Id: earlier.String(), Table: "a", Time: &timestamppb.Timestamp{Seconds: 20}},
+	}), r.WriteSummary(t.Context(), &wire.BackupSummary{
+		Backup:       &keelsonv1.Backup{Id: later.String(), Table: "a", Time: &timestamppb.Timestamp{Seconds: 10}},
+		Predecessors: []*wire.BackupPredecessor{{TableId: 1, Sequence: 7}},
+	})))
+	selected, err := r.SelectBackup(t.Context(), "", "a")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, selected, later)
+}
+
+func TestBlockedFileCallsEndWithTheirContextAndAreBounded(t *testing.T) {
+	r := openDirectory(t, nil)
+	path := filepath.Join(r.directory, "fifo")
+	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
+	testutil.WaitUntil(t, time.Minute, "the directory gets no further call", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		_, err := r.readBytes(ctx, "fifo", nil, maxAbandonedBytes/2)
+		return strings.Contains(err.Error(), "still blocked")
+	})
+	testutil.WaitUntil(t, time.Minute, "the directory is usable again", func() bool {
+		if writer, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil {
+			testutil.RequireNoError(t, writer.Close())
+		}
+		return r.writeBytes(t.Context(), "object", []byte("content"), false) == nil
+	})
 }

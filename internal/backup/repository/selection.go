@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -95,8 +96,18 @@ func (r *Repository) SelectBackup(ctx context.Context, backupID, tableName strin
 	return selectNewest(tablesByName[tableName])
 }
 
-// selectNewest takes the tables of one name.
+// selectNewest takes the tables of one name. Their clocks decide only between backups of which none lists another.
 func selectNewest(tables []*TableBackups) (BackupID, error) {
+	isSuperseded := map[BackupID]bool{}
+	for _, table := range tables {
+		for _, predecessor := range table.Summary.Predecessors {
+			isSuperseded[BackupID{id.Table(predecessor.TableId), predecessor.Sequence}] = true
+		}
+	}
+	// Only summaries that were merged from several repositories can all list each other.
+	if latest := slices.DeleteFunc(slices.Clone(tables), func(t *TableBackups) bool { return isSuperseded[t.Newest] }); len(latest) > 0 {
+		tables = latest
+	}
 	for _, table := range tables {
 		if table.damage != nil {
 			return BackupID{}, table.explainDamage()

@@ -9,21 +9,22 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+func (c *testCluster) proposeExtent(name, value string) *outcome {
+	var encoder run.PortableEncoder
+	encoder.Reset(1, 0)
+	encoder.AddPut(makeKey(name), []byte(value))
+	result, done := trackOutcome()
+	chunk := &wire.Chunk{StartKey: makeKey(name), EndKey: makeKey(name + "z"), Extent: encoder.Finish()}
+	c.nodes[0].getPrimary().ProposeExtent(mustMarshal(chunk), done)
+	return result
+}
+
 func TestExtentsReachCopyingAndRestartedReplicas(t *testing.T) {
 	c := newTestCluster(t)
-	proposeExtent := func(name, value string) *outcome {
-		var encoder run.PortableEncoder
-		encoder.Reset(1, 0)
-		encoder.AddPut(makeKey(name), []byte(value))
-		result, done := trackOutcome()
-		chunk := &wire.Chunk{StartKey: makeKey(name), EndKey: makeKey(name + "z"), Extent: encoder.Finish()}
-		c.nodes[0].getPrimary().ProposeExtent(mustMarshal(chunk), done)
-		return result
-	}
 	c.putValue(0, "a-replaced", "1")
 	c.advanceTime(time.Second)
 	c.nodes[2].isCutOff = true
-	first := proposeExtent("a", "2")
+	first := c.proposeExtent("a", "2")
 	c.runUntilIdle()
 	c.nodes[0].runCheckpoint(true)
 	c.nodes[2].isCutOff = false
@@ -34,7 +35,7 @@ func TestExtentsReachCopyingAndRestartedReplicas(t *testing.T) {
 		}
 	}
 	c.advanceTime(3 * time.Second)
-	second := proposeExtent("b", "3")
+	second := c.proposeExtent("b", "3")
 	c.advanceTime(3 * time.Second)
 	c.requireValue(2, "b", "3")
 	testutil.RequireValue(t, "the copy is complete", c.nodes[2].host.ListReplicas()[0].Consistent, false)
@@ -50,4 +51,15 @@ func TestExtentsReachCopyingAndRestartedReplicas(t *testing.T) {
 			c.requireValue(index, name, value)
 		}
 	}
+}
+
+func TestLostExtentIsSavedAsSuffix(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[0].isCutOff = true
+	c.proposeExtent("a", "discarded")
+	c.runUntilIdle()
+	c.promoteInDoubt(0)
+	c.reconnectNode()
+	testutil.RequireValue(t, "the number of suffixes", len(c.nodes[0].suffixes), 1)
+	c.requireRejoin()
 }

@@ -82,7 +82,7 @@ func (x BackupTask_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupTask_Type.Descriptor instead.
 func (BackupTask_Type) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{11, 0}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // RepositoryHeader marks a URL as a repository.
@@ -228,7 +228,8 @@ type BackupSummary struct {
 	// The backup whose objects it shares, or 0.
 	ParentSequence uint64 `protobuf:"varint,3,opt,name=parent_sequence,json=parentSequence,proto3" json:"parent_sequence,omitempty"`
 	// The age of partition 0 at the cut. Retention follows it, so that a wrong clock deletes nothing.
-	Age           int64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
+	Age           int64                `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
+	Predecessors  []*BackupPredecessor `protobuf:"bytes,5,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +292,83 @@ func (x *BackupSummary) GetAge() int64 {
 	return 0
 }
 
+func (x *BackupSummary) GetPredecessors() []*BackupPredecessor {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+// BackupPredecessor names the newest backup of another table with the same name.
+type BackupPredecessor struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TableId        uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	// The age of the first summary that has listed it.
+	Age           int64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPredecessor) Reset() {
+	*x = BackupPredecessor{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPredecessor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPredecessor) ProtoMessage() {}
+
+func (x *BackupPredecessor) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPredecessor.ProtoReflect.Descriptor instead.
+func (*BackupPredecessor) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackupPredecessor) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *BackupPredecessor) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *BackupPredecessor) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *BackupPredecessor) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 // BackupManifest lists the partitions of a complete backup, or the progress of a running one.
 type BackupManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -304,7 +382,7 @@ type BackupManifest struct {
 
 func (x *BackupManifest) Reset() {
 	*x = BackupManifest{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +394,7 @@ func (x *BackupManifest) String() string {
 func (*BackupManifest) ProtoMessage() {}
 
 func (x *BackupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +407,7 @@ func (x *BackupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupManifest.ProtoReflect.Descriptor instead.
 func (*BackupManifest) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupManifest) GetBackupId() string {
@@ -377,7 +455,7 @@ type VerificationPass struct {
 
 func (x *VerificationPass) Reset() {
 	*x = VerificationPass{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +467,7 @@ func (x *VerificationPass) String() string {
 func (*VerificationPass) ProtoMessage() {}
 
 func (x *VerificationPass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +480,7 @@ func (x *VerificationPass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPass.ProtoReflect.Descriptor instead.
 func (*VerificationPass) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VerificationPass) GetStartAge() int64 {
@@ -459,7 +537,7 @@ type PartitionBackup struct {
 
 func (x *PartitionBackup) Reset() {
 	*x = PartitionBackup{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +549,7 @@ func (x *PartitionBackup) String() string {
 func (*PartitionBackup) ProtoMessage() {}
 
 func (x *PartitionBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +562,7 @@ func (x *PartitionBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBackup.ProtoReflect.Descriptor instead.
 func (*PartitionBackup) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionBackup) GetObjects() *ObjectReference {
@@ -529,6 +607,59 @@ func (x *PartitionBackup) GetExpiryHorizon() []byte {
 	return nil
 }
 
+// BackupTaskProgress lets a repeated task continue where an earlier one with the same input has ended.
+type BackupTaskProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InputChecksum []byte                 `protobuf:"bytes,1,opt,name=input_checksum,json=inputChecksum,proto3" json:"input_checksum,omitempty"`
+	Result        *PartitionBackup       `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupTaskProgress) Reset() {
+	*x = BackupTaskProgress{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupTaskProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupTaskProgress) ProtoMessage() {}
+
+func (x *BackupTaskProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupTaskProgress.ProtoReflect.Descriptor instead.
+func (*BackupTaskProgress) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BackupTaskProgress) GetInputChecksum() []byte {
+	if x != nil {
+		return x.InputChecksum
+	}
+	return nil
+}
+
+func (x *BackupTaskProgress) GetResult() *PartitionBackup {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 // EntryIdentity names a log entry. The age differs if the number and the index are reused after a rollback of all disks.
 type EntryIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -541,7 +672,7 @@ type EntryIdentity struct {
 
 func (x *EntryIdentity) Reset() {
 	*x = EntryIdentity{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +684,7 @@ func (x *EntryIdentity) String() string {
 func (*EntryIdentity) ProtoMessage() {}
 
 func (x *EntryIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +697,7 @@ func (x *EntryIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryIdentity.ProtoReflect.Descriptor instead.
 func (*EntryIdentity) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EntryIdentity) GetIndex() uint64 {
@@ -604,7 +735,7 @@ type ObjectList struct {
 
 func (x *ObjectList) Reset() {
 	*x = ObjectList{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +747,7 @@ func (x *ObjectList) String() string {
 func (*ObjectList) ProtoMessage() {}
 
 func (x *ObjectList) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +760,7 @@ func (x *ObjectList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectList.ProtoReflect.Descriptor instead.
 func (*ObjectList) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ObjectList) GetBase() *BackupBase {
@@ -676,7 +807,7 @@ type BackupBase struct {
 
 func (x *BackupBase) Reset() {
 	*x = BackupBase{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +819,7 @@ func (x *BackupBase) String() string {
 func (*BackupBase) ProtoMessage() {}
 
 func (x *BackupBase) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +832,7 @@ func (x *BackupBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupBase.ProtoReflect.Descriptor instead.
 func (*BackupBase) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupBase) GetChunks() []*ObjectReference {
@@ -787,7 +918,7 @@ type BackupControl struct {
 
 func (x *BackupControl) Reset() {
 	*x = BackupControl{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +930,7 @@ func (x *BackupControl) String() string {
 func (*BackupControl) ProtoMessage() {}
 
 func (x *BackupControl) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +943,7 @@ func (x *BackupControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupControl.ProtoReflect.Descriptor instead.
 func (*BackupControl) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupControl) GetSchedule() *v1.SetBackupScheduleRequest {
@@ -894,7 +1025,7 @@ type BackupJobRecord struct {
 
 func (x *BackupJobRecord) Reset() {
 	*x = BackupJobRecord{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +1037,7 @@ func (x *BackupJobRecord) String() string {
 func (*BackupJobRecord) ProtoMessage() {}
 
 func (x *BackupJobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +1050,7 @@ func (x *BackupJobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJobRecord.ProtoReflect.Descriptor instead.
 func (*BackupJobRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupJobRecord) GetJob() *v1.BackupJob {
@@ -1011,13 +1142,15 @@ type BackupTask struct {
 	AdminBody      []byte           `protobuf:"bytes,12,opt,name=admin_body,json=adminBody,proto3" json:"admin_body,omitempty"`
 	// PREPARE: VerificationPass.target_fraction.
 	TargetFraction float64 `protobuf:"fixed64,13,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// RELEASE: the tables whose objects are to be deleted.
+	ExpiredPredecessors []*BackupPredecessor `protobuf:"bytes,14,rep,name=expired_predecessors,json=expiredPredecessors,proto3" json:"expired_predecessors,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BackupTask) Reset() {
 	*x = BackupTask{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1162,7 @@ func (x *BackupTask) String() string {
 func (*BackupTask) ProtoMessage() {}
 
 func (x *BackupTask) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1175,7 @@ func (x *BackupTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTask.ProtoReflect.Descriptor instead.
 func (*BackupTask) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupTask) GetType() BackupTask_Type {
@@ -1136,6 +1269,13 @@ func (x *BackupTask) GetTargetFraction() float64 {
 	return 0
 }
 
+func (x *BackupTask) GetExpiredPredecessors() []*BackupPredecessor {
+	if x != nil {
+		return x.ExpiredPredecessors
+	}
+	return nil
+}
+
 type BackupTaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A client.Code, or empty after a success.
@@ -1154,7 +1294,7 @@ type BackupTaskResult struct {
 
 func (x *BackupTaskResult) Reset() {
 	*x = BackupTaskResult{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1306,7 @@ func (x *BackupTaskResult) String() string {
 func (*BackupTaskResult) ProtoMessage() {}
 
 func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1319,7 @@ func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskResult.ProtoReflect.Descriptor instead.
 func (*BackupTaskResult) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupTaskResult) GetErrorCode() string {
@@ -1247,7 +1387,7 @@ type VerificationPage struct {
 
 func (x *VerificationPage) Reset() {
 	*x = VerificationPage{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1399,7 @@ func (x *VerificationPage) String() string {
 func (*VerificationPage) ProtoMessage() {}
 
 func (x *VerificationPage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1412,7 @@ func (x *VerificationPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPage.ProtoReflect.Descriptor instead.
 func (*VerificationPage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VerificationPage) GetBackupId() string {
@@ -1325,11 +1465,17 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\xb4\x01\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\xfc\x01\n" +
 	"\rBackupSummary\x12*\n" +
 	"\x06backup\x18\x01 \x01(\v2\x12.keelson.v1.BackupR\x06backup\x12<\n" +
 	"\bmanifest\x18\x02 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\bmanifest\x12'\n" +
 	"\x0fparent_sequence\x18\x03 \x01(\x04R\x0eparentSequence\x12\x10\n" +
+	"\x03age\x18\x04 \x01(\x03R\x03age\x12F\n" +
+	"\fpredecessors\x18\x05 \x03(\v2\".keelson.wire.v1.BackupPredecessorR\fpredecessors\"\x85\x01\n" +
+	"\x11BackupPredecessor\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
+	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12\x10\n" +
 	"\x03age\x18\x04 \x01(\x03R\x03age\"\xed\x01\n" +
 	"\x0eBackupManifest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x125\n" +
@@ -1353,7 +1499,10 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\vcut_version\x18\x04 \x01(\x04R\n" +
 	"cutVersion\x12+\n" +
 	"\x11verified_fraction\x18\x05 \x01(\x01R\x10verifiedFraction\x12%\n" +
-	"\x0eexpiry_horizon\x18\x06 \x01(\fR\rexpiryHorizon\"O\n" +
+	"\x0eexpiry_horizon\x18\x06 \x01(\fR\rexpiryHorizon\"u\n" +
+	"\x12BackupTaskProgress\x12%\n" +
+	"\x0einput_checksum\x18\x01 \x01(\fR\rinputChecksum\x128\n" +
+	"\x06result\x18\x02 \x01(\v2 .keelson.wire.v1.PartitionBackupR\x06result\"O\n" +
 	"\rEntryIdentity\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x10\n" +
@@ -1397,7 +1546,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\asummary\x18\b \x01(\v2\x1e.keelson.wire.v1.BackupSummaryR\asummary\x12\x12\n" +
 	"\x04full\x18\t \x01(\bR\x04full\x12)\n" +
 	"\x10interval_seconds\x18\n" +
-	" \x01(\x04R\x0fintervalSeconds\"\x97\x05\n" +
+	" \x01(\x04R\x0fintervalSeconds\"\xee\x05\n" +
 	"\n" +
 	"BackupTask\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.BackupTask.TypeR\x04type\x12\x19\n" +
@@ -1415,7 +1564,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\fadmin_method\x18\v \x01(\tR\vadminMethod\x12\x1d\n" +
 	"\n" +
 	"admin_body\x18\f \x01(\fR\tadminBody\x12'\n" +
-	"\x0ftarget_fraction\x18\r \x01(\x01R\x0etargetFraction\"r\n" +
+	"\x0ftarget_fraction\x18\r \x01(\x01R\x0etargetFraction\x12U\n" +
+	"\x14expired_predecessors\x18\x0e \x03(\v2\".keelson.wire.v1.BackupPredecessorR\x13expiredPredecessors\"r\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_PREPARE\x10\x01\x12\f\n" +
@@ -1453,61 +1603,66 @@ func file_keelson_wire_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(BackupTask_Type)(0),                // 0: keelson.wire.v1.BackupTask.Type
 	(*RepositoryHeader)(nil),            // 1: keelson.wire.v1.RepositoryHeader
 	(*ObjectReference)(nil),             // 2: keelson.wire.v1.ObjectReference
 	(*BackupSummary)(nil),               // 3: keelson.wire.v1.BackupSummary
-	(*BackupManifest)(nil),              // 4: keelson.wire.v1.BackupManifest
-	(*VerificationPass)(nil),            // 5: keelson.wire.v1.VerificationPass
-	(*PartitionBackup)(nil),             // 6: keelson.wire.v1.PartitionBackup
-	(*EntryIdentity)(nil),               // 7: keelson.wire.v1.EntryIdentity
-	(*ObjectList)(nil),                  // 8: keelson.wire.v1.ObjectList
-	(*BackupBase)(nil),                  // 9: keelson.wire.v1.BackupBase
-	(*BackupControl)(nil),               // 10: keelson.wire.v1.BackupControl
-	(*BackupJobRecord)(nil),             // 11: keelson.wire.v1.BackupJobRecord
-	(*BackupTask)(nil),                  // 12: keelson.wire.v1.BackupTask
-	(*BackupTaskResult)(nil),            // 13: keelson.wire.v1.BackupTaskResult
-	(*VerificationPage)(nil),            // 14: keelson.wire.v1.VerificationPage
-	(*v1.Backup)(nil),                   // 15: keelson.v1.Backup
-	(*v1.TableSettings)(nil),            // 16: keelson.v1.TableSettings
-	(*v1.SetBackupScheduleRequest)(nil), // 17: keelson.v1.SetBackupScheduleRequest
-	(*v1.BackupJob)(nil),                // 18: keelson.v1.BackupJob
-	(*v1.BackupLocation)(nil),           // 19: keelson.v1.BackupLocation
+	(*BackupPredecessor)(nil),           // 4: keelson.wire.v1.BackupPredecessor
+	(*BackupManifest)(nil),              // 5: keelson.wire.v1.BackupManifest
+	(*VerificationPass)(nil),            // 6: keelson.wire.v1.VerificationPass
+	(*PartitionBackup)(nil),             // 7: keelson.wire.v1.PartitionBackup
+	(*BackupTaskProgress)(nil),          // 8: keelson.wire.v1.BackupTaskProgress
+	(*EntryIdentity)(nil),               // 9: keelson.wire.v1.EntryIdentity
+	(*ObjectList)(nil),                  // 10: keelson.wire.v1.ObjectList
+	(*BackupBase)(nil),                  // 11: keelson.wire.v1.BackupBase
+	(*BackupControl)(nil),               // 12: keelson.wire.v1.BackupControl
+	(*BackupJobRecord)(nil),             // 13: keelson.wire.v1.BackupJobRecord
+	(*BackupTask)(nil),                  // 14: keelson.wire.v1.BackupTask
+	(*BackupTaskResult)(nil),            // 15: keelson.wire.v1.BackupTaskResult
+	(*VerificationPage)(nil),            // 16: keelson.wire.v1.VerificationPage
+	(*v1.Backup)(nil),                   // 17: keelson.v1.Backup
+	(*v1.TableSettings)(nil),            // 18: keelson.v1.TableSettings
+	(*v1.SetBackupScheduleRequest)(nil), // 19: keelson.v1.SetBackupScheduleRequest
+	(*v1.BackupJob)(nil),                // 20: keelson.v1.BackupJob
+	(*v1.BackupLocation)(nil),           // 21: keelson.v1.BackupLocation
 }
 var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
-	15, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
+	17, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
 	2,  // 1: keelson.wire.v1.BackupSummary.manifest:type_name -> keelson.wire.v1.ObjectReference
-	16, // 2: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
-	6,  // 3: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
-	5,  // 4: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
-	2,  // 5: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
-	7,  // 6: keelson.wire.v1.PartitionBackup.last_entry:type_name -> keelson.wire.v1.EntryIdentity
-	9,  // 7: keelson.wire.v1.ObjectList.base:type_name -> keelson.wire.v1.BackupBase
-	9,  // 8: keelson.wire.v1.ObjectList.next_base:type_name -> keelson.wire.v1.BackupBase
-	2,  // 9: keelson.wire.v1.ObjectList.log:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 10: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 11: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
-	7,  // 12: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
-	17, // 13: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
-	11, // 14: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
-	18, // 15: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
-	19, // 16: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
-	2,  // 17: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
-	3,  // 18: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
-	0,  // 19: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
-	19, // 20: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
-	6,  // 21: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
-	6,  // 22: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
-	6,  // 23: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
-	2,  // 24: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 25: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 2: keelson.wire.v1.BackupSummary.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
+	18, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
+	7,  // 4: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
+	6,  // 5: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
+	2,  // 6: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
+	9,  // 7: keelson.wire.v1.PartitionBackup.last_entry:type_name -> keelson.wire.v1.EntryIdentity
+	7,  // 8: keelson.wire.v1.BackupTaskProgress.result:type_name -> keelson.wire.v1.PartitionBackup
+	11, // 9: keelson.wire.v1.ObjectList.base:type_name -> keelson.wire.v1.BackupBase
+	11, // 10: keelson.wire.v1.ObjectList.next_base:type_name -> keelson.wire.v1.BackupBase
+	2,  // 11: keelson.wire.v1.ObjectList.log:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 12: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 13: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
+	9,  // 14: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
+	19, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
+	13, // 16: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
+	20, // 17: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
+	21, // 18: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
+	2,  // 19: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
+	3,  // 20: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
+	0,  // 21: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
+	21, // 22: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
+	7,  // 23: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
+	7,  // 24: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
+	4,  // 25: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
+	7,  // 26: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
+	2,  // 27: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 28: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_backup_proto_init() }
@@ -1521,7 +1676,7 @@ func file_keelson_wire_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_backup_proto_rawDesc), len(file_keelson_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

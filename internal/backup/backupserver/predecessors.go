@@ -1,0 +1,109 @@
+package backupserver
+
+import (
+	"context"
+
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A predecessor is another table with the same name and backups in the same repository, as after a drop and a restore.
+// The ages and clocks of two tables are not comparable. So each summary has the newest backup of each predecessor, and
+// the age at which this table first saw it. All backups of the predecessor expire like an own one of that age.
+
+// maxPredecessorCount bounds the size of a summary. Further predecessors are listed once these have been deleted.
+const maxPredecessorCount = 256
+
+func getNewestID(predecessor *wire.BackupPredecessor) repository.BackupID {
+	return repository.BackupID{Table: id.Table(predecessor.TableId), Sequence: predecessor.Sequence}
+}
+
+// listPredecessors leaves the age of each new one at 0.
+func (b *backupJob) listPredecessors(ctx context.Context) (predecessors []*wire.BackupPredecessor, _ error) {
+	backups, err := b.repository.ListBackups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tables, err := b.repository.DescribeTables(ctx, backups)
+	if err != nil {
+		return nil, err
+	}
+	tablesByID := map[id.Table]*repository.TableBackups{}
+	for _, table := range tables {
+		tablesByID[table.Newest.Table] = table
+	}
+	isListed := map[id.Table]bool{b.backupID.Table: true}
+	if own := tablesByID[b.backupID.Table]; own != nil {
+		for _, known := range own.Summary.GetPredecessors() {
+			newest := getNewestID(known)
+			if table := tablesByID[newest.Table]; table != nil {
+				isListed[newest.Table] = table.Newest == newest
+			} else if isListed[newest.Table], err = b.repository.GetManifestDirectory(newest.Table).HasObjects(ctx, newest.Sequence); err != nil {
+				return nil, err
+			}
+			if isListed[newest.Table] {
+				predecessors = append(predecessors, known)
+			}
+		}
+	}
+	for _, table := range tables {
+		if backup := table.Summary.GetBackup(); backup.GetTable() == b.table.Name && !isListed[table.Newest.Table] {
+			predecessors = append(predecessors, &wire.BackupPredecessor{
+				TableId: uint64(table.Newest.Table), Sequence: table.Newest.Sequence, PartitionCount: backup.PartitionCount,
+			})
+		}
+	}
+	return predecessors[:min(len(predecessors), maxPredecessorCount)], nil
+}
+
+// deletePredecessorSummaries returns the predecessors that have no backup left.
+func (b *backupJob) deletePredecessorSummaries(ctx context.Context) (expired []*wire.BackupPredecessor, _ error) {
+	// A primary of release 0.3.0 would leave their objects.
+	if b.record.KeepSeconds == 0 || b.service.config.GetClusterVersion() < id.ClusterVersion4 {
+		return nil, nil
+	}
+	for _, predecessor := range b.record.Summary.Predecessors {
+		if predecessor.Age >= b.getMinKeptAge() {
+			continue
+		}
+		newest := getNewestID(predecessor)
+		backups, err := b.listTableBackups(ctx, newest.Table)
+		if err == nil && len(backups) > 0 && backups[len(backups)-1] == newest {
+			respectsPins := predecessor.Age+pinDuration.Microseconds() >= b.getMinKeptAge()
+			if _, err = b.deleteSummaries(ctx, backups, func(repository.BackupID) bool { return respectsPins }); err == nil {
+				backups, err = b.listTableBackups(ctx, newest.Table)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(backups) == 0 {
+			expired = append(expired, predecessor)
+		}
+	}
+	return expired, nil
+}
+
+// deletePredecessorManifests comes last, because a predecessor without manifests is not listed again.
+func (b *backupJob) deletePredecessorManifests(ctx context.Context, expired []*wire.BackupPredecessor) error {
+	for _, predecessor := range expired {
+		newest := getNewestID(predecessor)
+		if err := b.repository.GetManifestDirectory(newest.Table).DeleteUnreferenced(ctx, newest.Sequence, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deletePredecessorObjects deletes this partition's share of their partitions.
+func (t *task) deletePredecessorObjects(ctx context.Context) error {
+	for _, predecessor := range t.request.ExpiredPredecessors {
+		for index := t.partitionID.GetIndex(); index < predecessor.PartitionCount; index += t.table.PartitionCount {
+			if err := t.repository.DeletePartition(ctx, getNewestID(predecessor), index); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

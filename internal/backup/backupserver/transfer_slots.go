@@ -1,0 +1,83 @@
+package backupserver
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+const (
+	// The slots count as stalled if none has been acquired for stallTimeout.
+	stallTimeout      = 3 * sliceDuration
+	stallPollInterval = 100 * time.Millisecond
+	// These bound the reserve slots in use, in all and for one URL.
+	maxReserveCount, maxReserveCountPerURL = 4, 2
+)
+
+// transferOwner names the objects that a transfer accesses.
+type transferOwner struct {
+	url   string
+	table id.Table
+}
+
+// transferSlots bounds a node's transfers, and thereby their memory. While all slots are stalled, an owner that has none
+// of them gets one reserve slot.
+type transferSlots struct {
+	semaphore chan struct{}
+
+	mutex                 sync.Mutex
+	acquireTime           time.Time
+	owners, reserveOwners []transferOwner
+}
+
+func newTransferSlots(slotCount int) *transferSlots {
+	return &transferSlots{semaphore: make(chan struct{}, slotCount)}
+}
+
+func (s *transferSlots) acquireSlot(ctx context.Context, owner transferOwner) (release func(), _ error) {
+	for {
+		select {
+		case s.semaphore <- struct{}{}:
+			s.mutex.Lock()
+			s.acquireTime, s.owners = time.Now(), append(s.owners, owner)
+			s.mutex.Unlock()
+			return func() {
+				s.removeOwner(&s.owners, owner)
+				<-s.semaphore
+			}, nil
+		case <-time.After(stallPollInterval):
+			if s.tryAcquireReserve(owner) {
+				return func() { s.removeOwner(&s.reserveOwners, owner) }, nil
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *transferSlots) tryAcquireReserve(owner transferOwner) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	countForURL := 0
+	for _, other := range s.reserveOwners {
+		if other.url == owner.url {
+			countForURL++
+		}
+	}
+	if time.Since(s.acquireTime) < stallTimeout || len(s.reserveOwners) == maxReserveCount ||
+		countForURL == maxReserveCountPerURL || slices.Contains(s.owners, owner) || slices.Contains(s.reserveOwners, owner) {
+		return false
+	}
+	s.reserveOwners = append(s.reserveOwners, owner)
+	return true
+}
+
+func (s *transferSlots) removeOwner(owners *[]transferOwner, owner transferOwner) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.Index(*owners, owner)
+	*owners = slices.Delete(*owners, index, index+1)
+}

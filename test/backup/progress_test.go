@@ -1,0 +1,56 @@
+package backup_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// Each term ends during its first upload, so no task and no round is completed before the base is.
+func TestBackupKeepsUploadsOfEndedTerms(t *testing.T) {
+	t.Parallel()
+	const maxTermCount = 60
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3, "--memory", "64MiB"), make(itemSet, 200)
+	url := server.makeURL("repository")
+	c.requireSuccess("table", "create", "orders", "--partitions", "1")
+	items.changeItems(t, c.newTableClient("orders"), 1, 16<<10)
+	var termCount atomic.Int64
+	server.onLargeUpload = func() {
+		if count := termCount.Add(1); count <= maxTermCount {
+			if _, err := c.runCommand("table", "set", "orders", "--node-operations-per-second", fmt.Sprint(1_000_000+count)); err != nil && t.Context().Err() == nil {
+				t.Error(err)
+			}
+		}
+	}
+	c.createBackup(url, "--table", "orders")
+	if count := termCount.Load(); count < 4 || count > maxTermCount {
+		t.Fatalf("a backup of about 5 chunks has uploaded %d, expected 4 to %d", count, maxTermCount)
+	}
+	c.requireRestoredItems(url, "restored", items)
+}
+
+func TestStalledUploadsStopNoOtherTable(t *testing.T) {
+	t.Parallel()
+	// With this memory, each of the 3 nodes has 2 transfer slots.
+	const slotCount = 6
+	server, c := startS3Mock(t), startCluster(t, 1, 3, "--memory", "64MiB")
+	var stalledCount atomic.Int64
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodPut && strings.HasPrefix(key, "stalled/tables/") {
+			stalledCount.Add(1)
+			<-t.Context().Done()
+		}
+		return s3Error{}
+	})
+	c.requireSuccess("table", "create", "orders", "--partitions", "24")
+	make(itemSet, 500).changeItems(t, c.newTableClient("orders"), 1, 64)
+	c.requireSuccess("backup", "schedule", server.makeURL("stalled"), "--table", "orders")
+	testutil.WaitUntil(t, timeout, "every slot is stalled", func() bool { return stalledCount.Load() >= slotCount })
+	c.createBackup(server.makeURL("healthy"))
+	c.waitForJob("orders", "has had no timeout", func(job *keelsonv1.BackupJob) bool { return job.Error == "" && job.Progress == 0 })
+}

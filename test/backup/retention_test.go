@@ -1,0 +1,85 @@
+package backup_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+func TestRetentionDeletesBackupsFromBeforeRestore(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 50)
+	url := server.makeURL("repository")
+	c.requireSuccess("table", "create", "orders", "--partitions", "1")
+	c.createBackup(url, "--table", "orders")
+	items.changeItems(t, c.client, 1, 64)
+	earlierID := c.createBackup(url).BackupID
+	earlierTableID, _, _ := strings.Cut(earlierID, "-")
+	c.requireSuccess("table", "drop", "default", "--yes")
+	c.requireRestoredItems(url, "default", items)
+	c.createBackup(url, "--keep", "1h")
+	time.Sleep(time.Second)
+	c.createBackup(url, "--keep", "1h")
+	pinKey := "repository/pins/" + earlierID + ".1"
+	server.putObject(pinKey, []byte(earlierID), false)
+	c.createBackup(url, "--keep", "1s")
+	c.requireSuccess("backup", "verify", url, "--backup", earlierID)
+	server.deleteObject(pinKey)
+
+	// This job deletes only the summary, so a later one must find the objects without it.
+	server.refuseRequests(http.MethodDelete, "repository/tables/"+earlierTableID)
+	c.requireSuccess("backup", "create", url, "--keep", "1s", "--wait=false")
+	c.waitForJob("default", "retries or ends", func(job *keelsonv1.BackupJob) bool { return job.Error != "" || hasSucceeded(job) })
+	c.requireSuccess("backup", "cancel")
+	c.createBackup(url)
+	server.clearHook()
+	c.createBackup(url, "--keep", "1s")
+	remainingKeys := slices.DeleteFunc(server.listKeys(""), func(key string) bool { return !strings.Contains(key, earlierTableID) })
+	testutil.RequireValue(t, "the objects of the dropped table", fmt.Sprint(remainingKeys), "[]")
+	c.requireSuccess("backup", "verify", url, "--table", "default")
+	c.requireSuccess("backup", "verify", url, "--table", "orders")
+}
+
+func TestRestoreSelectsAgainIfBackupExpiresBeforeItsPin(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 50)
+	url := server.makeURL("repository")
+	items.changeItems(t, c.client, 1, 64)
+	expiredID := c.createBackup(url).BackupID
+	time.Sleep(time.Second)
+	var hasExpired atomic.Bool
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodPut && strings.Contains(key, "/pins/") && !hasExpired.Swap(true) {
+			if _, err := c.runCommand("backup", "create", url, "--full", "--keep", "1s"); err != nil {
+				t.Error(err)
+			}
+		}
+		return s3Error{}
+	})
+	c.requireRestoredItems(url, "restored", items)
+	c.requireFailure("has no backup", "backup", "verify", url, "--backup", expiredID)
+}
+
+func TestPinDuringDeletionOfSummaryKeepsBackup(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	pinnedID := c.createBackup(url).BackupID
+	time.Sleep(time.Second)
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodDelete && key == "repository/backups/"+pinnedID {
+			server.putObject("repository/pins/"+pinnedID+".1", []byte(pinnedID), false)
+		}
+		return s3Error{}
+	})
+	c.createBackup(url, "--full", "--keep", "1s")
+	testutil.RequireValue(t, "the pins", len(server.listKeys("repository/pins/")), 1)
+	c.requireSuccess("backup", "verify", url, "--backup", pinnedID)
+}
