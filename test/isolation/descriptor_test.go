@@ -60,6 +60,7 @@ func TestIdleConnectionsLeaveDescriptorsForStoragePeersAndProbes(t *testing.T) {
 		openConnections(t, process.HTTPAddress, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		openConnections(t, process.HTTPAddress,
 			"POST /keelson.v1.StoreService/Get HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 9\r\n\r\n")
+		openConnections(t, process.HTTPAddress, "GET /healthz HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n")
 		// The server's own timeouts would free connections after a longer wait.
 		_, err := process.FetchPageWithin(20*time.Second, "/healthz")
 		testutil.RequireNoError(t, err)

@@ -1,14 +1,19 @@
 package isolation
 
 import (
+	"bufio"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -26,14 +31,58 @@ func createFullPipe(t *testing.T) (string, *os.File) {
 	return path, reader
 }
 
-func TestClusterFailsOverWithFullAndClosedLogPipes(t *testing.T) {
+// startWithFullLog starts a cluster whose processes log to a full pipe, and returns the pipe's reader.
+func startWithFullLog(t *testing.T) (*harness.Cluster, *os.File) {
 	path, reader := createFullPipe(t)
-	cluster := harness.Start(t, harness.Options{
+	return harness.Start(t, harness.Options{
 		Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, RackCount: 3},
 		Configure: func(spec *devcluster.Spec) {
 			spec.Prefix = []string{"sh", "-c", `exec "$@" 2>"$0"`, path}
 		},
-	})
+	}), reader
+}
+
+func TestFatalErrorEndsProcessWithFullLogPipe(t *testing.T) {
+	cluster, _ := startWithFullLog(t)
+	for _, process := range []*harness.Process{cluster.ListNodes()[0], cluster.ListManagers()[0]} {
+		process.AllowExit()
+		// Like a panic, SIGABRT makes the runtime write a trace before it exits.
+		testutil.RequireNoError(t, syscall.Kill(process.GetPID(), syscall.SIGABRT))
+		testutil.WaitUntil(t, harness.RecoveryTimeout, process.Name+" has exited", func() bool { return !process.IsRunning() })
+	}
+}
+
+func TestNoPurgeRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
+	cluster, reader := startWithFullLog(t)
+	store := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout))
+	// The escaped key makes a record of 5 KiB.
+	request := &keelsonv1.PurgeRequest{PartitionKey: strings.Repeat("\x01", 1024)}
+	const maxPurgeCount = 2000
+	purgeCount := 0
+	for ; purgeCount < maxPurgeCount; purgeCount++ {
+		_, err := store.Purge(t.Context(), request)
+		if errors.Is(err, client.ErrResourceExhausted) && strings.Contains(err.Error(), "audit") {
+			break
+		}
+		testutil.RequireNoError(t, err)
+	}
+	writeKeys(t, store, 32, 1)
+
+	testutil.RequireNoError(t, reader.SetReadDeadline(time.Now().Add(harness.RecoveryTimeout)))
+	lines := bufio.NewReader(reader)
+	for recordCount := 0; recordCount < purgeCount; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			t.Fatalf("%d of %d purges have an audit record: %v", recordCount, purgeCount, err)
+		}
+		recordCount += strings.Count(line, `"method":"Purge"`)
+	}
+	_, err := store.Purge(t.Context(), request)
+	testutil.RequireNoError(t, err)
+}
+
+func TestClusterFailsOverWithFullAndClosedLogPipes(t *testing.T) {
+	cluster, reader := startWithFullLog(t)
 	store := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout))
 	failed := cluster.FindPrimary(0)
 	cluster.Kill(failed)

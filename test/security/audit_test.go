@@ -13,6 +13,7 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
+	"github.com/dilworth-freight/keelson/workflow"
 )
 
 // sendDestructiveCalls uses the identity "native-app" on the native port, and "http-app" on the HTTP port.
@@ -68,11 +69,18 @@ func listAuditedActions(t *testing.T, c *securedCluster) (actions []string) {
 
 func checkAuditLog(t *testing.T, c *securedCluster) {
 	sendDestructiveCalls(t, c)
+	files := c.issueCertificate(t, "other-worker", "--grant", "worker:other").files
+	worker := workflow.NewWorker(workflow.Config{
+		Endpoints: c.ListEndpoints(), Tables: []string{"default"}, CAFile: files.CAFile, CertFile: files.CertFile, KeyFile: files.KeyFile,
+	})
+	worker.Register(workflow.NewType[int]("t"))
+	checkErrorText(t, "worker of another table", worker.Run(t.Context()), "permission denied")
 	expected := []string{
 		"dashboard DrainNode denied", "dashboard DropTable denied", "ops CreateTable", "setup InitCluster",
 		"dashboard Write denied", "dashboard Call denied", "dashboard Send denied", "dashboard Retry denied", "dashboard Cancel denied",
 		"dashboard /debug/pprof/heap denied", "ops /keelson.v1.WorkerService/Attach denied", "ops Transfer denied",
-		"orders-app Get denied", "orders-app List denied",
+		"orders-app Get denied", "orders-app List denied", "handler Connect denied", "ops Connect denied",
+		"other-worker RegisterWorker denied",
 	}
 	// The node forwards the HTTP calls under its own identity.
 	for _, identity := range []string{"native-app", "http-app", c.node.Name} {

@@ -26,6 +26,7 @@ func TestInvalidCallsNameCauseAndChangeNothing(t *testing.T) {
 	c := startCluster(t, 4, 4, 1, Options{})
 	const invalid, missing, refused = wire.Code_CODE_INVALID_ARGUMENT, wire.Code_CODE_NOT_FOUND, wire.Code_CODE_FAILED_PRECONDITION
 	voter, other := c.listVoters(0)[1].heartbeat.Name, c.listOthers(c.listVoters(0)...)[0].heartbeat.Name
+	largeSettings := &keelsonv1.TableSettings{Origin: &keelsonv1.TableOrigin{BackupId: strings.Repeat("a", 2000)}}
 	before := encodeWithoutSequence(t, c.state)
 	for _, test := range []struct {
 		request proto.Message
@@ -38,6 +39,7 @@ func TestInvalidCallsNameCauseAndChangeNothing(t *testing.T) {
 		{&keelsonv1.CreateTableRequest{Name: "a", PartitionCount: 1, ReplicaCount: 5}, refused, "only 4 are up"},
 		{&keelsonv1.CreateTableRequest{Name: "a", PartitionCount: 100_000}, wire.Code_CODE_RESOURCE_EXHAUSTED, "75000 replicas"},
 		{&keelsonv1.CreateTableRequest{Name: "default", PartitionCount: 1}, wire.Code_CODE_ALREADY_EXISTS, "already exists"},
+		{&keelsonv1.CreateTableRequest{Name: "a", PartitionCount: 1, Settings: largeSettings}, invalid, "the limit is 1024 bytes"},
 		{&keelsonv1.SetReplicasRequest{ReplicaCount: 6}, invalid, "replica count is 6"},
 		{&keelsonv1.DropTableRequest{}, invalid, "empty"},
 		{&keelsonv1.DropTableRequest{Table: "a"}, missing, `table "a"`},

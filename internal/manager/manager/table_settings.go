@@ -77,6 +77,12 @@ func getSettings(info *wire.Table) *keelsonv1.TableSettings {
 
 // acceptSettings reports whether a table may have settings, which may be nil. Otherwise it responds with the reason.
 func (c *adminCall) acceptSettings(settings *keelsonv1.TableSettings, version id.ClusterVersion) bool {
+	// Every configuration of every partition has a copy of the settings.
+	const maxSettingsBytes = 1 << 10
+	if size := proto.Size(settings); size > maxSettingsBytes {
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "settings has %d bytes; the limit is %d bytes", size, maxSettingsBytes)
+		return false
+	}
 	if rate := settings.GetNodeBytesPerSecond(); rate != 0 && rate < minNodeBytesPerSecond {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
 			"node_bytes_per_second is %d; it must be 0 or at least %d", rate, minNodeBytesPerSecond)

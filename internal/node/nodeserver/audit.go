@@ -1,7 +1,7 @@
 package nodeserver
 
 import (
-	"context"
+	"errors"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
@@ -10,55 +10,43 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// maxQueuedAuditRecords bounds the records between the shards and the goroutine that logs them.
-const maxQueuedAuditRecords = 1024
-
-// authorizeAndAudit checks the request against the table of its partition, and returns the refusal or nil. Without a
-// primary the request is only redirected. It runs under the shard's lock, so it only queues the audit record.
+// authorizeAndAudit checks the request against the table of its partition, and returns the refusal or nil. It runs
+// before the request is charged to that table. It sets isAuthorized, unless this process has had no primary of the table.
 func (r *clientRequest) authorizeAndAudit() *wire.Response {
-	identity := r.conn.GetIdentity()
+	n, identity := r.runner.node, r.conn.GetIdentity()
 	mayBeDestructive := r.request.Workflow != nil && r.request.Workflow.Method != activation.MethodTransfer
-	if identity == nil && !mayBeDestructive {
+	if r.isAuthorized = identity == nil && !mayBeDestructive; r.isAuthorized {
 		return nil
 	}
-	primary, _ := r.runner.shard.FindPrimary(id.Partition(r.request.Partition))
-	if primary == nil {
+	table := n.loop.shares.findShare(id.Partition(r.request.Partition).GetTable()).info.Load()
+	if table == nil {
 		return nil
 	}
-	table := primary.GetTable().Name
-	if denial := identity.AuthorizeRequest(r.request, table); denial != nil {
-		r.queueAuditRecord(table, denial)
-		return kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, denial.Error())
+	err := identity.AuthorizeRequest(r.request, table.Name)
+	if err != nil || mayBeDestructive {
+		err = n.auditor.AuditRequest(r.conn.GetCaller(), r.request, table.Name, err)
 	}
-	if mayBeDestructive && !r.queueAuditRecord(table, nil) {
-		return kv.MakeError(wire.Code_CODE_OVERLOADED, "the queue of audit records is full")
+	if err != nil {
+		return makeRefusal(err)
 	}
+	r.isAuthorized = true
 	return nil
 }
 
-// queueAuditRecord returns false if the request needs a record and the queue is full.
-func (r *clientRequest) queueAuditRecord(table string, denial error) bool {
-	n := r.runner.node
-	caller := security.Caller{Identity: r.conn.GetIdentity(), RemoteAddress: r.conn.GetRemoteAddress().String()}
-	record := n.auditor.MakeRequestRecord(caller, r.request, table, denial)
-	if record == nil {
-		return true
-	}
-	select {
-	case n.auditRecords <- record:
-		return true
-	default:
+// lacksAuthorization reports whether the partition's primary has started after authorizeAndAudit. Without a primary the
+// request is only redirected. It runs under the shard's lock.
+func (r *clientRequest) lacksAuthorization() bool {
+	if r.isAuthorized {
 		return false
 	}
+	primary, _ := r.runner.shard.FindPrimary(id.Partition(r.request.Partition))
+	return primary != nil
 }
 
-// writeAuditRecords logs the queued records, until ctx has ended and the queue is empty.
-func (n *node) writeAuditRecords(ctx context.Context) {
-	for ctx.Err() == nil || len(n.auditRecords) > 0 {
-		select {
-		case record := <-n.auditRecords:
-			record.WriteToLog(n.logger)
-		case <-ctx.Done():
-		}
+// makeRefusal converts the error of an authorization or an audit.
+func makeRefusal(err error) *wire.Response {
+	if errors.Is(err, security.ErrAuditBacklog) {
+		return kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error())
 	}
+	return kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error())
 }

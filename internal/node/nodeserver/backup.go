@@ -6,7 +6,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/backup/backupserver"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -30,11 +29,11 @@ func (c *clientConnection) handleBackupRequest(request *wire.Request) {
 	var denial error
 	if request.Admin != nil {
 		denial = security.AuditAdmin(c.node.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin)
-	} else {
-		denial = c.conn.GetIdentity().AuthorizeCluster(security.RoleNode)
+	} else if denial = c.conn.GetIdentity().AuthorizeCluster(security.RoleNode); denial != nil {
+		c.node.auditor.AuditDenial(c.conn.GetCaller(), request.GetWorkflow().GetMethod())
 	}
 	if denial != nil {
-		respond(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, denial.Error()))
+		respond(makeRefusal(denial))
 	} else {
 		c.node.backups.HandleRequest(request, respond)
 	}

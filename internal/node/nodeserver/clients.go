@@ -43,7 +43,10 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 			c.conn.CloseWithError(err)
 			break
 		}
-		if backupserver.OwnsRequest(r.request) {
+		if err := r.request.CheckListSize(); err != nil {
+			c.sendResponse(r.request, kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+			r.releaseToPool()
+		} else if backupserver.OwnsRequest(r.request) {
 			c.handleBackupRequest(r.request)
 			r.releaseToPool()
 		} else if r.request.Routing != nil || r.request.Admin != nil || r.request.ResolveTable != "" {
@@ -53,6 +56,11 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 			r.conn = c.conn
 			r.runner = n.findShard(r.request.Partition)
 			r.arrivalTime = now
+			if refusal := r.authorizeAndAudit(); refusal != nil {
+				c.sendResponse(r.request, refusal)
+				r.releaseToPool()
+				continue
+			}
 			requests = append(requests, r)
 		}
 	}
@@ -88,7 +96,7 @@ func (c *clientConnection) handleControlRequest(request *wire.Request) {
 	} else if request.Admin == nil {
 		respond(n.control.ServeRouting(request.Routing))
 	} else if err := security.AuditAdmin(n.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin); err != nil {
-		respond(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
+		respond(makeRefusal(err))
 	} else {
 		n.control.ForwardAdmin(request, respond)
 	}

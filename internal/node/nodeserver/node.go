@@ -86,8 +86,7 @@ type node struct {
 	backups   *backupserver.Service
 	getClient func() (*client.Client, error)
 
-	auditor      *security.CallAuditor
-	auditRecords chan security.AuditRecord
+	auditor *security.CallAuditor
 
 	queues     [nodecore.QueueCount]taskQueue
 	syncSignal *tuning.Parker
@@ -131,7 +130,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 		config: config, id: id.HashNodeName(config.Name), logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
 		coreClock: monotonic.NewClock(time.Second), syncSignal: tuning.NewParker(),
-		auditor: security.NewCallAuditor(), auditRecords: make(chan security.AuditRecord, maxQueuedAuditRecords),
+		auditor: security.NewCallAuditor(config.Logger),
 	}
 	for queue := range n.queues {
 		n.queues[queue].signal = wait.NewSignal()
@@ -224,8 +223,6 @@ func (n *node) servePorts(ctx context.Context) error {
 	})
 	serving, stopServing := context.WithCancel(running)
 	defer stopServing()
-	var auditWriter sync.WaitGroup
-	auditWriter.Go(func() { n.writeAuditRecords(running) })
 	frontEnds.Go(func() { runTask(func(context.Context) error { return n.serveGateway(serving, httpListener) }) })
 
 	<-ctx.Done()
@@ -234,7 +231,6 @@ func (n *node) servePorts(ctx context.Context) error {
 	frontEnds.Wait()
 	// The kernel closes the sockets of an exiting process only after its memory and its AIO context.
 	stop()
-	auditWriter.Wait()
 	select {
 	case <-closed:
 	case <-time.After(closeTimeout):

@@ -44,9 +44,10 @@ type clientRequest struct {
 	request *wire.Request
 	id      uint64
 	// respond is the method sendResponse.
-	respond     partition.Responder
-	arrivalTime time.Duration
-	byteCount   int64
+	respond      partition.Responder
+	arrivalTime  time.Duration
+	byteCount    int64
+	isAuthorized bool
 	dispatchState
 
 	payload  []byte
@@ -147,8 +148,8 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 // executeOnShard runs under the lock of the request's shard.
 func (r *clientRequest) executeOnShard() {
 	runner := r.runner
-	if refusal := r.authorizeAndAudit(); refusal != nil {
-		r.sendResponse(refusal)
+	if r.lacksAuthorization() {
+		r.sendResponse(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, "the primary started after the request arrived"))
 	} else if r.request.Write != nil && r.wouldMissDeadline() {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "the disk cannot sync the write before its deadline"))
 	} else {

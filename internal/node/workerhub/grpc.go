@@ -73,7 +73,7 @@ func (h *Hub) Attach(ctx context.Context, remote *connect.BidiStream[keelsonv1.W
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	output := &grpcStream{cancel: cancel, wake: wait.NewSignal()}
-	served := h.newSession(output, security.GetIdentity(ctx))
+	served := h.newSession(output, security.Caller{Identity: security.GetIdentity(ctx), RemoteAddress: remote.Peer().Addr})
 	// Neither Receive nor Send can be interrupted, so the fence must not wait for them.
 	var handling sync.Mutex
 	context.AfterFunc(ctx, func() {

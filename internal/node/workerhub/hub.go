@@ -16,6 +16,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -54,7 +55,8 @@ const (
 
 // Hub is the worker endpoint of one node. Its methods are goroutine-safe.
 type Hub struct {
-	config Config
+	auditor *security.CallAuditor
+	config  Config
 	// lifetime ends when Run returns.
 	lifetime context.Context //nolint:containedctx // Transfers start under a shard's lock, where there is no caller context.
 	stop     context.CancelFunc
@@ -78,6 +80,7 @@ func New(config Config) *Hub {
 	h := &Hub{config: config, wake: wait.NewSignal(), demands: map[workerDemand]*demandState{}, problems: newProblemTracker()}
 	h.lifetime, h.stop = context.WithCancel(context.Background())
 	h.metrics = newMetrics(h)
+	h.auditor = security.NewCallAuditor(config.Logger)
 	return h
 }
 

@@ -67,7 +67,7 @@ func (c *fakeCluster) sendDiscoveryRequest(to id.Node, request *wire.WorkerDisco
 
 func (c *fakeCluster) attachWorker(address string, identity *security.Identity, registration *keelsonv1.Registration) (*workerSession, *fakeStream) {
 	output := &fakeStream{received: &keelsonv1.NodeBatch{}}
-	served := c.hubs[address].newSession(output, identity)
+	served := c.hubs[address].newSession(output, security.Caller{Identity: identity})
 	c.t.Cleanup(func() { served.finishSession(nil) })
 	if err := served.handleBatch(&keelsonv1.WorkerBatch{Registration: registration}); err != nil {
 		c.t.Fatal(err)

@@ -21,7 +21,7 @@ func (s nativeStream) Close(reason error)  { s.conn.CloseInBackground(reason) }
 
 // ServeConn serves an accepted connection with the worker role until it closes, and returns the reason.
 func (h *Hub) ServeConn(conn *transport.Conn) error {
-	served := h.newSession(nativeStream{conn}, conn.GetIdentity())
+	served := h.newSession(nativeStream{conn}, conn.GetCaller())
 	batch := &keelsonv1.WorkerBatch{}
 	err := conn.ReadFrames(func(frames []transport.Frame) {
 		err := mergeFrames(batch, frames)

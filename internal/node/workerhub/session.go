@@ -38,9 +38,9 @@ type stream interface {
 
 // workerSession is one stream of a worker.
 type workerSession struct {
-	hub      *Hub
-	stream   stream
-	identity *security.Identity
+	hub    *Hub
+	stream stream
+	caller security.Caller
 	// These fields belong to the receiving goroutine until the session is in Hub.sessions, and are constant then.
 	id           activation.WorkerID
 	registration *keelsonv1.Registration
@@ -62,8 +62,8 @@ type workerSession struct {
 	isAssignmentChecked                  bool
 }
 
-func (h *Hub) newSession(output stream, identity *security.Identity) *workerSession {
-	return &workerSession{hub: h, stream: output, identity: identity, registrationTimer: time.AfterFunc(closeDelay, func() {
+func (h *Hub) newSession(output stream, caller security.Caller) *workerSession {
+	return &workerSession{hub: h, stream: output, caller: caller, registrationTimer: time.AfterFunc(closeDelay, func() {
 		output.Close(errors.New("the worker did not enroll"))
 	})}
 }
@@ -123,7 +123,11 @@ func findShards(batch *keelsonv1.WorkerBatch) (mask uint64) {
 func (s *workerSession) registerWorker(registration *keelsonv1.Registration) {
 	h := s.hub
 	s.registration = registration
-	if err := errors.Join(activation.ValidateRegistration(registration), authorizeTables(s.identity, registration)); err != nil {
+	denial := authorizeTables(s.caller.Identity, registration)
+	if denial != nil {
+		h.auditor.AuditDenial(s.caller, "RegisterWorker")
+	}
+	if err := errors.Join(activation.ValidateRegistration(registration), denial); err != nil {
 		s.sendBatch(&keelsonv1.NodeBatch{Error: err.Error()})
 		return
 	}

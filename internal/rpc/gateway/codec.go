@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/dynamicpb"
 
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -39,6 +40,8 @@ func (binaryCodec) Unmarshal(data []byte, message any) error {
 		err = wire.CheckWriteFields(data)
 	case *keelsonv1.WorkerBatch:
 		err = wire.CheckWorkerBatchFields(data)
+	default:
+		err = checkListSize(data, message)
 	}
 	if err != nil {
 		return err
@@ -50,6 +53,22 @@ func (binaryCodec) Unmarshal(data []byte, message any) error {
 		return proto.Unmarshal(data, typed)
 	}
 	return makeTypeError(message)
+}
+
+// measureMessage returns the encoded size of a protobuf message.
+func measureMessage(message any) int {
+	if typed, isGenerated := message.(transport.Message); isGenerated {
+		return typed.SizeVT()
+	}
+	return proto.Size(message.(proto.Message))
+}
+
+func checkListSize(data []byte, message any) error {
+	switch message.(type) {
+	case *keelsonv1.DeleteDeadLettersRequest, *dynamicpb.Message:
+		return wire.CheckListRequestSize(data)
+	}
+	return nil
 }
 
 func makeTypeError(message any) error {

@@ -7,70 +7,68 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 )
 
 // minIdleDuration is the time that a connection has for its next request before another one may replace it.
 const minIdleDuration = 20 * time.Millisecond
 
-// connectionLimiter bounds the open connections without making a probe wait. A new connection replaces the one that has
-// had no request for the longest time, and an eighth of the limit cannot be held by calls.
+// connectionLimiter bounds the open connections without making a probe wait. Only an authenticated call keeps its
+// connection from being replaced, and such calls cannot hold an eighth of the limit. A new connection replaces the one
+// that has had no such call for the longest time.
 type connectionLimiter struct {
 	limit int
-	// activeCount is the number of connections with a request in progress.
-	activeCount atomic.Int64
 
-	mutex sync.Mutex
-	// connections has each open connection's element of idle, or nil if it is active.
-	connections map[net.Conn]*list.Element
-	// idle holds idleConnection values, oldest first.
+	mutex       sync.Mutex
+	connections map[net.Conn]*openConnection
+	// idle holds each *openConnection without a call, oldest first.
 	idle list.List
 }
 
-type idleConnection struct {
+type openConnection struct {
 	connection net.Conn
-	startTime  time.Time
+	callCount  int
+	// The connection became element of idle at idleTime.
+	element  *list.Element
+	idleTime time.Time
 }
 
 func newConnectionLimiter(limit int) *connectionLimiter {
-	return &connectionLimiter{limit: limit, connections: map[net.Conn]*list.Element{}}
+	return &connectionLimiter{limit: limit, connections: map[net.Conn]*openConnection{}}
 }
 
 // recordState is a value for http.Server.ConnState. The server accepts nothing while it runs for StateNew.
 func (l *connectionLimiter) recordState(connection net.Conn, state http.ConnState) {
+	if state == http.StateActive || state == http.StateIdle {
+		return
+	}
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		connection = secured.NetConn()
 	}
-	if state == http.StateNew {
-		for !l.freeSlot() {
-			time.Sleep(time.Millisecond)
-		}
+	for state == http.StateNew && !l.freeSlot() {
+		time.Sleep(time.Millisecond)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if wasOpen := l.removeLocked(connection); !wasOpen && state != http.StateNew {
-		return
-	}
-	switch state {
-	case http.StateNew, http.StateIdle:
-		l.connections[connection] = l.idle.PushBack(idleConnection{connection, time.Now()})
-	case http.StateActive:
-		l.connections[connection] = nil
-		l.activeCount.Add(1)
-	case http.StateHijacked, http.StateClosed:
+	if state == http.StateNew {
+		l.connections[connection] = &openConnection{connection: connection}
+		l.markIdleLocked(l.connections[connection])
+	} else {
+		l.removeLocked(connection)
 	}
 }
 
-func (l *connectionLimiter) removeLocked(connection net.Conn) (wasOpen bool) {
-	element, wasOpen := l.connections[connection]
-	delete(l.connections, connection)
-	if element != nil {
-		l.idle.Remove(element)
-	} else if wasOpen {
-		l.activeCount.Add(-1)
+func (l *connectionLimiter) markIdleLocked(open *openConnection) {
+	open.element, open.idleTime = l.idle.PushBack(open), time.Now()
+}
+
+func (l *connectionLimiter) removeLocked(connection net.Conn) {
+	if open := l.connections[connection]; open != nil {
+		l.idle.Remove(open.element)
+		delete(l.connections, connection)
 	}
-	return wasOpen
 }
 
 // freeSlot reports whether another connection fits, after closing an idle one if necessary.
@@ -79,7 +77,7 @@ func (l *connectionLimiter) freeSlot() bool {
 	hasSlot := len(l.connections) < l.limit
 	var evicted net.Conn
 	if !hasSlot && l.idle.Len() > 0 {
-		if oldest := l.idle.Front().Value.(idleConnection); time.Since(oldest.startTime) >= minIdleDuration {
+		if oldest := l.idle.Front().Value.(*openConnection); time.Since(oldest.idleTime) >= minIdleDuration {
 			evicted = oldest.connection
 			l.removeLocked(evicted)
 		}
@@ -91,22 +89,40 @@ func (l *connectionLimiter) freeSlot() bool {
 	return hasSlot || evicted != nil
 }
 
-func (l *connectionLimiter) getMaxActiveCount() int64 { return int64(l.limit - l.limit/8) }
+func (l *connectionLimiter) getMaxActiveCount() int { return l.limit - l.limit/8 }
 
-// reserveForProbes refuses all but health checks while nearly all connections have a request in progress.
-func (l *connectionLimiter) reserveForProbes(next http.Handler) http.Handler {
-	maxActiveCount := l.getMaxActiveCount()
+// beginCall returns false if the connection is closed, or too many others have a call.
+func (l *connectionLimiter) beginCall(connection net.Conn) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	open := l.connections[connection]
+	if open == nil || open.callCount == 0 && len(l.connections)-l.idle.Len() >= l.getMaxActiveCount() {
+		return false
+	}
+	l.idle.Remove(open.element)
+	open.callCount++
+	return true
+}
+
+func (l *connectionLimiter) endCall(connection net.Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if open := l.connections[connection]; open != nil {
+		if open.callCount--; open.callCount == 0 {
+			l.markIdleLocked(open)
+		}
+	}
+}
+
+// holdConnection keeps the connection of an authenticated request from being replaced, or refuses the request.
+func (g *gateway) holdConnection(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if l.activeCount.Load() <= maxActiveCount || isProbe(request) {
+		if connection := request.Context().Value(connectionKey{}).(net.Conn); g.connections.beginCall(connection) {
+			defer g.connections.endCall(connection)
 			next.ServeHTTP(writer, request)
 			return
 		}
-		if request.ProtoMajor == 1 {
-			// The server would otherwise hold the connection while it discards the rest of the body.
-			writer.Header().Set("Connection", "close")
-			_ = http.NewResponseController(writer).SetReadDeadline(time.Now())
-		}
-		message := fmt.Sprintf("over %d HTTP connections have a request in progress", maxActiveCount)
-		http.Error(writer, message, http.StatusServiceUnavailable)
+		g.refuseRequest(writer, request, connect.CodeUnavailable,
+			fmt.Errorf("%d HTTP connections have a request in progress", g.connections.getMaxActiveCount()))
 	})
 }

@@ -72,7 +72,7 @@ type gateway struct {
 	// lifetime ends the streams, which would otherwise delay the shutdown.
 	lifetime              context.Context
 	callSlots, bodyMemory *semaphore.Weighted
-	maxActiveConnections  int64
+	connections           *connectionLimiter
 	shares                tableShares
 	auditor               *security.CallAuditor
 	calls                 *prometheus.CounterVec
@@ -85,17 +85,16 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	config.BodyMemoryBytes = cmp.Or(config.BodyMemoryBytes, bodyMemoryBytes)
 	g := &gateway{
-		Config: config, lifetime: ctx, auditor: security.NewCallAuditor(),
-		callSlots: semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: semaphore.NewWeighted(config.BodyMemoryBytes),
+		Config: config, lifetime: ctx, auditor: security.NewCallAuditor(config.Logger),
+		connections: newConnectionLimiter(descriptors.GetBudget().HTTPConnections),
+		callSlots:   semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: semaphore.NewWeighted(config.BodyMemoryBytes),
 		calls: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "keelson_gateway_calls_total", Help: "Calls on the HTTP port, by result code.",
 		}, []string{"code"}),
 	}
-	limiter := newConnectionLimiter(descriptors.GetBudget().HTTPConnections)
-	g.maxActiveConnections = limiter.getMaxActiveCount()
 	server := &http.Server{
-		Handler:           limiter.reserveForProbes(coalesceHTTP2(g.guardOrigin(g.makeRouter()))),
-		ConnState:         limiter.recordState,
+		Handler:           coalesceHTTP2(g.guardOrigin(g.makeRouter())),
+		ConnState:         g.connections.recordState,
 		ConnContext:       storeConnection,
 		Protocols:         &http.Protocols{},
 		ReadHeaderTimeout: headerTimeout,

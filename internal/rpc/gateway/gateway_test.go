@@ -61,9 +61,11 @@ type testGateway struct {
 	isReady      *atomic.Bool
 }
 
-func startGateway(t *testing.T) *testGateway {
+func startGateway(t *testing.T) *testGateway { return startGatewayWith(t, 0, answerRequest) }
+
+func startGatewayWith(t *testing.T, bodyMemoryBytes int64, handle fakecluster.Handler) *testGateway {
 	t.Helper()
-	c, clientError := client.New(fakecluster.Start(t, answerRequest).ListEndpoints())
+	c, clientError := client.New(fakecluster.Start(t, handle).ListEndpoints())
 	listener, listenError := net.Listen("tcp", "127.0.0.1:0")
 	if err := errors.Join(clientError, listenError); err != nil {
 		t.Fatal(err)
@@ -72,6 +74,7 @@ func startGateway(t *testing.T) *testGateway {
 	isReady := &atomic.Bool{}
 	config := Config{
 		Gatherer: registry, Registerer: registry, AllowedHosts: []string{"node.test:7410"}, Worker: echoWorkerService{},
+		BodyMemoryBytes: bodyMemoryBytes,
 		CheckReady: func() error {
 			if isReady.Load() {
 				return nil

@@ -76,6 +76,7 @@ func removePort(address string) string {
 
 // requireIdentity authenticates a request, checks authorize if it is not nil, and passes the identity in the context.
 func (g *gateway) requireIdentity(next http.Handler, authorize func(*security.Identity) error) http.Handler {
+	next = g.holdConnection(next)
 	if g.Security == nil {
 		return next
 	}
@@ -93,7 +94,7 @@ func (g *gateway) requireIdentity(next http.Handler, authorize func(*security.Id
 		if authorize != nil {
 			if err := authorize(identity); err != nil {
 				caller := security.Caller{Identity: identity, RemoteAddress: request.RemoteAddr}
-				g.auditor.MakeDenialRecord(caller, request.URL.Path).WriteToLog(g.Logger)
+				g.auditor.AuditDenial(caller, request.URL.Path)
 				g.refuseRequest(writer, request, connect.CodePermissionDenied, err)
 				return
 			}

@@ -10,10 +10,7 @@ import (
 	"connectrpc.com/grpchealth"
 )
 
-const (
-	healthCheckPath       = "/" + grpchealth.HealthV1ServiceName + "/Check"
-	maxHealthRequestBytes = 1 << 10
-)
+const maxHealthRequestBytes = 1 << 10
 
 // healthChecker answers grpc.health.v1 like /readyz, and likewise without a credential.
 type healthChecker struct {
@@ -34,8 +31,4 @@ func (h healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
-}
-
-func isProbe(request *http.Request) bool {
-	return request.URL.Path == "/healthz" || request.URL.Path == "/readyz" || request.URL.Path == healthCheckPath
 }

@@ -28,11 +28,11 @@ var errMemoryLimit = errors.New("the gateway has reached its memory limit for th
 // callState is the request body of one call, and its account with the memory budget.
 type callState struct {
 	io.ReadCloser
-	writer                  http.ResponseWriter
-	remoteAddress           string
-	budget                  *semaphore.Weighted
-	readBytes, chargedBytes int64
-	holdsConnection         bool
+	writer                      http.ResponseWriter
+	remoteAddress               string
+	budget                      *semaphore.Weighted
+	readBytes, chargedBytes     int64
+	holdsConnection, isMutation bool
 }
 
 type callStateKey struct{}
@@ -95,12 +95,22 @@ func (s *callState) chargeMemory(totalBytes int64) error {
 	return nil
 }
 
-// chargeResponse accounts for the response of a read, and bounds how long a slow caller can hold that memory.
-func (s *callState) chargeResponse(byteCount int) error {
-	if err := s.chargeMemory(s.readBytes + int64(byteCount)); err != nil || s.chargedBytes == 0 {
-		return err
+// chargeResponse accounts for a response, and bounds how long a slow caller can hold that memory. The response reuses
+// the charge of its request, or requests that fill the budget would leave no room for any response.
+func (s *callState) chargeResponse(byteCount int) *connect.Error {
+	if byteCount > freeBodyBytes && s.chargeMemory(int64(byteCount)) != nil {
+		if s.isMutation {
+			s.writer.Header().Set(outcomeHeader, outcomeUnknown)
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the response was dropped: %w", errMemoryLimit))
+		}
+		s.writer.Header().Set(outcomeHeader, outcomeNotApplied)
+		return connect.NewError(connect.CodeResourceExhausted, errMemoryLimit)
 	}
-	return http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(bodyTimeout))
+	if s.chargedBytes != 0 {
+		// It fails only on a closed connection.
+		_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(bodyTimeout))
+	}
+	return nil
 }
 
 func (s *callState) releaseMemory() {

@@ -66,6 +66,7 @@ func (g *gateway) makeAdminHandler(method protoreflect.MethodDescriptor, options
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		invocation := &wire.Invocation{Method: name, Body: body}
+		getCallState(ctx).isMutation = !wire.IsReadOnlyMethod(name)
 		denial := security.AuditAdmin(g.Logger, security.GetIdentity(ctx), getCallState(ctx).remoteAddress, invocation)
 		return executeCall(ctx, g, denial, request, func(c *client.Client, ctx context.Context, request *dynamicpb.Message) (*dynamicpb.Message, error) {
 			response := dynamicpb.NewMessage(method.Output())
@@ -84,7 +85,7 @@ func executeCall[Request, Response any](ctx context.Context, g *gateway, denial 
 	method func(*client.Client, context.Context, Request) (*Response, error),
 ) (*Response, error) {
 	if denial != nil {
-		return nil, g.countError(connect.NewError(connect.CodePermissionDenied, shortenError(denial)))
+		return nil, g.convertDenial(denial)
 	}
 	c, err := g.GetClient()
 	if err != nil {
@@ -100,8 +101,18 @@ func executeCall[Request, Response any](ctx context.Context, g *gateway, denial 
 	if err != nil {
 		return nil, g.countError(convertError(err))
 	}
+	if err := getCallState(ctx).chargeResponse(measureMessage(response)); err != nil {
+		return nil, g.countError(err)
+	}
 	g.calls.WithLabelValues("ok").Inc()
 	return response, nil
+}
+
+func (g *gateway) convertDenial(denial error) error {
+	if errors.Is(denial, security.ErrAuditBacklog) {
+		return g.countError(connect.NewError(connect.CodeResourceExhausted, denial))
+	}
+	return g.countError(connect.NewError(connect.CodePermissionDenied, shortenError(denial)))
 }
 
 func (g *gateway) countError(err *connect.Error) error {
@@ -125,8 +136,10 @@ func convertError(err error) *connect.Error {
 // forwardRequest authorizes and executes a request that has a routing key.
 func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	table, _, _ := request.GetRoutingKey()
-	denial := g.authorizeAndAudit(ctx, request, table)
-	if change := describeRepeatableChange(request); denial == nil && change != "" {
+	if denial := g.authorizeAndAudit(ctx, request, table); denial != nil {
+		return nil, g.convertDenial(denial)
+	}
+	if change := describeRepeatableChange(request); change != "" {
 		return nil, g.refuseWithoutRequestID(ctx, change)
 	}
 	weight := g.weighCall(getCallState(ctx))
@@ -137,11 +150,7 @@ func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*w
 	if g.OnCall != nil {
 		g.OnCall(table)
 	}
-	response, err := executeCall(ctx, g, denial, request, (*client.Client).Do)
-	if err != nil || request.IsMutation() {
-		return response, err
-	}
-	return response, getCallState(ctx).chargeResponse(response.SizeVT())
+	return executeCall(ctx, g, nil, request, (*client.Client).Do)
 }
 
 // authorizeWorkflowMethod applies the rule of the native protocol to a method of WorkflowService.
@@ -160,11 +169,12 @@ type workflowRequest interface {
 }
 
 func (g *gateway) authorizeAndAudit(ctx context.Context, request *wire.Request, table string) error {
+	getCallState(ctx).isMutation = request.IsMutation() && !request.ReadOnly
 	identity := security.GetIdentity(ctx)
 	denial := identity.AuthorizeRequest(request, table)
 	if denial != nil || request.Workflow != nil {
 		caller := security.Caller{Identity: identity, RemoteAddress: getCallState(ctx).remoteAddress}
-		g.auditor.MakeRequestRecord(caller, request, table, denial).WriteToLog(g.Logger)
+		return g.auditor.AuditRequest(caller, request, table, denial)
 	}
 	return denial
 }

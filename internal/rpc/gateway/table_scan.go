@@ -10,9 +10,5 @@ import (
 
 func (g *gateway) ScanTable(ctx context.Context, request *keelsonv1.ScanTableRequest) (*keelsonv1.ScanTableResponse, error) {
 	denial := g.authorizeAndAudit(ctx, &wire.Request{ScanTable: request}, request.Table)
-	response, err := executeCall(ctx, g, denial, request, (*client.Client).ScanTablePage)
-	if err != nil {
-		return nil, err
-	}
-	return response, getCallState(ctx).chargeResponse(response.SizeVT())
+	return executeCall(ctx, g, denial, request, (*client.Client).ScanTablePage)
 }

@@ -47,7 +47,7 @@ func (s *tableShares) releaseShare(table string, weight int64) {
 func (g *gateway) weighCall(state *callState) int64 {
 	weight := max(wholeShare/maxConcurrentCalls, state.chargedBytes*wholeShare/g.BodyMemoryBytes)
 	if state.holdsConnection {
-		weight = max(weight, wholeShare/g.maxActiveConnections)
+		weight = max(weight, wholeShare/int64(g.connections.getMaxActiveCount()))
 	}
 	return weight
 }

@@ -1,8 +1,12 @@
 package security
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -19,15 +23,33 @@ const (
 	maxAuditTextBytes = 1024
 )
 
+// ErrAuditBacklog refuses an allowed call, because it would run without its audit record.
+var ErrAuditBacklog = errors.New("the call needs an audit record, and the reader of the node's log has stalled")
+
 // AuditAdmin authorizes an AdminService invocation, and logs it if it changes state or is denied. The record is
 // written before the action, so an action whose outcome is unknown is logged too.
 func AuditAdmin(logger *slog.Logger, identity *Identity, remoteAddress string, invocation *wire.Invocation) error {
 	err := identity.AuthorizeAdmin(invocation.Method)
 	if logger != nil && (err != nil || !wire.IsReadOnlyMethod(invocation.Method)) {
-		logger.Info("admin action", "audit", true, "identity", identity.GetName(), "remote", remoteAddress, "allowed", err == nil,
-			"method", truncateText(invocation.Method), "request", truncateText(formatAdminRequest(invocation)))
+		return cmp.Or(err, writeRecord(logger, "admin action", Caller{identity, remoteAddress}, invocation.Method, err == nil,
+			"request", truncateText(formatAdminRequest(invocation))))
 	}
 	return err
+}
+
+// writeRecord returns ErrAuditBacklog if the log does not accept the record.
+func writeRecord(logger *slog.Logger, message string, caller Caller, method string, isAllowed bool, attributes ...any) error {
+	if !logger.Enabled(context.Background(), slog.LevelInfo) {
+		return nil
+	}
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
+	record.Add("audit", true, "identity", caller.Identity.GetName(), "remote", caller.RemoteAddress, "allowed", isAllowed,
+		"method", truncateText(method))
+	record.Add(attributes...)
+	if logger.Handler().Handle(context.Background(), record) != nil {
+		return ErrAuditBacklog
+	}
+	return nil
 }
 
 func truncateText(text string) string { return text[:min(len(text), maxAuditTextBytes)] }

@@ -3,7 +3,6 @@ package security
 import (
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -19,15 +18,16 @@ const (
 	maxAuditedLetterIDs                       = 100
 )
 
-// CallAuditor creates the audit records of the calls outside AdminService. It is goroutine-safe and does no I/O.
+// CallAuditor logs the audit records of the calls outside AdminService. It is goroutine-safe.
 type CallAuditor struct {
+	logger             *slog.Logger
 	denialLimiter      *rate.Limiter
 	omittedDenialCount atomic.Uint64
 }
 
 // NewCallAuditor returns the auditor of one port.
-func NewCallAuditor() *CallAuditor {
-	return &CallAuditor{denialLimiter: rate.NewLimiter(deniedRecordsPerSecond, deniedRecordBurst)}
+func NewCallAuditor(logger *slog.Logger) *CallAuditor {
+	return &CallAuditor{logger: logger, denialLimiter: rate.NewLimiter(deniedRecordsPerSecond, deniedRecordBurst)}
 }
 
 // Caller is the origin of a call.
@@ -36,45 +36,29 @@ type Caller struct {
 	RemoteAddress string
 }
 
-// AuditRecord holds log attributes of a bounded size, which alias no request. It is nil if a call needs no record.
-type AuditRecord []any
-
-// WriteToLog logs the record, unless it is nil.
-func (r AuditRecord) WriteToLog(logger *slog.Logger) {
-	if r != nil {
-		logger.Info("call", r...)
+// AuditDenial logs a denial, unless it is above the rate limit. The next record has the number of omitted denials.
+func (a *CallAuditor) AuditDenial(caller Caller, method string, attributes ...any) {
+	omittedCount := uint64(0)
+	if a.denialLimiter.Allow() {
+		omittedCount = a.omittedDenialCount.Swap(0)
+		if writeRecord(a.logger, "call", caller, method, false, append(attributes, "omitted_denials", omittedCount)...) == nil {
+			return
+		}
 	}
+	a.omittedDenialCount.Add(omittedCount + 1)
 }
 
-func makeRecord(caller Caller, method string, isAllowed bool) AuditRecord {
-	return AuditRecord{
-		"audit", true, "identity", caller.Identity.GetName(), "remote", caller.RemoteAddress, "allowed", isAllowed,
-		"method", strings.Clone(truncateText(method)),
-	}
-}
-
-// MakeDenialRecord returns nil above the rate limit. The next record has the number of omitted denials.
-func (a *CallAuditor) MakeDenialRecord(caller Caller, method string) AuditRecord {
-	if !a.denialLimiter.Allow() {
-		a.omittedDenialCount.Add(1)
-		return nil
-	}
-	return append(makeRecord(caller, method, false), "omitted_denials", a.omittedDenialCount.Swap(0))
-}
-
-// MakeRequestRecord returns a record if request is destructive or denial, the result of its authorization, is an error.
-func (a *CallAuditor) MakeRequestRecord(caller Caller, request *wire.Request, table string, denial error) AuditRecord {
-	var record AuditRecord
+// AuditRequest logs request if it is destructive or denial, the result of its authorization, is an error. The request
+// may run if the result is nil.
+func (a *CallAuditor) AuditRequest(caller Caller, request *wire.Request, table string, denial error) error {
 	arguments := formatDestructiveArguments(request.Workflow)
+	attributes := []any{"table", truncateText(routing.ResolveTableName(table)), "request", arguments}
 	if denial != nil {
-		record = a.MakeDenialRecord(caller, getMethodName(request))
+		a.AuditDenial(caller, getMethodName(request), attributes...)
 	} else if arguments != "" {
-		record = makeRecord(caller, getMethodName(request), true)
+		return writeRecord(a.logger, "call", caller, getMethodName(request), true, attributes...)
 	}
-	if record == nil {
-		return nil
-	}
-	return append(record, "table", strings.Clone(truncateText(routing.ResolveTableName(table))), "request", arguments)
+	return denial
 }
 
 func getMethodName(request *wire.Request) string {

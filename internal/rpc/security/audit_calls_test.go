@@ -1,7 +1,8 @@
 package security
 
 import (
-	"fmt"
+	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -13,24 +14,32 @@ import (
 
 func TestDenialRecordsAreLimitedAndDestructiveRecordsAreNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		auditor := NewCallAuditor()
+		var log strings.Builder
+		auditor := NewCallAuditor(slog.New(slog.NewTextHandler(&log, nil)))
+		auditRequest := func(request *wire.Request, table string, denial error) (record string) {
+			log.Reset()
+			if err := auditor.AuditRequest(Caller{}, request, table, denial); !errors.Is(err, denial) {
+				t.Fatalf("the result is %v, expected %v", err, denial)
+			}
+			return log.String()
+		}
 		get := &wire.Request{Get: &keelsonv1.GetRequest{}}
 		for index := range deniedRecordBurst + 7 {
-			record := auditor.MakeRequestRecord(Caller{}, get, "", ErrPermissionDenied)
-			if (record != nil) != (index < deniedRecordBurst) {
+			record := auditRequest(get, "", ErrPermissionDenied)
+			if (record != "") != (index < deniedRecordBurst) {
 				t.Fatalf("denial %d has the record %v", index, record)
 			}
 		}
 		longText := strings.Repeat("x", 1<<20)
 		body := requireValue((&keelsonv1.CancelRequest{Type: longText, Id: longText, Delete: true}).MarshalVT())
 		cancel := &wire.Request{Workflow: &wire.Invocation{Method: "Cancel", Body: body}}
-		text := fmt.Sprint(auditor.MakeRequestRecord(Caller{}, cancel, longText, nil))
+		text := auditRequest(cancel, longText, nil)
 		if len(text) > 4<<10 || !strings.Contains(text, "delete=true") {
 			t.Fatalf("the record of the cancellation has %d bytes: %.200s", len(text), text)
 		}
 		time.Sleep(time.Second)
-		text = fmt.Sprint(auditor.MakeRequestRecord(Caller{}, get, "", ErrPermissionDenied))
-		if !strings.Contains(text, "method Get omitted_denials 7 table default") {
+		text = auditRequest(get, "", ErrPermissionDenied)
+		if !strings.Contains(text, `method=Get table=default request="" omitted_denials=7`) {
 			t.Fatalf("the record after the omitted denials is %s", text)
 		}
 	})

@@ -61,6 +61,11 @@ func (c *Conn) GetRemoteHello() *wire.Hello { return c.remote }
 // GetRemoteAddress returns the remote's TCP address.
 func (c *Conn) GetRemoteAddress() net.Addr { return c.socket.tcp.RemoteAddr() }
 
+// GetCaller returns the remote for an audit record.
+func (c *Conn) GetCaller() security.Caller {
+	return security.Caller{Identity: c.identity, RemoteAddress: c.GetRemoteAddress().String()}
+}
+
 // GetIdentity returns the authenticated remote of an accepted connection. It is nil, which has all permissions, without
 // TLS and on a dialled connection.
 func (c *Conn) GetIdentity() *security.Identity { return c.identity }

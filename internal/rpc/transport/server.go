@@ -48,6 +48,7 @@ type server struct {
 	handshakes list.List
 
 	logLimiter *rate.Limiter
+	auditor    *security.CallAuditor
 }
 
 // Serve accepts TCP connections until ctx is done. For each one that passes the handshake it runs handle, on the
@@ -85,6 +86,7 @@ func newServer(config *Config, handle func(*Conn)) *server {
 		clientInput:  semaphore.NewWeighted(config.Limits.ClientMemoryBytes),
 		clientOutput: semaphore.NewWeighted(config.Limits.ClientMemoryBytes),
 		peerInput:    semaphore.NewWeighted(peerInputBytes),
+		auditor:      security.NewCallAuditor(config.Logger),
 		logLimiter:   rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
 	}
 }
@@ -189,6 +191,8 @@ func (s *server) admitConnection(sock *socket, local, remote *wire.Hello, tlsSta
 		return nil, err
 	}
 	if err := identity.AuthorizeConnection(remote.Role); err != nil {
+		caller := security.Caller{Identity: identity, RemoteAddress: sock.tcp.RemoteAddr().String()}
+		s.auditor.AuditDenial(caller, "Connect", "role", remote.Role.String())
 		return nil, err
 	}
 	isPeer := IsPeerRole(remote.Role)

@@ -88,6 +88,18 @@ func TestEnvironmentSetsFlags(t *testing.T) {
 	}
 }
 
+func TestEmptyVariableDoesNotSelectDefaultTableOrOmitRequestID(t *testing.T) {
+	for _, name := range []string{"KEELSON_TABLE", "KEELSON_REQUEST_ID"} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv(name, "\r")
+			exitCode, _, stderr := runCommand(t, "incr", "key", "sort", "1", "--endpoints", "127.0.0.1:0", "--timeout", "1ms")
+			if exitCode != exitUsage || !strings.Contains(stderr, name) {
+				t.Errorf("exit code %d and stderr %q, expected a usage error that names the variable", exitCode, stderr)
+			}
+		})
+	}
+}
+
 var (
 	shellWordPattern = regexp.MustCompile(`'[^']*'|"[^"]*"|\S+`)
 	// commandLinePattern matches the arguments of a keelson command, up to a shell operator or a comment.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"sync"
 	"time"
@@ -10,9 +11,19 @@ import (
 const (
 	// maxQueuedLogBytes bounds the lines that wait for the log's reader. Further lines are dropped.
 	maxQueuedLogBytes = 1 << 20
+	// maxQueuedAuditBytes is the bound for the audit record of an allowed call, which is refused if its record is.
+	maxQueuedAuditBytes = 4 << 20
 	// logFlushTimeout bounds the delay of an exit by a log that nobody reads.
 	logFlushTimeout = time.Second
 )
+
+var errLogBacklog = errors.New("the log's queue is full")
+
+// isAllowedCallRecord reports whether line is the audit record of an allowed call, in JSON or as text.
+func isAllowedCallRecord(line []byte) bool {
+	return bytes.Contains(line, []byte(`,"allowed":true,`)) || !bytes.HasPrefix(line, []byte("{")) &&
+		bytes.Contains(line, []byte(" allowed=true "))
+}
 
 // LineObserver is a standard error for Run that also sees each log line of a server inside the logging call, before the
 // line is queued. Tests of real processes stop a server at a chosen step that way.
@@ -20,7 +31,7 @@ type LineObserver interface {
 	ObserveLine(line []byte)
 }
 
-// logQueue is an io.Writer of lines that never blocks and never fails, whatever happens to its output.
+// logQueue is an io.Writer of lines that never blocks, whatever happens to its output. It fails for a dropped line.
 type logQueue struct {
 	output io.Writer
 	// onDrop runs when output accepts lines again, and may write to the queue.
@@ -40,9 +51,9 @@ func (q *logQueue) Write(line []byte) (int, error) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.byteCount >= maxQueuedLogBytes {
+	if q.byteCount >= maxQueuedLogBytes && (q.byteCount >= maxQueuedAuditBytes || !isAllowedCallRecord(line)) {
 		q.droppedCount++
-		return len(line), nil
+		return 0, errLogBacklog
 	}
 	q.lines = append(q.lines, bytes.Clone(line))
 	q.byteCount += len(line)

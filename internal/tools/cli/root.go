@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -150,9 +151,11 @@ func requireArguments(command *cobra.Command, arguments []string) error {
 	return nil
 }
 
-// checkEmptyFlags refuses what an unset shell variable expands to, where the flag's default would silently apply.
+// nonEmptyFlagNames refuse what an unset shell variable expands to, because their default would silently apply.
+var nonEmptyFlagNames = []string{"request-id", "table", "file"}
+
 func checkEmptyFlags(flags *pflag.FlagSet) error {
-	for _, name := range []string{"request-id", "table", "file"} {
+	for _, name := range nonEmptyFlagNames {
 		if flag := flags.Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
 			return fmt.Errorf("--%s is empty; give it a value, or omit it", name)
 		}
@@ -166,7 +169,11 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := environmentPrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		// An environment file with CRLF line endings leaves a carriage return in each value.
-		value := strings.TrimSuffix(os.Getenv(name), "\r")
+		value, isSet := os.LookupEnv(name)
+		value = strings.TrimSuffix(value, "\r")
+		if isSet && value == "" && !flag.Changed && slices.Contains(nonEmptyFlagNames, flag.Name) {
+			errs = append(errs, fmt.Errorf("%s is empty; give it a value, or unset it", name))
+		}
 		if flag.Changed || value == "" || flag.Annotations[cobra.FlagSetByCobraAnnotation] != nil {
 			return
 		}

@@ -42,7 +42,11 @@ func (f *processFlags) startLogging(command *cobra.Command, json bool) (*slog.Lo
 	options := &slog.HandlerOptions{Level: level}
 	// SIGHUP asks for a reload of the credentials, which happens every second anyway.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
-	f.log = &logQueue{output: command.ErrOrStderr()}
+	output, err := unblockStandardError(command.ErrOrStderr())
+	if err != nil {
+		return nil, err
+	}
+	f.log = &logQueue{output: output}
 	logger := slog.New(slog.NewTextHandler(f.log, options))
 	if json || !isTerminal(command.ErrOrStderr()) {
 		logger = slog.New(slog.NewJSONHandler(jsonEscaper{f.log}, options))

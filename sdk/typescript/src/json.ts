@@ -50,7 +50,9 @@ function findLossInObject(value: object, rules: Rules, depth: number): Loss | un
       const loss = findLoss(value[index], rules, depth);
       if (loss) return { ...loss, path: `[${index}]${loss.path}` };
     }
-    return undefined;
+    // The indexes come first, and the loop has excluded holes.
+    const name = Object.keys(value)[value.length];
+    return name === undefined ? findSymbolKey(value) : { path: `[${name}]`, description: "a property of an array" };
   }
   if (rules.allowsToJson && "toJSON" in value && typeof value.toJSON === "function") {
     if (value instanceof Date && Number.isNaN(value.getTime())) return { path: "", description: "an invalid Date" };
@@ -64,7 +66,12 @@ function findLossInObject(value: object, rules: Rules, depth: number): Loss | un
     const loss = (rules.checksStrings && findLoss(name, rules, depth)) || findLoss(field, rules, depth);
     if (loss) return { ...loss, path: `.${name}${loss.path}` };
   }
-  return undefined;
+  return findSymbolKey(value);
+}
+
+function findSymbolKey(value: object): Loss | undefined {
+  const key = Object.getOwnPropertySymbols(value).find((own) => Object.prototype.propertyIsEnumerable.call(value, own));
+  return key && { path: `[${String(key)}]`, description: "a property with a symbol as its key" };
 }
 
 function checkJson(role: string, value: unknown, rules: Rules): void {

@@ -23,6 +23,7 @@ test("a value that JSON does not preserve fails the step", async () => {
   const circular: unknown[] = [];
   circular.push(circular);
   const lossyValues = [new Map([[1, 2]]), new Set([1]), new Money(), Number.NaN, Infinity, 1n, [undefined], Array(1)];
+  lossyValues.push(Object.assign([], { [2 ** 32]: 1 }), Object.assign([1], { "-1": 1 }), { [Symbol()]: 1 } as never);
   for (const value of [...lossyValues, () => 1, Symbol(), "\ud800", { "\ud800": 1 }, new Date(Number.NaN), circular]) {
     for (const handler of [
       (step: Step<object>) => void Object.assign(step.state, { nested: [{ value }] }),

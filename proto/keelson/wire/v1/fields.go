@@ -30,6 +30,26 @@ func CheckRequestFields(encoded []byte) error {
 	})
 }
 
+// maxListRequestBytes bounds an admin request and a DeleteDeadLettersRequest, whose lists of strings decode to many
+// times their encoded size.
+const maxListRequestBytes = 256 << 10
+
+// CheckListRequestSize refuses such a request, in any encoding, above that size.
+func CheckListRequestSize(encoded []byte) error {
+	if len(encoded) > maxListRequestBytes {
+		return fmt.Errorf("request is %d bytes; the limit is %d bytes for this method", len(encoded), maxListRequestBytes)
+	}
+	return nil
+}
+
+// CheckListSize applies CheckListRequestSize to the request's invocation.
+func (x *Request) CheckListSize() error {
+	if x.Admin == nil && x.Workflow.GetMethod() == "DeleteDeadLetters" {
+		return CheckListRequestSize(x.Workflow.Body)
+	}
+	return CheckListRequestSize(x.Admin.GetBody())
+}
+
 func checkFieldCount(encoded []byte, weigh func(protowire.Number, []byte) int) error {
 	if len(encoded) <= 2*MaxWriteFields {
 		return nil
