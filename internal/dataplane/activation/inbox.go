@@ -9,7 +9,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -28,9 +27,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	}
 	operation := kv.Operation{PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry}
 	if body.RequestId != "" {
-		operation.BodyHash = kv.HashBody(&wire.Request{
-			Send: &keelsonv1.SendRequest{Type: body.Type, Method: body.Method, Input: body.Input, Delay: body.Delay},
-		})
+		setSendHash(&operation, body)
 	}
 	if !s.requireRequest(primary, instanceKey{body.Type, body.Id}, &operation) {
 		return errNotLoaded

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -87,6 +89,8 @@ func makeNotFound(key instanceKey) *wire.Response {
 
 // changeRequest is the body of an operator's change.
 type changeRequest interface {
+	proto.Message
+	MarshalVT() ([]byte, error)
 	GetType() string
 	GetId() string
 	GetRequestId() string
@@ -102,7 +106,7 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 	}
 	operation := kv.Operation{PartitionKey: key.workflowID, RequestID: body.GetRequestId(), Session: request.Session, Retry: request.Retry}
 	if operation.RequestID != "" {
-		operation.BodyHash = kv.HashBody(request.Workflow)
+		setChangeHash(&operation, primary, request.Workflow, body)
 	}
 	if !s.requireRequest(primary, key, &operation) {
 		return errNotLoaded

@@ -32,8 +32,10 @@ type Operation struct {
 	RequestID    string
 	// BodyHash tells a repeated RequestID from a reused one. See HashBody.
 	BodyHash uint64
-	Session  *wire.Session
-	Retry    bool
+	// IsEquivalentHash, unless it is nil, reports whether a stored hash belongs to another encoding of the same request.
+	IsEquivalentHash func(storedHash uint64) bool
+	Session          *wire.Session
+	Retry            bool
 	// IsDeleteOnly admits the operation on a full disk.
 	IsDeleteOnly bool
 }
@@ -161,7 +163,8 @@ func (s *Service) FindResult(primary partition.Primary, operation *Operation) *w
 	}
 	result := &wire.Response{}
 	if operation.RequestID != "" {
-		if binary.BigEndian.Uint64(stored) != operation.BodyHash {
+		storedHash := binary.BigEndian.Uint64(stored)
+		if storedHash != operation.BodyHash && (operation.IsEquivalentHash == nil || !operation.IsEquivalentHash(storedHash)) {
 			result = MakeError(wire.Code_CODE_INVALID_ARGUMENT,
 				fmt.Sprintf("request ID %q was already used with a different request body", operation.RequestID))
 			result.Logged = true
