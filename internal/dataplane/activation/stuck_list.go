@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // A list of stuck workflows scans the schedule and then the listing, so it needs no index of its own. The position in its
@@ -74,7 +75,7 @@ func (s *Service) listStuckWorkflows(primary *primaryState, request *keelsonv1.L
 		isLoaded = s.collectFromSchedule(collected, query)
 	}
 	if query, isEmpty := makeQuery(makeStuckRange(primary, StuckParked)); !isEmpty && collected.nextKey == nil {
-		isLoaded = collected.collectFromListing(query) && isLoaded
+		isLoaded = s.collectFromListing(collected, query) && isLoaded
 	}
 	if !isLoaded {
 		return errNotLoaded
@@ -90,20 +91,43 @@ func makePageToken(primary *primaryState, position []byte) string {
 	return fmt.Sprintf("%d.%s", primary.GetID().GetIndex(), base64.RawURLEncoding.EncodeToString(position))
 }
 
-func (p *stuckPage) collectFromListing(query partition.Query) (isLoaded bool) {
-	return p.primary.TryScan(query, func(key, encoded []byte) bool {
-		if !p.admitKey(key, len(p.summaries) == p.limit || p.byteCount >= maxListBytes) {
-			return false
+// collectFromListing reads the control records too, because a listing entry from before cluster version 3 does not show
+// dead letters, and looks like a later one.
+func (s *Service) collectFromListing(page *stuckPage, query partition.Query) (isLoaded bool) {
+	var listingKeys [][]byte
+	isLoaded = page.primary.TryScan(query, func(key, _ []byte) bool {
+		if page.admitKey(key, len(listingKeys) == defaultListLimit) {
+			listingKeys = append(listingKeys, bytes.Clone(key))
 		}
-		if value := decodeListingValue(encoded); value.status == statusParked || value.hasDeadLetters {
-			summary := makeSummary(key[keys.MeasurePrefix(key):], value)
-			if summary.StuckReason = reasonDeadLetters; value.status == statusParked {
-				summary.StuckReason = reasonParked
-			}
-			p.addSummary(summary)
-		}
-		return true
+		return page.nextKey == nil
 	})
+	for _, key := range listingKeys {
+		if len(page.summaries) == page.limit || page.byteCount >= maxListBytes {
+			page.nextKey = key
+			break
+		}
+		summary := makeSummary(key[keys.MeasurePrefix(key):], listingValue{})
+		isLoaded = s.collectListedWorkflow(page, summary) && isLoaded
+	}
+	return isLoaded
+}
+
+func (s *Service) collectListedWorkflow(page *stuckPage, summary *keelsonv1.WorkflowSummary) (isLoaded bool) {
+	key, stored := instanceKey{summary.Type, summary.Id}, &wire.WorkflowControl{}
+	data, _, isLoaded := page.primary.TryGet(s.makeKey(page.primary, key, kindControl), nil)
+	if decodeRecord(data, stored); stored.Status != statusParked && stored.DeadLetterCount == 0 {
+		return isLoaded
+	}
+	workflow := s.readStoredInstance(page.primary, key)
+	if workflow == nil {
+		return false
+	}
+	summary.Status = workflow.control.getVisibleStatus()
+	if summary.StuckReason = reasonDeadLetters; summary.Status == statusParked {
+		summary.StuckReason = reasonParked
+	}
+	page.addSummary(summary)
+	return true
 }
 
 // awaitsMissingWorker reports whether entry has been due for MissingWorkerDelay, and has no worker.

@@ -149,3 +149,13 @@ func TestDeletedWorkflowWithDeadLettersIsListedAsDeleted(t *testing.T) {
 	testutil.RequireEqual(t, f.formatList(&keelsonv1.ListRequest{Stuck: true}), "")
 	testutil.RequireEqual(t, f.formatList(&keelsonv1.ListRequest{}), "a RUNNING")
 }
+
+func TestDeadLettersOfVersion2AreListed(t *testing.T) {
+	f := newFixture(t)
+	f.primary.ClusterVersion = id.ClusterVersion2
+	f.submitRequest(makeSend("a", ""))
+	f.submitRequest(makeSend("b", ""))
+	f.deleteWorkflow("b")
+	f.primary.ClusterVersion = id.NewestClusterVersion
+	testutil.RequireEqual(t, f.formatList(&keelsonv1.ListRequest{Stuck: true}), "b DELETED DEAD_LETTERS")
+}
