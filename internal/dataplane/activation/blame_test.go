@@ -188,3 +188,15 @@ func TestRunFunctionIsNoSuspectInLaterLosses(t *testing.T) {
 		f.service.RemoveWorker(worker)
 	}
 }
+
+func TestCallKeepsItsLossesWhileWorkerRestarts(t *testing.T) {
+	f := newFixture(t)
+	response := f.submitRequest(makeCall(culpritID, ""))
+	for worker := range WorkerID(len(concurrencyLimits)) {
+		f.addWorker(worker+1, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true })
+		f.runUntilCulprit(worker + 1)
+		f.service.RemoveWorker(worker + 1)
+		f.advanceTime(2 * workerWaitTimeout)
+	}
+	f.expectCode(response, wire.Code_CODE_HANDLER_FAILED)
+}

@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -311,10 +312,15 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 
 func (s *Service) refuseWaitingCalls(workflow *instance, now time.Duration) {
 	for waiting := range workflow.calls.iterateValues() {
-		if now-waiting.arrival < workerWaitTimeout {
+		waitTime := now - waiting.arrival
+		if waitTime < workerWaitTimeout {
 			return
 		}
-		s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE,
+		// The client's retry would start without the losses, and so never be isolated.
+		if waiting.lossCount > 0 && waitTime < cmp.Or(waiting.timeout, defaultHandlerTimeout) {
+			continue
+		}
+		s.removeCall(waiting).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE,
 			fmt.Sprintf("no worker has registered the workflow type %q", workflow.key.workflowType)))
 	}
 	s.advanceWorkflow(workflow)

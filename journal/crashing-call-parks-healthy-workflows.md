@@ -1,0 +1,14 @@
+# A call that ended its worker was never isolated, and parked healthy workflows
+
+An independent test of workflows made one call whose handler exits, beside four slow messages, with a supervisor that restarts the only worker.
+The worker exited 33 times, and all four workflows were parked.
+
+**Cause.** Isolation presumes that the culprit has as many losses as any other step. While no worker was connected, the node answered
+`unavailable` to each call that was older than 1 s, and the client's retry began with no loss.
+
+**Fix.** A call that has lost a worker waits for the next one until its deadline. Its client therefore learns later that there is none.
+
+Counting the losses by method would also cover new calls, but three unrelated crashes would then run all calls of a method in sequence, and
+deadlock those that call their own method.
+
+**Test.** `TestCallKeepsItsLossesWhileWorkerRestarts` fails without the fix.
