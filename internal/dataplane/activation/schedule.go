@@ -60,6 +60,8 @@ type queue struct {
 	dueLink   link[*queue]
 	// isLoading is true while a run waits for a load. Meanwhile the queue need be in neither.
 	isLoading bool
+	// loadsSeparately is true from a failed load until the next scan, whose workflows then get one load each.
+	loadsSeparately bool
 }
 
 // queuePair holds the queues of one pool. Either may be nil.
@@ -301,18 +303,22 @@ func (s *Service) runQueue(target *queue, isRetry bool) {
 		return
 	}
 	target.cursor = cursor
-	key := target.pool.key
+	key, loadsSeparately := target.pool.key, target.loadsSeparately
+	target.loadsSeparately = false
 	if target.isExhausted() {
 		s.removeQueue(target)
 	} else {
 		s.delayQueue(target, 0)
 	}
 	for _, entry := range entries {
-		if key.kind == poolOfType {
+		switch {
+		case key.kind != poolOfType:
+			s.visitOutboxEntry(target, entry)
+		case loadsSeparately:
+			s.loadAndWakeInstance(primary, entry)
+		default:
 			workflowID, rest := splitID(entry[target.prefixLength+dueTimeBytes:])
 			s.wakeInstance(primary, instanceKey{key.name, workflowID}, dueTimer{target.getDueTime(entry), string(rest)})
-		} else {
-			s.visitOutboxEntry(target, entry)
 		}
 	}
 }
@@ -335,7 +341,7 @@ func (s *Service) readDueEntries(target *queue, now id.Time) (entries [][]byte, 
 		}
 		return true
 	})
-	if key := target.pool.key; key.kind == poolOfType {
+	if key := target.pool.key; key.kind == poolOfType && !target.loadsSeparately {
 		for _, entry := range entries {
 			workflowID, _ := splitID(entry[target.prefixLength+dueTimeBytes:])
 			isLoaded = s.requireInstanceRows(target.primary, instanceKey{key.name, workflowID}) && isLoaded
@@ -347,12 +353,20 @@ func (s *Service) readDueEntries(target *queue, now id.Time) (entries [][]byte, 
 // suspendQueue runs the queue again when the primary's misses are loaded.
 func (s *Service) suspendQueue(target *queue) {
 	target.isLoading = true
-	s.loadAndRetry(target.primary, func() {
+	retry := func() {
 		target.isLoading = false
 		if target.heapIndex >= 0 {
 			heap.Remove(&s.timedQueues, target.heapIndex)
 		}
 		s.runQueue(target, true)
+	}
+	target.primary.LoadMisses(func(err *partition.LoadError) {
+		if isDamage(err) && !target.loadsSeparately {
+			target.loadsSeparately = true
+			s.deferWork(target.primary, 0, retry)
+		} else {
+			s.retryAfterLoad(target.primary, err, retry)
+		}
 	})
 }
 

@@ -153,7 +153,9 @@ type primaryState struct {
 	// queues holds the queues of the pools, and queueList also those of the receivers.
 	queues    map[poolKey]queuePair
 	queueList list[*queue]
-	receivers map[instanceKey]*receiver
+	// skippedEntries holds the lowest entry of each queue whose workflow could not be loaded.
+	skippedEntries map[queueKey][]byte
+	receivers      map[instanceKey]*receiver
 	// failedReceivers is ordered by the time of the last failure.
 	failedReceivers list[*receiver]
 	// numbers, sweep, effectCount and cutMark are valid once hasCounters is set.
