@@ -107,7 +107,7 @@ type suspect interface {
 func (f *fixture) runWorkersBesideSlowStep(duration time.Duration) (exitCount int) {
 	f.tasks, f.deliveries = nil, nil
 	for worker, end := WorkerID(2), f.now+duration; f.now < end; worker++ {
-		f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true })
+		f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true }, addResidentType)
 		for f.now < end && !f.runSuspects(worker) {
 			f.advanceTime(100 * time.Millisecond)
 		}
@@ -170,10 +170,10 @@ func TestSinkThatEndsItsWorkerBacksOffAndFailsNoStep(t *testing.T) {
 func TestRunFunctionThatEndsItsWorkerIsParked(t *testing.T) {
 	f := newFixture(t)
 	f.storeMessages(1, 0)
-	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: culpritID}), wire.Code_CODE_OK)
+	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: residentType, Id: culpritID}), wire.Code_CODE_OK)
 	exitCount := f.runWorkersBesideSlowStep(time.Minute)
 	testutil.RequireValue(t, "the count of exits", exitCount, len(concurrencyLimits)-1+maxIsolatedAttempts)
-	testutil.RequireValue(t, "the culprit's status", f.describeWorkflow(culpritID).Status, statusParked)
+	testutil.RequireValue(t, "the culprit's status", f.formatList(&keelsonv1.ListRequest{Type: residentType}), culpritID+" PARKED")
 	testutil.RequireValue(t, "the step count", f.service.GetStats().Steps, 1)
 	testutil.RequireValue(t, "the count of failures", f.service.GetStats().FailedSteps, maxIsolatedAttempts)
 }
@@ -182,7 +182,7 @@ func TestRunFunctionIsNoSuspectInLaterLosses(t *testing.T) {
 	f := newFixture(t)
 	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "healthy"}), wire.Code_CODE_OK)
 	for worker := WorkerID(1); worker <= 10; worker++ {
-		f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true })
+		f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true }, addRunFunction)
 		testutil.RequireValue(t, "the concurrency limit", f.takeTask().ConcurrencyLimit, 0)
 		f.advanceTime(suspectDuration)
 		f.service.RemoveWorker(worker)

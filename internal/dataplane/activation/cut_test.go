@@ -72,14 +72,14 @@ func TestSenderMarksCutBeforeRemovalOfMessage(t *testing.T) {
 
 func TestPauseHoldsAllWorkExceptCalls(t *testing.T) {
 	f := newFixture(t)
-	f.addWorker(1)
+	f.addWorker(1, addResidentType)
 	f.changeSettings(&keelsonv1.TableSettings{WorkflowsPaused: true})
 	result := makeMessageResult()
 	result.Effects = append(result.Effects, &keelsonv1.Effect{Sink: "sink"})
 	result.Timers = []*keelsonv1.TimerChange{f.makeTimer("timer", time.Second)}
 	f.expectCode(f.runCall("a", result), wire.Code_CODE_OK)
 	f.expectCode(f.submitRequest(makeSend("c", "message")), wire.Code_CODE_OK)
-	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "resident"}), wire.Code_CODE_OK)
+	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: residentType, Id: "resident"}), wire.Code_CODE_OK)
 	f.advanceTime(time.Minute)
 	testutil.RequireEqual(t, [...]int{len(f.tasks), len(f.deliveries), len(f.transfers)}, [...]int{0, 0, 0})
 	testutil.RequireValue(t, "the deadline", f.service.GetDeadline(), NoDeadline)

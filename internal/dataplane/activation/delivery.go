@@ -85,7 +85,7 @@ func (s *Service) reserveDelivery(source *outbox) bool {
 	case source.pool.key.kind == poolOfTransfers:
 		target = &source.pool.transfers
 	case target == nil || target.member.removed:
-		target = &source.pool.chooseMember(source.key.sender.workflowID, "").messages
+		target = &source.pool.chooseMember(source.key.sender.workflowID, requirement{}).messages
 	}
 	return s.reserveBudget(&source.reservation, target, &source.waitLink, source)
 }

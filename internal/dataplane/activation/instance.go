@@ -49,6 +49,8 @@ type instance struct {
 	waitLink  link[waiter]
 	idleLink  link[*instance]
 	idleSince time.Duration
+	// runWaitLink is in pool.runWaiters.
+	runWaitLink link[waiter]
 }
 
 func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }
@@ -111,6 +113,9 @@ func (s *Service) unloadInstance(workflow *instance) {
 	s.fenceActivation(workflow, ReasonIdle)
 	s.releaseSlot(workflow.pool, &workflow.slot)
 	workflow.idleLink.unlinkEntry()
+	if workflow.runWaitLink.owner != nil {
+		return // The schedule has passed its wake entry.
+	}
 	workflow.waitLink.unlinkEntry()
 	workflow.primaryLink.unlinkEntry()
 	primary := workflow.primary
@@ -153,6 +158,7 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 	}
 	workflow.idleLink.unlinkEntry()
 	workflow.waitLink.unlinkEntry()
+	workflow.runWaitLink.unlinkEntry()
 	// A message is loaded only when it can be sent.
 	if workflow.hasMessageFirst() && (!s.prepareActivation(workflow, "", false) || !s.reserveStep(workflow, &workflow.member.messages)) {
 		return
@@ -163,10 +169,13 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 			s.suspendForLoad(workflow)
 			return
 		}
-		needsRun := workflow.needsRun()
+		needsRun := workflow.canStartRun()
 		if next.message == nil && !needsRun {
 			s.releaseSlot(workflow.pool, &workflow.slot)
 			if next.call == nil {
+				if workflow.needsRun() {
+					s.awaitRunFunction(workflow)
+				}
 				s.releaseReservation(&workflow.reservation)
 				s.retainInstance(workflow)
 				return
@@ -175,6 +184,8 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 		if !s.prepareActivation(workflow, next.getMethod(), workflow.run == nil) {
 			return
 		}
+		// The only worker that has the method may lack the Run function.
+		needsRun = needsRun && workflow.member.definition.Resident
 		target := workflow.member.selectBudget(next, needsRun)
 		if target.isForCalls && target.taskBytes >= maxRunningCallBytes {
 			refusal := s.makeCallRefusal(workflow.pool, next.call.method)
@@ -198,9 +209,11 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 
 func (w *instance) needsRun() bool { return w.control.resident && w.run == nil && !w.isBlocked() }
 
+func (w *instance) canStartRun() bool { return w.needsRun() && !w.pool.lacksRunFunction() }
+
 // hasMessageFirst reports, without a read, whether the next step is probably that of a message or a timer.
 func (w *instance) hasMessageFirst() bool {
-	if w.control.inboxTail == 0 && len(w.dueTimers) == 0 || w.isBlocked() || w.needsRun() {
+	if w.control.inboxTail == 0 && len(w.dueTimers) == 0 || w.isBlocked() || w.canStartRun() {
 		return false
 	}
 	first, hasCall := w.calls.getFirst()
@@ -216,12 +229,12 @@ func (s *Service) reserveStep(workflow *instance, target *budget) bool {
 // arranged another advance.
 func (s *Service) prepareActivation(workflow *instance, method string, balance bool) bool {
 	current := workflow.member
-	workflowID := workflow.key.workflowID
-	if current != nil && (current.removed || workflow.pool.hasBetterMember(current, workflowID, method, balance)) {
+	workflowID, required := workflow.key.workflowID, workflow.makeRequirement(method)
+	if current != nil && (current.removed || workflow.pool.hasBetterMember(current, workflowID, required, balance)) {
 		s.fenceActivation(workflow, ReasonMoved)
 	}
 	if workflow.member == nil {
-		if chosen := workflow.pool.chooseMember(workflowID, method); chosen != nil {
+		if chosen := workflow.pool.chooseMember(workflowID, required); chosen != nil {
 			s.activateWorkflow(workflow, chosen)
 		} else {
 			workflow.pool.waiters.pushEntry(&workflow.waitLink, workflow)
@@ -241,7 +254,7 @@ func (s *Service) prepareActivation(workflow *instance, method string, balance b
 		workflow.primary.AddBarrier(s.suspendInstance(workflow))
 		return false
 	}
-	return true
+	return !s.awaitMethod(workflow, method)
 }
 
 // numberBlockSize is the number of activation numbers that one log entry reserves.

@@ -60,6 +60,8 @@ type pool struct {
 	loadSum   int
 	waiters   list[waiter]
 	dueQueues list[*queue]
+	// methodWaiters and runWaiters need a worker with a method or a Run function that no member has.
+	methodWaiters, runWaiters list[waiter]
 	// slots are held by the instances and outboxes that the schedule has started.
 	slots list[*primaryState]
 	// callBytes is the size of the calls that wait for a step or its result, by their method.
@@ -174,32 +176,32 @@ func (p *pool) acceptsNewWork(now time.Duration) bool {
 	return p.dueQueues.length == 0 && p.hasCapacity(now)
 }
 
-// chooseMember returns the member with the lowest load, among those that support method if any does, or nil.
-func (p *pool) chooseMember(workflowID, method string) *poolMember {
+// chooseMember returns the member with the lowest load, among those that meet required best, or nil.
+func (p *pool) chooseMember(workflowID string, required requirement) *poolMember {
 	var best *poolMember
-	bestSupports := false
+	bestShortfall := 0
 	offset := xxh3.HashString(workflowID) >> 1
 	for index := range p.members {
 		candidate := p.members[(offset+uint64(index))%uint64(len(p.members))]
-		supports := candidate.supportsMethod(method)
-		if best == nil || supports && !bestSupports || supports == bestSupports && candidate.load < best.load {
+		shortfall := candidate.countShortfall(required)
+		if best == nil || shortfall < bestShortfall || shortfall == bestShortfall && candidate.load < best.load {
 			best = candidate
-			bestSupports = supports
+			bestShortfall = shortfall
 		}
 	}
 	return best
 }
 
-// hasBetterMember reports whether an activation on current must move before it runs method.
-func (p *pool) hasBetterMember(current *poolMember, workflowID, method string, balance bool) bool {
-	if !current.supportsMethod(method) {
-		return p.chooseMember(workflowID, method).supportsMethod(method)
+// hasBetterMember reports whether an activation on current must move before its next task.
+func (p *pool) hasBetterMember(current *poolMember, workflowID string, required requirement, balance bool) bool {
+	if shortfall := current.countShortfall(required); shortfall > 0 {
+		return p.chooseMember(workflowID, required).countShortfall(required) < shortfall
 	}
 	// The margin of 5% plus 2 activations keeps an even spread from moving anything.
 	if !balance || (current.load-2)*len(p.members)*20 <= p.loadSum*21 {
 		return false
 	}
-	return p.chooseMember(workflowID, method).load < current.load-1
+	return p.chooseMember(workflowID, required).load < current.load-1
 }
 
 func (s *Service) releaseSlot(target *pool, slot *link[*primaryState]) {
@@ -297,6 +299,7 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 	if target.balanceTime != 0 {
 		s.requestSweep()
 	}
+	s.sweepCapabilityWaiters(target)
 	for entry := range target.waiters.iterateValues() {
 		if workflow, isInstance := entry.(*instance); isInstance && workflow.calls.length > 0 {
 			s.refuseWaitingCalls(workflow, now)

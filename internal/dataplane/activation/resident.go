@@ -70,7 +70,7 @@ func (s *Service) balanceResidents(target *pool) (movedCount int) {
 			}
 		}
 		for _, workflow := range candidates {
-			if target.hasBetterMember(source, workflow.key.workflowID, "", true) {
+			if target.hasBetterMember(source, workflow.key.workflowID, workflow.makeRequirement(""), true) {
 				s.fenceActivation(workflow, ReasonMoved)
 				s.advanceWorkflow(workflow)
 				movedCount++

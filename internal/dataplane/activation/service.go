@@ -80,6 +80,9 @@ type Config struct {
 	// ReportStuckPartition receives each change of whether a started primary has a cause. It may be nil, and must not call
 	// the Service.
 	ReportStuckPartition func(table string, cause StuckCause, isStuck bool)
+	// DiscoverHandler requests a worker that has a method of a type, or its Run function if method is empty. It reports
+	// whether one may still connect. It is nil if every worker connects to this node, and must not call the Service.
+	DiscoverHandler func(table, workflowType, method string) (isPending bool)
 	// Scheduler is nil if all work may start at once.
 	Scheduler Scheduler
 	// IdleTimeout is the time after which an idle workflow is deactivated. 0 means 30 s.
@@ -243,6 +246,7 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 		for workflow.calls.length > 0 {
 			s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
 		}
+		workflow.runWaitLink.unlinkEntry()
 		s.unloadInstance(workflow)
 	}
 	for pending := range state.outboxList.iterateValues() {

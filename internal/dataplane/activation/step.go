@@ -246,7 +246,7 @@ func (s *Service) applyChanges(step *task, cause []byte, result *keelsonv1.TaskR
 		s.writeState(workflow, batch, state)
 		next.hasState = true
 	}
-	next.resident = workflow.member.definition.Resident
+	next.resident = next.resident || workflow.member.definition.Resident
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_COMPLETE {
 		s.endWorkflow(workflow, batch, next, statusCompleted, step.timer.name)
 	}

@@ -54,6 +54,10 @@ func (s *Service) AddWorker(workerID WorkerID, registration *keelsonv1.Registrat
 	for _, joined := range added.members {
 		s.includeInSweeps(joined.pool)
 		s.resumeWaiters(&joined.pool.waiters)
+		s.resumeWaiters(&joined.pool.methodWaiters)
+		if joined.definition.GetResident() {
+			s.resumeWaiters(&joined.pool.runWaiters)
+		}
 		s.resumeQueue(joined.pool)
 		if joined.definition.GetResident() && len(joined.pool.members) > 1 {
 			joined.pool.balanceTime = s.config.Now() + residentBalanceDelay

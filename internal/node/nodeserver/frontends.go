@@ -63,6 +63,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activatio
 		MaxCallBytes:       int(n.config.MemoryBytes/4) / shardCount,
 		MaxIdleActivations: int(n.config.MemoryBytes/bytesPerIdleActivation) / shardCount,
 
+		DiscoverHandler:      n.hub.DiscoverHandler,
 		ReportStuckPartition: n.hub.ReportStuckPartition,
 	}
 }

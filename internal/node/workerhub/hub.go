@@ -68,6 +68,8 @@ type Hub struct {
 	sessions      sync.Map
 	stuckHandlers atomic.Pointer[[]string]
 	isRefreshing  atomic.Bool
+	// nodeCount is that of the latest topology.
+	nodeCount atomic.Int64
 
 	mutex        sync.Mutex
 	lastWorkerID activation.WorkerID
@@ -205,7 +207,7 @@ func (o *output) ReportDrained(worker activation.WorkerID) {
 }
 
 func (o *output) RequestWorker(table, workflowType, sink string) {
-	demand := workerDemand{table, workflowType, sink}
+	demand := workerDemand{table: table, workflowType: workflowType, sink: sink}
 	o.hub.problems.recordWorkerRequest(demand)
 	o.hub.addDemand(demand)
 }

@@ -17,7 +17,7 @@ func TestIdleHubResumesWithoutFreeFileDescriptor(t *testing.T) {
 	go func() { result <- hub.Run(ctx) }()
 	// A demand that is not reported again is forgotten by a tick, after which the hub is idle.
 	waitUntilNeedIsForgotten := func() {
-		hub.addDemand(workerDemand{"default", "account", ""})
+		hub.addDemand(workerDemand{table: "default", workflowType: "account", sink: ""})
 		for demandCount := 1; demandCount > 0; {
 			select {
 			case err := <-result:

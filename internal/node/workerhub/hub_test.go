@@ -217,3 +217,30 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestDiscoveryInvitesOnlyWorkersWithTheHandler(t *testing.T) {
+	for _, method := range []string{"added", ""} {
+		c := newFakeCluster(t, 100)
+		attachVersion := func(address, name string, isNew bool) *fakeStream {
+			definition := &keelsonv1.WorkflowType{Name: "type", Resident: isNew}
+			if isNew {
+				definition.Methods = []string{"added"}
+			}
+			registration := &keelsonv1.Registration{WorkerName: name, Types: []*keelsonv1.WorkflowType{definition}}
+			_, output := c.attachWorker(address, nil, registration)
+			return output
+		}
+		attachVersion("50", "local", false)
+		oldWorker, newWorker := attachVersion("1", "old", false), attachVersion("1", "new", true)
+		for hub := c.hubs["50"]; hub.DiscoverHandler("default", "type", method); hub.discoverWorkers() {
+			for _, state := range hub.demands {
+				state.nextRequest = time.Time{}
+			}
+		}
+		oldCount, newCount := len(oldWorker.received.Invitations), len(newWorker.received.Invitations)
+		if oldCount != 0 || newCount != pendingRoundCount+1 {
+			t.Errorf("method %q: the workers got %d and %d connect requests, expected 0 and %d",
+				method, oldCount, newCount, pendingRoundCount+1)
+		}
+	}
+}

@@ -131,7 +131,7 @@ func (s *workerSession) registerWorker(registration *keelsonv1.Registration) {
 		s.sendBatch(&keelsonv1.NodeBatch{Error: err.Error()})
 		return
 	}
-	s.assignment = newTopology(h.config.ListNodes()).makeAssignment(registration.WorkerName)
+	s.assignment = h.readTopology().makeAssignment(registration.WorkerName)
 	s.sendBatch(&keelsonv1.NodeBatch{Assignment: s.assignment})
 	if registration.Discover {
 		return

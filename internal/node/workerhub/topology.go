@@ -26,6 +26,8 @@ const (
 	discoveryInterval   = 250 * time.Millisecond
 	// probeCount other nodes are asked in each round after the first, in case the directory nodes are unreachable.
 	probeCount = 4
+	// pendingRoundCount rounds precede the failure of a step whose method no connected worker has.
+	pendingRoundCount = 4
 	// maxDemandCount bounds the types and sinks for which workers are discovered at once. Clients can name any type.
 	maxDemandCount = 256
 )
@@ -90,7 +92,7 @@ func hasSameAddress(a, b *wire.NodeRoute) bool {
 
 // refreshAssignments sends each worker its assignment if that has changed. previous may be nil.
 func (h *Hub) refreshAssignments(previous *topology) *topology {
-	current := newTopology(h.config.ListNodes())
+	current := h.readTopology()
 	isUnchanged := false
 	if previous != nil && slices.EqualFunc(previous.nodes, current.nodes, hasSameAddress) {
 		isUnchanged = slices.EqualFunc(previous.directories, current.directories, hasSameAddress)
@@ -116,7 +118,12 @@ func (h *Hub) refreshAssignments(previous *topology) *topology {
 }
 
 // workerDemand is a workflow type or a sink for which this node has work and no worker.
-type workerDemand struct{ table, workflowType, sink string }
+type workerDemand struct {
+	table, workflowType, sink string
+	// method or needsRun is set if the connected workers of the type lack that.
+	method   string
+	needsRun bool
+}
 
 type demandState struct {
 	// isReported is true if a shard has reported the demand since the last request.
@@ -125,16 +132,34 @@ type demandState struct {
 	round       uint32
 }
 
-// addDemand runs under a shard's lock. A shard repeats it for as long as its work waits.
-func (h *Hub) addDemand(added workerDemand) {
+// addDemand runs under a shard's lock. A shard repeats it for as long as its work waits. isPending is true during the first
+// pendingRoundCount rounds.
+func (h *Hub) addDemand(added workerDemand) (isPending bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if state := h.demands[added]; state != nil {
 		state.isReported = true
-	} else if len(h.demands) < maxDemandCount {
-		h.demands[added] = &demandState{isReported: true}
-		h.wakeLoop()
+		return state.round <= pendingRoundCount
 	}
+	// Clients can name any method too, which must leave room for the types.
+	if len(h.demands) >= maxDemandCount || added.method != "" && len(h.demands) >= maxDemandCount/2 {
+		return false
+	}
+	h.demands[added] = &demandState{isReported: true}
+	h.wakeLoop()
+	return true
+}
+
+// DiscoverHandler is for activation.Config.
+func (h *Hub) DiscoverHandler(table, workflowType, method string) (isPending bool) {
+	return h.nodeCount.Load() > assignedNodeCount &&
+		h.addDemand(workerDemand{table: table, workflowType: workflowType, method: method, needsRun: method == ""})
+}
+
+func (h *Hub) readTopology() *topology {
+	nodes := h.config.ListNodes()
+	h.nodeCount.Store(int64(len(nodes)))
+	return newTopology(nodes)
 }
 
 // takeDueDemands forgets the demands that are no longer reported, and returns a request for each one that is due.
@@ -152,6 +177,7 @@ func (h *Hub) takeDueDemands() (requests []*wire.WorkerDiscoveryRequest) {
 		default:
 			requests = append(requests, &wire.WorkerDiscoveryRequest{
 				Table: key.table, Type: key.workflowType, Sink: key.sink, NodeId: uint64(h.config.Node), Round: state.round,
+				Method: key.method, NeedsRun: key.needsRun,
 			})
 			state.isReported = false
 			state.nextRequest = now.Add(discoveryInterval)
@@ -169,7 +195,7 @@ func (h *Hub) discoverWorkers() {
 	if len(requests) == 0 {
 		return
 	}
-	current := newTopology(h.config.ListNodes())
+	current := h.readTopology()
 	for _, request := range requests {
 		targets := slices.Clone(current.directories)
 		// In a small cluster every worker is assigned every node, so probes find nothing new.
@@ -189,7 +215,10 @@ func (s *workerSession) satisfiesRequest(request *wire.WorkerDiscoveryRequest) b
 		return false
 	}
 	return slices.Contains(s.registration.Sinks, request.Sink) ||
-		slices.ContainsFunc(s.registration.Types, func(definition *keelsonv1.WorkflowType) bool { return definition.Name == request.Type })
+		slices.ContainsFunc(s.registration.Types, func(definition *keelsonv1.WorkflowType) bool {
+			return definition.Name == request.Type && (definition.Resident || !request.NeedsRun) &&
+				(request.Method == "" || slices.Contains(definition.Methods, request.Method))
+		})
 }
 
 // HandleDiscoveryRequest handles the payload of a WORKER frame from another node. It does not retain payload. All directory

@@ -648,8 +648,11 @@ type WorkerDiscoveryRequest struct {
 	Sink   string `protobuf:"bytes,2,opt,name=sink,proto3" json:"sink,omitempty"`
 	NodeId uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Rises while the sender has no worker, so that later requests select other workers.
-	Round         uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	Table         string `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
+	Round uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	Table string `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
+	// If set, the worker's type must have this method, or a Run function. Releases up to 0.3.0 ignore both.
+	Method        string `protobuf:"bytes,6,opt,name=method,proto3" json:"method,omitempty"`
+	NeedsRun      bool   `protobuf:"varint,7,opt,name=needs_run,json=needsRun,proto3" json:"needs_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +720,20 @@ func (x *WorkerDiscoveryRequest) GetTable() string {
 		return x.Table
 	}
 	return ""
+}
+
+func (x *WorkerDiscoveryRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *WorkerDiscoveryRequest) GetNeedsRun() bool {
+	if x != nil {
+		return x.NeedsRun
+	}
+	return false
 }
 
 var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
@@ -788,13 +805,15 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\tcut_epoch\x18\x03 \x01(\x04R\bcutEpoch\":\n" +
 	"\x14StartResidentRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x85\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xba\x01\n" +
 	"\x16WorkerDiscoveryRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x14\n" +
-	"\x05table\x18\x05 \x01(\tR\x05tableB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x05table\x18\x05 \x01(\tR\x05table\x12\x16\n" +
+	"\x06method\x18\x06 \x01(\tR\x06method\x12\x1b\n" +
+	"\tneeds_run\x18\a \x01(\bR\bneedsRunB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_workflow_record_proto_rawDescOnce sync.Once
