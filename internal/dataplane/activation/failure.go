@@ -6,8 +6,34 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// A control record counts the failures of the Run function, or of the one message or timer that failedCause identifies.
-// Calls run during a backoff and in a parked workflow, and can cancel or replace that timer.
+// A control record counts the failures of the Run function, and those of the one message or timer that failedCause
+// identifies. failureCount belongs to whichever has failed last. Calls run during a backoff and in a parked workflow, and
+// can cancel or replace that timer.
+
+func (c *control) selectSavedFailureCount(isRun bool) *uint32 {
+	if isRun {
+		return &c.savedRunFailureCount
+	}
+	return &c.savedMessageFailureCount
+}
+
+// clearFailuresOfKind clears the failures of the Run function if isRun is set, and otherwise those of the message.
+func (c *control) clearFailuresOfKind(isRun bool) {
+	*c.selectSavedFailureCount(isRun) = 0
+	if !isRun {
+		c.failedCause = ""
+	}
+	if c.runFailed == isRun {
+		c.failureCount = 0
+		c.runFailed = false
+		c.lastError = ""
+	}
+}
+
+func (c *control) clearFailures() {
+	c.clearFailuresOfKind(false)
+	c.clearFailuresOfKind(true)
+}
 
 // recordFailure starts the backoff after a failure of a message or of Run, or parks the workflow. The message stays.
 func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32, runFailed, restartCount bool) {
@@ -15,7 +41,17 @@ func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32
 	next := workflow.control
 	batch := s.beginBatch()
 	primary := workflow.primary
-	if restartCount || runFailed != next.runFailed {
+	if next.failureCount > 0 {
+		*next.selectSavedFailureCount(next.runFailed) = next.failureCount
+	}
+	savedCount := next.selectSavedFailureCount(runFailed)
+	next.failureCount, *savedCount = *savedCount, 0
+	if !runFailed {
+		cause := string(s.findMessageCause(workflow, failed.timer, failed.cause, failed.messageTime))
+		restartCount = next.failedCause != "" && next.failedCause != cause
+		next.failedCause = cause
+	}
+	if restartCount {
 		next.failureCount = 0
 	}
 	workflow.lossCount = 0
@@ -23,10 +59,6 @@ func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32
 	next.failureCount++
 	next.lastError = truncateError(message)
 	next.runFailed = runFailed
-	next.failedCause = ""
-	if !runFailed {
-		next.failedCause = string(s.findMessageCause(workflow, failed.timer, failed.cause, failed.messageTime))
-	}
 	next.wakeTime = primary.GetAge() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
 	if next.failureCount >= maxAttempts {
 		next.status = statusParked
@@ -70,7 +102,7 @@ func (s *Service) findMessageToSkip(workflow *instance) (work, error) {
 	switch {
 	case !isLoaded:
 		return work{}, errNotLoaded
-	case current.failureCount == 0 || current.runFailed:
+	case current.failedCause == "" && (current.failureCount == 0 || current.runFailed):
 		return work{}, fmt.Errorf("workflow %q has no failed message to skip", workflowID)
 	case current.failedCause == "":
 		return work{}, fmt.Errorf("an earlier release did not record which message of workflow %q failed; "+

@@ -99,3 +99,18 @@ func TestMessageRunsAfterFailureOfRemovedRunFunction(t *testing.T) {
 	f.advanceTime(time.Minute)
 	testutil.RequireValue(t, "the stored kinds", f.listKinds(), "alw")
 }
+
+func TestAlternatingFailuresOfRunAndMessageParkWorkflow(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, addRunFunction)
+	f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "a"})
+	f.submitRequest(makeSend("a", "charge"))
+	for range 3 {
+		f.advanceTime(time.Second)
+		tasks := f.takeTasks()
+		f.finishTask(tasks[1], &keelsonv1.TaskResult{Error: "the message has failed"})
+		f.finishTask(tasks[0], &keelsonv1.TaskResult{Error: "Run has failed"})
+		f.failOver(true)
+	}
+	testutil.RequireValue(t, "the status", f.describeWorkflow("a").Status, statusParked)
+}

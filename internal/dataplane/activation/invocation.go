@@ -157,8 +157,8 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 			s.removeTimer(workflow, batch, &next, failed.timer)
 		}
 	}
-	if next.failureCount > 0 {
-		next.clearFailures()
+	next.clearFailures()
+	if workflow.control.failureCount > 0 {
 		next.status = statusRunning
 		next.wakeTime = 0
 		workflow.timersSkipped = true

@@ -71,6 +71,8 @@ type control struct {
 	lastError            string
 	failedCause          string
 	deadLetterState
+	// The saved counts hold the failures of the kind that failureCount does not count.
+	savedMessageFailureCount, savedRunFailureCount uint32
 }
 
 // initialControl describes a workflow that does not exist.
@@ -81,13 +83,6 @@ func (c *control) isStored() bool { return *c != initialControl }
 func (c *control) hasEnded() bool { return c.status == statusCompleted || c.status == statusCancelled }
 
 func (c *control) countMessages() uint64 { return c.inboxTail - c.inboxHead }
-
-func (c *control) clearFailures() {
-	c.failureCount = 0
-	c.runFailed = false
-	c.lastError = ""
-	c.failedCause = ""
-}
 
 func appendName(key []byte, name string) []byte { return append(append(key, byte(len(name))), name...) }
 
@@ -221,7 +216,8 @@ func (s *Service) readControl(workflow *instance) control {
 			status: stored.Status, resident: stored.Resident, inboxHead: stored.InboxHead, inboxTail: stored.InboxTail,
 			timerCount: stored.TimerCount, wakeTime: id.Time(stored.WakeTime),
 			failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
-			failedCause:     string(stored.FailedCause),
+			failedCause:              string(stored.FailedCause),
+			savedMessageFailureCount: stored.SavedMessageFailureCount, savedRunFailureCount: stored.SavedRunFailureCount,
 			deadLetterState: deadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
 		}
 	}
@@ -281,8 +277,9 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 			Status: next.status, Resident: next.resident, InboxHead: next.inboxHead, InboxTail: next.inboxTail,
 			TimerCount: next.timerCount, WakeTime: int64(next.wakeTime),
 			FailureCount: next.failureCount, LastError: next.lastError, RunFailed: next.runFailed,
-			FailedCause: []byte(next.failedCause),
-			InboxBase:   next.inboxBase, DeadLetterVersion: next.deadLetterVersion, DeadLetterCount: next.deadLetterCount,
+			FailedCause:              []byte(next.failedCause),
+			SavedMessageFailureCount: next.savedMessageFailureCount, SavedRunFailureCount: next.savedRunFailureCount,
+			InboxBase: next.inboxBase, DeadLetterVersion: next.deadLetterVersion, DeadLetterCount: next.deadLetterCount,
 		}))
 	}
 }

@@ -219,8 +219,8 @@ func makeCallResponse(output []byte, number uint64) *wire.Response {
 func (s *Service) applyChanges(step *task, cause []byte, result *keelsonv1.TaskResult, batch *partition.Batch, next *control) error {
 	workflow := step.instance
 	isResidentStep := step.call != nil && step.call.stepRequestID != 0
-	if step.call == nil && !next.runFailed || isResidentStep && next.runFailed {
-		next.clearFailures()
+	if step.call == nil || isResidentStep {
+		next.clearFailuresOfKind(isResidentStep)
 	}
 	if step.call == nil && step.timer.name == "" {
 		s.removeFirstMessage(workflow, batch, next)

@@ -42,10 +42,13 @@ type WorkflowControl struct {
 	// The delayed messages that were stored below this version are dead letters.
 	DeadLetterVersion uint64 `protobuf:"varint,11,opt,name=dead_letter_version,json=deadLetterVersion,proto3" json:"dead_letter_version,omitempty"`
 	DeadLetterCount   uint64 `protobuf:"varint,12,opt,name=dead_letter_count,json=deadLetterCount,proto3" json:"dead_letter_count,omitempty"`
-	// The cause of the message or timer whose failures failure_count counts. Releases up to 0.3.0 ignore and omit it.
-	FailedCause   []byte `protobuf:"bytes,13,opt,name=failed_cause,json=failedCause,proto3" json:"failed_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The cause of the message or timer that has failed. Releases up to 0.3.0 ignore and omit this and the later fields.
+	FailedCause []byte `protobuf:"bytes,13,opt,name=failed_cause,json=failedCause,proto3" json:"failed_cause,omitempty"`
+	// The failures of that message, and those of the Run function, while failure_count does not count them.
+	SavedMessageFailureCount uint32 `protobuf:"varint,14,opt,name=saved_message_failure_count,json=savedMessageFailureCount,proto3" json:"saved_message_failure_count,omitempty"`
+	SavedRunFailureCount     uint32 `protobuf:"varint,15,opt,name=saved_run_failure_count,json=savedRunFailureCount,proto3" json:"saved_run_failure_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *WorkflowControl) Reset() {
@@ -167,6 +170,20 @@ func (x *WorkflowControl) GetFailedCause() []byte {
 		return x.FailedCause
 	}
 	return nil
+}
+
+func (x *WorkflowControl) GetSavedMessageFailureCount() uint32 {
+	if x != nil {
+		return x.SavedMessageFailureCount
+	}
+	return 0
+}
+
+func (x *WorkflowControl) GetSavedRunFailureCount() uint32 {
+	if x != nil {
+		return x.SavedRunFailureCount
+	}
+	return 0
 }
 
 // StoredMessage is an inbox message, a timer or an outbox entry.
@@ -740,7 +757,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xde\x03\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xd4\x04\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -761,7 +778,9 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	" \x01(\x04R\tinboxBase\x12.\n" +
 	"\x13dead_letter_version\x18\v \x01(\x04R\x11deadLetterVersion\x12*\n" +
 	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\x12!\n" +
-	"\ffailed_cause\x18\r \x01(\fR\vfailedCause\"\xa3\x03\n" +
+	"\ffailed_cause\x18\r \x01(\fR\vfailedCause\x12=\n" +
+	"\x1bsaved_message_failure_count\x18\x0e \x01(\rR\x18savedMessageFailureCount\x125\n" +
+	"\x17saved_run_failure_count\x18\x0f \x01(\rR\x14savedRunFailureCount\"\xa3\x03\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +

@@ -51,6 +51,16 @@ func (m *WorkflowControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SavedRunFailureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedRunFailureCount))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.SavedMessageFailureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedMessageFailureCount))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.FailedCause) > 0 {
 		i -= len(m.FailedCause)
 		copy(dAtA[i:], m.FailedCause)
@@ -636,6 +646,12 @@ func (m *WorkflowControl) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SavedMessageFailureCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedMessageFailureCount))
+	}
+	if m.SavedRunFailureCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedRunFailureCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1145,6 +1161,44 @@ func (m *WorkflowControl) UnmarshalVT(dAtA []byte) error {
 				m.FailedCause = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedMessageFailureCount", wireType)
+			}
+			m.SavedMessageFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedMessageFailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedRunFailureCount", wireType)
+			}
+			m.SavedRunFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedRunFailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2754,6 +2808,44 @@ func (m *WorkflowControl) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FailedCause = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedMessageFailureCount", wireType)
+			}
+			m.SavedMessageFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedMessageFailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedRunFailureCount", wireType)
+			}
+			m.SavedRunFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedRunFailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
