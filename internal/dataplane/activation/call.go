@@ -113,7 +113,8 @@ func (s *Service) pushCall(workflow *instance, added *call) {
 	workflow.calls.pushEntry(&added.link, added)
 	added.pool = workflow.pool
 	s.countCall(added, 1)
-	if workflow.waitLink.owner == nil {
+	// The first call changes the budget of a message that waits.
+	if workflow.waitLink.owner == nil || workflow.calls.length == 1 {
 		s.advanceWorkflow(workflow)
 	}
 }

@@ -160,7 +160,7 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 	workflow.waitLink.unlinkEntry()
 	workflow.runWaitLink.unlinkEntry()
 	// A message is loaded only when it can be sent.
-	if workflow.hasMessageFirst() && (!s.prepareActivation(workflow, "", false) || !s.reserveStep(workflow, &workflow.member.messages)) {
+	if workflow.hasMessageFirst() && (!s.prepareActivation(workflow, "", false) || !s.reserveStep(workflow, workflow.selectBudget(false))) {
 		return
 	}
 	for {
@@ -186,9 +186,9 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 		}
 		// The only worker that has the method may lack the Run function.
 		needsRun = needsRun && workflow.member.definition.Resident
-		target := workflow.member.selectBudget(next, needsRun)
+		target := workflow.selectBudget(needsRun)
 		if target.isForCalls && target.taskBytes >= maxRunningCallBytes {
-			refusal := s.makeCallRefusal(workflow.pool, next.call.method)
+			refusal := s.makeCallRefusal(workflow.pool, workflow.calls.first.value.method)
 			s.popCall(workflow).respond(refusal)
 			continue
 		}

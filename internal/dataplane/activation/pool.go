@@ -100,15 +100,16 @@ func newPoolMember(owner *worker, target *pool, definition *keelsonv1.WorkflowTy
 	return m
 }
 
-// selectBudget returns the budget of a Run task if isRun is set, and otherwise that of next.
-func (m *poolMember) selectBudget(next work, isRun bool) *budget {
-	switch {
+// selectBudget returns the budget of a Run task if isRun is set, and otherwise that of the next step. A message that
+// precedes a call takes the call's budget, because the handlers that hold that of the messages may wait for the call.
+func (w *instance) selectBudget(isRun bool) *budget {
+	switch first, hasCall := w.calls.getFirst(); {
 	case isRun:
-		return &m.calls[0]
-	case next.call != nil:
-		return m.getCallBudget(next.call.method)
+		return &w.member.calls[0]
+	case hasCall:
+		return w.member.getCallBudget(first.method)
 	default:
-		return &m.messages
+		return &w.member.messages
 	}
 }
 
