@@ -100,7 +100,7 @@ func (s *Service) suspendOutbox(source *outbox, retry func()) {
 }
 
 func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMessage, size int, isLoaded bool) {
-	if !s.requireOutbox(source.primary, source.key) {
+	if !s.requireOutbox(source.primary, source.key) || source.effectLimit == 0 && !s.repairOutbox(source.primary, source.key) {
 		return nil, 0, false
 	}
 	stored := s.readOutbox(source.primary, source.key)

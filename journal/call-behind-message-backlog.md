@@ -1,0 +1,16 @@
+# A workflow answered no call for over 30 s behind a backlog of messages
+
+The promise check on busy nodes saw it twice, on 4 cores instead of 6 (promise-check.md). The partition had its primary after a wait of 20 s. The
+workflow then ran 525 and 287 messages that had queued meanwhile.
+
+The 30 s are promised for the primary, and were met. A workflow is promised to run one step at a time, oldest work first, so a call sees each
+message that was acknowledged before it. With 10,000 messages and handlers of any duration, no bound on its latency is possible.
+
+| Considered | Why not |
+|---|---|
+| The call overtakes the messages | A query after an acknowledged `Send` would miss it: a wrong answer. |
+| It overtakes only those of other workflows | A caller can see such a message stored, in a description, before it calls. |
+| Slow the transfers after a failover | It only delays messages, and a backlog of `Send`s has the same effect. |
+
+One wait was avoidable: those messages also queued for a budget behind other workflows' messages. message-budget-deadlock.md removes it, so a call now
+waits only for its own workflow. `TestCallFollowsEarlierMessages` has the order. The busy test was not repeated on 4 cores.
