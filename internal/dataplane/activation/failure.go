@@ -17,6 +17,13 @@ func (c *control) selectSavedFailureCount(isRun bool) *uint32 {
 	return &c.savedMessageFailureCount
 }
 
+func (c *control) getFailureCount(isRun bool) uint32 {
+	if c.failureCount > 0 && c.runFailed == isRun {
+		return c.failureCount
+	}
+	return *c.selectSavedFailureCount(isRun)
+}
+
 // clearFailuresOfKind clears the failures of the Run function if isRun is set, and otherwise those of the message.
 func (c *control) clearFailuresOfKind(isRun bool) {
 	*c.selectSavedFailureCount(isRun) = 0

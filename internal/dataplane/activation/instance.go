@@ -384,8 +384,8 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	message.ConcurrencyLimit = started.concurrencyLimit
 	if started.call != nil {
 		message.StepRequestId = started.call.stepRequestID
-	} else if workflow.control.runFailed == (started == workflow.run) {
-		message.FailureCount = workflow.control.failureCount
+	} else {
+		message.FailureCount = workflow.control.getFailureCount(started == workflow.run)
 	}
 	s.sendToWorker(started.worker, &s.taskBatch)
 	message.Input = nil
