@@ -27,8 +27,8 @@ func (n *node) createFrontEnds() {
 	})
 	n.hub = workerhub.New(workerhub.Config{
 		Node: n.id, RunOnShards: n.runOnWorkflowServices, Logger: n.logger, Registerer: n.registry,
-		FindTableID: n.findTableID,
-		ListNodes:   func() []*wire.NodeRoute { return n.control.ListNodes() },
+		FindTable: n.findTable,
+		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
 		SendDiscoveryRequest: func(to id.Node, request *wire.WorkerDiscoveryRequest) {
 			n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)
 		},
@@ -42,10 +42,12 @@ func (n *node) createFrontEnds() {
 	})
 }
 
-func (n *node) findTableID(name string) (tableID id.Table) {
-	n.control.ReadRouting(func(table *routing.Table) { tableID = id.Table(table.FindTable(name).GetId()) })
-	return tableID
+func (n *node) findTable(name string) (found *wire.Table) {
+	n.control.ReadRouting(func(table *routing.Table) { found = table.FindTable(name) })
+	return found
 }
+
+func (n *node) findTableID(name string) id.Table { return id.Table(n.findTable(name).GetId()) }
 
 func (n *node) countGatewayCall(table string) {
 	if share := n.loop.shares.findShare(n.findTableID(table)); share != &n.loop.shares.other {

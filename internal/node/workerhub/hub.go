@@ -33,8 +33,8 @@ type Config struct {
 	RunOnShards func(mask uint64, action func(*activation.Service))
 	// ListNodes returns the nodes of the routing table in ID order.
 	ListNodes func() []*wire.NodeRoute
-	// FindTableID returns the ID that a table name has in the routing table, or 0.
-	FindTableID func(name string) id.Table
+	// FindTable returns the table with a name in the routing table, or nil.
+	FindTable func(name string) *wire.Table
 	// SendDiscoveryRequest sends request to another node in a WORKER frame, whose payload that node passes to HandleDiscoveryRequest.
 	SendDiscoveryRequest func(to id.Node, request *wire.WorkerDiscoveryRequest)
 	// Invoke runs an idempotent wire.Request.Workflow invocation on the primary of workflowID, until ctx ends.
@@ -233,39 +233,4 @@ func (h *Hub) runTransfer(transferID uint64, table string, request *wire.Transfe
 	h.config.RunOnShards(1<<activation.GetShardIndex(transferID), func(service *activation.Service) {
 		service.FinishTransfer(transferID, response)
 	})
-}
-
-// startResidents creates the registered resident workflows, and again in each later table of the same name, until ctx ends.
-func (h *Hub) startResidents(ctx context.Context, definition *keelsonv1.WorkflowType) {
-	const pollInterval = time.Second
-	for startedTable := id.Table(0); ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
-		if table := h.config.FindTableID(definition.ResidentTable); table == 0 || table != startedTable {
-			h.createResidents(ctx, definition)
-			startedTable = table
-		}
-	}
-}
-
-// createResidents retries until the residents exist or ctx ends.
-func (h *Hub) createResidents(ctx context.Context, definition *keelsonv1.WorkflowType) {
-	const attemptTimeout, retryInterval = 5 * time.Second, time.Second
-	for _, workflowID := range definition.ResidentIds {
-		for attempt := 0; ; attempt++ {
-			body, err := (&wire.StartResidentRequest{Type: definition.Name, Id: workflowID}).MarshalVT()
-			if err == nil {
-				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-				_, err = h.config.Invoke(attemptContext, definition.ResidentTable, workflowID, activation.MethodStartResident, body)
-				cancel()
-			}
-			if err == nil {
-				break
-			}
-			if attempt%60 == 10 {
-				h.config.Logger.Warn("cannot start a resident workflow", "type", definition.Name, "id", workflowID, "error", err)
-			}
-			if !wait.Sleep(ctx, retryInterval) {
-				return
-			}
-		}
-	}
 }

@@ -238,8 +238,9 @@ func TestDiscoveryInvitesOnlyWorkersWithTheHandler(t *testing.T) {
 			}
 		}
 		oldCount, newCount := len(oldWorker.received.Invitations), len(newWorker.received.Invitations)
-		if oldCount != 0 || newCount != pendingRoundCount+1 {
-			t.Errorf("method %q: the workers got %d and %d connect requests, expected 0 and %d",
+		// A random probe can reach the directory node a second time.
+		if oldCount != 0 || newCount < pendingRoundCount+1 {
+			t.Errorf("method %q: the workers got %d and %d connect requests, expected 0 and at least %d",
 				method, oldCount, newCount, pendingRoundCount+1)
 		}
 	}
