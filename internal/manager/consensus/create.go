@@ -29,7 +29,7 @@ func (m *Member) CreateCluster(callerClusterID uint64) error {
 		return nil
 	case m.group != nil || slices.ContainsFunc(m.peers, func(other *peer) bool { return other.group != nil }):
 		return fmt.Errorf("%w: a member holds the state of a cluster, and no leader is known", ErrInProgress)
-	case callerClusterID != 0 || m.isStateLost():
+	case callerClusterID != 0 || m.isCoordinatorAwareOfCluster():
 		return ErrClusterExists
 	case m.err != nil || m.check != nil || m.now < m.startTime+newClusterDelay:
 		return ErrInProgress
@@ -44,6 +44,15 @@ func (m *Member) CreateCluster(callerClusterID uint64) error {
 		m.createGroup(&wire.Group{ClusterId: m.config.Random.Uint64() | 1, Generation: uint64(generation)}, peers)
 	}
 	return ErrInProgress
+}
+
+// isCoordinatorAwareOfCluster reports whether the coordinator is known to have evidence of an existing cluster. If another
+// member refused on its own evidence, the caller could get that refusal while the coordinator creates a cluster.
+func (m *Member) isCoordinatorAwareOfCluster() bool {
+	if m.isCoordinator() {
+		return m.isStateLost()
+	}
+	return m.ensurePeer(slices.Min(m.config.Peers)).status.GetLostGroup() != nil
 }
 
 // HasStatusOlderThan reports whether the status of a reachable member was requested before requestTime. That member may
