@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -32,6 +34,20 @@ func TestRollbackAfterManagerLinkCutWaitsForHolder(t *testing.T) {
 		})
 		s.startNodes(holder)
 		s.requirePromptWrite()
+	})
+}
+
+// journal/undetectable-rollbacks.md shows why the failover cannot wait for the holder.
+func TestRollbackWithSilentHolderLosesNoWrite(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		_, rolledBack, lagging := s.rollBackWrite()
+		s.startWithManager(rolledBack, lagging)
+		s.runFor(30 * time.Second)
+		var violation error
+		if s.oracle.partitions[0].forks.firstNumber != 0 {
+			violation = errors.New("the partition has continued without an acknowledged write")
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 
