@@ -276,6 +276,7 @@ func (l *Leader) endRebuildWait() {
 			l.discoverTable(info)
 		}
 	}
+	l.resumeTableCreations()
 	for _, p := range l.active {
 		if latest := l.findLatestHistory(p); latest.RecoveryCount != 0 {
 			l.storeList.recoveries[p.id] = latest

@@ -218,6 +218,7 @@ func (l *Leader) buildStoreList(quorumSets []*wire.StoreSet) *wire.StoreList {
 	for _, t := range l.tables {
 		list.Tables = append(list.Tables, t.info)
 	}
+	list.IncompleteTables = l.listIncompleteTables(list)
 	for _, tableID := range slices.Sorted(maps.Keys(l.droppedTables)) {
 		// A table keeps its name until its drop has fenced it.
 		if drop := l.findDropByID(tableID); drop != nil {

@@ -22,6 +22,8 @@ type table struct {
 	isDiscovered bool
 	isDropped    bool
 	partitions   []partitionState
+	// uncreatedIndexes is as in wire.TableRecord.
+	uncreatedIndexes []uint32
 
 	// voterlessCount is the number of partitions that are not placed yet, or whose configuration is unknown.
 	voterlessCount       int
@@ -32,7 +34,7 @@ type table struct {
 	rackDependentCount   int
 	// loadedCount is the number of records that a new Leader has copied from State.
 	loadedCount int
-	// All partitions before placementIndex are placed.
+	// No partition before placementIndex is unplaced.
 	placementIndex int
 	repairs        tableRepairs
 }
@@ -41,6 +43,7 @@ func (l *Leader) addTable(encoded *wire.TableRecord) *table {
 	count := int(encoded.Table.PartitionCount)
 	t := &table{
 		info: encoded.Table, isDiscovered: encoded.Discovered, partitions: make([]partitionState, count), voterlessCount: count,
+		uncreatedIndexes: encoded.UncreatedIndexes,
 	}
 	for index := range t.partitions {
 		p := &t.partitions[index]
@@ -55,7 +58,9 @@ func (l *Leader) addTable(encoded *wire.TableRecord) *table {
 
 func (l *Leader) writeTable(t *table) {
 	message := l.commands.getOpen().message
-	message.Tables = append(message.Tables, &wire.TableRecord{Table: t.info, Discovered: t.isDiscovered})
+	message.Tables = append(message.Tables, &wire.TableRecord{
+		Table: t.info, Discovered: t.isDiscovered, UncreatedIndexes: t.uncreatedIndexes,
+	})
 	l.tableRevision = max(l.tableRevision, t.info.Revision)
 }
 
@@ -128,15 +133,15 @@ func (l *Leader) makeRevision() uint64 {
 // few creations in flight, so that a failover never queues behind a large table. A new Leader continues the work.
 func (l *Leader) placePartitions(t *table) {
 	count := min(t.voterlessCount, placementBatchSize)
-	if t.isDiscovered || count == 0 || !l.isTableListed(t) || len(l.window.waiting) > 0 || l.countFreeSlots() < count {
+	if count == 0 || !l.isTableListed(t) || len(l.window.waiting) > 0 || l.countFreeSlots() < count {
 		return
 	}
-	placements := placement.PlaceTable(l.loads, id.Table(t.info.Id), count, int(t.info.ReplicaCount), l.random)
-	for ; len(placements) > 0; t.placementIndex++ {
-		if p := &t.partitions[t.placementIndex]; len(p.voters) == 0 {
-			l.createPartition(p, placements[0])
-			placements = placements[1:]
-		}
+	unplaced := t.listNextUnplaced(count)
+	if len(unplaced) == 0 {
+		return
+	}
+	for index, nodes := range placement.PlaceTable(l.loads, id.Table(t.info.Id), len(unplaced), int(t.info.ReplicaCount), l.random) {
+		l.createPartition(unplaced[index], nodes)
 	}
 }
 

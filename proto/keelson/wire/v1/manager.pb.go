@@ -711,9 +711,11 @@ type TableRecord struct {
 	// other table have not been placed yet.
 	Discovered bool `protobuf:"varint,2,opt,name=discovered,proto3" json:"discovered,omitempty"`
 	// A drop has begun. It completes without a further call.
-	Dropping      bool `protobuf:"varint,3,opt,name=dropping,proto3" json:"dropping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dropping bool `protobuf:"varint,3,opt,name=dropping,proto3" json:"dropping,omitempty"`
+	// With discovered: the sorted indexes of the partitions that the lost manager had not created.
+	UncreatedIndexes []uint32 `protobuf:"varint,4,rep,packed,name=uncreated_indexes,json=uncreatedIndexes,proto3" json:"uncreated_indexes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TableRecord) Reset() {
@@ -765,6 +767,13 @@ func (x *TableRecord) GetDropping() bool {
 		return x.Dropping
 	}
 	return false
+}
+
+func (x *TableRecord) GetUncreatedIndexes() []uint32 {
+	if x != nil {
+		return x.UncreatedIndexes
+	}
+	return nil
 }
 
 type PartitionRecord struct {
@@ -1071,13 +1080,14 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12?\n" +
-	"\frestart_wait\x18F \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\"w\n" +
+	"\frestart_wait\x18F \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\"\xa4\x01\n" +
 	"\vTableRecord\x12,\n" +
 	"\x05table\x18\x01 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12\x1e\n" +
 	"\n" +
 	"discovered\x18\x02 \x01(\bR\n" +
 	"discovered\x12\x1a\n" +
-	"\bdropping\x18\x03 \x01(\bR\bdropping\"\xb8\x04\n" +
+	"\bdropping\x18\x03 \x01(\bR\bdropping\x12+\n" +
+	"\x11uncreated_indexes\x18\x04 \x03(\rR\x10uncreatedIndexes\"\xb8\x04\n" +
 	"\x0fPartitionRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\rR\acounter\x12\x16\n" +

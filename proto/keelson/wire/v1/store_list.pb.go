@@ -34,8 +34,10 @@ type StoreList struct {
 	Tables        []*Table          `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	DroppedTables []uint64          `protobuf:"varint,6,rep,packed,name=dropped_tables,json=droppedTables,proto3" json:"dropped_tables,omitempty"`
 	Recoveries    []*ForcedRecovery `protobuf:"bytes,7,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The tables that are still being created, and whose voters are all on stores.
+	IncompleteTables []uint64 `protobuf:"varint,8,rep,packed,name=incomplete_tables,json=incompleteTables,proto3" json:"incomplete_tables,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreList) Reset() {
@@ -113,6 +115,13 @@ func (x *StoreList) GetDroppedTables() []uint64 {
 func (x *StoreList) GetRecoveries() []*ForcedRecovery {
 	if x != nil {
 		return x.Recoveries
+	}
+	return nil
+}
+
+func (x *StoreList) GetIncompleteTables() []uint64 {
+	if x != nil {
+		return x.IncompleteTables
 	}
 	return nil
 }
@@ -457,7 +466,7 @@ var File_keelson_wire_v1_store_list_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\n" +
-	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\xf1\x02\n" +
+	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\x9e\x03\n" +
 	"\tStoreList\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12;\n" +
@@ -469,7 +478,8 @@ const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\x0edropped_tables\x18\x06 \x03(\x04R\rdroppedTables\x12?\n" +
 	"\n" +
 	"recoveries\x18\a \x03(\v2\x1f.keelson.wire.v1.ForcedRecoveryR\n" +
-	"recoveries\"\x94\x01\n" +
+	"recoveries\x12+\n" +
+	"\x11incomplete_tables\x18\b \x03(\x04R\x10incompleteTables\"\x94\x01\n" +
 	"\x10StoreListVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
