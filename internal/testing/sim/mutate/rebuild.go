@@ -16,7 +16,7 @@ var _ = registerMutants([]mutant{
 		{"manager/managercore/member.go", "m.consensus.Tick(now)", "m.consensus.Tick(now)\n_ = m.consensus.CreateCluster(0)"},
 	}},
 	{name: "init-beside-existing-cluster", test: "TestInitIsRefusedOnceNodeOfLostClusterIsHeard", testPackage: "manager/consensus", edits: []edit{
-		{"manager/consensus/create.go", "case callerClusterID != 0 || m.isStateLost():", "case callerClusterID != 0:"},
+		{"manager/consensus/create.go", "case callerClusterID != 0 || m.isCoordinatorAwareOfCluster():", "case callerClusterID != 0:"},
 	}},
 	{name: "store-list-acknowledged-early", test: "TestStoreListIsAcknowledgedOnlyOnceSavedAndNeverRegresses", testPackage: "node/agent", edits: []edit{
 		{"node/agent/store_list.go", "s.saveTime = a.now", "s.saved = list.Version"},
