@@ -11,7 +11,7 @@
 | Measure the gap with the machine's monotonic clock, and treat the rest as a step (chosen) | A restart of processes needs no wall clock. A reboot of all machines rarely fitted in the minute anyway |
 
 **Fix.** A node stores the kernel's boot ID and `CLOCK_MONOTONIC_RAW` with each reading. With the same ID it adds the elapsed time, less 500 ppm for the oscillator. The offsets of a
-time namespace are part of the ID. One such node is enough for the cluster. The median can add the drift and 1 s, which is the difference that counts as correct everywhere.
+time namespace are part of the ID. One such node is enough for the cluster, so its wall clock must allow the result too: clones of a virtual machine share a boot ID. The median can add the drift and 1 s, which is the difference that counts as correct everywhere.
 A stop of all processes for a day, which used to be a step, now loses no time either.
 
 **Cost.** A reboot of all machines for under a minute is now a step too: earlier timers are late by its length for 10 minutes, and

@@ -3,6 +3,7 @@ package clustertime
 import (
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -18,13 +19,17 @@ type Boot struct {
 }
 
 // resumeClock continues a reading that this node has stored.
-func (b Boot) resumeClock(now time.Duration, stored *wire.ClusterTime) *Clock {
+func (b Boot) resumeClock(now time.Duration, wallTime id.Time, stored *wire.ClusterTime) *Clock {
 	elapsed := ConvertDuration(now + b.Offset - time.Duration(stored.BootTime))
 	if b.ID == 0 || stored.BootId != b.ID || elapsed < 0 {
 		return ResumeClock(now, stored)
 	}
 	clock, maxDrift := decodeClock(now, stored), elapsed/driftDivisor
 	clock.offset += elapsed - maxDrift
+	if clock.GetTime(now) > wallTime+stepThreshold {
+		// The cluster follows one node's result. Clones of a virtual machine share their ID, but not their monotonic time.
+		return ResumeClock(now, stored)
+	}
 	// The gap stays open, because the monotonic clock omits the time for which the machine was suspended.
 	clock.gap = max(clock.gap, GapMeasured)
 	if 2*maxDrift > stepThreshold {

@@ -28,7 +28,7 @@ func newUnstartedCluster(t *testing.T) *testCluster {
 	c := &testCluster{T: t, now: time.Second, nodes: []id.Node{0, 1, 2}}
 	c.leader = NewEstimator(c.now, uint64(c.now), nil, OriginWallClocks, StepDelay)
 	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, Boot{}, nil)
+		c.followers[index] = NewFollower(c.now, c.getTrueTime(), Boot{}, nil)
 	}
 	return c
 }
@@ -132,7 +132,7 @@ func TestHeartbeatFromBeforeColdStartHidesNoDowntime(t *testing.T) {
 	c.now += 3 * time.Second
 	c.leader = NewEstimator(c.now, uint64(c.now), ResumeClock(c.now, stored), OriginWallClocks, StepDelay)
 	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, Boot{}, stored)
+		c.followers[index] = NewFollower(c.now, c.getTrueTime(), Boot{}, stored)
 	}
 	c.leader.AddSample(c.now, 0, delayed)
 	c.leader.UpdateClock(c.now, registeredNodes, true)
@@ -162,7 +162,7 @@ func TestRebuiltManagerWithoutStoredTimeTakesMedianAfterStepDelay(t *testing.T) 
 	c := newTestCluster(t)
 	c.leader = NewEstimator(c.now, uint64(c.now), nil, OriginNodes, StepDelay)
 	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, Boot{}, nil)
+		c.followers[index] = NewFollower(c.now, c.getTrueTime(), Boot{}, nil)
 	}
 	c.runFor(StepDelay + time.Second)
 	c.requireOffset(0)
@@ -196,7 +196,7 @@ func TestReadingFromBeforeStepIsIgnored(t *testing.T) {
 }
 
 func TestStoredTimeIsDroppedOnlyUnderReleasedManager(t *testing.T) {
-	follower := NewFollower(time.Second, Boot{}, &wire.ClusterTime{Time: int64(trueTimeOrigin)})
+	follower := NewFollower(time.Second, 0, Boot{}, &wire.ClusterTime{Time: int64(trueTimeOrigin)})
 	follower.HandleResponse(time.Second, &wire.HeartbeatResponse{Admission: wire.Admission_ADMISSION_PENDING})
 	testutil.RequireEqual(t, follower.GetClock() != nil, true)
 	follower.HandleResponse(time.Second, &wire.HeartbeatResponse{Admission: wire.Admission_ADMISSION_ADMITTED})

@@ -20,10 +20,10 @@ type Follower struct {
 }
 
 // NewFollower returns a Follower that starts from the last reading in the node's WAL, which may be nil.
-func NewFollower(now time.Duration, boot Boot, stored *wire.ClusterTime) *Follower {
+func NewFollower(now time.Duration, wallTime id.Time, boot Boot, stored *wire.ClusterTime) *Follower {
 	f := &Follower{boot: boot}
 	if stored != nil {
-		f.setClock(boot.resumeClock(now, stored))
+		f.setClock(boot.resumeClock(now, wallTime, stored))
 	}
 	return f
 }

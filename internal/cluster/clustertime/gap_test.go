@@ -1,11 +1,14 @@
 package clustertime
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // restartProcesses restarts the leader and all nodes after downtime, on machines whose boot ID was 1.
@@ -15,7 +18,7 @@ func (c *testCluster) restartProcesses(downtime time.Duration, bootID uint64) {
 	c.now += downtime
 	c.leader = NewEstimator(c.now, uint64(c.now), ResumeClock(c.now, stored), OriginWallClocks, StepDelay)
 	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, Boot{ID: bootID}, stored)
+		c.followers[index] = NewFollower(c.now, c.getTrueTime(), Boot{ID: bootID}, stored)
 	}
 }
 
@@ -87,4 +90,32 @@ func TestReadingCarriesDisputeOfLatestSample(t *testing.T) {
 	c.promoteAfterHeartbeat(1)
 	testutil.RequireValue(t, "the gap", c.followers[0].GetClock().GetGap(), GapUnbounded)
 	testutil.RequireValue(t, "the uncertainty", c.followers[0].GetClock().GetUncertainty(), unbounded)
+}
+
+func TestMonotonicClockOfAnotherMachineAddsNoTime(t *testing.T) {
+	stored := &wire.ClusterTime{Time: int64(trueTimeOrigin), BootId: 1}
+	follower := NewFollower(time.Second, trueTimeOrigin, Boot{ID: 1, Offset: outageDuration}, stored)
+	testutil.RequireEqual(t, follower.GetClock().GetTime(time.Second), trueTimeOrigin)
+}
+
+// These clocks are wrong, and every input equals that of an outage. See journal/step-fires-delay-early.md.
+func TestWrongMajorityAtColdStartMovesNoTime(t *testing.T) {
+	c := newTestCluster(t)
+	c.restartProcesses(0, 2)
+	for _, phase := range []struct {
+		name     string
+		duration time.Duration
+		getTime  func(*Clock) id.Time
+	}{
+		{"the time of handlers", time.Minute, func(clock *Clock) id.Time { return clock.GetTime(c.now) + clock.GetUnacceptedGap() }},
+		{"the time of timers", StepDelay, func(clock *Clock) id.Time { return clock.GetTime(c.now) }},
+		{"the expiry time", SettleDelay, func(clock *Clock) id.Time { return clock.GetExpiryTime(c.now) }},
+	} {
+		c.runWithClockError(outageDuration, phase.duration)
+		var violation error
+		if lead := phase.getTime(c.followers[0].GetClock()) - c.getTrueTime(); lead > 0 {
+			violation = fmt.Errorf("%s is %d microseconds ahead", phase.name, lead)
+		}
+		knownbug.ExpectFailure(t, violation)
+	}
 }

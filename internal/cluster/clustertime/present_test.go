@@ -15,7 +15,7 @@ func (c *testCluster) startCold(clockErrors [3]time.Duration) {
 	stored := c.leader.EncodeReading(c.now)
 	c.replaceLeader()
 	for index := range c.followers {
-		c.followers[index] = NewFollower(c.now, Boot{}, stored)
+		c.followers[index] = NewFollower(c.now, c.getTrueTime(), Boot{}, stored)
 	}
 	c.clockErrors = clockErrors
 }

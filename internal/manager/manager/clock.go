@@ -169,7 +169,8 @@ func (l *Leader) describeClocks(problems *problem.List, status *keelsonv1.GetSta
 			users = "expiry and the timers from before the outage"
 		}
 		problems.Addf(problem.Clock, "Most nodes' clocks are %v %s the cluster's time, which %s use. It steps to them in %v. "+
-			"If they are wrong, correct them first. If they are right, `keelson cluster accept-time` ends the wait.",
+			"If they are wrong, correct them first. If they are right, `keelson cluster accept-time` ends the wait, "+
+			"and with --settle also that of expiry.",
 			step.Abs().Round(time.Second), direction, users, l.clock.GetRemainingDelay().Round(time.Second))
 		return
 	}

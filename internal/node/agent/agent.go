@@ -146,7 +146,7 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 		managers:  managerList{addresses: identity.ManagerAddresses},
 		proxy:     leaderProxy{directUntil: now + proxyDelay},
 		heartbeat: heartbeatState{sendAt: now},
-		clock:     clustertime.NewFollower(now, identity.Boot, identity.StoredTime),
+		clock:     clustertime.NewFollower(now, host.GetWallTime(), identity.Boot, identity.StoredTime),
 		admission: admission{isNew: identity.ClusterID == 0},
 		storeList: newStoreListState(&identity),
 		routing:   routingState{table: routing.New()},
