@@ -36,6 +36,9 @@ type manifest struct {
 	sequence uint64
 	// needsRewrite is true while a copy is missing, damaged or behind. Nothing can be appended then.
 	needsRewrite bool
+	// isInherited is true while the copies are those of an earlier process. Its last sync may have failed, whose pages stay
+	// readable although no later sync writes them. A record is appended to such a copy only on a full disk.
+	isInherited bool
 	// needsErasure asks the next Sync to end with a rewrite. It may be used without Engine.syncMutex.
 	needsErasure atomic.Bool
 	// snapshotBytes is the size of the first record, which has all partitions. It may be read without Engine.syncMutex.
@@ -141,7 +144,7 @@ func (m *manifest) rewriteCopies(frame []byte) error {
 			return err
 		}
 	}
-	m.needsRewrite = false
+	m.needsRewrite, m.isInherited = false, false
 	m.snapshotBytes.Store(int64(len(frame)))
 	return nil
 }

@@ -125,7 +125,7 @@ func (r *recovery) loadManifest(wasCreated bool) ([]*wire.ManifestRecord, error)
 		}
 		return nil, nil
 	case loaded[other].isComplete && m.copies[other].sequence == m.sequence:
-		m.needsRewrite = false
+		m.needsRewrite, m.isInherited = false, true
 	case m.copies[other].sequence+1 < m.sequence:
 		// A crash loses at most one record of a copy.
 		r.logDamagedFile(filepath.Join(m.directory, manifestNames[other]), errors.New("the copy is incomplete"))

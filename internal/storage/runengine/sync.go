@@ -43,8 +43,8 @@ func (e *Engine) Sync() error {
 }
 
 func (e *Engine) runSync() error {
-	if e.manifest.needsRewrite {
-		if err := e.rewriteManifest(); err != nil {
+	if m := &e.manifest; m.needsRewrite || m.isInherited {
+		if err := e.rewriteManifest(); err != nil && (m.needsRewrite || !errors.Is(err, engine.ErrDiskFull)) {
 			return err
 		}
 	}

@@ -96,7 +96,7 @@ func (s *segmentSet) recordEnd(end id.Position) {
 	_ = s.writeBoundsLocked() // An older end stays true, and a full disk must not stop the log.
 }
 
-// recordFirst precedes the release of the segments before first. It removes the file if it cannot update it durably. The
+// recordFirst precedes the release of the segments before first. It removes the file if it cannot write it. The
 // caller holds releaseMutex.
 func (s *segmentSet) recordFirst(first id.Position) error {
 	b := &s.bounds
@@ -105,8 +105,10 @@ func (s *segmentSet) recordFirst(first id.Position) error {
 	err := s.writeBoundsLocked()
 	file := b.file
 	b.mutex.Unlock()
-	if err == nil && file.Sync() == nil {
-		return nil
+	if err == nil {
+		if err := classifyAllocationError(file.Sync()); !errors.Is(err, ErrDiskFull) {
+			return err
+		}
 	}
 	b.mutex.Lock()
 	_ = b.closeFileLocked() // Its content is not needed.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -51,6 +52,11 @@ func (s *segmentSet) openFiles() error {
 		if strings.HasSuffix(name, spareSuffix) {
 			s.spares = append(s.spares, name)
 		}
+		if name == lastBatchName {
+			if err := s.fs.Remove(s.getPath(name)); err != nil {
+				return err
+			}
+		}
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue
 		}
@@ -82,7 +88,7 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 	end = s.live[0].start
 	s.first.Store(uint64(end))
 	reader := segmentReader{identity: s.identity}
-	for _, current := range s.live {
+	for index, current := range s.live {
 		// A segment is created only after its predecessor is durable.
 		if current.start != end {
 			return 0, fmt.Errorf("%w: valid data ends at position %d, but segment %s starts at %d",
@@ -91,8 +97,11 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 		reader.segment = current
 		reader.window = nil
 		reader.unreadableCount = 0
-		end, err = reader.replayBatches(visit)
-		if err != nil {
+		limit := id.Position(math.MaxUint64)
+		if index+1 < len(s.live) {
+			limit = s.live[index+1].start
+		}
+		if end, err = reader.replayBatches(limit, visit); err != nil {
 			return 0, err
 		}
 	}
@@ -102,17 +111,29 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 	if err := s.bounds.checkRange(s.live[0].start, end); err != nil {
 		return 0, err
 	}
-	s.bounds.hasFirst.Store(s.bounds.first != unknownFirst)
-	s.bounds.logBounds = logBounds{s.live[0].start, end}
+	return end, s.prepareTail(&reader, end)
+}
+
+// prepareTail makes the log durable up to end, and removes what follows. reader has replayed the newest segment.
+func (s *segmentSet) prepareTail(reader *segmentReader, end id.Position) error {
 	// Without the truncation, pages of a discarded batch could complete a later torn batch at the same position.
 	s.active = reader.segment
-	size := int64(end - s.active.start)
-	s.active.allocatedSize = size
-	s.active.initializedSize = size
-	if err := s.active.file.Truncate(size); err != nil {
-		return 0, err
+	if err := s.active.truncateAt(end); err != nil {
+		return err
 	}
-	return end, s.active.file.Sync()
+	if end > max(s.bounds.end, s.active.start) {
+		data, err := reader.readBatch(reader.lastBatchStart)
+		if data == nil {
+			return cmp.Or(err, fmt.Errorf("the batch at position %d has changed since its replay", reader.lastBatchStart))
+		}
+		if err := s.rewriteLastBatch(reader.lastBatchStart, data); err != nil {
+			return err
+		}
+	}
+	s.bounds.hasFirst.Store(s.bounds.first != unknownFirst)
+	s.bounds.first = s.live[0].start
+	s.recordEnd(end)
+	return nil
 }
 
 // segmentReader reads a segment sequentially through a window.
@@ -124,6 +145,8 @@ type segmentReader struct {
 	windowStart id.Position
 	// unreadableCount is the number of reads of an unreadable page of the segment.
 	unreadableCount int
+	// lastBatchStart is the position of the last batch that replayBatches has visited.
+	lastBatchStart id.Position
 }
 
 // readRange returns size bytes at position, or fewer at the end of the file.
@@ -146,8 +169,10 @@ func (r *segmentReader) readRange(position id.Position, size int) (data []byte, 
 }
 
 // replayBatches visits the records of the segment's complete batches and returns the position after the last one.
-func (r *segmentReader) replayBatches(visit func(id.Position, []byte) error) (id.Position, error) {
-	for start := r.segment.start; ; {
+// It stops at limit, because an interrupted rewriteLastBatch leaves a batch in two segments.
+func (r *segmentReader) replayBatches(limit id.Position, visit func(id.Position, []byte) error) (id.Position, error) {
+	start := r.segment.start
+	for start < limit {
 		data, err := r.readBatch(start)
 		if data == nil {
 			return start, err
@@ -159,8 +184,10 @@ func (r *segmentReader) replayBatches(visit func(id.Position, []byte) error) (id
 			}
 			offset = end
 		}
+		r.lastBatchStart = start
 		start += id.Position(AlignUp(len(data)))
 	}
+	return start, nil
 }
 
 // readBatch returns the batch at start without its padding, or nil if any part of it is invalid.

@@ -35,6 +35,9 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (
 			bounds = segments.loadBounds(names)
 			scanner.hasStarted, scanner.end = true, min(start, bounds.first)
 		}
+		if identity != segments.identity {
+			scanner.skipTo(start)
+		}
 		opened, err := segments.openSegment(start, name)
 		if err != nil {
 			return 0, err
@@ -63,8 +66,9 @@ type logScanner struct {
 
 func (s *logScanner) scanSegment(reader *segmentReader) error {
 	start := reader.segment.start
-	s.skipTo(start)
-	for position := start; position < start+id.Position(reader.segment.allocatedSize); {
+	// An interrupted rewriteLastBatch leaves a batch in two segments.
+	s.skipTo(max(start, s.end))
+	for position := s.end; position < start+id.Position(reader.segment.allocatedSize); {
 		data, err := reader.readBatch(position)
 		if err != nil {
 			return err
