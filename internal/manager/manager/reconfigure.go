@@ -124,7 +124,7 @@ func (l *Leader) retryAttempt(p *partitionState, why reason) {
 			return
 		}
 	}
-	if l.countFreeSlots() <= 0 {
+	if l.countUsableSlots(p.getFailureRank()) <= 0 {
 		l.enqueueForSlot(p)
 		return
 	}

@@ -72,7 +72,7 @@ func (l *Leader) replaceStalledPrimary(p *partitionState) {
 		}
 		return
 	}
-	if l.countFreeSlots() <= 0 {
+	if l.countUsableSlots(p.getFailureRank()) <= 0 {
 		l.enqueueForSlot(p)
 		return
 	}

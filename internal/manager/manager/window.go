@@ -13,14 +13,17 @@ const (
 	// minSlotDuration only an attempt with a reachable quorum keeps its slot, and after maxSlotDuration none does.
 	minSlotDuration = time.Second
 	maxSlotDuration = 10 * time.Second
+	// Each recent failure of a partition, up to maxFailureRank, bars it from a further part of the window. Attempts that keep
+	// timing out would otherwise fill it, and delay every other failover.
+	maxFailureRank, reservedSlotDivisor = 3, 5
 )
 
 // attemptWindow limits the reconfigurations in flight. Without it, a cold start gives every node more work than it can
 // do within the timeouts, and the retries then add to that work (journal/control-plane-at-scale.md).
 type attemptWindow struct {
 	slots []windowSlot
-	// waiting lists the partitions that need a slot, oldest first.
-	waiting []*partitionState
+	// waiting lists the partitions that need a slot, by their failure rank and then oldest first.
+	waiting [maxFailureRank + 1][]*partitionState
 }
 
 type windowSlot struct {
@@ -28,15 +31,28 @@ type windowSlot struct {
 	attempt   *attempt
 }
 
-func (l *Leader) countFreeSlots() int {
-	return max(minWindowCapacity, attemptsPerNode*len(l.nodes)) - len(l.window.slots)
+func (l *Leader) getWindowCapacity() int { return max(minWindowCapacity, attemptsPerNode*len(l.nodes)) }
+
+func (l *Leader) countFreeSlots() int { return l.getWindowCapacity() - len(l.window.slots) }
+
+// countUsableSlots returns the number of free slots that partitions of a failure rank may take. It can be negative.
+func (l *Leader) countUsableSlots(rank int) int {
+	return l.countFreeSlots() - rank*l.getWindowCapacity()/reservedSlotDivisor
+}
+
+func (p *partitionState) getFailureRank() int {
+	if p.task == nil {
+		return 0
+	}
+	return min(p.task.failureCount, maxFailureRank)
 }
 
 // enqueueForSlot reconciles p again when the full window has room.
 func (l *Leader) enqueueForSlot(p *partitionState) {
 	if !p.isWaiting {
 		p.isWaiting = true
-		l.window.waiting = append(l.window.waiting, p)
+		queue := &l.window.waiting[p.getFailureRank()]
+		*queue = append(*queue, p)
 	}
 }
 
@@ -50,12 +66,16 @@ func (l *Leader) advanceWindow() {
 		return a.isReady || a.hasFailed || p.task == nil || p.task.attempt != a || age >= maxSlotDuration ||
 			age >= minSlotDuration && (p.table.isDropped || len(a.awaitedVoters) > 0 || !p.hasQuorum(l.isReachable))
 	})
-	count := max(0, min(len(w.waiting), l.countFreeSlots()))
-	for _, p := range w.waiting[:count] {
-		p.isWaiting = false
-		l.markDirty(p)
+	grantedCount := 0
+	for rank, queue := range w.waiting {
+		count := max(0, min(len(queue), l.countUsableSlots(rank)-grantedCount))
+		for _, p := range queue[:count] {
+			p.isWaiting = false
+			l.markDirty(p)
+		}
+		w.waiting[rank] = queue[count:]
+		grantedCount += count
 	}
-	w.waiting = w.waiting[count:]
 }
 
 // CountAttempts returns the number of reconfigurations in flight at the last Flush.
