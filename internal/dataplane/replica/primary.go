@@ -54,6 +54,9 @@ type Primary struct {
 	quorum    quorum.Joint
 
 	state primaryState
+	// voterSetHash identifies the nodes of the voters. representsVoterSet is true from a choice by ProbeQuorums until a stall.
+	voterSetHash       uint64
+	representsVoterSet bool
 
 	completions    []indexedCompletion
 	unappliedBytes int
@@ -91,6 +94,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 		},
 	}
 	p.loader.SetTable(r.partition.GetTable())
+	p.voterSetHash = p.hashVoterSet()
 	r.primary = p
 	p.loader.SetHorizon(r.progress.ExpiryHorizon)
 	p.updateMembers()
@@ -332,6 +336,7 @@ func (p *Primary) handleTick() {
 	if (p.areWritesStalled() || p.AreReadsStalled()) && h.now >= p.nextStallResponse {
 		p.nextStallResponse = h.now + stallResponseInterval
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, r.promised)
+		p.widenQuorumProbe()
 	}
 	if p.isFinalized() && h.now >= p.nextReadyResponse && slices.ContainsFunc(p.followers, p.isIncompleteVoter) {
 		p.nextReadyResponse = h.now + readyResponseInterval

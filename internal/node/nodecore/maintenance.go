@@ -9,6 +9,8 @@ import (
 
 const (
 	maintenanceInterval = 10 * time.Second
+	// quorumProbeInterval bounds the time until an idle primary notices that it is cut off from its voters.
+	quorumProbeInterval = 5 * time.Second
 	// A node is quiet if its WAL has grown by less than this part of a checkpoint's in quietIntervalCount intervals.
 	quietGrowthDivisor, quietIntervalCount = 64, 3
 	// scrubPeriod is the time in which the primaries of a node compare all their data once.
@@ -22,6 +24,7 @@ const (
 func (n *Node) startMaintenance() {
 	n.driver.ScheduleTask(QueueMaintenance, maintenanceInterval, n.measureStore)
 	n.driver.ScheduleTask(QueueCleanup, maintenanceInterval, n.freeSpace)
+	n.driver.ScheduleTask(QueueCleanup, quorumProbeInterval, n.probeQuorums)
 	n.startErasure()
 	n.scheduleScrub(0, min(maintenanceInterval, n.getScrubInterval()))
 }
@@ -31,6 +34,14 @@ func (n *Node) measureStore() error {
 	n.copyPacer.learnBaseline()
 	n.space.usedBytes.Store(n.database.RebalanceMemory() + n.GetLogBytes())
 	n.requestCheckpointReview()
+	return nil
+}
+
+func (n *Node) probeQuorums() error {
+	n.driver.ScheduleTask(QueueCleanup, quorumProbeInterval, n.probeQuorums)
+	for _, s := range n.shards {
+		s.runAction(s.ProbeQuorums)
+	}
 	return nil
 }
 

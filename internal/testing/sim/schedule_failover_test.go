@@ -211,3 +211,18 @@ func TestFailoverAfterCleanStopsRecordsNoFork(t *testing.T) {
 		s.commitWrite()
 	})
 }
+
+// No request reaches the primaries, and their node still answers the manager.
+func TestIdlePrimariesThatReachNoVoterAreReplaced(t *testing.T) {
+	runScriptWith(t, 3, func(p *parameters) { p.partitionCount = 24 }, func(s *script) {
+		// The first scrub ends in this time, and the second is minutes later.
+		s.runFor(15 * time.Second)
+		s.dropMessages(matchPeerMessageTo(s.primary))
+		s.runFor(8 * time.Second)
+		for _, record := range s.oracle.partitions {
+			if primary, _ := s.primary.core.FindShard(record.id).FindPrimary(record.id); primary != nil {
+				s.reportViolation("liveness: %s is still the primary of partition %v", s.primary.name, record.id)
+			}
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+)
+
+// A primary reports a stall only while a request waits. If it is cut off from its voters, the requests of their side never
+// arrive, and the manager, which still hears its node, would leave it in place.
+
+// ProbeQuorums confirms the quorum of one primary for each set of voter nodes. If that stalls, the other primaries with
+// those nodes confirm theirs too. The driver calls it periodically.
+func (h *Host) ProbeQuorums() {
+	probed := map[uint64]*Primary{}
+	for _, r := range h.replicas {
+		if p := r.primary; p != nil && p.isServing() {
+			if other := probed[p.voterSetHash]; other == nil || r.partition < other.replica.partition {
+				probed[p.voterSetHash] = p
+			}
+		}
+	}
+	for _, hash := range slices.Sorted(maps.Keys(probed)) {
+		probed[hash].representsVoterSet = true
+		probed[hash].probeQuorum()
+	}
+}
+
+// hashVoterSet does not depend on the order of the voters. Node IDs are hashes.
+func (p *Primary) hashVoterSet() (hash uint64) {
+	for _, voter := range p.configuration.NewVoters {
+		hash += voter.NodeId
+	}
+	return hash
+}
+
+func (p *Primary) probeQuorum() {
+	if len(p.confirmation.reads) == 0 {
+		p.Confirm(func(bool) {})
+	}
+}
+
+// widenQuorumProbe follows a stall of p.
+func (p *Primary) widenQuorumProbe() {
+	if !p.representsVoterSet {
+		return
+	}
+	p.representsVoterSet = false
+	for _, r := range p.host.listReplicas() {
+		if other := r.primary; other != nil && other.isServing() && other.voterSetHash == p.voterSetHash {
+			other.probeQuorum()
+		}
+	}
+}
