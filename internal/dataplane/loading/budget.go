@@ -15,7 +15,8 @@ import (
 // precedes new ones, and a queue without a running load admits one in any case. So the budget is exceeded by one event.
 
 const (
-	// smallLoadBytes is the allowance of a first round. It grows by allowanceGrowth up to maxLoadBytes.
+	// smallLoadBytes is the allowance of a first round. It grows by allowanceGrowth up to maxLoadBytes, and beyond
+	// that only for the buffers of a read.
 	smallLoadBytes, maxLoadBytes = 64 << 10, 4 << 20
 	allowanceGrowth              = 8
 	// maxWaitingLargeLoads is the length of the queue at which clients' requests for large loads are shed.

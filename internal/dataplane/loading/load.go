@@ -71,17 +71,14 @@ func (l *load) startLoad() {
 	l.setCharge(l.allowance)
 	for index := range l.parts {
 		part := &l.parts[index]
-		part.query.ByteLimit = l.allowance
-		if l.allowance < maxLoadBytes {
-			part.query.MaxRowBytes = l.allowance
-		}
+		part.query.ByteLimit, part.query.MaxRowBytes = min(l.allowance, maxLoadBytes), l.allowance
 		if part.query.End == nil {
 			part.row = l.loader.pinRow(part.query.Start)
 			part.result.Puts, l.sparePuts = l.sparePuts, nil
 		} else {
 			part.keyRange = l.loader.pinRange(part.query.Range)
 			part.result.Puts = part.keyRange.puts
-			if l.allowance == maxLoadBytes && part.query.Summarize == nil {
+			if l.allowance >= maxLoadBytes && part.query.Summarize == nil {
 				part.result.Puts = l.loader.host.GetRangePool().sparePuts.TakeBuffer()
 			}
 		}
@@ -132,8 +129,8 @@ func (l *load) finishPart() {
 	}
 	l.byteCount += part.result.ByteCount
 	oversizedBytes := part.result.OversizedBytes
-	if oversizedBytes > 0 || l.byteCount >= l.allowance {
-		l.nextAllowance = min(max(allowanceGrowth*l.allowance, oversizedBytes+oversizedBytes/8), maxLoadBytes)
+	if oversizedBytes > 0 || l.byteCount >= part.query.ByteLimit {
+		l.nextAllowance = max(min(allowanceGrowth*l.allowance, maxLoadBytes), oversizedBytes+oversizedBytes/8, l.allowance)
 	}
 	if oversizedBytes == 0 || part.result.RowCount > 0 {
 		l.readCount++

@@ -5,7 +5,7 @@ package partition
 type DiskRead interface {
 	// Execute blocks.
 	Execute()
-	// GetBufferBytes returns the memory that the read fills, or 0 if that is unknown.
+	// GetBufferBytes returns the memory that the read and its decompression fill, or 0 if that is unknown.
 	GetBufferBytes() int
 	// BeginTransfer returns the arguments of a direct read, or false if only Execute will do. It does not block.
 	BeginTransfer() (transfer Transfer, isPossible bool)

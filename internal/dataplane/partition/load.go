@@ -72,7 +72,7 @@ type Query struct {
 	// A read ends after RowLimit rows, or after the row with which the keys and values reach ByteLimit. 0 means unlimited.
 	// For Reader.TryScan they only size the load.
 	RowLimit, ByteLimit int
-	// A read also ends before a row or a disk read that is larger than MaxRowBytes, unless that is 0.
+	// A read also ends before a row or disk reads that are larger than MaxRowBytes, unless that is 0.
 	MaxRowBytes int
 	// Summarize may be nil.
 	Summarize Summarizer

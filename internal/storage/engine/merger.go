@@ -72,6 +72,19 @@ func (m *Merger) ReadRow(pending *[]partition.DiskRead) (*partition.Mutation, er
 	}
 }
 
+// LargeBufferBytes is the size above which the memory of a cursor counts towards the limit of its query.
+const LargeBufferBytes = 64 << 10
+
+// MeasureLargeBuffers returns the memory of the cursors that have more than LargeBufferBytes, with their pending reads.
+func (m *Merger) MeasureLargeBuffers() (byteCount int) {
+	for _, source := range m.sources[:m.openCount] {
+		if read, isRead := source.cursor.(partition.DiskRead); isRead && read.GetBufferBytes() > LargeBufferBytes {
+			byteCount += read.GetBufferBytes()
+		}
+	}
+	return byteCount
+}
+
 // fillSources gives every open source a row, and removes those that have ended.
 func (m *Merger) fillSources(pending *[]partition.DiskRead) (isReady bool, err error) {
 	isReady = true

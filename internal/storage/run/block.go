@@ -35,6 +35,9 @@ const (
 
 	kindPut, kindDelete = 0, 1
 	kindBits            = 2
+
+	// maxSliceKeyBytes ends a slice of a block's rows. Long keys with a common prefix can take a hundred times their stored size.
+	maxSliceKeyBytes = 128 << 10
 )
 
 // Bounds selects rows of a block. A nil bound is open.
@@ -42,12 +45,17 @@ type Bounds struct {
 	Start, End []byte
 	// IsOneKey selects only Start.
 	IsOneKey bool
+	// IsReverse selects the last slice first.
+	IsReverse bool
 }
 
 // BlockDecoder holds the memory of one decoded block. The zero value is ready.
 type BlockDecoder struct {
 	payload, key, keys []byte
 	rows               []partition.Mutation
+	// rest is empty unless the block has a further slice, which consists of rows of rest within restBounds.
+	rest       []byte
+	restBounds Bounds
 }
 
 // Reset prepares d for a pool. It keeps only the buffers of maxRowCount rows, and no pointer that the collector would follow.
@@ -55,7 +63,7 @@ func (d *BlockDecoder) Reset(maxRowCount int) {
 	const maxBytesPerRow = 128
 	maxKeptBytes := maxRowCount * maxBytesPerRow
 	clear(d.rows)
-	d.rows = d.rows[:0]
+	d.rows, d.rest, d.restBounds = d.rows[:0], nil, Bounds{}
 	if cap(d.rows) > maxRowCount || cap(d.keys) > maxKeptBytes {
 		d.rows, d.keys = nil, nil
 	}
@@ -64,7 +72,20 @@ func (d *BlockDecoder) Reset(maxRowCount int) {
 	}
 }
 
-// DecodeBlock verifies a block of index and returns its rows within bounds, in key order. They refer to block and to d.
+// MeasureDecodedBytes returns the memory that the decompression of a block takes, or 0 if it is raw or malformed.
+func MeasureDecodedBytes(block []byte) int {
+	if len(block) < blockHeaderBytes || block[checksumBytes] != codecMinLZ {
+		return 0
+	}
+	byteCount, err := minlz.DecodedLen(block[blockHeaderBytes:])
+	if err != nil || byteCount > minlz.MaxBlockSize {
+		return 0
+	}
+	return byteCount
+}
+
+// DecodeBlock verifies a block of index and returns the first slice of its rows within bounds. The rows of a slice are in
+// key order, and refer to block and to d.
 func (d *BlockDecoder) DecodeBlock(index *Index, blockNumber int, block []byte, bounds Bounds) ([]partition.Mutation, error) {
 	if len(block) < blockHeaderBytes || binary.LittleEndian.Uint64(block) != hashBlock(index.salt, blockNumber, block) {
 		return nil, fmt.Errorf("%w: block %d fails its checksum", ErrInvalid, blockNumber)
@@ -86,8 +107,22 @@ func (d *BlockDecoder) DecodeBlock(index *Index, blockNumber int, block []byte, 
 	default:
 		return nil, fmt.Errorf("%w: block %d has the unknown codec %d", ErrInvalid, blockNumber, codec)
 	}
-	if !d.decodeRows(payload, bounds) {
-		return nil, fmt.Errorf("%w: block %d has a malformed row", ErrInvalid, blockNumber)
+	d.key, d.rest, d.restBounds = d.key[:0], payload, bounds
+	return d.DecodeSlice()
+}
+
+// HasSlice reports whether the block has a further slice, which may be empty.
+func (d *BlockDecoder) HasSlice() bool { return len(d.rest) > 0 }
+
+// DecodeSlice returns the next slice, and ends the validity of the previous one.
+func (d *BlockDecoder) DecodeSlice() ([]partition.Mutation, error) {
+	payload := d.rest
+	d.rest = nil
+	if !d.decodeRows(payload, d.restBounds) {
+		return nil, fmt.Errorf("%w: a block has a malformed row", ErrInvalid)
+	}
+	if d.restBounds.IsReverse && d.HasSlice() {
+		d.key, d.restBounds.End = d.key[:0], bytes.Clone(d.rows[0].Key)
 	}
 	return d.rows, nil
 }
@@ -100,7 +135,6 @@ func (d *BlockDecoder) decodeRows(payload []byte, bounds Bounds) (isValid bool) 
 	clear(d.rows)
 	d.rows = d.rows[:0]
 	d.keys = d.keys[:0]
-	d.key = d.key[:0]
 	input := fieldReader{data: payload}
 	for len(input.data) > 0 {
 		sharedLength, unsharedLength, tag := input.readVarint(), input.readVarint(), input.readVarint()
@@ -129,6 +163,11 @@ func (d *BlockDecoder) decodeRows(payload []byte, bounds Bounds) (isValid bool) 
 		if bounds.End != nil && bytes.Compare(d.key, bounds.End) >= 0 {
 			break
 		}
+		if len(d.keys) >= maxSliceKeyBytes {
+			// Keys can only be decoded forwards, so the next slice starts at the beginning again.
+			clear(d.rows)
+			d.rows, d.keys, d.rest = d.rows[:0], d.keys[:0], payload
+		}
 		start := len(d.keys)
 		d.keys = append(d.keys, d.key...)
 		row := partition.Mutation{Operation: partition.OperationPut, Key: d.keys[start:len(d.keys):len(d.keys)], Value: value}
@@ -137,6 +176,10 @@ func (d *BlockDecoder) decodeRows(payload []byte, bounds Bounds) (isValid bool) 
 		}
 		d.rows = append(d.rows, row)
 		if bounds.IsOneKey {
+			break
+		}
+		if len(d.keys) >= maxSliceKeyBytes && !bounds.IsReverse {
+			d.rest = input.data
 			break
 		}
 	}

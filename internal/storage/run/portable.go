@@ -62,12 +62,12 @@ func OpenPortable(portable []byte) (*Index, Descriptor, error) {
 
 // VerifyPortable checks every checksum, and that the rows are ascending puts inside keyRange.
 func VerifyPortable(portable []byte, keyRange keys.Range) error {
-	return visitPortable(portable, keyRange, func([]partition.Mutation) {})
+	return VisitPortable(portable, keyRange, func([]partition.Mutation) {})
 }
 
 // DecodePortable returns the puts of an extent that has passed VerifyPortable, and panics for any other.
 func DecodePortable(portable []byte) (puts partition.Batch) {
-	err := visitPortable(portable, keys.MakeFullRange(), func(rows []partition.Mutation) {
+	err := VisitPortable(portable, keys.MakeFullRange(), func(rows []partition.Mutation) {
 		for _, row := range rows {
 			puts.Put(row.Key, row.Value)
 		}
@@ -78,7 +78,8 @@ func DecodePortable(portable []byte) (puts partition.Batch) {
 	return puts
 }
 
-func visitPortable(portable []byte, keyRange keys.Range, visitBlock func([]partition.Mutation)) error {
+// VisitPortable is VerifyPortable that also passes the rows to visitRows, a few at a time.
+func VisitPortable(portable []byte, keyRange keys.Range, visitRows func([]partition.Mutation)) error {
 	index, _, err := OpenPortable(portable)
 	if err != nil {
 		return err
@@ -91,14 +92,18 @@ func visitPortable(portable []byte, keyRange keys.Range, visitBlock func([]parti
 	for blockNumber := range index.CountBlocks() {
 		block := portable[index.GetBlockOffset(blockNumber):index.GetBlockOffset(blockNumber+1)]
 		rows, err := decoder.DecodeBlock(index, blockNumber, block, Bounds{})
+		for ; err == nil; rows, err = decoder.DecodeSlice() {
+			if len(rows) == 0 || !index.Range.Contains(rows[0].Key) || !index.Range.Contains(rows[len(rows)-1].Key) || !areAscendingPuts(lastKey, rows) {
+				return fmt.Errorf("%w: the rows of block %d are not ascending puts in the range %v", ErrInvalid, blockNumber, index.Range)
+			}
+			lastKey = append(lastKey[:0], rows[len(rows)-1].Key...)
+			if visitRows(rows); !decoder.HasSlice() {
+				break
+			}
+		}
 		if err != nil {
 			return err
 		}
-		if len(rows) == 0 || !index.Range.Contains(rows[0].Key) || !index.Range.Contains(rows[len(rows)-1].Key) || !areAscendingPuts(lastKey, rows) {
-			return fmt.Errorf("%w: the rows of block %d are not ascending puts in the range %v", ErrInvalid, blockNumber, index.Range)
-		}
-		lastKey = append(lastKey[:0], rows[len(rows)-1].Key...)
-		visitBlock(rows)
 	}
 	return nil
 }

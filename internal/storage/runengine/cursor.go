@@ -67,6 +67,10 @@ type cursorPosition struct {
 	windowFirst, windowEnd int
 	windowBytes            int
 	isWindowRead           bool
+	// isInBlock is true while the decoder has a further slice of the next block.
+	isInBlock bool
+	// decodedBytes is the size of the largest block that admitBlock has announced.
+	decodedBytes int
 	// transferStart is the position in buffer at which the running transfer begins.
 	transferStart int
 	// needsExecute is set after a transfer has failed.
@@ -176,7 +180,7 @@ func (c *runCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error)
 			c.planWindow(blockNumber, c.windowBytes)
 			c.windowBytes = min(2*c.windowBytes, maxWindowBytes)
 		}
-		if !c.isWindowRead {
+		if !c.isWindowRead || !c.admitBlock(blockNumber) {
 			return nil, c, nil
 		}
 		rows, err := c.decodeBlock(blockNumber)
@@ -184,11 +188,15 @@ func (c *runCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error)
 			c.suspectBlock()
 			return nil, c, nil
 		}
-		if c.isReverse {
+		switch {
+		case c.isInBlock:
+		case c.isReverse:
 			c.endBlock--
-			slices.Reverse(rows)
-		} else {
+		default:
 			c.firstBlock++
+		}
+		if c.isReverse {
+			slices.Reverse(rows)
 		}
 		if len(rows) > 0 {
 			c.deleteExpiredRows(rows)
@@ -238,12 +246,37 @@ func (c *runCursor) locateBlock(blockNumber int) int {
 	return int(c.extent.offset + c.extent.index.GetBlockOffset(blockNumber) - c.windowOffset)
 }
 
-func (c *runCursor) decodeBlock(blockNumber int) ([]partition.Mutation, error) {
-	block := c.buffer.data[c.locateBlock(blockNumber):c.locateBlock(blockNumber+1)]
-	bounds := run.Bounds{Start: c.clipped.Start, End: c.clipped.End, IsOneKey: c.clipped.End == nil}
-	rows, err := c.decoder.DecodeBlock(c.extent.index, blockNumber, block, bounds)
-	if c.output != nil && err == nil {
-		c.output.OfferBlock(&c.decoder, block)
+func (c *runCursor) getBlock(blockNumber int) []byte {
+	return c.buffer.data[c.locateBlock(blockNumber):c.locateBlock(blockNumber+1)]
+}
+
+// admitBlock returns false once before a query decompresses a large block. The cursor then names an empty read, so that
+// the query can compare GetBufferBytes with its limit.
+func (c *runCursor) admitBlock(blockNumber int) bool {
+	if c.purpose != readForQuery {
+		return true
+	}
+	byteCount := run.MeasureDecodedBytes(c.getBlock(blockNumber))
+	if byteCount <= max(c.decodedBytes, engine.LargeBufferBytes) {
+		return true
+	}
+	c.decodedBytes = byteCount
+	return false
+}
+
+// decodeBlock returns the next slice of a block.
+func (c *runCursor) decodeBlock(blockNumber int) (rows []partition.Mutation, err error) {
+	if c.isInBlock {
+		rows, err = c.decoder.DecodeSlice()
+	} else {
+		block := c.getBlock(blockNumber)
+		bounds := run.Bounds{Start: c.clipped.Start, End: c.clipped.End, IsOneKey: c.clipped.End == nil, IsReverse: c.isReverse}
+		if rows, err = c.decoder.DecodeBlock(c.extent.index, blockNumber, block, bounds); c.output != nil && err == nil {
+			c.output.OfferBlock(&c.decoder, block)
+		}
+	}
+	if err == nil {
+		c.isInBlock = c.decoder.HasSlice()
 	}
 	return rows, err
 }
@@ -286,11 +319,16 @@ func (c *runCursor) countDeletes(rows []partition.Mutation) {
 }
 
 // GetBufferBytes implements partition.DiskRead.
-func (c *runCursor) GetBufferBytes() int { return len(c.buffer.data) }
+func (c *runCursor) GetBufferBytes() int {
+	if c.buffer == nil {
+		return 0
+	}
+	return len(c.buffer.data) + c.decodedBytes
+}
 
 // BeginTransfer implements partition.DiskRead.
 func (c *runCursor) BeginTransfer() (partition.Transfer, bool) {
-	if c.isSuspect || c.needsExecute || len(c.buffer.data) > maxTransferBytes {
+	if c.isWindowRead || c.isSuspect || c.needsExecute || len(c.buffer.data) > maxTransferBytes {
 		return partition.Transfer{}, false
 	}
 	handle := c.engine.files.tryAcquireHandle(c.extent.file)
@@ -335,15 +373,21 @@ func (c *runCursor) finishRead(isComplete bool) {
 
 // Execute implements partition.DiskRead.
 func (c *runCursor) Execute() {
+	if c.isWindowRead {
+		return // The read is that of admitBlock.
+	}
 	if !c.isSuspect {
 		c.finishRead(c.readWindow() == nil)
 		return
 	}
 	c.isSuspect = false
+	wasInBlock := c.isInBlock
 	cause, err := c.verifyBlock(c.windowFirst)
 	c.isWindowRead = true
 	if err == nil && cause != nil {
 		err = c.reportBadBlocks(cause)
+	} else if err == nil && wasInBlock {
+		err = engine.ErrStale // The cursor would repeat the earlier slices.
 	}
 	c.err = err
 }
@@ -359,8 +403,11 @@ func (c *runCursor) verifyBlock(blockNumber int) (cause, err error) {
 		if err := c.readWindow(); err != nil {
 			return err
 		}
-		_, err := c.decodeBlock(blockNumber)
-		return err
+		for c.isInBlock = false; ; {
+			if _, err := c.decodeBlock(blockNumber); err != nil || !c.isInBlock {
+				return err
+			}
+		}
 	})
 }
 

@@ -135,14 +135,14 @@ func (r *layeredRead) mergeRows(rows *partition.Rows, pending *[]partition.DiskR
 	return partition.StepBlocked, nil
 }
 
-// admitReads ends the result and returns false if one of reads is too large for the query.
+// admitReads ends the result and returns false if one of reads is too large for the query, or all cursors together are.
 func (r *layeredRead) admitReads(rows *partition.Rows, reads []partition.DiskRead) bool {
 	for _, read := range reads {
 		if !rows.AdmitBytes(r.query, read.GetBufferBytes()) {
 			return false
 		}
 	}
-	return true
+	return rows.AdmitBytes(r.query, r.merger.MeasureLargeBuffers())
 }
 
 func (s *readState) closeMerge() {
