@@ -10,7 +10,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/storage/run"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -408,7 +407,7 @@ func (f *rangeFetcher) handleChunk(attempt *fetchAttempt, response *wire.PeerMes
 	r := f.replica
 	h := r.host
 	attempt.response = response
-	attempt.isVerified = len(response.Chunk.Extent) == 0
+	attempt.isVerified = len(response.Chunk.Extent) == 0 && verifyChunk(response, keys.Range{}) == nil
 	delete(h.fetchers.silentUntil, attempt.sources[0].Node)
 	if !attempt.isCopy && r.commit < id.Index(response.Index) {
 		r.requestCommit()
@@ -421,7 +420,7 @@ func (f *rangeFetcher) handleChunk(attempt *fetchAttempt, response *wire.PeerMes
 	keyRange := attempt.getChunkRange()
 	h.environment.StartLoad(functionLoad{
 		class: h.selectSnapshotClass(len(response.Chunk.Extent)),
-		read:  func() { err = run.VerifyPortable(response.Chunk.Extent, keyRange) },
+		read:  func() { err = verifyChunk(response, keyRange) },
 		finish: func() {
 			switch {
 			case f.attempt != attempt && !slices.Contains(f.readAhead, attempt) || attempt.response != response || h.isStopped:

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -40,6 +42,35 @@ func TestDamagedExtentIsNotInstalled(t *testing.T) {
 		t.Fatalf("after %d damaged extents the statistics are %+v, expected 1 that is refused, and a complete copy", flipCount, statistics)
 	}
 	c.requireSameData(0, 2)
+}
+
+// Each fault leaves a well-formed chunk, whose blocks have valid checksums.
+func TestChunkThatDiffersFromItsSnapshotIsNotInstalled(t *testing.T) {
+	for name, damageChunk := range map[string]func(chunk *wire.Chunk, puts partition.Batch){
+		"rows": func(chunk *wire.Chunk, puts partition.Batch) { chunk.Extent, chunk.Data = nil, puts },
+		"extent": func(chunk *wire.Chunk, puts partition.Batch) {
+			var encoder run.PortableEncoder
+			encoder.Reset(1, len(puts))
+			for put := range puts.IterateMutations() {
+				encoder.AddPut(put.Key, put.Value)
+			}
+			chunk.Extent = encoder.Finish()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startRebuildOfNode2(t)
+			c.nodes[1].onSend = func(message *wire.PeerMessage) {
+				if extent := message.Chunk.GetExtent(); len(extent) > 0 {
+					puts := run.DecodePortable(extent)
+					puts[len(puts)-1] ^= 1
+					damageChunk(message.Chunk, puts)
+				}
+			}
+			c.advanceTime(chunkTimeout)
+			c.requireSameData(0, 2)
+			testutil.RequireValue(t, "the number of refused chunks", c.nodes[2].host.GetStatistics().UnreadableMessages, 1)
+		})
+	}
 }
 
 // countRequestsOfNode2 returns the counts of later chunk requests, by the replica ID of their source.

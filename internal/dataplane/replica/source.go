@@ -89,11 +89,18 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 	}
 	// Two extents with this salt begin with the same rows.
 	encoder.Reset(xxh3.HashSeed(keyRange.Start, uint64(index)), query.ByteLimit)
-	if chunk.AcceptsExtent {
-		query.VisitRow = encoder.AddPut
+	var puts partition.Batch
+	checksum := chunkChecksum(index)
+	query.VisitRow = func(key, value []byte) {
+		if checksum.addRow(key, value); chunk.AcceptsExtent {
+			encoder.AddPut(key, value)
+		} else {
+			puts.Put(key, value)
+		}
 	}
 	completeChunk := func(rows *partition.Rows) {
-		chunk.EndKey, chunk.Data, chunk.Extent = rows.Covered.End, rows.Puts, encoder.Finish()
+		chunk.EndKey, chunk.Data, chunk.Extent = rows.Covered.End, puts, encoder.Finish()
+		chunk.Checksum = checksum.computeResult(chunk)
 		if chunk.TotalBytes == 0 {
 			chunk.TotalBytes = max(1, h.config.Store.EstimateSize(partitionID, partitionRange))
 		}

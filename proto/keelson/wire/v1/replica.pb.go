@@ -1509,8 +1509,10 @@ type Chunk struct {
 	DelayMicros uint64 `protobuf:"varint,8,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
 	// CHUNK_REQUEST: the highest rate at which the packets of an extent are to arrive.
 	BytesPerSecond uint64 `protobuf:"varint,9,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// CHUNK: covers the index, the rows as the source has read them, and the two keys. Up to release 0.3.0 it is 0.
+	Checksum      uint64 `protobuf:"fixed64,20,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -1602,6 +1604,13 @@ func (x *Chunk) GetDelayMicros() uint64 {
 func (x *Chunk) GetBytesPerSecond() uint64 {
 	if x != nil {
 		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *Chunk) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -1729,7 +1738,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\alineage\x18\x19 \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x1f\n" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
 	"doubtToken\x12\x18\n" +
-	"\adamaged\x18\x1b \x01(\bR\adamaged\"\x9b\x02\n" +
+	"\adamaged\x18\x1b \x01(\bR\adamaged\"\xb7\x02\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
@@ -1740,7 +1749,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x0eaccepts_extent\x18\x06 \x01(\bR\racceptsExtent\x12\x16\n" +
 	"\x06extent\x18\a \x01(\fR\x06extent\x12!\n" +
 	"\fdelay_micros\x18\b \x01(\x04R\vdelayMicros\x12(\n" +
-	"\x10bytes_per_second\x18\t \x01(\x04R\x0ebytesPerSecond*\x96\x01\n" +
+	"\x10bytes_per_second\x18\t \x01(\x04R\x0ebytesPerSecond\x12\x1a\n" +
+	"\bchecksum\x18\x14 \x01(\x06R\bchecksum*\x96\x01\n" +
 	"\x10QuarantineReason\x12!\n" +
 	"\x1dQUARANTINE_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aQUARANTINE_REASON_CONFLICT\x10\x01\x12\x1f\n" +
