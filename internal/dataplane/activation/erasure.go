@@ -3,6 +3,7 @@ package activation
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -20,6 +21,8 @@ const erasurePoolKind poolKind = 0xfd
 
 // The types of jobs, in the order in which they run.
 const (
+	// jobOfEarlierRequests replaces jobOfRequests from cluster version 4 on. Its value begins with the version of the purge.
+	jobOfEarlierRequests = 'q'
 	// jobOfRequests + partition key holds the first request ID whose reply is not erased.
 	jobOfRequests = 'r'
 	// jobOfSessions + the bound of kv.EraseSessions has no value.
@@ -41,7 +44,11 @@ func makeErasurePrefix(primary *primaryState) []byte {
 // storeErasureJobs takes a result of kv.EraseReplies.
 func (s *Service) storeErasureJobs(primary *primaryState, batch *partition.Batch, partitionKey, nextRequestID string) {
 	if nextRequestID != "" {
-		batch.Put(append(append(makeErasurePrefix(primary), jobOfRequests), partitionKey...), []byte(nextRequestID))
+		jobType, header := byte(jobOfRequests), []byte(nil)
+		if primary.GetClusterVersion() >= id.ClusterVersion4 {
+			jobType, header = jobOfEarlierRequests, binary.BigEndian.AppendUint64(nil, primary.GetNextVersion())
+		}
+		batch.Put(append(append(makeErasurePrefix(primary), jobType), partitionKey...), header, []byte(nextRequestID))
 	}
 	bound := s.config.Items.GetSessionBound(primary.Primary)
 	batch.Put(binary.BigEndian.AppendUint64(append(makeErasurePrefix(primary), jobOfSessions), uint64(bound)))
@@ -112,13 +119,19 @@ func (s *Service) prepareErasureSlice(primary *primaryState) (batch partition.Ba
 	if !isLoaded || jobKey == nil {
 		return nil, false, isLoaded
 	}
-	if subject := jobKey[len(prefix)+1:]; jobKey[len(prefix)] == jobOfRequests {
-		batch, requestID, isLoaded = kv.EraseReplies(primary.Primary, string(subject), requestID)
-	} else {
+	var header []byte
+	switch subject := jobKey[len(prefix)+1:]; jobKey[len(prefix)] {
+	case jobOfEarlierRequests:
+		header = []byte(requestID[:8])
+		purgeVersion := binary.BigEndian.Uint64(header)
+		batch, requestID, isLoaded = kv.EraseReplies(primary.Primary, string(subject), requestID[8:], purgeVersion)
+	case jobOfRequests:
+		batch, requestID, isLoaded = kv.EraseReplies(primary.Primary, string(subject), requestID, math.MaxUint64)
+	default:
 		batch, isLoaded = s.config.Items.EraseSessions(primary.Primary, id.Time(binary.BigEndian.Uint64(subject)))
 	}
 	if requestID != "" {
-		batch.Put(jobKey, []byte(requestID))
+		batch.Put(jobKey, header, []byte(requestID))
 	} else if batch != nil {
 		batch.Delete(jobKey)
 	}

@@ -3,6 +3,7 @@ package activation
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -54,7 +55,7 @@ func (s *Service) handlePurge(primary *primaryState, request *wire.Request, body
 	}
 	hasOperation := s.config.Items.RequireOperation(primary.Primary, &operation)
 	targets, hasTargets := s.findPurgeTargets(primary, body.PartitionKey)
-	batch, nextRequestID, hasReplies := kv.EraseReplies(primary.Primary, body.PartitionKey, "")
+	batch, nextRequestID, hasReplies := kv.EraseReplies(primary.Primary, body.PartitionKey, "", math.MaxUint64)
 	if !hasOperation || !hasTargets || !hasReplies {
 		return errNotLoaded
 	}

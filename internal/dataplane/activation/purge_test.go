@@ -128,6 +128,26 @@ func TestPurgeOfManyRepliesContinuesAfterFailover(t *testing.T) {
 	}
 }
 
+func TestPurgeKeepsReplyOfLaterRequest(t *testing.T) {
+	const requestCount = 1100
+	f := newFixture(t)
+	for index := range requestCount {
+		// A record from before cluster version 4 has no version.
+		f.primary.ClusterVersion = id.ClusterVersion3 + id.ClusterVersion(index%2)
+		f.expectCode(f.submitWrite(makeIncrementWrite("a", fmt.Sprint(index))), wire.Code_CODE_OK)
+	}
+	f.startPurge("a")
+	f.expectCode(f.submitWrite(makeIncrementWrite("a", "later")), wire.Code_CODE_OK)
+	f.failOver(false)
+	f.purgeKey("a")
+	repeated := f.submitWrite(makeIncrementWrite("a", "later"))
+	f.expectCode(repeated, wire.Code_CODE_OK)
+	testutil.RequireValue(t, "the counter in the repeated reply", repeated.Write.Counters[0], 1)
+	for index := range requestCount {
+		f.expectCode(f.submitWrite(makeIncrementWrite("a", fmt.Sprint(index))), wire.Code_CODE_ALREADY_EXISTS)
+	}
+}
+
 func TestWriteSeesUncommittedPurge(t *testing.T) {
 	for _, isCommitted := range []bool{false, true} {
 		f := newFixture(t)

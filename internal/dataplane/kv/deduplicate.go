@@ -175,19 +175,22 @@ func (s *Service) FindResult(primary partition.Primary, operation *Operation) *w
 	if err := result.UnmarshalVT(stored); err != nil {
 		panic(fmt.Errorf("decode deduplication record: %w", err))
 	}
-	result.Logged = true
+	result.Logged, result.RecordVersion = true, 0
 	return result
 }
 
 // RecordResult appends the operation's deduplication record to batch, which must be the next one that the primary
 // proposes, and marks result as logged. It also removes expired records.
 func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch, operation *Operation, result *wire.Response) {
+	if operation.RequestID != "" && primary.GetClusterVersion() >= id.ClusterVersion4 {
+		result.RecordVersion = primary.GetNextVersion()
+	}
 	size := result.SizeVT()
 	s.valueBuffer = append(s.valueBuffer[:0], make([]byte, size)...)
 	if _, err := result.MarshalToSizedBufferVT(s.valueBuffer); err != nil {
 		panic(err)
 	}
-	result.Logged = true
+	result.Logged, result.RecordVersion = true, 0
 	state := s.loadDeduplicationState(primary)
 	age := primary.GetAge()
 	key := s.makeRecordKey(primary, operation)

@@ -22,8 +22,10 @@ const (
 )
 
 // EraseReplies returns a batch that rewrites a slice of the request records of partitionKey, from firstRequestID on. It must
-// be proposed in the same event. nextRequestID is empty after the last slice.
-func EraseReplies(primary partition.Primary, partitionKey, firstRequestID string) (batch partition.Batch, nextRequestID string, isLoaded bool) {
+// be proposed in the same event. nextRequestID is empty after the last slice. Records with a version above purgeVersion
+// keep their replies.
+func EraseReplies(primary partition.Primary, partitionKey, firstRequestID string, purgeVersion uint64,
+) (batch partition.Batch, nextRequestID string, isLoaded bool) {
 	prefix := keys.AppendKeyPrefix(nil, primary.GetID().GetTable(), partitionKey, keys.KindRequest)
 	erased := keys.Range{Start: append(slices.Clip(prefix), firstRequestID...), End: keys.MakePrefixEnd(prefix)}
 	query := partition.Query{Range: erased, RowLimit: maxErasedReplyCount, ByteLimit: maxErasedReplyBytes}
@@ -31,7 +33,7 @@ func EraseReplies(primary partition.Primary, partitionKey, firstRequestID string
 	var rowCount, byteCount int
 	isLoaded = primary.TryScan(query, func(key, stored []byte) bool {
 		const bodyHashBytes = 8
-		puts.Put(key, stored[:bodyHashBytes], eraseReply(stored[bodyHashBytes:]))
+		puts.Put(key, stored[:bodyHashBytes], eraseReply(stored[bodyHashBytes:], purgeVersion))
 		rowCount++
 		if byteCount += len(key) + len(stored); rowCount < maxErasedReplyCount && byteCount < maxErasedReplyBytes {
 			return true
@@ -46,11 +48,11 @@ func EraseReplies(primary partition.Primary, partitionKey, firstRequestID string
 }
 
 // eraseReply keeps a reply without any user's data, such as the version of a put, and the code of an error.
-func eraseReply(encoded []byte) []byte {
+func eraseReply(encoded []byte, purgeVersion uint64) []byte {
 	reply := &wire.Response{}
 	err := reply.UnmarshalVTUnsafe(encoded)
 	switch {
-	case err != nil:
+	case err != nil || reply.RecordVersion > purgeVersion:
 	case reply.Code != wire.Code_CODE_OK && reply.Code != wire.Code_CODE_ALREADY_EXISTS:
 		encoded, err = MakeError(reply.Code, erasedErrorMessage).MarshalVT()
 	case len(reply.Call.GetOutput())+len(reply.Write.GetCounters()) > 0:

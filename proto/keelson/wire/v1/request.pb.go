@@ -449,8 +449,10 @@ type Response struct {
 	ScanTable *v1.ScanTableResponse `protobuf:"bytes,13,opt,name=scan_table,json=scanTable,proto3" json:"scan_table,omitempty"`
 	// CODE_CLOCK_SKEW: the part of partition_time by which this partition's session clock is ahead of the cluster's time.
 	PartitionTimeLead int64 `protobuf:"varint,40,opt,name=partition_time_lead,json=partitionTimeLead,proto3" json:"partition_time_lead,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in the stored record of a request ID, from cluster version 4 on: the version of the entry that wrote it.
+	RecordVersion uint64 `protobuf:"varint,60,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -581,6 +583,13 @@ func (x *Response) GetPartitionTimeLead() int64 {
 	return 0
 }
 
+func (x *Response) GetRecordVersion() uint64 {
+	if x != nil {
+		return x.RecordVersion
+	}
+	return 0
+}
+
 // PrimaryHint is the latest primary that a replica knows. A higher number replaces a lower one.
 type PrimaryHint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -669,7 +678,7 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"Invocation\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x122\n" +
-	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\xca\x04\n" +
+	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\xf1\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x15.keelson.wire.v1.CodeR\x04code\x12\x18\n" +
@@ -686,7 +695,8 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x04body\x18\f \x01(\fR\x04body\x12<\n" +
 	"\n" +
 	"scan_table\x18\r \x01(\v2\x1d.keelson.v1.ScanTableResponseR\tscanTable\x12.\n" +
-	"\x13partition_time_lead\x18( \x01(\x03R\x11partitionTimeLead\">\n" +
+	"\x13partition_time_lead\x18( \x01(\x03R\x11partitionTimeLead\x12%\n" +
+	"\x0erecord_version\x18< \x01(\x04R\rrecordVersion\">\n" +
 	"\vPrimaryHint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId*\xe5\x02\n" +

@@ -420,6 +420,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordVersion))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.PartitionTimeLead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionTimeLead))
 		i--
@@ -879,6 +886,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.PartitionTimeLead != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionTimeLead))
+	}
+	if m.RecordVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2230,6 +2240,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartitionTimeLead |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordVersion", wireType)
+			}
+			m.RecordVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3663,6 +3692,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartitionTimeLead |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordVersion", wireType)
+			}
+			m.RecordVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
