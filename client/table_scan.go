@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/quota"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -38,12 +39,16 @@ func (c *Client) ScanTablePage(ctx context.Context, request *keelsonv1.ScanTable
 
 // ScanTable iterates over one of segmentCount disjoint segments of the table; (0, 1) is the whole table. The items of a
 // partition key are adjacent and in sort key order. Each page is its own snapshot, so an item that exists throughout appears
-// exactly once. An error is the last element.
+// exactly once. It waits for the table's quota. An error is the last element.
 func (c *Client) ScanTable(ctx context.Context, segment, segmentCount uint32) iter.Seq2[TableItem, error] {
 	return func(yield func(TableItem, error) bool) {
 		request := &keelsonv1.ScanTableRequest{Segment: segment, SegmentCount: segmentCount, Limit: kv.MaxScanItems}
 		for {
-			page, err := c.ScanTablePage(ctx, request)
+			var page *keelsonv1.ScanTableResponse
+			err := quota.RetryWhileExceeded(ctx, ErrResourceExhausted, func(ctx context.Context) (err error) {
+				page, err = c.ScanTablePage(ctx, request)
+				return err
+			})
 			if err != nil {
 				yield(TableItem{}, err)
 				return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/cluster/quota"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -163,6 +164,9 @@ func (o *operation) waitForRetry(target *peer) {
 // waitForBudget waits until a retry after an overload is allowed. It returns false if the operation should fail.
 func (o *operation) waitForBudget() bool {
 	o.leaveSearch()
+	if quota.IsRetriedByCaller(o.ctx, o.response.Message) && !o.retry.IsUncertain() {
+		return false
+	}
 	defer o.cluster.throttledCount.Add(-1)
 	if o.cluster.throttledCount.Add(1) > maxWaitingCount {
 		return false

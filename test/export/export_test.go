@@ -200,6 +200,8 @@ func TestInvalidLineIsNamedAndLosesNothing(t *testing.T) {
 		{`{"partition_key":"k","value":5}`, "line 3: "},
 		{`{"partition_key":"k","value":"caf` + "\xe9" + `"}`, "invalid UTF-8"},
 		{`{"partition_key":"k","value":"v","expire_time":"tomorrow"}`, "line 3: "},
+		{`{"partition_key":"k","value":"v","expire_time":"0001-01-01T00:00:00Z"}`, "line 3: expire_time is"},
+		{`{"partition_key":"k","value":"v","expire_time":"9999-12-31T23:00:00-02:00"}`, "line 3: expire_time is"},
 		{`{"sort_key":"a","value":"v"}`, "line 3: partition_key is empty"},
 		{makeLine("b", strings.Repeat("v", 1<<20+1)), "line 3: value is 1048577 bytes"},
 		{strings.Repeat("x", 9<<20), "line 3 is longer than the limit"},

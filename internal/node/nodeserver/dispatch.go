@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/quota"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -32,7 +33,7 @@ const (
 	shedByQueue  = "too many requests are queued"
 	shedByMemory = "too many requests are in progress for the node's memory"
 	shedByShare  = "the table's large operations exceed its share of the node"
-	shedByQuota  = "the table exceeds its quota"
+	shedByQuota  = quota.ShedReason
 )
 
 // dispatcher is the part of an eventLoop that divides the node among tables. The loop's mutex guards what is not atomic.

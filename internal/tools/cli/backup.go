@@ -166,7 +166,7 @@ func newBackupRestoreCommand(connection *connectionFlags) *cobra.Command {
 		}
 		_, err = s.waitForTable(response.Table, "Partitions that serve", (*keelsonv1.TableInfo).GetPartitionsUpdating)
 		if err != nil {
-			return err
+			return markPartlyApplied(err)
 		}
 		return s.printResult(response,
 			"Restored table %q as of %s, from backup %s of table %q. "+

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -31,13 +32,13 @@ An item that exists throughout the export appears exactly once. The export is no
 		exportItems := func(output io.Writer) (int, error) {
 			display := newProgress(command)
 			defer display.finishDisplay()
-			return itemfile.Export(command.Context(), s.client, output, *parallelism, func(itemCount int) {
+			return s.exportTable(output, *parallelism, func(itemCount int) {
 				display.showCount("Exported items", itemCount)
 			})
 		}
 		path := getArgument(arguments, 0)
 		if isStandardOutput := path == "" || path == "-"; isStandardOutput && isTerminal(s.writer) {
-			_, err := itemfile.Export(command.Context(), s.client, jsonEscaper{s.writer}, *parallelism, func(int) {})
+			_, err := s.exportTable(jsonEscaper{s.writer}, *parallelism, func(int) {})
 			return err
 		} else if isStandardOutput {
 			_, err := exportItems(s.writer)
@@ -61,6 +62,27 @@ An item that exists throughout the export appears exactly once. The export is no
 		return s.printCount("item_count", itemCount, "Exported %d items")
 	})
 	return command
+}
+
+func (s *commandSession) exportTable(output io.Writer, segmentCount uint32, reportProgress func(itemCount int)) (int, error) {
+	layout, err := s.client.GetLayout(s.command.Context())
+	if err != nil {
+		return 0, err
+	}
+	itemCount, err := itemfile.Export(s.command.Context(), s.client, output, segmentCount, reportProgress)
+	if err == nil {
+		err = s.requireSameTable(layout.TableID)
+	}
+	return itemCount, err
+}
+
+// requireSameTable fails if the requests of this session may have reached another table than that with expectedID.
+func (s *commandSession) requireSameTable(expectedID uint64) error {
+	layout, err := s.client.GetLayout(s.command.Context())
+	if err == nil && layout.TableID != expectedID {
+		return fmt.Errorf("table %q was dropped and created again while the command ran", s.table)
+	}
+	return err
 }
 
 // requireReplaceable refuses a path such as /dev/null or a pipe, which a rename would destroy.

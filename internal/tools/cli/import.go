@@ -81,6 +81,12 @@ func (s *commandSession) importItems(input io.Reader, checkpoint *importCheckpoi
 		return checkpoint.savePosition(position)
 	})
 	display.finishDisplay()
+	if err == nil {
+		if err := s.requireSameTable(checkpoint.TableID); err != nil {
+			return markPartlyApplied(err)
+		}
+	}
+	err = markPartlyApplied(err)
 	switch {
 	case errors.Is(err, itemfile.ErrInputChanged):
 		return fmt.Errorf("%w; delete %s to import all lines again", err, checkpoint.path)

@@ -90,6 +90,14 @@ func getExitCode(err error) int {
 	}
 }
 
+// markPartlyApplied takes the error of a command whose other requests may have been applied. exitUnavailable denies that.
+func markPartlyApplied(err error) error {
+	if err == nil || getExitCode(err) != exitUnavailable {
+		return err
+	}
+	return &client.Error{Code: client.ErrUnavailable, Message: err.Error(), OutcomeUnknown: true}
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "keelson",

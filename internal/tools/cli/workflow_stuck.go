@@ -63,7 +63,7 @@ func (s *commandSession) retryStuckWorkflows(workflowType string) error {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return fmt.Errorf("resumed %d of %d workflows: %w", resumedCount.Load(), len(retriable.Workflows), err)
+		return markPartlyApplied(fmt.Errorf("resumed %d of %d workflows: %w", resumedCount.Load(), len(retriable.Workflows), err))
 	}
 	return s.printResult(retriable, "Resumed %d workflows", resumedCount.Load())
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/cluster/quota"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 )
 
@@ -138,7 +139,10 @@ func (i *importer) startWrite(ctx context.Context, write *pendingWrite) error {
 		if previousDone != nil {
 			<-previousDone
 		}
-		_, write.err = i.store.Write(ctx, write.Write)
+		write.err = quota.RetryWhileExceeded(ctx, client.ErrResourceExhausted, func(ctx context.Context) error {
+			_, err := i.store.Write(ctx, write.Write)
+			return err
+		})
 	}()
 	return nil
 }

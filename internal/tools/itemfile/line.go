@@ -22,12 +22,15 @@ type itemLine struct {
 	SortKey      string  `json:"sort_key"`
 	Value        *string `json:"value,omitzero"`
 	// ValueBase64 holds a value that is not UTF-8.
-	ValueBase64 []byte    `json:"value_base64,omitzero"`
-	ExpireTime  time.Time `json:"expire_time,omitzero"`
+	ValueBase64 []byte     `json:"value_base64,omitzero"`
+	ExpireTime  *time.Time `json:"expire_time,omitzero"`
 }
 
 func makeLine(item client.TableItem) *itemLine {
-	line := &itemLine{PartitionKey: item.PartitionKey, SortKey: item.SortKey, ExpireTime: item.ExpireTime.UTC()}
+	line := &itemLine{PartitionKey: item.PartitionKey, SortKey: item.SortKey}
+	if !item.ExpireTime.IsZero() {
+		line.ExpireTime = new(item.ExpireTime.UTC())
+	}
 	if utf8.Valid(item.Value) {
 		line.Value = new(string(item.Value))
 	} else {
@@ -50,10 +53,14 @@ func parseLine(text []byte) (partitionKey string, _ client.Mutation, _ error) {
 	if line.Value != nil {
 		value = []byte(*line.Value)
 	}
-	if !line.ExpireTime.IsZero() && line.ExpireTime.Unix() <= 0 {
-		return "", client.Mutation{}, fmt.Errorf("expire_time is %v; it must be after 1970-01-01", line.ExpireTime)
+	var expireTime time.Time
+	if line.ExpireTime != nil {
+		if expireTime = line.ExpireTime.UTC(); expireTime.Unix() <= 0 || expireTime.Year() >= 10000 {
+			return "", client.Mutation{}, fmt.Errorf(
+				"expire_time is %v; it must be after 1970-01-01 and before the year 10000", expireTime)
+		}
 	}
-	put := client.PutWithExpireTime(line.SortKey, value, line.ExpireTime)
+	put := client.PutWithExpireTime(line.SortKey, value, expireTime)
 	return line.PartitionKey, put, errors.Join(kv.ValidatePartitionKey("partition_key", line.PartitionKey),
 		kv.ValidateKey("sort_key", line.SortKey), kv.ValidateValue("value", value))
 }

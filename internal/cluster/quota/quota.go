@@ -1,0 +1,38 @@
+// Package quota lets bulk transfers proceed at the rate of a table's quota, however long one request has to wait for it.
+package quota
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+)
+
+// ShedReason is in the message of each request that a node sheds for the quota. Clients of all releases rely on it.
+const ShedReason = "the table exceeds its quota"
+
+// minRetryDelay is half of the time for which a node queues requests, so that the quota stays in use.
+const minRetryDelay = 500 * time.Millisecond
+
+type contextKey struct{}
+
+// RetryWhileExceeded repeats operation while it fails with shedErr because of the quota. It must fail otherwise once ctx
+// has ended.
+func RetryWhileExceeded(ctx context.Context, shedErr error, operation func(context.Context) error) error {
+	ctx = context.WithValue(ctx, contextKey{}, true)
+	for {
+		if err := operation(ctx); !errors.Is(err, shedErr) || !strings.Contains(err.Error(), ShedReason) {
+			return err
+		}
+		wait.Sleep(ctx, minRetryDelay+rand.N(minRetryDelay))
+	}
+}
+
+// IsRetriedByCaller reports whether an operation with ctx, which a node has shed with message, runs in RetryWhileExceeded.
+// It must then fail at once: an own retry just before its deadline could end with an unknown outcome.
+func IsRetriedByCaller(ctx context.Context, message string) bool {
+	return ctx.Value(contextKey{}) != nil && strings.Contains(message, ShedReason)
+}
