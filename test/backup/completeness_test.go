@@ -117,6 +117,7 @@ func TestRestoreRefillsRolledBackPartition(t *testing.T) {
 	c.requireSuccess("backup", "restore", url, "--replicas", "1", "--wait=false")
 	c.WaitUntilHealthy()
 	c.waitForJob("default", "retries a read", func(job *keelsonv1.BackupJob) bool { return job.Error != "" })
+	c.requireFailure("is being restored", "partition", "discard-lost", "0", "--yes")
 	index := 1
 	for c.FindPrimary(index) == c.FindPrimary(0) {
 		index++

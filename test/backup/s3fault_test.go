@@ -95,3 +95,18 @@ func TestListOmitsBackupThatExpiresMeanwhile(t *testing.T) {
 		t.Fatalf("the list is %q, expected only backup %s", output, keptID)
 	}
 }
+
+func TestVerificationOfBackupThatExpiresReportsNoDamage(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	backupID := c.createBackup(url).BackupID
+	server.setHook(func(_, key string) s3Error {
+		if strings.Contains(key, "/3/") {
+			server.deleteObject("repository/backups/" + backupID)
+			server.deleteObject(key)
+		}
+		return s3Error{}
+	})
+	c.requireFailure("has no backup "+backupID, "backup", "verify", url)
+}

@@ -123,6 +123,11 @@ func (l *Leader) handleDiscardLostRanges(call *adminCall, request *keelsonv1.Dis
 	if p == nil {
 		return
 	}
+	if p.table.info.Settings.GetRestoring() {
+		// The restore would succeed without the discarded rows.
+		call.refuseDuringRestore(p)
+		return
+	}
 	call.inspectReplicas(p, func() {
 		lost, undecided := l.findLostRanges(p, call.answers)
 		response := &keelsonv1.DiscardLostRangesResponse{Ranges: formatRanges(lost)}

@@ -24,9 +24,8 @@ func (l *Leader) handleForceRecover(call *adminCall, request *keelsonv1.ForceRec
 	case l.isRebuildStarting():
 		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
 	case p.table.info.Settings.GetRestoring():
-		// The restore would not notice that a finished partition has lost rows.
-		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-			"table %q is being restored; run `keelson table drop --force`, and restore it again", p.table.info.Name)
+		// The restore would not notice a loss of rows after its last pass.
+		call.refuseDuringRestore(p)
 	case request.Source == "" || l.findNode(request.Source) != nil:
 		call.inspectReplicas(p, func() { l.recoverFromSurvivors(call, p, request) })
 	default:

@@ -25,3 +25,8 @@ func (c *adminCall) finishRestore(restored *wire.Table) {
 	}
 	c.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
 }
+
+func (c *adminCall) refuseDuringRestore(p *partitionState) {
+	c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+		"table %q is being restored; run `keelson table drop --force`, and restore it again", p.table.info.Name)
+}

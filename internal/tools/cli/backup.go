@@ -100,7 +100,9 @@ func (s *commandSession) waitForBackupJob(table string, job *keelsonv1.BackupJob
 	err := s.waitUntil(func() (waitState, error) {
 		state := waitState{totalCount: 100}
 		status, err := invokeMethod(s, s.admin.GetBackupStatus, &keelsonv1.GetBackupStatusRequest{Table: table})
-		index := slices.IndexFunc(status.GetJobs(), func(listed *keelsonv1.BackupJob) bool { return listed.Number == job.Number })
+		index := slices.IndexFunc(status.GetJobs(), func(listed *keelsonv1.BackupJob) bool {
+			return listed.Number == job.Number && listed.Url == job.Url // A forced recovery can reuse a number.
+		})
 		switch {
 		case err != nil && getExitCode(err) == exitUnavailable:
 			state.blockers = []string{err.Error()}

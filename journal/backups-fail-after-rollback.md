@@ -1,0 +1,40 @@
+# Backups failed after a rollback, and a restore could lose its backup before the pin
+
+## Symptom
+
+The promise check found that no backup succeeded after a rollback, and `ff3eb9c` let its operator add `--full` after every
+kind. [A review](backup-review.md) had noted that a backup which expires before its pin fails a restore for good.
+
+## Cause
+
+A backup that the control record lacks was always taken for that of a copy of the cluster. The pin was named by the new
+table's ID, so it came after the table was bound to the backup.
+
+## Fix
+
+If a fork of partition 0 has lost the entry of that backup's cut, the backup is the table's own, and the job continues. That
+covers forced recoveries, `cluster recover` and failovers to a rolled-back replica.
+
+The pin is named by the version epoch, and precedes the table. A restore reads the summary after its pin, and selects again
+if that is gone. Retention lists the pins after it has deleted summaries, and writes back those that have one.
+
+## Cost and limits
+
+**A rollback of all disks still needs `--full`, and of two copies the first writer continues.** No fix is possible while only
+one copy may continue at a URL. A cluster that is started from snapshots has the same bytes, and sees the same repository,
+whether its original is gone or merely between two backups. Whatever lets the first case continue lets a test clone supersede
+the backups of production. The promise check now allows `--full` only in its three scenarios that put all disks back.
+
+A clone that has had a fork since the snapshot can take the URL over; the original's jobs then fail, and its schedule warns.
+A coordinator that crashes between deleting a summary and writing it back still costs that restore its backup.
+
+## Tests
+
+`TestBackupsContinueAfterForcedRecovery`, `TestRestoreSelectsAgainIfBackupExpiresBeforeItsPin` and
+`TestPinDuringDeletionOfSummaryKeepsBackup` fail on `2d6563a`. `LifecycleWithRecoveries` passed its nine scenarios once, with
+two takeovers.
+
+## Rejected options and wrong guesses
+
+- A wait for the other copy to write proves nothing, since it may have no schedule.
+- With a chain for each copy, a restore would have to guess which is the newest.
