@@ -1,11 +1,13 @@
 package liveness
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -131,4 +133,20 @@ func TestFlappingDiesDown(t *testing.T) {
 	if deaths := rig.deathTimes[subjectID]; len(deaths) > 5 || !rig.IsAlive(subjectID) {
 		t.Fatalf("60 pauses caused deaths at %v, and the node is alive: %v", deaths, rig.IsAlive(subjectID))
 	}
+}
+
+// journal/repeated-pauses-slow-failover.md has the conflict with TestFlappingDiesDown.
+func TestVerdictAfterRepeatedPausesTakesUnderOneSecond(t *testing.T) {
+	rig := newDetectorRig()
+	var violation error
+	for index := range 7 {
+		rig.silent[subjectID] = true
+		rig.suspectSubject()
+		if rig.runFor(time.Second); rig.IsAlive(subjectID) {
+			violation = fmt.Errorf("pause %d has no verdict after 1 s", index+1)
+		}
+		rig.silent[subjectID] = false
+		rig.runFor(3 * time.Second)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
