@@ -60,3 +60,25 @@ func TestIncompleteStoreWaitsForEveryPartition(t *testing.T) {
 	c.startNodes(down)
 	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
 }
+
+// The node is the only possible target of the repair, and the store leaves no space for it.
+func TestStoreThatBlocksRepairNeedsOnlyIntactMajority(t *testing.T) {
+	for _, isIncomplete := range []bool{false, true} {
+		c := startCluster(t, 3, 3, 2, Options{})
+		holder, other := c.nodes[0], c.nodes[1]
+		c.quarantineStore(holder)
+		if isIncomplete {
+			holder.quarantinedStores[0].Incomplete = true
+			holder.quarantinedStores[0].Replicas = nil
+		}
+		holder.heartbeat.DiskFull = true
+		c.killNodes(other)
+		c.startNodes(holder)
+		for range 60 {
+			c.runFor(500 * time.Millisecond)
+			testutil.RequireValue(t, "the obsolete store count without a majority", len(holder.response.ObsoleteStores), 0)
+		}
+		c.startNodes(other)
+		c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
+	}
+}

@@ -183,9 +183,11 @@ func (l *Leader) trimFormerStores(n *node) {
 
 // isMember reports whether any partition's record names a store of n.
 func (n *node) isMember(store id.Store) bool {
-	return slices.ContainsFunc(n.partitions, func(p *partitionState) bool {
-		return slices.ContainsFunc(p.listMembers(), func(m replicaMember) bool { return m.node == n.ID && m.store == store })
-	})
+	return slices.ContainsFunc(n.partitions, func(p *partitionState) bool { return p.hasMember(n.ID, store) })
+}
+
+func (p *partitionState) hasMember(nodeID id.Node, store id.Store) bool {
+	return slices.ContainsFunc(p.listMembers(), func(m replicaMember) bool { return m.node == nodeID && m.store == store })
 }
 
 // listStores returns the current store of n, and its former ones that a partition's record still names.
