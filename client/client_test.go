@@ -302,7 +302,8 @@ func TestRequestIDThatWasNotLookedUpHasUnknownOutcome(t *testing.T) {
 		for _, requestID := range []string{"", "r1"} {
 			_, writeError := c.Write(t.Context(), client.Write{PartitionKey: "k", RequestID: requestID})
 			_, cancelError := c.CancelWorkflow(t.Context(), &keelsonv1.CancelRequest{Id: "k", RequestId: requestID})
-			for _, err := range []error{writeError, cancelError} {
+			_, doError := c.Do(t.Context(), &wire.Request{Write: &keelsonv1.WriteRequest{PartitionKey: "k", RequestId: requestID}})
+			for _, err := range []error{writeError, cancelError, doError} {
 				if err == nil || client.IsOutcomeUnknown(err) != (requestID != "") {
 					t.Errorf("the error after %v with the request ID %q is %v", code, requestID, err)
 				}

@@ -19,7 +19,7 @@ import (
 func (c *Client) Do(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	var target destination
 	if table, key, found := request.GetRoutingKey(); found {
-		target = destination{table: routing.ResolveTableName(table), key: key}
+		target = destination{table: routing.ResolveTableName(table), key: key, hasRequestID: request.GetCallerRequestID() != ""}
 	} else if request.Admin == nil {
 		return nil, &Error{Code: ErrInvalidArgument, Message: "request has no get, scan, write, call, send or admin body"}
 	}

@@ -27,7 +27,7 @@ type destination struct {
 	byIndex bool
 	// position replaces key in a table scan.
 	position *keys.TablePosition
-	// hasRequestID is true if the caller may be repeating an earlier operation. Do leaves that judgement to the gateway.
+	// hasRequestID is true if the caller may be repeating an earlier operation.
 	hasRequestID bool
 }
 

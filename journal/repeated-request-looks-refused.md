@@ -9,6 +9,8 @@ request ID, and a loop that repeats while the outcome is unknown ends with the w
 **Fix.** With a request ID, an operation that an outage, an overload, its deadline or a cancellation ends without the
 primary's result has an unknown outcome. The HTTP port's `attempt-not-applied` already said so.
 
+The first version exempted `Client.Do` as the gateway's method. The original script still failed, because the CLI uses it too.
+
 Marking every refusal would be stricter, but such a loop would then never end for a missing table or a missing grant.
 
 **Cost.** The first use of an ID also gets exit code 6 instead of 5 in an outage.

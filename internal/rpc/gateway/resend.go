@@ -52,11 +52,16 @@ func reportOutcome(ctx context.Context, request any, err error) {
 	header := getCallState(ctx).writer.Header()
 	if err == nil {
 		header.Del(outcomeHeader)
-	} else if failure, isClientError := errors.AsType[*client.Error](err); !isClientError || failure.OutcomeUnknown {
+	} else if failure, isClientError := errors.AsType[*client.Error](err); !isClientError || mayBeApplied(failure) {
 		header.Set(outcomeHeader, outcomeUnknown)
 	} else if routed, isRouted := request.(*wire.Request); isRouted && coversEveryDelivery(routed, failure.Code) {
 		header.Set(outcomeHeader, outcomeNotApplied)
 	}
+}
+
+// mayBeApplied reports whether this delivery may have been applied. After an overload, only an earlier one may.
+func mayBeApplied(failure *client.Error) bool {
+	return failure.OutcomeUnknown && failure.Code != client.ErrResourceExhausted
 }
 
 // coversEveryDelivery reports whether a failure with code shows that no other delivery of request was applied either.
