@@ -50,6 +50,10 @@ func TestLossyTypesAreRefused(t *testing.T) {
 		"[][].total is unexported":                 For[map[string][]*withPrivate](),
 		"inherits the marshal method":              For[stamped](),
 		"marshal method of the embedded time.Time": For[struct{ stamped }](),
+		"embedded time.Time, which omits": For[struct {
+			time.Time `json:"-"`
+			Cents     int
+		}](),
 		"inherits the unmarshal method": For[struct {
 			migrating
 			Balance int

@@ -54,11 +54,12 @@ func findPartialMethod(current reflect.Type, interfaces []reflect.Type, listMeth
 		return nil
 	}
 	fields := listEncodedFields(current)
-	for _, field := range fields {
+	// A field that JSON omits still has its methods promoted.
+	for field := range current.Fields() {
 		embedded := removePointer(field.Type)
 		switch {
 		case !field.Anonymous || !implementsAny(embedded, interfaces):
-		case len(fields) > 1:
+		case slices.ContainsFunc(fields, func(other reflect.StructField) bool { return other.Name != field.Name }):
 			return embedded
 		default:
 			return findPartialMethod(embedded, interfaces, listMethods, append(embedders, current))

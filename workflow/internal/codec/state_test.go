@@ -2,6 +2,7 @@ package codec
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"regexp"
 	"slices"
@@ -175,5 +176,25 @@ func TestStateWithMalformedRawMessageDecodes(t *testing.T) {
 		if err := For[webhook]().DecodeKnownFields([]byte(stored), &queried); err != nil || string(queried.Body) != body {
 			t.Errorf("a query read %s (error: %v), expected %s", queried.Body, err, body)
 		}
+	}
+}
+
+// generated gives a missing ID a random value.
+type generated struct {
+	ID    string `json:"id"`
+	Count int    `json:"n"`
+}
+
+func (g *generated) UnmarshalJSON(data []byte) error {
+	type plain generated
+	g.ID = rand.Text()
+	return json.Unmarshal(data, (*plain)(g))
+}
+
+func TestGeneratedDefaultLosesNoUnknownField(t *testing.T) {
+	expectState(t, `{"n":1,"x":9}`, func(state *generated) { state.ID = "a" }, `{"id":"a","n":1,"x":9}`)
+	_, err := runStep(`{"Inner":{"n":1,"x":9}}`, func(state *struct{ Inner generated }) { state.Inner.Count++ })
+	if err == nil || !strings.Contains(err.Error(), "/Inner/x") {
+		t.Errorf("the error is %v, expected one that names the nested field", err)
 	}
 }

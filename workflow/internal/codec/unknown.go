@@ -63,7 +63,9 @@ func newLossError(path string) error {
 // works where an UnmarshalJSON method hides unknown fields from the strict decoding.
 func (s StoredState) isFieldRead(field member) bool {
 	probe := strconv.AppendBool(nil, field.value.Kind() != 't')
-	return !s.codec.decodesTo(slices.Concat(s.stored[:field.offset], probe, s.stored[field.offset+len(field.value):]), s.baseline)
+	result, err := s.codec.normalizeEncoding(slices.Concat(s.stored[:field.offset], probe, s.stored[field.offset+len(field.value):]))
+	// Another result is no evidence if the decoder generates values, such as IDs or times.
+	return err != nil || !slices.Equal(result, s.baseline) && s.codec.decodesTo(s.stored, s.baseline)
 }
 
 // fieldProber applies isFieldRead to the stored fields that the baseline lacks.
