@@ -13,6 +13,9 @@ The first version exempted `Client.Do` as the gateway's method. The original scr
 
 Marking every refusal would be stricter, but such a loop would then never end for a missing table or a missing grant.
 
+The promise check then rejected `resource_exhausted` with an unknown outcome. It records each attempt by itself, so it
+now records a shed attempt with a request ID as not applied, as it did before.
+
 **Cost.** The first use of an ID also gets exit code 6 instead of 5 in an outage.
 
 **Test.** `TestRequestIDThatWasNotLookedUpHasUnknownOutcome`.

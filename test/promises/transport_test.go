@@ -27,7 +27,9 @@ func newNativeTransport(name string, native *client.Client) transport {
 		response, err := executeNative(ctx, native.SelectTable(body.Table), method, body)
 		if err != nil {
 			code := cmp.Or(string(client.GetCode(err)), "unclassified")
-			return result{Code: code, Message: err.Error(), IsUnknown: client.IsOutcomeUnknown(err)}
+			// For a shed request ID, only earlier attempts are unknown. This one is checked as not applied.
+			isShedWithID := code == codeExhausted && body.RequestID != ""
+			return result{Code: code, Message: err.Error(), IsUnknown: client.IsOutcomeUnknown(err) && !isShedWithID}
 		}
 		return response
 	}}
