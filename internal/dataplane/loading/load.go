@@ -104,6 +104,9 @@ func (l *load) Read() {
 	}
 }
 
+// IsLarge implements partition.SteppedLoad.
+func (l *load) IsLarge() bool { return l.allowance > smallLoadBytes }
+
 // Advance implements partition.SteppedLoad.
 func (l *load) Advance(pending *[]partition.DiskRead) partition.Step {
 	for l.hasUnreadPart() {

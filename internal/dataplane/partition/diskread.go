@@ -42,4 +42,6 @@ type SteppedRead interface {
 // after any step, whether or not its reads have been performed.
 type SteppedLoad interface {
 	Advance(pending *[]DiskRead) Step
+	// IsLarge reports whether the load may allocate more than the allowance of a first round.
+	IsLarge() bool
 }

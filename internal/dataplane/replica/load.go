@@ -48,6 +48,9 @@ func (l *serviceLoad) Advance(pending *[]partition.DiskRead) partition.Step {
 	return l.Load.(partition.SteppedLoad).Advance(pending)
 }
 
+// IsLarge implements partition.SteppedLoad.
+func (l *serviceLoad) IsLarge() bool { return l.Load.(partition.SteppedLoad).IsLarge() }
+
 func (l *serviceLoad) Finish() {
 	l.host.serviceLoadCount--
 	l.host.serviceLoadDelay = l.host.now - l.start

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/node/tuning"
 )
 
 const (
@@ -43,7 +44,10 @@ func (n *node) startLoads(loads []shardLoad) {
 	for _, load := range loads {
 		switch load.GetClass() {
 		case partition.LoadForeground:
-			if !n.diskReader.startLoad(load) {
+			stepped, isStepped := load.Load.(partition.SteppedLoad)
+			if isStepped && stepped.IsLarge() && tuning.IsCollectionOverdue() {
+				n.largeLoads.addLoad(load)
+			} else if !n.diskReader.startLoad(load) {
 				n.foregroundLoads.addLoad(load)
 			}
 		case partition.LoadBackground:
@@ -88,6 +92,9 @@ func (p *loadPool) takeLoad() (load shardLoad, found bool) {
 func (p *loadPool) runWorker(ctx context.Context) {
 	for {
 		for load, found := p.takeLoad(); found; load, found = p.takeLoad() {
+			if p != &load.runner.node.foregroundLoads {
+				tuning.WaitForCollection()
+			}
 			load.Read()
 			load.finishInShard()
 		}

@@ -49,6 +49,8 @@ type Config struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Poller, if set, lets an event loop read the connections.
 	Poller *Poller
+	// WaitForMemory, if set, runs before a large frame of a client or a worker is read. It may block.
+	WaitForMemory func()
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Metrics may be nil.

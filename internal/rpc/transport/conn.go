@@ -32,7 +32,8 @@ type Conn struct {
 	// inputPolicy and outputPolicy restrict the frames of the remote and the local end.
 	inputPolicy, outputPolicy framePolicy
 	// inputBudget is shared by all partial frames of a role. nil means unlimited.
-	inputBudget *semaphore.Weighted
+	inputBudget   *semaphore.Weighted
+	waitForMemory func()
 	// idleTimeout is 0 for a connection that may stay idle.
 	idleTimeout time.Duration
 

@@ -171,6 +171,9 @@ func (r *reader) readLargeFrame() error {
 		}
 		defer budget.Release(int64(length))
 	}
+	if r.conn.waitForMemory != nil {
+		r.conn.waitForMemory()
+	}
 	frame := acquireBuffer(length)
 	defer frame.releaseToPool()
 	data := frame.data[:length]

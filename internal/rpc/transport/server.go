@@ -203,7 +203,7 @@ func (s *server) admitConnection(sock *socket, local, remote *wire.Hello, tlsSta
 	conn.identity = identity
 	conn.inputBudget = s.peerInput
 	if !isPeer {
-		conn.inputBudget = s.clientInput
+		conn.inputBudget, conn.waitForMemory = s.clientInput, s.config.WaitForMemory
 		// A node limits its output to a worker itself, so clients that do not read cannot end a worker's connection.
 		if remote.Role != wire.Role_ROLE_WORKER {
 			conn.queue.budget = s.clientOutput
