@@ -13,14 +13,13 @@ import (
 	_ "gocloud.dev/blob/s3blob"
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	"github.com/dilworth-freight/keelson/test/harness"
 )
 
 // startSeaweedFS runs an S3-compatible server on loopback, with the credentials of TestMain.
 func startSeaweedFS(t *testing.T) objectStore {
 	binaryPath, err := exec.LookPath("weed")
-	if err != nil {
-		t.Skip("this test requires the executable weed of SeaweedFS")
-	}
+	harness.RequireFeature(t, "the executable weed of SeaweedFS", err)
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "s3.json")
 	testutil.RequireNoError(t, os.WriteFile(configPath, fmt.Appendf(nil,
