@@ -88,6 +88,7 @@ type replica struct {
 	// The loads that other replicas' requests have started.
 	isLoadingFetch bool
 	chunkLoadCount int
+	scrubLoads     scrubLoads
 	// estimatedBytes is the size of the data when it was last estimated.
 	estimatedBytes uint64
 
@@ -352,6 +353,7 @@ func (r *replica) applyEntry(entry *wire.Entry) {
 	if len(r.damage.ranges) > 0 {
 		r.applyToDamage(slices.Clone(batch))
 	}
+	r.applyToScrubCursor(batch)
 	r.progress.AppliedIndex++
 	r.host.config.Store.Apply(r.partition, batch, r.getSavedProgress())
 	if r.primary != nil {

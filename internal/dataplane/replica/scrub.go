@@ -84,7 +84,12 @@ func (r *replica) scrubRange(entry *wire.Entry) {
 	var digest uint64
 	computeDigest := func(rows *partition.Rows) { digest = hashRows(rows.Puts) }
 	query := &partition.Query{Range: keys.Range{Start: scrubRange.StartKey, End: r.keyRange.End}, ByteLimit: ScrubBytes}
+	r.scrubLoads.count++
 	r.loadSnapshot(query, computeDigest, func(rows *partition.Rows, isIntact bool) {
+		deletedRanges := r.scrubLoads.deletedRanges
+		if r.scrubLoads.count--; r.scrubLoads.count == 0 {
+			r.scrubLoads.deletedRanges = nil
+		}
 		if !r.canAnswerAs(replicaID) || r.promised != number {
 			return
 		}
@@ -93,10 +98,41 @@ func (r *replica) scrubRange(entry *wire.Entry) {
 		if bytes.Equal(rows.Covered.End, r.keyRange.End) {
 			r.progress.ScrubCursor = nil
 		}
+		for _, deleted := range deletedRanges {
+			r.rewindScrubCursor(deleted)
+		}
 		if isIntact {
 			r.reportDigest(index, rows.Covered, digest)
 		}
 	})
+}
+
+// scrubLoads describes the snapshots of scrubRange that are being read.
+type scrubLoads struct {
+	count int
+	// deletedRanges have been applied since the first of them.
+	deletedRanges keys.RangeSet
+}
+
+// applyToScrubCursor keeps a purged sort key out of the progress record.
+func (r *replica) applyToScrubCursor(batch partition.Batch) {
+	if len(r.progress.ScrubCursor) == 0 && r.scrubLoads.count == 0 {
+		return
+	}
+	for mutation := range batch.IterateMutations() {
+		if mutation.Operation != partition.OperationDeleteRange {
+			continue
+		}
+		if r.rewindScrubCursor(mutation.GetRange()); r.scrubLoads.count > 0 {
+			r.scrubLoads.deletedRanges = r.scrubLoads.deletedRanges.Add(mutation.GetRange())
+		}
+	}
+}
+
+func (r *replica) rewindScrubCursor(deleted keys.Range) {
+	if deleted.Contains(r.progress.ScrubCursor) {
+		r.progress.ScrubCursor = bytes.Clone(deleted.Start)
+	}
 }
 
 func hashRows(rows partition.Batch) uint64 {
