@@ -86,12 +86,17 @@ func (f fixture) checkSortKeys(partitionKey string, expected ...string) error {
 // a block intact.
 func (f fixture) listFilesWith(pattern string, texts ...string) (paths []string) {
 	for _, node := range f.ListNodes() {
-		for _, path := range node.ListDataFiles(pattern) {
-			// A file may be removed meanwhile.
-			content, _ := os.ReadFile(path)
-			if slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(content, []byte(text)) }) {
-				paths = append(paths, path)
-			}
+		paths = append(paths, listNodeFilesWith(node, pattern, texts...)...)
+	}
+	return paths
+}
+
+func listNodeFilesWith(node *harness.Process, pattern string, texts ...string) (paths []string) {
+	for _, path := range node.ListDataFiles(pattern) {
+		// A file may be removed meanwhile.
+		content, _ := os.ReadFile(path)
+		if slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(content, []byte(text)) }) {
+			paths = append(paths, path)
 		}
 	}
 	return paths
@@ -218,12 +223,7 @@ func TestPurgedBytesLeaveEveryFile(t *testing.T) {
 	f.writeItems("marker", client.Put("", []byte(marker)))
 	f.flushStores(marker)
 	f.waitForErasure("*", secrets...)
-	f.WaitUntil(cleanupTimeout, "no erasure is pending", func() error {
-		if isPending, err := down.ReadMetric("keelson_erasure_pending"); err != nil || isPending != 0 {
-			return errors.Join(err, errors.New("keelson_erasure_pending is not 0"))
-		}
-		return nil
-	})
+	f.waitUntilNoErasureIsPending(down)
 	f.Restart(f.ListNodes()...)
 	testutil.RequireNoError(t, errors.Join(f.checkSortKeys("customer"), f.checkSortKeys("other", "kept")))
 }

@@ -1,0 +1,65 @@
+package expiry_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/examples/freight"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+func (f fixture) waitUntilNoErasureIsPending(node *harness.Process) {
+	f.WaitUntil(cleanupTimeout, "no erasure is pending", func() error {
+		if isPending, err := node.ReadMetric("keelson_erasure_pending"); err != nil || isPending != 0 {
+			return errors.Join(err, errors.New("keelson_erasure_pending is not 0"))
+		}
+		return nil
+	})
+}
+
+func TestPurgedMessageLeavesFilesOfItsSender(t *testing.T) {
+	const partitionCount = 2
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{
+		Shape:     devcluster.Shape{ManagerCount: 1, NodeCount: 2, PartitionCount: partitionCount, ReplicaCount: 1, WorkerCount: 1},
+		NodeFlags: []string{"--erasure-delay", "1s"},
+	})
+	f := fixture{cluster, t, cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout))}
+	senderPartition, key := keys.FindPartitionIndex(freight.FeedID, partitionCount), "shipment"
+	for keys.FindPartitionIndex(key, partitionCount) == senderPartition {
+		key += "x"
+	}
+	sender, receiver := f.FindPrimary(int(senderPartition)), f.FindPrimary(int(1-senderPartition))
+	testutil.RequireValue(t, "whether one node has both partitions", sender == receiver, false)
+	f.waitUntilNoErasureIsPending(sender)
+
+	secret := rand.Text()
+	line := fmt.Appendf(nil, "{\"shipment_id\": %q, \"location\": %q}\n", key, secret)
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(f.Directory, freight.FeedFileName), line, 0o600))
+	f.WaitUntil(cleanupTimeout, "the message has run", func() error {
+		if page, err := f.store.Scan(t.Context(), key, client.ScanOptions{}); err != nil || len(page.Items) == 0 {
+			return errors.Join(err, errors.New("the shipment has no item"))
+		}
+		return nil
+	})
+	f.runCommand("purge", key, "--yes")
+	f.WaitUntil(cleanupTimeout, "the receiver has erased the message", func() error { return checkErasure(receiver, secret) })
+	f.waitUntilNoErasureIsPending(sender)
+	knownbug.ExpectFailure(t, checkErasure(sender, secret))
+}
+
+func checkErasure(node *harness.Process, secret string) error {
+	if paths := listNodeFilesWith(node, "*", secret); len(paths) > 0 {
+		return fmt.Errorf("the files %q hold the message", paths)
+	}
+	return nil
+}
