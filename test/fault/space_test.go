@@ -97,3 +97,28 @@ func TestDeletesSucceedAndFreeSpaceOnFullDisks(t *testing.T) {
 	data.deleteItems(t, store)
 	waitForSpace(cluster, map[string]int64{"*.run": 1 << 20})
 }
+
+// Another program takes the reserve when a flush and a merge need more than a ballast file.
+func TestDeletesFreeSpaceBesideItemsThatStay(t *testing.T) {
+	cluster := startCluster(t, harness.Options{Shape: singlePartition, DiskFaults: true})
+	store, data := cluster.NewClient(), dataset{"deleted", 24 << 20}
+	data.writeItems(t, store)
+	dataset{"kept", 6 << 20}.writeItems(t, store)
+	for _, node := range cluster.ListNodes() {
+		cluster.WaitUntil(harness.RecoveryTimeout, "the node holds a reserve for its data", func() error {
+			if sizeBytes := measureFiles(node.ListDataFiles("BALLAST-reserve")); sizeBytes < 20<<20 {
+				return fmt.Errorf("%s holds %d bytes", node, sizeBytes)
+			}
+			return nil
+		})
+		node.Disk.SetFull(true)
+	}
+	cluster.WaitUntil(harness.RecoveryTimeout, "a put is refused, and a delete succeeds", func() error {
+		if _, err := store.Put(newContext(t, refusalTimeout), "probe", "", nil); !errors.Is(err, client.ErrResourceExhausted) {
+			return errors.Join(errors.New("the put has another result"), err)
+		}
+		return store.Delete(newContext(t, refusalTimeout), "probe", "")
+	})
+	data.deleteItems(t, store)
+	waitForSpace(cluster, map[string]int64{"*.run": 10 << 20})
+}

@@ -26,7 +26,8 @@ type spaceState struct {
 	// up the reserve between two periodic checks.
 	nextCheckPosition      atomic.Uint64
 	isFull, acceptsDeletes atomic.Bool
-	usedBytes              atomic.Uint64
+	// usedBytes is storeBytes plus the size of the WAL at that measurement.
+	usedBytes, storeBytes atomic.Uint64
 	// busyPosition is the end of the WAL at the last maintenance that found the node busy, quietCount ago. Both belong to
 	// QueueCleanup.
 	busyPosition id.Position
@@ -80,7 +81,11 @@ func (n *Node) IsDiskFull() bool { return n.space.isFull.Load() }
 func (n *Node) checkSpace() error {
 	n.space.mutex.Lock()
 	defer n.space.mutex.Unlock()
-	space, err := n.directory.CheckSpace()
+	usedBytes := n.space.storeBytes.Load()
+	if n.log != nil {
+		usedBytes += n.GetLogBytes()
+	}
+	space, err := n.directory.CheckSpace(usedBytes)
 	if err != nil {
 		return err
 	}

@@ -102,8 +102,8 @@ type Directory interface {
 	QuarantineStore() error
 	ListQuarantinedStores() ([]id.Store, error)
 	DeleteQuarantinedStore(store id.Store) error
-	// CheckSpace measures the free space. Calls do not overlap.
-	CheckSpace() (datadir.Space, error)
+	// CheckSpace measures the free space, and holds a reserve for usedBytes of data. Calls do not overlap.
+	CheckSpace(usedBytes uint64) (datadir.Space, error)
 	// OpenDatabase opens the applied data of the current store.
 	OpenDatabase() (Database, error)
 	// OpenLog opens the WAL of the current store and passes each record to visit.

@@ -32,7 +32,8 @@ func (n *Node) startMaintenance() {
 func (n *Node) measureStore() error {
 	n.driver.ScheduleTask(QueueMaintenance, maintenanceInterval, n.measureStore)
 	n.copyPacer.learnBaseline()
-	n.space.usedBytes.Store(n.database.RebalanceMemory() + n.GetLogBytes())
+	n.space.storeBytes.Store(n.database.RebalanceMemory())
+	n.space.usedBytes.Store(n.space.storeBytes.Load() + n.GetLogBytes())
 	n.requestCheckpointReview()
 	return nil
 }

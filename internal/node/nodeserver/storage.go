@@ -27,7 +27,7 @@ type nodeDirectory struct {
 // newNodeDirectory limits the WAL's retention to a quarter of the disk.
 func (n *node) newNodeDirectory() (*nodeDirectory, error) {
 	monitor := n.directory.NewSpaceMonitor()
-	space, err := monitor.Check()
+	space, err := monitor.Check(0)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +37,9 @@ func (n *node) newNodeDirectory() (*nodeDirectory, error) {
 	}, nil
 }
 
-func (d *nodeDirectory) CheckSpace() (datadir.Space, error) { return d.space.Check() }
+func (d *nodeDirectory) CheckSpace(usedBytes uint64) (datadir.Space, error) {
+	return d.space.Check(usedBytes)
+}
 
 func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	n := d.node

@@ -141,7 +141,7 @@ func (e *Engine) closePebble() (isClosed bool, err error) {
 	e.pebble.Store(nil)
 	e.closeMutex.Unlock()
 	e.schedule.needsRemoval = true
-	return true, pebble.Close()
+	return true, classifyDiskFull(pebble.Close()) // Close writes the end of an unused log.
 }
 
 // removePebble deletes Pebble's files. The rename keeps the next process from taking a part of them for a damaged store.

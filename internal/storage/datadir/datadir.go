@@ -244,7 +244,7 @@ func (d *Directory) saveIdentity(identity Identity) error {
 		if err != nil {
 			return err
 		}
-		if err := WriteFileAtomically(filepath.Join(d.path, fileName), append(data, '\n')); err != nil {
+		if err := replaceSmallFile(filepath.Join(d.path, fileName), append(data, '\n')); err != nil {
 			return err
 		}
 	}

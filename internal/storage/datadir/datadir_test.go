@@ -171,12 +171,32 @@ func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
 			monitor = &SpaceMonitor{fs: fs, directory: monitor.directory}
 		}
 		fs.availableBytes = step.availableMiB << 20
-		space, err := monitor.Check()
+		space, err := monitor.Check(0)
 		testutil.RequireNoError(t, err)
 		names, err := fs.List(monitor.directory)
 		testutil.RequireNoError(t, err)
 		if space.Full != step.full || len(names) != step.ballastCount {
 			t.Fatalf("full %v and %d ballast files, expected %+v", space.Full, len(names), step)
+		}
+	}
+}
+
+func TestReserveIsHeldUntilDiskStopsFilling(t *testing.T) {
+	fs := &fixedUsageFS{FS: vfs.Default}
+	monitor := &SpaceMonitor{fs: fs, directory: t.TempDir()}
+	// The reserve is 16 MiB.
+	for _, step := range []struct {
+		availableMiB, usedMiB, heldMiB uint64
+		isFull                         bool
+	}{
+		{50, 3, 0, false}, {50, 9, 8, false}, {42, 100, 12, false}, {38, 9, 12, false}, {38, 5, 4, false}, {46, 100, 12, false},
+		{8, 100, 12, false}, {3, 100, 12, true}, {3, 100, 0, true}, {30, 100, 12, false}, {0, 100, 0, true},
+	} {
+		fs.availableBytes = step.availableMiB << 20
+		space, err := monitor.Check(step.usedMiB << 20)
+		testutil.RequireNoError(t, err)
+		if heldMiB := monitor.measureReserveFile() >> 20; heldMiB != step.heldMiB || space.Full != step.isFull || !space.AcceptsDeletes {
+			t.Fatalf("%d MiB are held with %+v, expected %+v", heldMiB, space, step)
 		}
 	}
 }

@@ -1,10 +1,12 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
@@ -37,6 +39,28 @@ func WriteFileAtomically(path string, data []byte) error {
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// replaceSmallFile is WriteFileAtomically for a file of one block that has a checksum, and whose loss the directory
+// survives. On a full disk it overwrites the file, which needs no space.
+func replaceSmallFile(path string, data []byte) error {
+	replaceErr := WriteFileAtomically(path, data)
+	if !errors.Is(replaceErr, syscall.ENOSPC) && !errors.Is(replaceErr, syscall.EDQUOT) {
+		return replaceErr
+	}
+	if stored, err := os.ReadFile(path); err == nil && bytes.Equal(stored, data) {
+		data = nil // This may be the only intact copy.
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return replaceErr
+	}
+	if data != nil {
+		if _, err = file.Write(data); err == nil {
+			err = file.Truncate(int64(len(data)))
+		}
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // SyncDirectory makes the creations, renames and removals in a directory durable.

@@ -48,5 +48,5 @@ func (d *Directory) SaveIncarnations(incarnations []uint64, address string) erro
 	}
 	data = append(data, address...)
 	binary.LittleEndian.PutUint64(data, xxh3.Hash(data[8:]))
-	return WriteFileAtomically(filepath.Join(d.GetStorePath(), incarnationsName), data)
+	return replaceSmallFile(filepath.Join(d.GetStorePath(), incarnationsName), data)
 }

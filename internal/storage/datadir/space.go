@@ -37,6 +37,7 @@ type SpaceMonitor struct {
 	fs                           vfs.FS
 	directory                    string
 	full, hasChecked, hasBallast bool
+	lastAvailableBytes           uint64
 }
 
 // NewSpaceMonitor returns a monitor for the directory. Call Check before opening the store, and then periodically.
@@ -44,8 +45,8 @@ func (d *Directory) NewSpaceMonitor() *SpaceMonitor {
 	return &SpaceMonitor{fs: vfs.Default, directory: d.path}
 }
 
-// Check measures the available space and creates or removes ballast.
-func (m *SpaceMonitor) Check() (Space, error) {
+// Check measures the available space and creates or removes ballast. usedBytes is the size of the node's data.
+func (m *SpaceMonitor) Check(usedBytes uint64) (Space, error) {
 	usage, err := m.fs.GetDiskUsage(m.directory)
 	if err != nil {
 		return Space{}, fmt.Errorf("measure free space of %s: %w", m.directory, err)
@@ -56,11 +57,18 @@ func (m *SpaceMonitor) Check() (Space, error) {
 	if m.full {
 		threshold += ballastSize
 	}
-	m.full = usage.AvailBytes < threshold
+	heldBytes := m.measureReserveFile()
+	freeBytes := usage.AvailBytes + heldBytes
+	m.full = freeBytes < threshold
+	if heldBytes, err = m.resizeReserveFile(heldBytes, m.computeHeldBytes(heldBytes, usage.AvailBytes, reserve, usedBytes)); err != nil {
+		return Space{}, err
+	}
+	usage.AvailBytes = freeBytes - heldBytes
+	m.lastAvailableBytes = usage.AvailBytes
 	switch {
 	case usage.AvailBytes < ballastFileSize:
 		err = m.removeBallastFile()
-	case !m.hasBallast && usage.AvailBytes >= reserve+ballastSize:
+	case !m.hasBallast && freeBytes >= reserve+ballastSize:
 		// A failure is harmless: the next call tries again.
 		m.hasBallast = m.createBallast() == nil
 	}
@@ -81,7 +89,7 @@ func computeReserve(usage vfs.DiskUsage) uint64 {
 // for concurrent use.
 func (m *SpaceMonitor) HasSpace(byteCount uint64) bool {
 	usage, err := m.fs.GetDiskUsage(m.directory)
-	return err == nil && usage.AvailBytes >= byteCount+2*computeReserve(usage)
+	return err == nil && usage.AvailBytes+m.measureReserveFile() >= byteCount+2*computeReserve(usage)
 }
 
 func (m *SpaceMonitor) getBallastPath(index int) string {
@@ -105,15 +113,21 @@ func (m *SpaceMonitor) removeBallastFile() error {
 
 func (m *SpaceMonitor) createBallast() error {
 	for index := range ballastFileCount {
-		file, err := m.fs.OpenReadWrite(m.getBallastPath(index), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		// Preallocate reserves blocks without changing the size, so tools such as ls would show an empty file.
-		_, err = file.WriteAt([]byte{0}, ballastFileSize-1)
-		if err := errors.Join(err, file.Preallocate(0, ballastFileSize), file.Close()); err != nil {
+		if err := m.allocateFile(m.getBallastPath(index), ballastFileSize); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (m *SpaceMonitor) allocateFile(path string, sizeBytes int64) error {
+	file, err := m.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Preallocate reserves blocks without changing the size, so tools such as ls would show an empty file.
+	if err = file.Preallocate(0, sizeBytes); err == nil {
+		_, err = file.WriteAt([]byte{0}, sizeBytes-1)
+	}
+	return errors.Join(err, file.Close())
 }

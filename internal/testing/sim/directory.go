@@ -94,7 +94,7 @@ func (d nodeDirectory) DeleteQuarantinedStore(store id.Store) error {
 	return nil
 }
 
-func (d nodeDirectory) CheckSpace() (datadir.Space, error) {
+func (d nodeDirectory) CheckSpace(uint64) (datadir.Space, error) {
 	return datadir.Space{ReserveBytes: 2 * segmentSize, Full: d.device.isFull()}, nil
 }
 

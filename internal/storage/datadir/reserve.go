@@ -1,0 +1,56 @@
+package datadir
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+const (
+	// reserveName is a ballast file that holds a part of the reserve, so that no other program can take it.
+	reserveName = ballastName + "-reserve"
+	// The file grows in steps of reserveStepBytes, and shrinks only when it has twice the needed size.
+	reserveStepBytes = 4 << 20
+)
+
+func (m *SpaceMonitor) getReservePath() string { return filepath.Join(m.directory, reserveName) }
+
+func (m *SpaceMonitor) measureReserveFile() uint64 {
+	if info, err := m.fs.Stat(m.getReservePath()); err == nil {
+		return uint64(info.Size())
+	}
+	return 0
+}
+
+// computeHeldBytes returns the size that the reserve file, which has heldBytes, should have. A flush needs at most half
+// of the reserve and a merge a quarter, and both together no more than the node's data.
+func (m *SpaceMonitor) computeHeldBytes(heldBytes, availableBytes, reserveBytes, usedBytes uint64) uint64 {
+	neededBytes := min(usedBytes, reserveBytes/4*3) / reserveStepBytes * reserveStepBytes
+	switch {
+	case m.full && availableBytes >= ballastFileSize && availableBytes+ballastFileSize < m.lastAvailableBytes:
+		return heldBytes // Whatever is filling the disk would take this space too.
+	case m.full:
+		return 0
+	case neededBytes < heldBytes && heldBytes < 2*neededBytes:
+		return heldBytes
+	default:
+		return neededBytes
+	}
+}
+
+// resizeReserveFile returns the new size, which is 0 if targetBytes could not be allocated.
+func (m *SpaceMonitor) resizeReserveFile(heldBytes, targetBytes uint64) (uint64, error) {
+	path := m.getReservePath()
+	switch {
+	case targetBytes == heldBytes:
+		return heldBytes, nil
+	case targetBytes > heldBytes && m.allocateFile(path, int64(targetBytes)) == nil:
+		return targetBytes, nil
+	case targetBytes != 0 && targetBytes < heldBytes && os.Truncate(path, int64(targetBytes)) == nil:
+		return targetBytes, nil
+	}
+	if err := m.fs.Remove(path); !errors.Is(err, os.ErrNotExist) {
+		return 0, err
+	}
+	return 0, nil
+}
