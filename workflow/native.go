@@ -14,16 +14,16 @@ import (
 )
 
 const (
-	// A node sends at least one batch a second. maxSilentChecks checks without one close the stream.
-	silenceCheckInterval = 500 * time.Millisecond
-	maxSilentChecks      = 6
+	// A node sends at least one batch a second. maxSilentChecks checks without input close the stream.
+	silenceCheckInterval = 200 * time.Millisecond
+	maxSilentChecks      = 15
 )
 
 // nativeStream is a Stream on the native transport.
 type nativeStream struct {
 	conn        *transport.Conn
 	flushSignal wait.Signal
-	hasReceived atomic.Bool
+	hasSent     atomic.Bool
 	// isBatching is true if the last read had several tasks, whose results should then share a system call.
 	isBatching atomic.Bool
 }
@@ -50,6 +50,9 @@ func (s *nativeStream) Send(batch *keelsonv1.WorkerBatch) {
 		case <-time.After(time.Millisecond): // The send queue is full.
 		}
 	}
+	if !s.hasSent.Load() {
+		s.hasSent.Store(true)
+	}
 	if !s.isBatching.Load() {
 		s.conn.Flush()
 		return
@@ -61,7 +64,6 @@ func (s *nativeStream) Receive(handle func(*keelsonv1.NodeBatch)) error {
 	go s.runBackground()
 	batch := &keelsonv1.NodeBatch{}
 	return s.conn.ReadFrames(func(frames []transport.Frame) {
-		s.hasReceived.Store(true)
 		for _, frame := range frames {
 			// Decoding into one batch merges the frames.
 			previous := batch.Assignment
@@ -95,8 +97,13 @@ func (s *nativeStream) runBackground() {
 			s.conn.Flush()
 		case <-ticker.C:
 			silentCount++
-			if s.hasReceived.Swap(false) {
+			hasSent := s.hasSent.Swap(false)
+			if s.conn.GetInputProgress().TakeProgress() {
 				silentCount = 0
+				if !hasSent {
+					// On a slow link, the node's ping can be far behind this input.
+					s.conn.Send(wire.FrameType_FRAME_TYPE_WORKER, &keelsonv1.WorkerBatch{})
+				}
 			} else if silentCount == maxSilentChecks {
 				s.Close(fmt.Errorf("the node was silent for %v", maxSilentChecks*silenceCheckInterval))
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -21,6 +22,7 @@ const maxMergedBytes = 256 << 10
 type grpcStream struct {
 	cancel context.CancelCauseFunc
 	wake   wait.Signal
+	input  *transport.InputProgress
 
 	mutex                              sync.Mutex
 	queue                              []*keelsonv1.NodeBatch
@@ -51,6 +53,8 @@ func (s *grpcStream) Flush() {
 
 func (s *grpcStream) Close(reason error) { s.cancel(reason) }
 
+func (s *grpcStream) TakeInputProgress() bool { return s.input.TakeProgress() }
+
 func (s *grpcStream) GetQueuedBytes() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -72,7 +76,7 @@ func (s *grpcStream) takeQueue() []*keelsonv1.NodeBatch {
 func (h *Hub) Attach(ctx context.Context, remote *connect.BidiStream[keelsonv1.WorkerBatch, keelsonv1.NodeBatch]) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	output := &grpcStream{cancel: cancel, wake: wait.NewSignal()}
+	output := &grpcStream{cancel: cancel, wake: wait.NewSignal(), input: transport.GetInputProgress(ctx)}
 	served := h.newSession(output, security.Caller{Identity: security.GetIdentity(ctx), RemoteAddress: remote.Peer().Addr})
 	// Neither Receive nor Send can be interrupted, so the fence must not wait for them.
 	var handling sync.Mutex

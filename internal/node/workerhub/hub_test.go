@@ -20,17 +20,19 @@ import (
 
 // fakeStream records what the node sends. The tests call the hubs from one goroutine.
 type fakeStream struct {
-	received *keelsonv1.NodeBatch
-	reason   error
+	received         *keelsonv1.NodeBatch
+	reason           error
+	hasInputProgress bool
 }
 
 func (s *fakeStream) Enqueue(batch *keelsonv1.NodeBatch) bool {
 	proto.Merge(s.received, batch)
 	return true
 }
-func (s *fakeStream) GetQueuedBytes() int { return 0 }
-func (s *fakeStream) Flush()              {}
-func (s *fakeStream) Close(reason error)  { s.reason = reason }
+func (s *fakeStream) GetQueuedBytes() int     { return 0 }
+func (s *fakeStream) TakeInputProgress() bool { return s.hasInputProgress }
+func (s *fakeStream) Flush()                  {}
+func (s *fakeStream) Close(reason error)      { s.reason = reason }
 
 // fakeCluster is a set of hubs without shards, and workers that follow assignments and connect requests.
 type fakeCluster struct {

@@ -15,9 +15,10 @@ func (s nativeStream) Enqueue(batch *keelsonv1.NodeBatch) bool {
 	return s.conn.EnqueueBelow(wire.FrameType_FRAME_TYPE_WORKER, batch, maxQueuedBytes)
 }
 
-func (s nativeStream) GetQueuedBytes() int { return s.conn.GetQueuedBytes() }
-func (s nativeStream) Flush()              { s.conn.Flush() }
-func (s nativeStream) Close(reason error)  { s.conn.CloseInBackground(reason) }
+func (s nativeStream) GetQueuedBytes() int     { return s.conn.GetQueuedBytes() }
+func (s nativeStream) TakeInputProgress() bool { return s.conn.GetInputProgress().TakeProgress() }
+func (s nativeStream) Flush()                  { s.conn.Flush() }
+func (s nativeStream) Close(reason error)      { s.conn.CloseInBackground(reason) }
 
 // ServeConn serves an accepted connection with the worker role until it closes, and returns the reason.
 func (h *Hub) ServeConn(conn *transport.Conn) error {

@@ -27,11 +27,13 @@ const closeDelay = 3 * time.Second
 // add one large message at the same time.
 const maxQueuedBytes = 96 << 20
 
-// stream is the sending side of a worker's connection. No method blocks.
+// stream is a worker's connection. No method blocks.
 type stream interface {
 	// Enqueue does not retain batch. It returns false if the stream is closed or its queue is full.
 	Enqueue(batch *keelsonv1.NodeBatch) bool
 	GetQueuedBytes() int
+	// TakeInputProgress is transport.InputProgress.TakeProgress.
+	TakeInputProgress() bool
 	Flush()
 	Close(reason error)
 }
@@ -218,7 +220,7 @@ func (s *workerSession) finishSession(reason error) {
 func (s *workerSession) checkLiveness() {
 	s.silentTicks++
 	s.ticksSincePing++
-	if s.hasReceived.Swap(false) || s.isHandling.Load() {
+	if hasProgress := s.stream.TakeInputProgress(); s.hasReceived.Swap(false) || hasProgress || s.isHandling.Load() {
 		s.silentTicks = 0
 		s.pingAge = 0
 	}

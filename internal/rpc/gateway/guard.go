@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -13,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
 
 const profilePath = "/debug/pprof/"
@@ -126,6 +128,12 @@ func (g *gateway) serveStream(next http.Handler) http.Handler {
 		}()
 		defer context.AfterFunc(g.lifetime, func() { cancel(nil) })()
 		defer g.Security.WatchIdentity(security.GetIdentity(ctx), cancel)()
-		next.ServeHTTP(writer, request.WithContext(ctx))
+		progress := &transport.InputProgress{}
+		request = request.WithContext(transport.WithInputProgress(ctx, progress))
+		request.Body = struct {
+			io.Reader
+			io.Closer
+		}{progress.TrackReader(request.Body), request.Body}
+		next.ServeHTTP(writer, request)
 	})
 }

@@ -77,8 +77,8 @@ type Limits struct {
 	// MaxHandshakes bounds the accepted connections that have not completed the handshake. At the limit, accepting
 	// pauses, and the oldest is closed after 500 ms. Default: descriptors.Budget.
 	MaxHandshakes int
-	// ClientMemoryBytes bounds the partial frames of all accepted clients and workers, and separately the clients'
-	// queued output, beyond a small allowance per connection. Default 64 MiB each.
+	// ClientMemoryBytes bounds the partial frames of all accepted clients, and separately those of all workers and
+	// the clients' queued output, beyond a small allowance per connection. Default 64 MiB each.
 	ClientMemoryBytes int64
 	// SendQueueBytes bounds the queued output of one connection. A frame is accepted while the queue is below the
 	// bound, so one frame may exceed it. Default 32 MiB.

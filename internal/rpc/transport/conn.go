@@ -34,6 +34,7 @@ type Conn struct {
 	// inputBudget is shared by all partial frames of a role. nil means unlimited.
 	inputBudget   *semaphore.Weighted
 	waitForMemory func()
+	inputProgress InputProgress
 	// idleTimeout is 0 for a connection that may stay idle.
 	idleTimeout time.Duration
 

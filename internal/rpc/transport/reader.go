@@ -63,6 +63,7 @@ func (r *reader) readBatch() error {
 	if count == 0 && err != nil {
 		return r.handleReadError(err)
 	}
+	r.conn.inputProgress.recordInput(count)
 	r.data = r.data[:len(r.data)+count]
 	frames, remaining, nextLength, err := r.conn.inputPolicy.decodeFrames(r.frames[:0], r.data)
 	if err != nil {
@@ -164,7 +165,9 @@ func (r *reader) readLargeFrame() error {
 	deadline := time.Now().Add(timeout)
 	if budget := r.conn.inputBudget; budget != nil {
 		ctx, cancel := context.WithDeadline(r.conn.lifetime, deadline)
+		r.conn.inputProgress.isWaitingForMemory.Store(true)
 		err := budget.Acquire(ctx, int64(length))
+		r.conn.inputProgress.isWaitingForMemory.Store(false)
 		cancel()
 		if err != nil {
 			return fmt.Errorf("wait for memory for a frame of %d bytes: %w", length, err)
@@ -180,7 +183,7 @@ func (r *reader) readLargeFrame() error {
 	if err := r.conn.socket.direct.SetReadDeadline(deadline); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(r.conn.socket.stream, data[copy(data, prefix):]); err != nil {
+	if _, err := io.ReadFull(r.conn.inputProgress.TrackReader(r.conn.socket.stream), data[copy(data, prefix):]); err != nil {
 		return fmt.Errorf("read a frame of %d bytes within %v: %w", length, timeout, err)
 	}
 	frames, _, _, err := r.conn.inputPolicy.decodeFrames(r.frames[:0], data)

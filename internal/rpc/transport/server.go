@@ -41,7 +41,7 @@ type server struct {
 	config *Config
 	handle func(*Conn)
 
-	clientSlots, clientInput, clientOutput, peerInput *semaphore.Weighted
+	clientSlots, clientInput, clientOutput, workerInput, peerInput *semaphore.Weighted
 
 	handshakeMutex sync.Mutex
 	// handshakes holds each pendingHandshake, oldest first.
@@ -85,6 +85,7 @@ func newServer(config *Config, handle func(*Conn)) *server {
 		clientSlots:  semaphore.NewWeighted(int64(config.Limits.MaxClientConnections)),
 		clientInput:  semaphore.NewWeighted(config.Limits.ClientMemoryBytes),
 		clientOutput: semaphore.NewWeighted(config.Limits.ClientMemoryBytes),
+		workerInput:  semaphore.NewWeighted(config.Limits.ClientMemoryBytes),
 		peerInput:    semaphore.NewWeighted(peerInputBytes),
 		auditor:      security.NewCallAuditor(config.Logger),
 		logLimiter:   rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
@@ -205,7 +206,9 @@ func (s *server) admitConnection(sock *socket, local, remote *wire.Hello, tlsSta
 	if !isPeer {
 		conn.inputBudget, conn.waitForMemory = s.clientInput, s.config.WaitForMemory
 		// A node limits its output to a worker itself, so clients that do not read cannot end a worker's connection.
-		if remote.Role != wire.Role_ROLE_WORKER {
+		if remote.Role == wire.Role_ROLE_WORKER {
+			conn.inputBudget = s.workerInput
+		} else {
 			conn.queue.budget = s.clientOutput
 		}
 		conn.idleTimeout = s.config.Limits.IdleTimeout

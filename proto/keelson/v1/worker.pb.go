@@ -229,6 +229,7 @@ type NodeBatch struct {
 	// has one, and does not reopen it after a failure.
 	Invitations []*NodeAddress `protobuf:"bytes,7,rep,name=invitations,proto3" json:"invitations,omitempty"`
 	// The worker answers at once, with any batch. The node closes the stream after about 800 ms without an answer.
+	// A ping can be far behind other data, so a worker that receives bytes also sends a batch at least every 400 ms.
 	Ping bool `protobuf:"varint,8,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The answer to WorkerBatch.drain. The worker closes the stream.
 	Drained bool `protobuf:"varint,9,opt,name=drained,proto3" json:"drained,omitempty"`

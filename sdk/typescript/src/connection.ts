@@ -43,6 +43,7 @@ export class Connection {
   constructor(
     address: string,
     private readonly options: ConnectionOptions,
+    onResponseBytes?: () => void,
   ) {
     this.#baseUrl = `${options.tls ? "https" : "http"}://${address}`;
     const transportOptions: GrpcTransportOptions = {
@@ -53,6 +54,7 @@ export class Connection {
         request: async (method, path, headers) => this.#openStream({ ...headers, ":method": method, ":path": path }),
         notifyResponseByteRead: () => {
           if (this.#session) this.#session.silentIntervalCount = 0;
+          onResponseBytes?.();
         },
       },
     };

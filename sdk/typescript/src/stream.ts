@@ -11,6 +11,8 @@ import {
 
 /** The node pings more often than this, so a longer silence means that the stream is broken. */
 const RECEIVE_TIMEOUT_MS = 3000;
+/** While input arrives, a batch is sent at least this often, because the node's ping can be far behind that input. */
+const KEEP_ALIVE_INTERVAL_MS = 200;
 /**
  * A batch holds what became ready in one turn of the event loop up to this size, or one larger message. A field has at
  * least 2 bytes, so this also keeps it within the node's limit of 131,072 fields.
@@ -28,6 +30,7 @@ export class Stream {
   /** Its length is bounded by the node, which limits the unanswered tasks and deliveries of a stream. */
   #outgoing: WorkerBatch[] = [];
   #wakeSender: (() => void) | undefined;
+  #sendTime = 0;
 
   constructor(
     private readonly address: string,
@@ -39,6 +42,7 @@ export class Stream {
 
   send(content: MessageInitShape<typeof WorkerBatchSchema>): void {
     if (this.#closed.signal.aborted) return;
+    this.#sendTime = performance.now();
     this.#outgoing.push(create(WorkerBatchSchema, content));
     this.#wakeSender?.();
   }
@@ -50,7 +54,10 @@ export class Stream {
 
   /** Opens the stream and yields the node's batches. The stream closes when the iteration ends. */
   async *receiveBatches(): AsyncGenerator<NodeBatch> {
-    const connection = new Connection(this.address, this.options);
+    const connection = new Connection(this.address, this.options, () => {
+      watchdog.refresh();
+      if (performance.now() - this.#sendTime >= KEEP_ALIVE_INTERVAL_MS) this.send({});
+    });
     const watchdog = setTimeout(
       () => this.close(new Error(`${this.address} sent nothing for ${RECEIVE_TIMEOUT_MS} ms`)),
       RECEIVE_TIMEOUT_MS,
@@ -61,7 +68,6 @@ export class Stream {
       for await (const batch of createClient(WorkerService, connection.transport).attach(this.#generateBatches(), {
         signal: this.#closed.signal,
       })) {
-        watchdog.refresh();
         if (batch.error) throw new RegistrationError(batch.error);
         if (batch.ping) this.send({});
         yield batch;

@@ -1,0 +1,30 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerHttp2Stream } from "node:http2";
+import type { AddressInfo } from "node:net";
+import { test } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { RegistrationSchema } from "../src/gen/keelson/v1/worker_pb.js";
+import { Stream } from "../src/stream.js";
+
+test("a stream sends an empty batch while it receives an incomplete one", async (context) => {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const stream = new Stream(`127.0.0.1:${(server.address() as AddressInfo).port}`, {}, create(RegistrationSchema));
+  const closed = assert.rejects(stream.receiveBatches().next());
+  const [remote] = (await once(server, "stream")) as [ServerHttp2Stream];
+  remote.on("error", () => {});
+  await once(remote, "data");
+  remote.respond({ "content-type": "application/grpc+proto" });
+  // The gRPC header of a message of 1 MiB.
+  remote.write(new Uint8Array([0, 0, 16, 0, 0]));
+  const writer = setInterval(() => remote.write(new Uint8Array(1)), 50);
+  context.after(async () => {
+    clearInterval(writer);
+    stream.close();
+    server.close();
+    await closed;
+  });
+  const [data] = await once(remote, "data", { signal: AbortSignal.timeout(10_000) });
+  assert.deepEqual([...data.subarray(0, 5)], [0, 0, 0, 0, 0]);
+});
