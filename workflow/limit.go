@@ -8,7 +8,7 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// suspectDuration is the time for which a Run function or a delivery counts against its concurrency limit.
+// suspectDuration is the time for which a Run function or a delivery without HoldsLimit counts against its concurrency limit.
 const suspectDuration = 2 * time.Second
 
 // concurrencyLimiter applies Task.concurrency_limit across all streams of a worker.
@@ -40,7 +40,7 @@ func (l *concurrencyLimiter) waitForStart(current *execution, limit uint32) erro
 	if err == nil && pending.outcome.GetError() != "" {
 		return ErrFenced
 	}
-	if current.task == nil || current.task.Kind == keelsonv1.TaskKind_TASK_KIND_RUN {
+	if current.task == nil && !current.delivery.HoldsLimit || current.task.GetKind() == keelsonv1.TaskKind_TASK_KIND_RUN {
 		time.AfterFunc(suspectDuration, release)
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -108,6 +109,27 @@ func TestIsolatedDeliveryThatHangsDelaysTheNextForTheSuspectDuration(t *testing.
 		testutil.RequireValue(t, "the request count of the next batch", len((<-stream.fromWorker).StepRequests), 1)
 		testutil.RequireValue(t, "its delay", time.Since(start), suspectDuration)
 		stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1, 2}}
+	})
+}
+
+func TestDeliveryHoldsItsLimitUntilItEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sinkDuration = 5 * suspectDuration
+		worker := NewWorker(Config{})
+		worker.RegisterSink("sink", func(ctx context.Context, _ Effect) error {
+			wait.Sleep(ctx, sinkDuration)
+			return nil
+		})
+		stream, start := startStream(t, worker), time.Now()
+		stream.toWorker <- &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{
+			{Id: 1, Sink: "sink", Effects: []*keelsonv1.SinkEffect{{}}, ConcurrencyLimit: 1, HoldsLimit: true},
+			{Id: 2, Sink: "sink", Effects: []*keelsonv1.SinkEffect{{}}, ConcurrencyLimit: 1, HoldsLimit: true},
+		}}
+		first := (<-stream.fromWorker).StepRequests[0]
+		stream.toWorker <- &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: first.Id}}}
+		<-stream.fromWorker
+		stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1, 2}}
+		testutil.RequireValue(t, "the delay of the next batch", time.Since(start), sinkDuration)
 	})
 }
 

@@ -13,7 +13,8 @@ import (
 // therefore counts against a step only if it ran in isolation. Each earlier loss narrows the group of steps that the
 // worker runs it with, among those of all nodes. The culprit is in every loss, so no other step is ever ahead of it.
 //
-// Run functions and deliveries take part for their first suspectDuration only, because they may never end.
+// Run functions take part for their first suspectDuration only, because they never end. So do the deliveries on a worker
+// without Registration.supports_held_limits.
 
 // concurrencyLimits holds Task.concurrency_limit by the number of consecutive losses. The first loss slows nothing,
 // because it is usually a crash with another cause.
@@ -21,6 +22,8 @@ var concurrencyLimits = [...]uint32{0, 0, 64, isolatedLimit}
 
 const (
 	isolatedLimit = 1
+	// heldDeliveryLimit replaces a higher limit for a delivery that holds it, so that hanging ones delay no step.
+	heldDeliveryLimit = 32
 	// maxIsolatedAttempts replaces a higher WorkflowType.max_attempts for a message that ends its worker.
 	maxIsolatedAttempts = 3
 	// isolatedLossMessage starts the last error of such a message, which keeps it isolated after a backoff or a failover.
@@ -42,6 +45,13 @@ func (t *task) setConcurrencyLimit(receiver *worker, lossCount int) {
 		t.concurrencyLimit = concurrencyLimits[min(lossCount, len(concurrencyLimits)-1)]
 		t.isWaitingToStart = t.concurrencyLimit != 0
 	}
+	if t.holdsDeliveryLimit() {
+		t.concurrencyLimit = min(t.concurrencyLimit, heldDeliveryLimit)
+	}
+}
+
+func (t *task) holdsDeliveryLimit() bool {
+	return t.outbox != nil && t.worker.registration.SupportsHeldLimits
 }
 
 // getLossCount returns the consecutive losses that precede the workflow's step or Run task.
@@ -63,7 +73,9 @@ func (s *Service) countLoss(lost *task, lossCount int) int {
 	switch {
 	case lost.isWaitingToStart:
 		return lossCount
-	case lost.worker.registration.SupportsConcurrencyLimits && s.config.Now()-lost.since < suspectDuration:
+	case !lost.worker.registration.SupportsConcurrencyLimits:
+		return 0
+	case lost.holdsDeliveryLimit() || s.config.Now()-lost.since < suspectDuration:
 		return lossCount + 1
 	default:
 		return 0

@@ -65,6 +65,7 @@ func (s *Service) sendDelivery(source *outbox, effects []*wire.StoredMessage) {
 	delivery := &keelsonv1.Delivery{
 		Id: source.delivery.id, Sink: key.destination.name, Table: primary.GetTable().GetName(),
 		Type: key.sender.workflowType, WorkflowId: key.sender.workflowID, ConcurrencyLimit: source.delivery.concurrencyLimit,
+		HoldsLimit: source.delivery.concurrencyLimit != 0 && source.delivery.holdsDeliveryLimit(),
 	}
 	for _, effect := range effects {
 		idempotencyKey := formatIdempotencyKey(primary.getOriginalID(), effect)

@@ -353,8 +353,10 @@ type Registration struct {
 	Tables []string `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
 	// The worker applies concurrency limits. Otherwise the loss of its stream is a failure of every running message.
 	SupportsConcurrencyLimits bool `protobuf:"varint,7,opt,name=supports_concurrency_limits,json=supportsConcurrencyLimits,proto3" json:"supports_concurrency_limits,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The worker applies Delivery.holds_limit.
+	SupportsHeldLimits bool `protobuf:"varint,8,opt,name=supports_held_limits,json=supportsHeldLimits,proto3" json:"supports_held_limits,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -432,6 +434,13 @@ func (x *Registration) GetTables() []string {
 func (x *Registration) GetSupportsConcurrencyLimits() bool {
 	if x != nil {
 		return x.SupportsConcurrencyLimits
+	}
+	return false
+}
+
+func (x *Registration) GetSupportsHeldLimits() bool {
+	if x != nil {
+		return x.SupportsHeldLimits
 	}
 	return false
 }
@@ -1370,8 +1379,10 @@ type Delivery struct {
 	Table      string                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
 	// As Task.concurrency_limit of a Run task, and counted together with the tasks.
 	ConcurrencyLimit uint32 `protobuf:"varint,7,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The delivery counts against concurrency_limit until it ends or is cancelled, and not only for 2 s.
+	HoldsLimit    bool `protobuf:"varint,8,opt,name=holds_limit,json=holdsLimit,proto3" json:"holds_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -1451,6 +1462,13 @@ func (x *Delivery) GetConcurrencyLimit() uint32 {
 		return x.ConcurrencyLimit
 	}
 	return 0
+}
+
+func (x *Delivery) GetHoldsLimit() bool {
+	if x != nil {
+		return x.HoldsLimit
+	}
+	return false
 }
 
 type SinkEffect struct {
@@ -1595,7 +1613,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x04ping\x18\b \x01(\bR\x04ping\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x14\n" +
 	"\x05error\x18\n" +
-	" \x01(\tR\x05error\"\x97\x02\n" +
+	" \x01(\tR\x05error\"\xc9\x02\n" +
 	"\fRegistration\x12\x1f\n" +
 	"\vworker_name\x18\x01 \x01(\tR\n" +
 	"workerName\x12\x1a\n" +
@@ -1604,7 +1622,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05sinks\x18\x04 \x03(\tR\x05sinks\x12,\n" +
 	"\x12retired_task_count\x18\x05 \x01(\rR\x10retiredTaskCount\x12\x16\n" +
 	"\x06tables\x18\x06 \x03(\tR\x06tables\x12>\n" +
-	"\x1bsupports_concurrency_limits\x18\a \x01(\bR\x19supportsConcurrencyLimits\"\xf3\x01\n" +
+	"\x1bsupports_concurrency_limits\x18\a \x01(\bR\x19supportsConcurrencyLimits\x120\n" +
+	"\x14supports_held_limits\x18\b \x01(\bR\x12supportsHeldLimits\"\xf3\x01\n" +
 	"\fWorkflowType\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x02 \x03(\tR\amethods\x12,\n" +
@@ -1685,7 +1704,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\vStepOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xd8\x01\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xf9\x01\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x12\n" +
@@ -1694,7 +1713,9 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"workflowId\x120\n" +
 	"\aeffects\x18\x05 \x03(\v2\x16.keelson.v1.SinkEffectR\aeffects\x12\x14\n" +
 	"\x05table\x18\x06 \x01(\tR\x05table\x12+\n" +
-	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimit\"O\n" +
+	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimit\x12\x1f\n" +
+	"\vholds_limit\x18\b \x01(\bR\n" +
+	"holdsLimit\"O\n" +
 	"\n" +
 	"SinkEffect\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +

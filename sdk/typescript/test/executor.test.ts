@@ -58,3 +58,15 @@ test("a delivery with a concurrency limit of 1 that hangs delays the next only b
   while (sent.length === 1) await setTimeout(10);
   assert.equal(sent[1]?.stepRequests[0]?.runTaskId, 2n);
 });
+
+test("a delivery with holdsLimit delays the next until it is cancelled", async () => {
+  const sinks = new Map([["sink", () => new Promise<void>(() => {})]]);
+  const { sent, deliverBatch } = startExecutor({ workflows: new Map(), sinks, limiter: new ConcurrencyLimiter() });
+  const delivery = { sink: "sink", effects: [{ payload: new TextEncoder().encode("1") }], concurrencyLimit: 1 };
+  await deliverBatch({ deliveries: [1n, 2n].map((id) => ({ ...delivery, id, holdsLimit: true })) });
+  await deliverBatch({ stepOutcomes: [{ id: sent[0]?.stepRequests[0]?.id }] });
+  await setTimeout(2500);
+  assert.equal(sent.length, 1);
+  await deliverBatch({ cancelledIds: [1n] });
+  assert.equal(sent[1]?.stepRequests[0]?.runTaskId, 2n);
+});
