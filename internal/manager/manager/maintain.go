@@ -239,11 +239,14 @@ func (l *Leader) planVoters(p *partitionState, isCaughtUp func(replicaMember) bo
 		return nil
 	}
 	for len(voters)+len(learner) > replicaCount {
+		// A resize that dropped draining voters in favor of those that are down could have no caught up majority.
+		needsCaughtUp := len(learner) == 0 && countMembers(voters, isCaughtUp) <= replicaCount
 		nodes := l.listLoads(nil, slices.Concat(voters, learner))
 		surplus := slices.MinFunc(voters, func(a, b replicaMember) int {
 			nodeA := l.getNode(a.node)
 			nodeB := l.getNode(b.node)
 			return cmp.Or(
+				orderTrueFirst(needsCaughtUp && !isCaughtUp(a), needsCaughtUp && !isCaughtUp(b)),
 				orderTrueFirst(l.isAbandoned(a), l.isAbandoned(b)),
 				orderTrueFirst(nodeA.condition.evacuatesReplica(p), nodeB.condition.evacuatesReplica(p)),
 				orderTrueFirst(a.replica == p.replaced, b.replica == p.replaced),
