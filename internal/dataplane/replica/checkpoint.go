@@ -12,6 +12,9 @@ type checkpointState struct {
 	applied id.Index
 	// isUndamaged is true if no range has been damaged since then either.
 	isUndamaged bool
+	// isDropped is true for a tombstone whose data was deleted before BeginCheckpoint, and isDropDurable once such a
+	// checkpoint has finished.
+	isDropped, isDropDurable bool
 	// replayedBase is the base of the latest state record. It is used only between Replay and Recover.
 	replayedBase *wire.LogBase
 	// replayedRewrite is the incomplete rewrite that the latest records belong to, or nil.
@@ -28,7 +31,9 @@ func (h *Host) BeginCheckpoint() {
 	h.PollDamage()
 	h.needsCheckpoint = false
 	for _, r := range h.replicas {
-		r.checkpoint = checkpointState{applied: r.getApplied()}
+		r.checkpoint = checkpointState{
+			applied: r.getApplied(), isDropped: r.isTombstone && !r.needsDrop, isDropDurable: r.checkpoint.isDropDurable,
+		}
 	}
 	h.saveDamage()
 }
@@ -42,6 +47,7 @@ func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewr
 	h.restoreTombstonesBefore(oldPosition)
 	for _, r := range h.listReplicas() {
 		r.compactLog(oldPosition, limitPosition)
+		r.checkpoint.isDropDurable = r.checkpoint.isDropped
 		r.compactTombstone()
 		if len(r.log.positions) > 0 && r.log.positions[0] < oldPosition {
 			r.requestCommit()

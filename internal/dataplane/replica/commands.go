@@ -26,8 +26,20 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		r.handleDelete(command)
 		return
 	}
-	if r == nil && command.Type == wire.CommandType_COMMAND_TYPE_SEAL && replicaID.IsInitial() && command.Configuration.GetTable() != nil {
-		r = h.addReplica(partitionID)
+	replacesTombstone := command.ReplacesTombstone && r != nil && r.isTombstone && !r.isTableDropped &&
+		id.ConfigurationNumber(command.Number) > r.promised
+	if replacesTombstone && !r.checkpoint.isDropDurable {
+		// After a crash, the new replica would find the deleted data. The manager repeats its command.
+		h.needsCheckpoint = h.needsCheckpoint || !r.checkpoint.isDropped
+		return
+	}
+	if (r == nil || replacesTombstone) && command.Type == wire.CommandType_COMMAND_TYPE_SEAL && replicaID.IsInitial() &&
+		command.Configuration.GetTable() != nil {
+		if r == nil {
+			r = h.addReplica(partitionID)
+		}
+		r.isTombstone = false
+		r.copyEpoch = 0
 		r.id = replicaID
 		r.promised = id.InitialNumber
 		r.replaceLog(&wire.LogBase{Index: 1, Number: uint64(id.InitialNumber), Configuration: command.Configuration})

@@ -90,6 +90,9 @@ func (l *Leader) describePartition(p *partitionState, answers []slot) *keelsonv1
 	if response.Problem == "" {
 		response.Problem, response.Remedy = l.explainHealth(p)
 	}
+	if lost, _ := l.findLostRanges(p, answers); len(lost) > 0 || p.health.state == keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM {
+		response.Remedy += l.describeObsoleteSources(p, "")
+	}
 	for _, m := range p.listKnownReplicas() {
 		n := l.getNode(m.node)
 		info := &keelsonv1.ReplicaInfo{

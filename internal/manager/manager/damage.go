@@ -151,7 +151,7 @@ func (l *Leader) handleDiscardLostRanges(call *adminCall, request *keelsonv1.Dis
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"node %q is not the primary of partition %s; run `keelson partition move-primary` first", request.KeepItemsNode, p.getName())
 		case !request.Confirm:
-			response.Warning = getDiscardWarning(request)
+			response.Warning = getDiscardWarning(request) + l.describeObsoleteSources(p, "")
 			call.respondWithResult(response)
 		default:
 			response.Warning = getDiscardWarning(request)

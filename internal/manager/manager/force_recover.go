@@ -26,6 +26,8 @@ func (l *Leader) handleForceRecover(call *adminCall, request *keelsonv1.ForceRec
 	case p.table.info.Settings.GetRestoring():
 		// The restore would not notice a loss of rows after its last pass.
 		call.refuseDuringRestore(p)
+	case request.Source != "" && !request.OnlyIfNeeded && l.findObsoleteReplica(p, l.findNode(request.Source)) != nil:
+		l.recoverFromObsoleteReplica(call, p, request)
 	case request.Source == "" || l.findNode(request.Source) != nil:
 		call.inspectReplicas(p, func() { l.recoverFromSurvivors(call, p, request) })
 	default:
@@ -71,6 +73,54 @@ func (l *Leader) recoverFromSurvivors(call *adminCall, p *partitionState, reques
 		survivors = slices.DeleteFunc(survivors, func(s slot) bool { return s.response.Configuration.GetRecoveryCount() != recoveryCount })
 	}
 	l.recoverPartition(call, p, request, survivors[:min(len(survivors), int(id.MaxInitialReplica))])
+}
+
+// findObsoleteReplica returns the replica of p that n keeps outside the record, or nil. n may be nil.
+func (l *Leader) findObsoleteReplica(p *partitionState, n *node) *replicaMember {
+	if p.task == nil || n == nil {
+		return nil
+	}
+	for _, m := range p.task.obsoleteReplicas {
+		if m.node == n.ID && l.isReachable(m) && m != p.task.cancelledLearner && !p.hasMember(m.node, m.store) {
+			return &m
+		}
+	}
+	return nil
+}
+
+// recoverFromObsoleteReplica recovers from a replaced voter, if the partition is unavailable or has lost a key range.
+func (l *Leader) recoverFromObsoleteReplica(call *adminCall, p *partitionState, request *keelsonv1.ForceRecoverRequest) {
+	obsolete := *l.findObsoleteReplica(p, l.findNode(request.Source))
+	call.answers = []slot{{replicaMember: obsolete}}
+	l.inspectReplica(p, obsolete)
+	call.inspectReplicas(p, func() {
+		response := call.answers[0].response
+		switch lost, _ := l.findLostRanges(p, call.answers[1:]); {
+		case len(lost) == 0 && p.hasQuorum(func(m replicaMember) bool { return l.canVote(p, m) }) && !l.isBlockedByRebuilds(p, call.answers[1:]):
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has lost neither its quorum nor a key range", p.getName())
+		case response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS || !response.Consistent:
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"the replaced replica of partition %s on node %q is incomplete or did not answer", p.getName(), request.Source)
+		default:
+			l.recoverPartition(call, p, request, call.answers[:1])
+		}
+	})
+}
+
+// describeObsoleteSources returns a sentence, after a space, that names the nodes with an obsolete replica of p, or "".
+func (l *Leader) describeObsoleteSources(p *partitionState, excludedName string) string {
+	var names []string
+	for _, n := range l.nodes {
+		if l.findObsoleteReplica(p, n) != nil && n.getName() != excludedName {
+			names = append(names, n.getName())
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	slices.Sort(names)
+	return fmt.Sprintf(" These nodes keep an older, replaced replica, which `keelson partition force-recover --source` can use: %s.",
+		formatNames(names))
 }
 
 // recoverFromQuarantine recovers from a quarantined replica. The copy in a quarantined store first becomes one.
@@ -167,6 +217,7 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 		l.options.Logger.Warn("forced recovery", "partition", p.getName(), "voters", l.listNames(next.voters), "recovery_count", next.recoveryCount)
 		l.getTask(p).failureCount = 0
 		p.task.failedPrimaries = nil
+		p.task.isRestartingEmpty = len(survivors) == 0
 		l.proposeRecord(p, next, &attempt{reason: reasonRecover, preferred: next.voters[0].node})
 		for _, m := range abandoned {
 			l.abandonReplica(p, m)
@@ -200,7 +251,7 @@ func (l *Leader) describeLoss(p *partitionState, request *keelsonv1.ForceRecover
 		recovery.LastIndex, l.describeOtherSources(p, request))
 }
 
-// describeOtherSources returns a sentence, after a space, that names the quarantined copies of p, or "".
+// describeOtherSources returns sentences, after a space, that name the quarantined and obsolete copies of p, or "".
 func (l *Leader) describeOtherSources(p *partitionState, request *keelsonv1.ForceRecoverRequest) string {
 	var sources []string
 	for _, n := range l.nodes {
@@ -210,19 +261,19 @@ func (l *Leader) describeOtherSources(p *partitionState, request *keelsonv1.Forc
 			}
 		}
 	}
+	obsolete := l.describeObsoleteSources(p, request.Source)
 	if len(sources) == 0 {
-		return ""
+		return obsolete
 	}
 	slices.SortFunc(sources, cmp.Compare)
-	return fmt.Sprintf(" Quarantined copies that can be the source instead: %q.", sources)
+	return fmt.Sprintf(" Quarantined copies that can be the source instead: %q.", sources) + obsolete
 }
 
-// chooseEmptyTarget returns a random node that has no known replica of p. If it has a tombstone, the recovery fails and
-// a repeated call tries another.
+// chooseEmptyTarget returns a random node that has no known replica of p.
 func (l *Leader) chooseEmptyTarget(p *partitionState) *placement.Node {
 	known := p.listKnownReplicas()
 	candidates := slices.DeleteFunc(slices.Clone(l.loads), func(n *placement.Node) bool {
-		return !n.Eligible || l.getNode(n.ID).hasQuarantinedReplica(p) ||
+		return !n.Eligible || l.getNode(n.ID).hasQuarantinedReplica(p) || p.task != nil && containsNode(p.task.obsoleteReplicas, n.ID) ||
 			slices.ContainsFunc(known, func(m replicaMember) bool { return m.node == n.ID && !l.isLost(m) })
 	})
 	if len(candidates) == 0 {

@@ -194,6 +194,7 @@ func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVo
 		l.sendWithBackoff(p, m, &s.seal, func() *wire.ReplicaCommand {
 			command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(p.pendingNumber), RecoveryCount: p.recoveryCount}
 			if m.replica.IsInitial() && creationVoters != nil {
+				command.ReplacesTombstone = p.task.isRestartingEmpty
 				command.Configuration = &wire.Configuration{
 					Number: uint64(id.InitialNumber), NewVoters: encodeMembers(creationVoters), Table: p.table.info, RecoveryCount: p.recoveryCount,
 				}
@@ -312,6 +313,7 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 		}
 	}
 	t.isDeposed = false
+	t.isRestartingEmpty = false
 	t.failedPairs = nil
 	t.needsStatus = true
 	t.pollTime = never

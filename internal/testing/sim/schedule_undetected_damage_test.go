@@ -69,6 +69,25 @@ func TestUndetectedDamageKeepsQuarantinedStore(t *testing.T) {
 	})
 }
 
+func TestObsoleteReplicaRecoversLostRange(t *testing.T) {
+	runScriptWith(t, 4, func(p *parameters) { p.replaceDelay = time.Second }, func(s *script) {
+		replaced, keyRange := s.secondaries[0], s.writeUnrecordedItem()
+		s.stopNodes(replaced)
+		s.waitUntil("the voter is replaced", func() bool { return !listsStore(s.getCurrentVoters(), replaced.storeID) })
+		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
+		s.damageRange(keyRange, s.primary, s.secondaries[1], s.spares[0])
+		s.runFor(5 * time.Second)
+		s.startNodes(replaced)
+		s.runFor(5 * time.Second)
+		s.repeatUntil("the replaced voter is the primary", func() { s.requestRecovery(s.oracle.partitions[0], replaced.name, false) },
+			func() bool { return s.findLatestPrimary() == replaced })
+		s.commitWrite()
+		if rows := replaced.data.rows.List(keyRange); len(rows) != 1 {
+			s.reportViolation("needed copy deleted: %s has the rows %v, expected one item", replaced.name, rows)
+		}
+	})
+}
+
 // The copy is the first read of the damaged blocks.
 func TestRebuildInPlaceKeepsItemsWithUndetectedDamageElsewhere(t *testing.T) {
 	runScriptWith(t, 3, func(p *parameters) {

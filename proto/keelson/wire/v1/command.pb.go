@@ -208,9 +208,11 @@ type ReplicaCommand struct {
 	// DISCARD_RANGES: the items that the primary still has in key_ranges replace the lost ones.
 	KeepItems bool `protobuf:"varint,31,opt,name=keep_items,json=keepItems,proto3" json:"keep_items,omitempty"`
 	// FINALIZE: the primary reads all its data, and then sends another STATUS.
-	VerifyData    bool `protobuf:"varint,40,opt,name=verify_data,json=verifyData,proto3" json:"verify_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VerifyData bool `protobuf:"varint,40,opt,name=verify_data,json=verifyData,proto3" json:"verify_data,omitempty"`
+	// SEAL with configuration: the operator restarts the partition empty, so a tombstone does not prevent the creation.
+	ReplacesTombstone bool `protobuf:"varint,41,opt,name=replaces_tombstone,json=replacesTombstone,proto3" json:"replaces_tombstone,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaCommand) Reset() {
@@ -358,6 +360,13 @@ func (x *ReplicaCommand) GetKeepItems() bool {
 func (x *ReplicaCommand) GetVerifyData() bool {
 	if x != nil {
 		return x.VerifyData
+	}
+	return false
+}
+
+func (x *ReplicaCommand) GetReplacesTombstone() bool {
+	if x != nil {
+		return x.ReplacesTombstone
 	}
 	return false
 }
@@ -1003,7 +1012,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\xac\x05\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\xdb\x05\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -1030,7 +1039,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"keep_items\x18\x1f \x01(\bR\tkeepItems\x12\x1f\n" +
 	"\vverify_data\x18( \x01(\bR\n" +
-	"verifyDataJ\x04\b \x10!\"\xfb\x06\n" +
+	"verifyData\x12-\n" +
+	"\x12replaces_tombstone\x18) \x01(\bR\x11replacesTombstoneJ\x04\b \x10!\"\xfb\x06\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
