@@ -41,6 +41,7 @@ nothing.
 `TestBackupReplacesDamagedObjectOfItsParent` and `TestRetentionKeepsLastRestorableBackup` fail on `2d6563a`.
 `TestScheduledBackupsOfLargeTableShareOnePass` checks the division. `TestBackupsOfFormat3AreRestoredAndContinued` takes and
 restores a backup at each step of an upgrade from `2d6563a`.
+`TestScheduledBackupOfLargeTableInheritsNoDamage` is expected to fail.
 
 ## Rejected options and wrong guesses
 

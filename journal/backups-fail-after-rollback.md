@@ -33,6 +33,7 @@ A coordinator that crashes between deleting a summary and writing it back still 
 `TestBackupsContinueAfterForcedRecovery`, `TestRestoreSelectsAgainIfBackupExpiresBeforeItsPin` and
 `TestPinDuringDeletionOfSummaryKeepsBackup` fail on `2d6563a`. `LifecycleWithRecoveries` passed its nine scenarios once, with
 two takeovers.
+`TestBackupsContinueAfterRollbackOfAllDisks` is expected to fail.
 
 ## Rejected options and wrong guesses
 

@@ -33,6 +33,22 @@ func (c *cluster) recoverFromSurvivor(survivor *harness.Process) {
 	c.StartProcesses(harness.Exclude(c.ListNodes(), survivor)...)
 }
 
+// undoOnAllDisks runs action, and then puts every server back to its earlier state.
+func (c *cluster) undoOnAllDisks(action func()) {
+	c.Kill(c.ListProcesses()...)
+	snapshots := map[*harness.Process]string{}
+	for _, process := range c.ListProcesses() {
+		snapshots[process] = c.SnapshotData(process)
+	}
+	c.StartProcesses(c.ListProcesses()...)
+	action()
+	c.Kill(c.ListProcesses()...)
+	for process, snapshot := range snapshots {
+		c.RollBackData(process, snapshot)
+	}
+	c.StartProcesses(c.ListProcesses()...)
+}
+
 // synchronizeVoter returns once voter has every acknowledged write. It is a secondary before and afterwards.
 func (c *cluster) synchronizeVoter(voter *harness.Process) {
 	primary := c.FindPrimary(0)
@@ -98,18 +114,8 @@ func TestRestoreIsNotResumedFromOtherBackupWithItsID(t *testing.T) {
 	t.Parallel()
 	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 200)
 	items.changeItems(t, c.client, 1, 1024)
-	c.Kill(c.ListProcesses()...)
-	snapshots := map[*harness.Process]string{}
-	for _, process := range c.ListProcesses() {
-		snapshots[process] = c.SnapshotData(process)
-	}
-	c.StartProcesses(c.ListProcesses()...)
-	firstID := c.createBackup(server.makeURL("first")).BackupID
-	c.Kill(c.ListProcesses()...)
-	for process, snapshot := range snapshots {
-		c.RollBackData(process, snapshot)
-	}
-	c.StartProcesses(c.ListProcesses()...)
+	var firstID string
+	c.undoOnAllDisks(func() { firstID = c.createBackup(server.makeURL("first")).BackupID })
 	make(itemSet, 200).changeItems(t, c.newTableClient("default"), 1, 1024)
 	testutil.RequireEqual(t, c.createBackup(server.makeURL("second")).BackupID, firstID)
 
@@ -120,4 +126,30 @@ func TestRestoreIsNotResumedFromOtherBackupWithItsID(t *testing.T) {
 	c.requireFailure("differs from the backup", "backup", "restore", server.makeURL("second"), "--table", "restored")
 	server.clearHook()
 	c.requireRestoredItems(server.makeURL("first"), "restored", items)
+}
+
+func TestLostScheduleIsReported(t *testing.T) {
+	t.Parallel()
+	c, _ := startRecoveryCluster(t)
+	store := openDirectory(t)
+	c.requireSuccess("backup", "schedule", store.url)
+	c.waitForJob("default", "succeeds", hasSucceeded)
+	c.Kill(c.ListNodes()...)
+	for _, node := range c.ListNodes() {
+		c.WipeData(node)
+	}
+	c.StartProcesses(c.ListNodes()...)
+	c.WaitUntil(timeout, "the partition is recovered", func() error {
+		_, err := c.runCommand("partition", "force-recover", "0", "--allow-empty", "--yes")
+		return err
+	})
+	waitForWarning := func(isExpected bool) {
+		testutil.WaitUntil(t, harness.RecoveryTimeout, fmt.Sprint("the presence of the warning is ", isExpected), func() bool {
+			return strings.Contains(c.GetStatus().String(), "has lost its backup schedule") == isExpected
+		})
+	}
+	waitForWarning(true)
+	c.requireSuccess("backup", "schedule", store.url)
+	c.waitForJob("default", "succeeds", hasSucceeded)
+	waitForWarning(false)
 }

@@ -28,11 +28,20 @@ func (t *term) updateControl(change func(control *wire.BackupControl) error) (*w
 		if err := control.UnmarshalVT(stored); err != nil {
 			return nil, err
 		}
+		if len(stored) == 0 && t.hasRestartedEmpty() {
+			control.IsSequenceLost, control.IsScheduleLost = true, true
+		}
 		if err := change(control); err != nil {
 			return nil, err
 		}
 		return control.MarshalVT()
 	})
+}
+
+// hasRestartedEmpty reports whether a forced recovery has started the partition without any entry. Every other one
+// records a fork. It runs in the shard.
+func (t *term) hasRestartedEmpty() bool {
+	return t.primary.GetConfiguration().RecoveryCount > 0 && len(t.forks) == 0
 }
 
 // findRunningJob returns nil if there is none.
@@ -160,6 +169,7 @@ func (c controlCall) startRestore(request *keelsonv1.RestoreBackupRequest) (*kee
 func (c controlCall) setSchedule(request *keelsonv1.SetBackupScheduleRequest) (*keelsonv1.SetBackupScheduleResponse, error) {
 	age := int64(c.primary.GetAge())
 	c.control.Schedule, c.control.ScheduleRepositoryId, c.control.DueAge, c.control.ProtectedAge = request, c.repositoryID, age, age
+	c.control.IsScheduleLost = false
 	if request.Location == nil {
 		c.control.Schedule = nil
 	}

@@ -102,6 +102,11 @@ func (c *coordinator) runJobs(ctx context.Context) {
 
 // updateWarning runs in the shard.
 func (c *coordinator) updateWarning(control *wire.BackupControl) {
+	if control.Schedule == nil && control.IsScheduleLost {
+		c.warning.Store(&overdueWarning{text: fmt.Sprintf("table %q has lost its backup schedule, if it had one; "+
+			"run `keelson backup schedule URL --table %[1]s`, or `keelson backup unschedule --table %[1]s`", c.table.Name)})
+		return
+	}
 	if control.Schedule == nil {
 		c.warning.Store(nil)
 		return

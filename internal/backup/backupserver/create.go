@@ -65,13 +65,13 @@ func (b *backupJob) assignSequence(ctx context.Context) error {
 		return err
 	}
 	// The backups of two copies would alternate, so the newest one would hold the data of either.
-	if newestSequence > control.LastSequence && !b.record.Full {
+	if newestSequence > control.LastSequence && !b.record.Full && !control.IsSequenceLost {
 		if err := b.requireAbandoned(ctx, backups[len(backups)-1]); err != nil {
 			return err
 		}
 	}
 	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
-		control.LastSequence = max(control.LastSequence, newestSequence) + 1
+		control.LastSequence, control.IsSequenceLost = max(control.LastSequence, newestSequence)+1, false
 		record.Job.BackupId = repository.BackupID{Table: id.Table(b.table.Id), Sequence: control.LastSequence}.String()
 		parentSequence := newestSequence
 		if record.Full {

@@ -20,6 +20,9 @@ func RewriteRestoredRecord(kind keys.Kind, suffix, value []byte, source, target 
 	switch {
 	case kind == kindSender && len(value) > unnumberedSequenceBytes:
 		clear(value[unnumberedSequenceBytes:])
+	case kind == kindNumberLimit:
+		// The log index starts again, and must bound the counter. The version epoch keeps activation numbers rising.
+		clear(value)
 	case kind == kindEffect:
 		clearConfigurationNumber(value)
 	case kind == kindSchedule && len(suffix) == 1 && poolKind(suffix[0]) == reindexPoolKind:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -92,3 +93,12 @@ func (p *Primary) ReadSnapshot(query *partition.Query, done func(rows *partition
 
 // RaiseAge makes a partition that is being restored continue the age of its backup, from its next entry on.
 func (p *Primary) RaiseAge(age id.Time) { p.clock.ageOffset += max(age-p.GetAge(), 0) }
+
+// markBackupControlLost extends batch, which deletes discarded. An absent record would mean that there is no schedule.
+func (p *Primary) markBackupControlLost(discarded keys.RangeSet, batch *partition.Batch) {
+	key := keys.AppendPartitionPrefix(nil, p.GetRange(), keys.KindBackupControl)
+	_, isDiscarded := discarded.FindOverlap(keys.Range{Start: key, End: keys.MakeSuccessor(key)})
+	if isDiscarded && p.GetID().GetIndex() == 0 && p.GetClusterVersion() >= id.ClusterVersion4 {
+		batch.Put(key, mustMarshal(&wire.BackupControl{IsSequenceLost: true, IsScheduleLost: true}))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -41,4 +42,15 @@ func TestLogHoldLastsUntilItsEnd(t *testing.T) {
 			requireHeld(false)
 		})
 	}
+}
+
+func TestDiscardMarksBackupControlAsLost(t *testing.T) {
+	c := newTestCluster(t)
+	p := c.nodes[0].getPrimary()
+	p.proposeDiscard(&wire.ReplicaCommand{}, keys.RangeSet{keys.MakeOwnRecordRange(p.GetRange())}, nil)
+	c.runUntilIdle()
+	stored, _ := p.Get(keys.AppendPartitionPrefix(nil, p.GetRange(), keys.KindBackupControl))
+	control := &wire.BackupControl{}
+	testutil.RequireNoError(t, control.UnmarshalVT(stored))
+	testutil.RequireEqual(t, control.IsScheduleLost && control.IsSequenceLost, true)
 }

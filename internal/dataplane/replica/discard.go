@@ -64,6 +64,7 @@ func (p *Primary) proposeDiscard(command *wire.ReplicaCommand, discarded keys.Ra
 		batch.DeleteRange(keyRange.Start, keyRange.End)
 	}
 	batch = append(batch, kept...)
+	p.markBackupControlLost(discarded, &batch)
 	var done partition.Completion
 	isLoaded := true
 	if prepareDiscard := p.host.config.PrepareDiscard; prepareDiscard != nil {

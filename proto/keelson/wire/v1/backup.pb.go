@@ -912,8 +912,12 @@ type BackupControl struct {
 	LastSequence uint64             `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// The checksum of the manifest from which the table is restored.
 	RestoredChecksum []byte `protobuf:"bytes,8,opt,name=restored_checksum,json=restoredChecksum,proto3" json:"restored_checksum,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An earlier record was lost, with its last_sequence.
+	IsSequenceLost bool `protobuf:"varint,9,opt,name=is_sequence_lost,json=isSequenceLost,proto3" json:"is_sequence_lost,omitempty"`
+	// It may have had a schedule, and none has been set or removed since.
+	IsScheduleLost bool `protobuf:"varint,10,opt,name=is_schedule_lost,json=isScheduleLost,proto3" json:"is_schedule_lost,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupControl) Reset() {
@@ -1000,6 +1004,20 @@ func (x *BackupControl) GetRestoredChecksum() []byte {
 		return x.RestoredChecksum
 	}
 	return nil
+}
+
+func (x *BackupControl) GetIsSequenceLost() bool {
+	if x != nil {
+		return x.IsSequenceLost
+	}
+	return false
+}
+
+func (x *BackupControl) GetIsScheduleLost() bool {
+	if x != nil {
+		return x.IsScheduleLost
+	}
+	return false
 }
 
 type BackupJobRecord struct {
@@ -1523,7 +1541,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x06 \x01(\rR\x0einheritedCount\x12%\n" +
 	"\x0ecompared_count\x18\a \x01(\rR\rcomparedCount\x12:\n" +
 	"\apatches\x18\b \x03(\v2 .keelson.wire.v1.ObjectReferenceR\apatches\x12;\n" +
-	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xea\x02\n" +
+	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xbe\x03\n" +
 	"\rBackupControl\x12@\n" +
 	"\bschedule\x18\x01 \x01(\v2$.keelson.v1.SetBackupScheduleRequestR\bschedule\x124\n" +
 	"\x16schedule_repository_id\x18\x02 \x01(\x06R\x14scheduleRepositoryId\x12\x17\n" +
@@ -1532,7 +1550,10 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x04jobs\x18\x05 \x03(\v2 .keelson.wire.v1.BackupJobRecordR\x04jobs\x12\x1b\n" +
 	"\tcut_epoch\x18\x06 \x01(\x04R\bcutEpoch\x12#\n" +
 	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\x12+\n" +
-	"\x11restored_checksum\x18\b \x01(\fR\x10restoredChecksum\"\xbb\x03\n" +
+	"\x11restored_checksum\x18\b \x01(\fR\x10restoredChecksum\x12(\n" +
+	"\x10is_sequence_lost\x18\t \x01(\bR\x0eisSequenceLost\x12(\n" +
+	"\x10is_schedule_lost\x18\n" +
+	" \x01(\bR\x0eisScheduleLost\"\xbb\x03\n" +
 	"\x0fBackupJobRecord\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\x126\n" +
 	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12#\n" +
