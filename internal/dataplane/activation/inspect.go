@@ -39,8 +39,9 @@ func (s *Service) handleDescribe(primary *primaryState, request *keelsonv1.Descr
 		return errNotLoaded
 	}
 	workflow := s.loadInstance(primary, key)
-	description, isLoaded := s.describeWorkflow(workflow)
-	if isLoaded {
+	firstPage, hasOutboxes := s.readOutboxPage(primary, key, nil)
+	description, isLoaded := s.describeWorkflow(workflow, firstPage.outboxes)
+	if isLoaded = isLoaded && hasOutboxes; isLoaded {
 		description.DeadLetters, isLoaded = s.listDeadLetters(workflow, request.AfterDeadLetterId)
 	}
 	exists := workflow.control.isStored() || workflow.step != nil || description.GetUndeliveredEffectCount() > 0
@@ -54,7 +55,7 @@ func (s *Service) handleDescribe(primary *primaryState, request *keelsonv1.Descr
 	case !isLoaded:
 		return errNotLoaded
 	case exists:
-		respondAfterBarrier(primary, makeBodyResponse(description), respond)
+		s.finishDescription(primary, key, firstPage.nextKey, description, respond)
 	default:
 		respondAfterBarrier(primary, makeNotFound(key), respond)
 	}
@@ -68,7 +69,7 @@ func describeMessage(timerName string, message *wire.StoredMessage) *keelsonv1.P
 	return &keelsonv1.PendingMessage{TimerName: timerName, Method: message.Method, Time: timestamppb.New(time.UnixMicro(message.Time))}
 }
 
-func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.DescribeResponse, isLoaded bool) {
+func (s *Service) describeWorkflow(workflow *instance, outboxes []storedOutbox) (description *keelsonv1.DescribeResponse, isLoaded bool) {
 	if !s.requireState(workflow) {
 		return nil, false
 	}
@@ -86,7 +87,7 @@ func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.D
 	if workflow.step != nil {
 		description.RunningMethod = workflow.step.method
 	}
-	outboxes, isLoaded := s.listOutboxes(workflow)
+	isLoaded = true
 	for sequence := current.inboxHead; sequence < min(current.inboxTail, current.inboxHead+maxDescribedEntries); sequence++ {
 		if message, hasMessage := readMessage(workflow.primary, s.makeInboxKey(workflow, sequence), summarizeMessage); !hasMessage {
 			isLoaded = false

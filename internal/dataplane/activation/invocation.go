@@ -117,12 +117,12 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 	workflow := s.loadInstance(primary, key)
 	batch := s.beginBatch()
 	response := &wire.Response{}
-	outboxes, hasOutboxes := s.listOutboxes(workflow)
+	firstPage, hasOutboxes := s.readOutboxPage(primary, key, nil)
 	var err error
 	switch {
 	case !s.requireTimers(workflow) || !hasOutboxes:
 		err = errNotLoaded
-	case !workflow.control.isStored() && workflow.step == nil && len(outboxes) == 0:
+	case !workflow.control.isStored() && workflow.step == nil && len(firstPage.outboxes) == 0:
 		response = makeNotFound(key)
 	default:
 		err = change(workflow, batch)
@@ -164,13 +164,9 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 		workflow.timersSkipped = true
 	}
 	s.saveControl(workflow, batch, next)
-	outboxes, isLoaded := s.listOutboxes(workflow)
+	firstPage, isLoaded := s.readOutboxPage(primary, workflow.key, nil)
 	partition.AssertLoaded(isLoaded)
-	for _, stored := range outboxes {
-		if stored.control.FailureCount > 0 && len(*batch) < MaxStepBytes {
-			s.moveOutbox(primary, batch, stored, 0)
-		}
-	}
+	s.retryOutboxes(primary, workflow.key, batch, firstPage)
 	return nil
 }
 

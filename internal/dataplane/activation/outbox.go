@@ -95,14 +95,6 @@ type storedOutbox struct {
 	created bool
 }
 
-func (s *Service) listOutboxes(workflow *instance) (outboxes []storedOutbox, isLoaded bool) {
-	isLoaded = s.scanRecords(workflow, kindOutbox, "", nil, func(suffix, value []byte) bool {
-		outboxes = append(outboxes, decodeOutbox(workflow.key, suffix, value))
-		return true
-	})
-	return outboxes, isLoaded
-}
-
 // decodeOutbox takes a kindOutbox record. suffix follows the workflow type.
 func decodeOutbox(sender instanceKey, suffix, value []byte) storedOutbox {
 	name, rest := splitName(suffix[1:])
