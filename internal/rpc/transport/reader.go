@@ -175,7 +175,9 @@ func (r *reader) readLargeFrame() error {
 		defer budget.Release(int64(length))
 	}
 	if r.conn.waitForMemory != nil {
+		r.conn.inputProgress.isWaitingForMemory.Store(true)
 		r.conn.waitForMemory()
+		r.conn.inputProgress.isWaitingForMemory.Store(false)
 	}
 	frame := acquireBuffer(length)
 	defer frame.releaseToPool()
