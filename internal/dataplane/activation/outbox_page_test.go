@@ -60,11 +60,11 @@ func TestCommandsReadOutboxesInPages(t *testing.T) {
 	f.expectCode(f.invokeMethod(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a"}), wire.Code_CODE_OK)
 	f.expectCode(f.retryWorkflow(false), wire.Code_CODE_OK)
 	f.advanceTime(0)
-	for index := 0; index < len(f.transfers); index++ {
-		f.service.FinishTransfer(f.transfers[index].id, &wire.TransferResponse{AcceptedCount: 1})
+	for ; len(f.transfers) > 0; f.transfers = f.transfers[1:] {
+		f.service.FinishTransfer(f.transfers[0].id, &wire.TransferResponse{AcceptedCount: 1})
 		f.advanceTime(0)
 	}
-	testutil.RequireValue(t, "the transfer count", len(f.transfers), testOutboxCount)
+	testutil.RequireValue(t, "the delivered effects", f.service.GetStats().DeliveredEffects, testOutboxCount)
 	testutil.RequireNoError(t, meter.checkRowCount())
 }
 
