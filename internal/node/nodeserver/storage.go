@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
@@ -67,21 +66,9 @@ func openStore(directory string, common engine.Options, options conversion.Optio
 }
 
 func (d *nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (_ nodecore.Log, err error) {
-	options := wal.Options{SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8))}
+	options := wal.Options{SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8)), Reads: &d.node.logReads}
 	d.node.log, err = wal.Open(d.GetWALPath(), options, visit)
-	return nodeLog{d.node.log, &d.node.logReads}, err
-}
-
-// nodeLog is a wal.Log whose reads are watched.
-type nodeLog struct {
-	*wal.Log
-	reads *wait.StallDetector
-}
-
-func (l nodeLog) Read(start id.Position) ([]byte, error) {
-	l.reads.BeginOperation()
-	defer l.reads.EndOperation()
-	return l.Log.Read(start)
+	return d.node.log, err
 }
 
 // nodeDatabase is a store.DB as a nodecore.Database.

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 )
 
 const (
@@ -26,6 +27,7 @@ func Open(directory string, options Options, visit func(start id.Position, recor
 	segments := &segmentSet{
 		fs:        cmp.Or[FS](options.FS, systemFS{}),
 		directory: directory,
+		reads:     cmp.Or(options.Reads, &wait.StallDetector{}),
 		// The identity affects only checksums and file names, so it does not disturb the replay of a simulation.
 		identity:  identity(rand.Uint64()),
 		sizeLimit: int64(AlignUp(int(cmp.Or(options.SegmentSize, DefaultSegmentSize)))),

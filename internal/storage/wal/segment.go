@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
@@ -49,6 +50,7 @@ type segmentSet struct {
 	directory string
 	identity  identity
 	sizeLimit int64
+	reads     *wait.StallDetector
 	first     atomic.Uint64
 	// retiredEnd is the latest result of RetireSegments.
 	retiredEnd atomic.Uint64
@@ -265,6 +267,8 @@ func (s *segmentSet) readRecord(start id.Position) ([]byte, error) {
 	if source == nil {
 		return nil, fmt.Errorf("%w: position %d, first %d", ErrOutOfRange, start, s.first.Load())
 	}
+	s.reads.BeginOperation()
+	defer s.reads.EndOperation()
 	frame, _, err := source.readAt(make([]byte, readAheadSize), start)
 	if err == nil && len(frame) >= recordHeaderSize {
 		if length := decodeLength(frame); length <= MaxRecordSize && recordHeaderSize+length > len(frame) {

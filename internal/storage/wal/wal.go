@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 )
 
 const (
@@ -59,6 +60,8 @@ type Options struct {
 	FS FS
 	// SegmentSize is the size limit of a segment file. Only a segment with a single record can be larger.
 	SegmentSize int64
+	// Reads, which may be nil, observes the disk reads of records.
+	Reads *wait.StallDetector
 }
 
 // Log is an open write-ahead log. Its methods are safe for concurrent use.

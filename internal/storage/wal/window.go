@@ -50,6 +50,8 @@ func (r *Reader) loadWindow(starts []id.Position) {
 	segments.readMutex.RLock()
 	defer segments.readMutex.RUnlock()
 	if source := segments.findSegment(r.windowStart); source != nil {
+		segments.reads.BeginOperation()
+		defer segments.reads.EndOperation()
 		size := int(last-r.windowStart) + readAheadSize
 		r.window, _, _ = source.readAt(slices.Grow(r.window, size)[:size], r.windowStart)
 	}
