@@ -65,7 +65,7 @@ func (n *Node) continueErasure() error {
 		// By now the replicas have usually committed the entries before that position.
 		e.releasedPosition.Store(uint64(e.retiredPosition))
 		n.requestCheckpoint()
-	case n.IsDiskFull():
+	case n.IsDiskFull() && !n.space.acceptsDeletes.Load():
 		// The WAL may get no space for a new file.
 	case e.dueTime != 0 && now >= e.dueTime:
 		return n.beginErasurePass()

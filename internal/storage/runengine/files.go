@@ -199,9 +199,14 @@ func (e *Engine) reviewFileLocked(file *dataFile) {
 	if file.liveBytes == 0 {
 		e.requestSyncLocked(reclaimDelay)
 	}
+	maxDeadBytes := file.liveBytes
+	if e.erasure.files[file.number] != nil {
+		// Range deletions free space at the same ratio as point deletes.
+		maxDeadBytes = int64(deletedRatio * float64(file.usedBytes))
+	}
+	needsRewrite := !file.isHeld && file.usedBytes-file.liveBytes >= max(maxDeadBytes, e.options.Tuning.MinDeadBytes)
 	// The rewrite of a damaged file verifies the rest of it. Otherwise a lost index would cost its extent at the next start.
-	isHalfDead := !file.isHeld && file.usedBytes-file.liveBytes >= max(file.liveBytes, e.options.Tuning.MinDeadBytes)
-	if file.isSparse || !isHalfDead && !file.isDamaged.Load() {
+	if file.isSparse || !needsRewrite && !file.isDamaged.Load() {
 		return
 	}
 	e.markSparseLocked(file)

@@ -205,11 +205,11 @@ func (r *recovery) loadPartitions(records []*wire.ManifestRecord) error {
 		r.common.Logger.Error("lost key ranges", "lost_ranges", fmt.Sprint(lost))
 		r.addLossLocked(lost)
 	}
-	for _, number := range slices.Sorted(maps.Keys(r.listedFiles)) {
-		r.reviewFileLocked(r.listedFiles[number])
-	}
 	if len(records) > 0 {
 		r.loadErasedFiles(records[len(records)-1].ErasedFiles)
+	}
+	for _, number := range slices.Sorted(maps.Keys(r.listedFiles)) {
+		r.reviewFileLocked(r.listedFiles[number])
 	}
 	// Only the partitions that have lost a segment differ from the manifest.
 	r.unsynced = slices.DeleteFunc(r.unsynced, func(p *partitionState) bool { return !p.isUnsynced })

@@ -126,3 +126,14 @@ func TestBatchDoesNotMakeItsSharedFileSparse(t *testing.T) {
 	f.finishMaintenance()
 	testutil.RequireValue(t, "the number of merged bytes", f.engine.GetStatistics().MergedBytes, 0)
 }
+
+func TestPurgesOfAFifthFreeTheirSpace(t *testing.T) {
+	const itemCount, valueBytes = 200, 16 << 10
+	f := newItemFixture(t, Tuning{}, itemCount, func(int) int { return valueBytes })
+	change := modelChange{model: f.model}
+	for index := 0; index < itemCount; index += 10 {
+		change.Deleted = change.Deleted.Add(keys.Range{Start: []byte(f.makeKey(index)), End: []byte(f.makeKey(index + 2))})
+	}
+	f.commitChanges(change)
+	f.requireUsedBytes(itemCount * valueBytes * 85 / 100)
+}
