@@ -11,3 +11,6 @@ has no space even for deletes. Its checkpoints are those that a full disk reques
 **Cost.** A long series of purges rewrites a file after each tenth, as deletes do.
 
 **Tests.** `TestPurgesOfAFifthFreeTheirSpace`, `TestPurgedBytesLeaveFullDisk`.
+
+The original script no longer gets a full disk: it leaves 24 MiB free besides `BALLAST-reserve`, which counts as available. It was rerun with
+a filler that also takes the size of that file.
