@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -77,4 +78,20 @@ func TestMessageOfRepeatedStepArrivesOnceAfterDeepRollback(t *testing.T) {
 		violation = fmt.Errorf("the inbox has %d messages, expected %d", inboxCount, messageCount)
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+func TestRollbackAfterRestoreHidesNoMessage(t *testing.T) {
+	var original senderRecord
+	original.addMessage(senderSequence{number: 90, version: 50}, 1)
+	encoded := original.encodeRecord(id.NewestClusterVersion)
+	RewriteRestoredRecord(kindSender, nil, encoded, 1, 2)
+	// A pending message of the backup, a new one, and one that reuses a version after a rollback.
+	for _, sequence := range []senderSequence{{0, 51, 0}, {5, recoveredVersion + 20, 0}, {6, recoveredVersion + 10, 0}} {
+		for _, expected := range []receiptStatus{receiptNew, receiptDuplicate} {
+			record := decodeSenderRecord(encoded)
+			testutil.RequireValue(t, fmt.Sprint("the status of ", sequence), record.classifyMessage(sequence, 0), expected)
+			record.addMessage(sequence, 0)
+			encoded = record.encodeRecord(id.NewestClusterVersion)
+		}
+	}
 }
