@@ -42,7 +42,7 @@ never read, on three cores of a loaded machine.
 ## What remains
 
 - Loads of a table with a small part of the recent ones go first (table-fairness.md). Those of several heavy tables are served in order.
-- A step's result that waits for a load is not charged to any budget.
+- A step's result that waits for a load was charged to no budget, until waiting-results-exceed-memory.md.
 - The kernel's socket buffers count against a cgroup but not against `--memory`. The default leaves them a quarter of the limit.
 
 ## Beyond the budget on a machine that is short of CPU time

@@ -23,6 +23,8 @@ const (
 type tableUsage struct {
 	tableID              id.Table
 	poolCount, callBytes int
+	// resultBytes is the table's part of Service.waitingResultBytes.
+	resultBytes int
 }
 
 // hasRoomForCall lets a table take no more than it leaves free, and a method no more than its table could still add. One

@@ -128,7 +128,9 @@ type Service struct {
 	resumeDeadline time.Duration
 
 	queuedCallCount, queuedCallBytes int
-	stats                            Stats
+	// waitingResultBytes is the size of the results above smallStepBytes that wait for a load.
+	waitingResultBytes int
+	stats              Stats
 
 	// prefetchSum keeps the compiler from removing the reads of instance.prefetchFields.
 	prefetchSum uint64

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -47,11 +45,7 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 	}
 	workflow := finished.instance
 	if finished.number == workflow.number && !s.requireResult(finished, result) {
-		// The handler has returned, so its timeout ends. A fence during the load still rejects the result.
-		finished.stateLink.unlinkEntry()
-		finished.hasResult = true
-		retained := proto.CloneOf(result)
-		s.loadAndRetry(workflow.primary, func() { s.handleResult(sender, retained) })
+		s.loadForResult(finished, result)
 		return
 	}
 	s.forgetTask(finished)

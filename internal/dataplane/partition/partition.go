@@ -71,6 +71,8 @@ type Primary interface {
 	LoadMisses(done LoadCompletion)
 	// ShedMisses returns nil if the node has room for the load of a client's request. Otherwise it discards the misses.
 	ShedMisses() *LoadError
+	// DiscardMisses forgets the misses of an event that will not run again.
+	DiscardMisses()
 	GetID() id.Partition
 	GetTable() *wire.Table
 	GetRange() keys.Range

@@ -77,6 +77,9 @@ func (l loaderHost) CheckIntact(start, end []byte) *partition.LoadError {
 // LoadMisses implements partition.Primary.
 func (p *Primary) LoadMisses(done partition.LoadCompletion) { p.loader.LoadMisses(done) }
 
+// DiscardMisses implements partition.Primary.
+func (p *Primary) DiscardMisses() { p.loader.DiscardMisses() }
+
 // ShedMisses implements partition.Primary. It does not waste the earlier loads of a request, unless they were small
 // and the next is large.
 func (p *Primary) ShedMisses() *partition.LoadError {
