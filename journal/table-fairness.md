@@ -124,4 +124,4 @@ the new primary, whose cache is cold. The second wait was not traced further.
 
 - A table whose responses suddenly become large gets one burst at the old estimate.
 - The row cache and the idle activations are not divided among tables.
-- A node keeps about 2 KB for each table that it has served, also after a drop.
+- A node kept about 2 KB for each table that it had served, until dropped-table-keeps-memory.md.

@@ -11,7 +11,7 @@ import (
 )
 
 // authorizeAndAudit checks the request against the table of its partition, and returns the refusal or nil. It runs
-// before the request is charged to that table. It sets isAuthorized, unless this process has had no primary of the table.
+// before the request is charged to that table. It sets isAuthorized, unless this process has no primary of the table.
 func (r *clientRequest) authorizeAndAudit() *wire.Response {
 	n, identity := r.runner.node, r.conn.GetIdentity()
 	mayBeDestructive := r.request.Workflow != nil && r.request.Workflow.Method != activation.MethodTransfer

@@ -49,11 +49,16 @@ func newLoadSimulation() *loadSimulation {
 	return &loadSimulation{n.loop, time.Second, map[*clientRequest]*tableLoad{}, make([]byte, 4<<20)}
 }
 
+func (s *loadSimulation) startPrimary(info *wire.Table) {
+	s.shares.countPrimary(id.Table(info.Id), 1)
+	s.shares.registerTable(info)
+}
+
 // runTableLoads runs loads for 10 s.
 func runTableLoads(loads ...*tableLoad) {
 	s := newLoadSimulation()
 	for _, load := range loads {
-		s.shares.registerTable(&wire.Table{Id: uint64(load.table), Settings: load.settings})
+		s.startPrimary(&wire.Table{Id: uint64(load.table), Settings: load.settings})
 	}
 	for ; s.now < 11*time.Second; s.now += 50 * time.Microsecond {
 		for _, load := range loads {
@@ -181,14 +186,20 @@ func TestFloodLeavesCyclesShortAndTheNodeBusy(t *testing.T) {
 // One caller exerts no pressure, so only the order of the queues protects it.
 func TestLoneCallerIsNeitherShedNorStarved(t *testing.T) {
 	const pageBytes = 4 << 20
-	for maxWait, other := range map[time.Duration]*tableLoad{
-		maxQueueDelay / 2:               {table: 2, callerCount: 2048, requestDuration: time.Microsecond, laterDuration: 9 * time.Microsecond},
-		2 * pageBytes * costPerReadByte: {table: 2, callerCount: 8, responseBytes: pageBytes},
+	const pageCost = pageBytes * costPerReadByte
+	flood := tableLoad{table: 2, callerCount: 2048, requestDuration: time.Microsecond, laterDuration: 9 * time.Microsecond}
+	floodRound := time.Duration(flood.callerCount) * (flood.requestDuration + flood.laterDuration)
+	hotKey := flood
+	hotKey.table, hotKey.hasOneKey = 1, true
+	for other, limits := range map[*tableLoad]struct{ maxWait, maxInitialWait time.Duration }{
+		&flood: {floodRound, floodRound}, &hotKey: {floodRound, floodRound},
+		{table: 2, callerCount: 8, responseBytes: pageBytes}: {2 * pageCost, 8 * pageCost},
 	} {
 		gets := &tableLoad{table: 1, callerCount: 1, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
 		runTableLoads(other, gets)
 		testutil.RequireValue(t, "the shed count of the gets", gets.shedCount, 0)
-		requireBetween(t, "the longest wait of a get", gets.maxDelay, 1, maxWait)
+		requireBetween(t, "the longest wait of a get", gets.maxDelay, 1, limits.maxWait)
+		requireBetween(t, "the longest initial wait of a get", gets.maxInitialDelay, 1, limits.maxInitialWait)
 	}
 }
 
@@ -261,7 +272,7 @@ func TestQuotaLimitsOnlyItsTable(t *testing.T) {
 
 func TestScheduledWorkOfEveryShardGetsItsPartOfAQuota(t *testing.T) {
 	s := newLoadSimulation()
-	s.shares.registerTable(&wire.Table{Id: 1, Settings: &keelsonv1.TableSettings{NodeOperationsPerSecond: 100}})
+	s.startPrimary(&wire.Table{Id: 1, Settings: &keelsonv1.TableSettings{NodeOperationsPerSecond: 100}})
 	var taskCounts [minShardCount]int
 	for ; s.now < 11*time.Second; s.now += time.Millisecond {
 		s.beginCycle(s.now)
@@ -280,8 +291,8 @@ func TestScheduledWorkOfEveryShardGetsItsPartOfAQuota(t *testing.T) {
 
 func TestScheduledWorkWaitsForTheNextCycle(t *testing.T) {
 	s := newLoadSimulation()
-	s.shares.registerTable(&wire.Table{Id: 1})
-	s.shares.registerTable(&wire.Table{Id: 2})
+	s.startPrimary(&wire.Table{Id: 1})
+	s.startPrimary(&wire.Table{Id: 2})
 	startTasks := func(table id.Table) (count int) {
 		for ; count < 10_000; count++ {
 			if _, isAdmitted := s.node.shards[0].AdmitWork(table, false); !isAdmitted {
@@ -302,7 +313,7 @@ func TestScheduledWorkWaitsForTheNextCycle(t *testing.T) {
 func TestDebtEndsWithItsQuota(t *testing.T) {
 	s := newLoadSimulation()
 	runner := s.node.shards[0]
-	s.shares.registerTable(&wire.Table{Id: 1, Settings: &keelsonv1.TableSettings{NodeBytesPerSecond: 1e5}})
+	s.startPrimary(&wire.Table{Id: 1, Settings: &keelsonv1.TableSettings{NodeBytesPerSecond: 1e5}})
 	runner.ChargeWork(1, activation.Usage{ReadBytes: 4e6})
 	_, isAdmitted := runner.AdmitWork(1, false)
 	testutil.RequireValue(t, "the admission in debt", isAdmitted, false)

@@ -35,6 +35,9 @@ const minPressure, fullPressure pressure = 64, 1024
 // activePressure is what remains of one operation after about two seconds.
 const activePressure = 0.002
 
+// idlePressure is what remains of activePressure after about nine seconds.
+const idlePressure = activePressure / 100
+
 // flowActivity is what a flow has used and how it was delayed. The event loop's mutex guards what is not atomic.
 type flowActivity struct {
 	// These are counted since the last update of the pressures.
@@ -101,6 +104,7 @@ func (l *eventLoop) updatePressures(now time.Duration) {
 		share.spacing.Store(int64(largeSpacing*spacingUnit) * clampPressure(otherPressure) / fullPressure / int64(l.node.coreCount))
 	}
 	l.cyclePressure.Store(clampPressure(lightPressure))
+	l.removeIdleShares(now)
 }
 
 // isLatencyMeasured is false for a request whose latency depends on a handler.

@@ -39,10 +39,14 @@ func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *s
 	config.Workflows = n.configureWorkflows(runner, n.getShardCount())
 	config.Host.SendLarge, config.Host.ComputeReceiveRate = n.sendLarge, n.computeReceiveRate
 	config.OnPrimaryStart = func(primary *replica.Primary) {
+		n.loop.shares.countPrimary(primary.GetID().GetTable(), 1)
 		runner.output.startedPrimaries = append(runner.output.startedPrimaries, startedPrimary{primary.GetID(), primary.GetConfiguration()})
 		n.backups.StartPrimary(primary)
 	}
-	config.OnPrimaryStop = n.backups.StopPrimary
+	config.OnPrimaryStop = func(partitionID id.Partition) {
+		n.loop.shares.countPrimary(partitionID.GetTable(), -1)
+		n.backups.StopPrimary(partitionID)
+	}
 	return runner
 }
 

@@ -104,11 +104,48 @@ func (s *tableShare) addDelays(limiter *rateLimiter, now time.Duration, added de
 	s.quota.addDelay(now, added.quota, now+maxQuotaDebt)
 }
 
-// tableShares holds the share of each table that has had a primary or a replicated write in this process. It is goroutine-safe.
+// tableShares holds the share of each table that has a primary or recent activity in this process. It is goroutine-safe.
 type tableShares struct {
 	byTable sync.Map
 	// other takes the requests that need no primary or have none.
 	other tableShare
+	// mutex guards primaryCounts and the deletions from byTable.
+	mutex         sync.Mutex
+	primaryCounts map[id.Table]int
+}
+
+// countPrimary adds delta to the table's primaries. A start is counted before its registerTable.
+func (s *tableShares) countPrimary(table id.Table, delta int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.primaryCounts == nil {
+		s.primaryCounts = map[id.Table]int{}
+	}
+	if s.primaryCounts[table] += delta; s.primaryCounts[table] == 0 {
+		delete(s.primaryCounts, table)
+	}
+}
+
+// removeIdleShares runs under the event loop's mutex. A request in progress keeps its share through its flowQueue.
+func (l *eventLoop) removeIdleShares(now time.Duration) {
+	l.shares.mutex.Lock()
+	defer l.shares.mutex.Unlock()
+	for share := range l.shares.iterateShares {
+		if l.shares.primaryCounts[share.table] == 0 && share.isIdle(now) {
+			l.shares.byTable.Delete(share.table)
+			l.latestShare = nil
+		}
+	}
+}
+
+// isIdle reports whether the share has no queued request, no pressure and no debt of its quota.
+func (s *tableShare) isIdle(now time.Duration) bool {
+	for kind := range s.flows {
+		if s.flows[kind].queuedCount > 0 || s.flows[kind].activity.exertedPressure > idlePressure {
+			return false
+		}
+	}
+	return s.quota.getNextTime() <= now
 }
 
 // registerTable follows the start of a primary.
