@@ -166,6 +166,51 @@ func TestNewLeaderWaitsForHolderThatRunsOnAnotherStore(t *testing.T) {
 	c.requireWaitEnd(3 * time.Second)
 }
 
+// restartHolderBeforeDeadline restarts the holder 500 ms before the end of the wait for it, and drops its commands.
+func restartHolderBeforeDeadline(t *testing.T, timeout time.Duration) (c *fakeCluster, holder *fakeNode) {
+	t.Helper()
+	c = startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	holder = voters[0]
+	if timeout == unobservedRestartTimeout {
+		c.restartUnobserved(holder, voters[1])
+	} else {
+		c.killNodes(holder)
+		c.startNodes(holder) // Its last heartbeat, from which the wait counts, is now.
+		c.runFor(10 * time.Millisecond)
+		c.killNodes(holder, voters[1])
+		c.startNodes(voters[1])
+	}
+	c.runFor(timeout - 500*time.Millisecond)
+	testutil.RequireValue(t, "the count of partitions without a primary in the wait", c.getStatus().PartitionsWithoutPrimary, 1)
+	c.dropsCommand = func(n *fakeNode, _ *wire.ReplicaCommand) bool { return n == holder }
+	c.startNodes(holder)
+	return c, holder
+}
+
+func TestFailoverWaitsForHolderThatReturnsBeforeDeadline(t *testing.T) {
+	for _, timeout := range []time.Duration{holderTimeout, unobservedRestartTimeout} {
+		t.Run(timeout.String(), func(t *testing.T) {
+			c, _ := restartHolderBeforeDeadline(t, timeout)
+			c.runFor(holderTimeout / 2)
+			testutil.RequireValue(t, "the count of partitions without a primary before the holder answers",
+				c.getStatus().PartitionsWithoutPrimary, 1)
+			c.dropsCommand = nil
+			c.runUntil(holderTimeout, "the partition has a primary", func() bool { return c.getStatus().PartitionsWithoutPrimary == 0 })
+		})
+	}
+}
+
+func TestHolderInCrashLoopExtendsWaitOnce(t *testing.T) {
+	c, holder := restartHolderBeforeDeadline(t, unobservedRestartTimeout)
+	for range 5 {
+		c.runFor(time.Second)
+		c.killNodes(holder)
+		c.startNodes(holder)
+	}
+	testutil.RequireValue(t, "the count of partitions without a primary after the extension", c.getStatus().PartitionsWithoutPrimary, 0)
+}
+
 func TestHolderInCrashLoopExtendsNoWait(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	voters := c.listVoters(0)
