@@ -20,7 +20,7 @@ import (
 var independentCases = map[string]func(s suite, workflowID string){
 	"state": checkState, "errors": checkErrors, "items": checkItems, "timers": checkTimers, "messages": checkMessages,
 	"effects": checkEffects, "parking": checkParking, "timeout": checkTimeout, "lifecycle": checkLifecycle,
-	"concurrency": checkConcurrency, "client": checkClient,
+	"concurrency": checkConcurrency, "client": checkClient, "fence": checkFence,
 	"unknown fields": checkUnknownFields, "defaults": checkDefaults, "inputs": checkInputs, "lossy state": checkLossyState,
 	"timer range": checkTimerRange, "business keys": checkBusinessKeys,
 }
@@ -162,6 +162,21 @@ func checkTimeout(s suite, workflowID string) {
 		s.Fatalf("the handler ran %d times, expected once", len(events))
 	}
 	s.expectStrings(s.callWorkflow(workflowID, makeAppend("next")).Log, "next")
+}
+
+// checkFence cancels the workflow during a step. The fence also ends the step's timeout, so only it can cancel the handler.
+func checkFence(s suite, workflowID string) {
+	s.callWorkflow(workflowID, makeAppend("kept"))
+	actions := []action{{Op: "sleep"}, {Op: "await_cancel"}, makeAppend("fenced")}
+	if err := execute.Send(s.Context(), s.client, workflowID, actions); err != nil {
+		s.Fatal(err)
+	}
+	s.waitForEvents("sleeping", workflowID, 1)
+	if _, err := s.client.CancelWorkflow(s.Context(), &keelsonv1.CancelRequest{Type: "conformance", Id: workflowID}); err != nil {
+		s.Fatal(err)
+	}
+	s.waitForEvents("cancelled", workflowID, len(s.listEvents("sleeping", workflowID)))
+	s.expectStrings(s.callWorkflow(workflowID).Log, "kept")
 }
 
 func checkLifecycle(s suite, workflowID string) {

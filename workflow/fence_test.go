@@ -1,0 +1,50 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+func TestFenceAndLossOfNodeCancelContextOfStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		causes := make([]error, 2)
+		definition := NewType[int]("type")
+		Handle(definition, NewMethod[int, int]("type", "wait"), func(step *Step[int], index int) (int, error) {
+			<-step.GetContext().Done()
+			causes[index] = context.Cause(step.GetContext())
+			return 0, nil
+		})
+		worker := NewWorker(Config{})
+		worker.Register(definition)
+		stream := scriptedStream{make(chan *keelsonv1.NodeBatch), make(chan *keelsonv1.WorkerBatch, 16)}
+		result := make(chan error)
+		go func() { result <- worker.Serve(t.Context(), brokenStream{stream}) }()
+		stream.toWorker <- &keelsonv1.NodeBatch{Tasks: []*keelsonv1.Task{
+			{Id: 1, Type: "type", Method: "wait", Input: []byte("0")}, {Id: 2, Type: "type", Method: "wait", Input: []byte("1")},
+		}}
+		synctest.Wait()
+		stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1}}
+		synctest.Wait()
+		testutil.RequireValue(t, "the cause of the fenced step", causes[0], ErrFenced)
+		testutil.RequireNoError(t, causes[1])
+
+		close(stream.toWorker)
+		testutil.RequireValue(t, "whether the stream broke", errors.Is(<-result, io.ErrUnexpectedEOF), true)
+		synctest.Wait()
+		testutil.RequireValue(t, "the cause of the step without a node", causes[1], ErrFenced)
+	})
+}
+
+// brokenStream ends with an error instead of a drain.
+type brokenStream struct{ scriptedStream }
+
+func (s brokenStream) Receive(handle func(*keelsonv1.NodeBatch)) error {
+	_ = s.scriptedStream.Receive(handle) // It always returns errDrained.
+	return io.ErrUnexpectedEOF
+}
