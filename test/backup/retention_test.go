@@ -83,3 +83,18 @@ func TestPinDuringDeletionOfSummaryKeepsBackup(t *testing.T) {
 	testutil.RequireValue(t, "the pins", len(server.listKeys("repository/pins/")), 1)
 	c.requireSuccess("backup", "verify", url, "--backup", pinnedID)
 }
+
+func TestRetentionDeletesBackupsOfDroppedTableButNotOfOtherCluster(t *testing.T) {
+	t.Parallel()
+	url, c, other := startS3Mock(t).makeURL("repository"), startCluster(t, 1, 3), startCluster(t, 1, 3)
+	otherID, droppedID := other.createBackup(url).BackupID, c.createBackup(url).BackupID
+	c.requireSuccess("table", "drop", "default", "--yes")
+	c.requireSuccess("table", "create", "default", "--partitions", "1")
+	for range 3 {
+		c.createBackup(url, "--keep", "1s")
+		time.Sleep(1100 * time.Millisecond)
+	}
+	c.requireSuccess("backup", "verify", url, "--backup", otherID)
+	isListed := strings.Contains(c.requireSuccess("backup", "list", url), droppedID)
+	testutil.RequireValue(t, "whether the backup of the dropped table is listed", isListed, false)
+}

@@ -209,6 +209,7 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 		Encrypted: len(b.record.Location.EncryptionKey) > 0,
 	}}
 	err := b.retryOperation(ctx, func(ctx context.Context) (err error) {
+		summary.ClusterId = b.service.config.GetClusterID()
 		summary.Predecessors, err = b.listPredecessors(ctx)
 		return err
 	})

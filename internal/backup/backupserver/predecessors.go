@@ -5,10 +5,12 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A predecessor is another table with the same name and backups in the same repository, as after a drop and a restore.
+// A predecessor is a table with the same name and backups in the same repository, which this cluster has dropped or from
+// which this table descends by restores.
 // The ages and clocks of two tables are not comparable. So each summary has the newest backup of each predecessor, and
 // the age at which this table first saw it. All backups of the predecessor expire like an own one of that age.
 
@@ -47,14 +49,31 @@ func (b *backupJob) listPredecessors(ctx context.Context) (predecessors []*wire.
 			}
 		}
 	}
+	ancestors := listAncestors(b.table.Settings.GetOrigin(), tablesByID)
 	for _, table := range tables {
-		if backup := table.Summary.GetBackup(); backup.GetTable() == b.table.Name && !isListed[table.Newest.Table] {
+		isRelated := ancestors[table.Newest.Table] || table.Summary.GetClusterId() == b.service.config.GetClusterID()
+		if backup := table.Summary.GetBackup(); isRelated && backup.GetTable() == b.table.Name && !isListed[table.Newest.Table] {
 			predecessors = append(predecessors, &wire.BackupPredecessor{
 				TableId: uint64(table.Newest.Table), Sequence: table.Newest.Sequence, PartitionCount: backup.PartitionCount,
 			})
 		}
 	}
 	return predecessors[:min(len(predecessors), maxPredecessorCount)], nil
+}
+
+// listAncestors returns the original table, the table of the restored backup, and that table's predecessors.
+func listAncestors(origin *keelsonv1.TableOrigin, tablesByID map[id.Table]*repository.TableBackups) map[id.Table]bool {
+	source, err := repository.ParseBackupID(origin.GetBackupId())
+	if err != nil {
+		return nil // The table was not restored.
+	}
+	ancestors := map[id.Table]bool{source.Table: true, id.Table(origin.OriginalTableId): true}
+	if table := tablesByID[source.Table]; table != nil {
+		for _, predecessor := range table.Summary.GetPredecessors() {
+			ancestors[id.Table(predecessor.TableId)] = true
+		}
+	}
+	return ancestors
 }
 
 // deletePredecessorSummaries returns the predecessors that have no backup left.

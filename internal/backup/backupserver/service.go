@@ -54,6 +54,7 @@ type Config struct {
 	GetClient         func() (*client.Client, error)
 	ReadRouting       func(read func(*routing.Table))
 	GetClusterVersion func() id.ClusterVersion
+	GetClusterID      func() uint64
 	// ReserveBandwidth returns the pause that must follow the transfer of byteCount bytes.
 	ReserveBandwidth func(byteCount int) time.Duration
 }

@@ -228,8 +228,10 @@ type BackupSummary struct {
 	// The backup whose objects it shares, or 0.
 	ParentSequence uint64 `protobuf:"varint,3,opt,name=parent_sequence,json=parentSequence,proto3" json:"parent_sequence,omitempty"`
 	// The age of partition 0 at the cut. Retention follows it, so that a wrong clock deletes nothing.
-	Age           int64                `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
-	Predecessors  []*BackupPredecessor `protobuf:"bytes,5,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	Age          int64                `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
+	Predecessors []*BackupPredecessor `protobuf:"bytes,5,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// Release 0.3.0 does not set it.
+	ClusterId     uint64 `protobuf:"varint,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,7 +301,14 @@ func (x *BackupSummary) GetPredecessors() []*BackupPredecessor {
 	return nil
 }
 
-// BackupPredecessor names the newest backup of another table with the same name.
+func (x *BackupSummary) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+// BackupPredecessor names the newest backup of an earlier table with the same name.
 type BackupPredecessor struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TableId        uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
@@ -1483,13 +1492,15 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\xfc\x01\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x9b\x02\n" +
 	"\rBackupSummary\x12*\n" +
 	"\x06backup\x18\x01 \x01(\v2\x12.keelson.v1.BackupR\x06backup\x12<\n" +
 	"\bmanifest\x18\x02 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\bmanifest\x12'\n" +
 	"\x0fparent_sequence\x18\x03 \x01(\x04R\x0eparentSequence\x12\x10\n" +
 	"\x03age\x18\x04 \x01(\x03R\x03age\x12F\n" +
-	"\fpredecessors\x18\x05 \x03(\v2\".keelson.wire.v1.BackupPredecessorR\fpredecessors\"\x85\x01\n" +
+	"\fpredecessors\x18\x05 \x03(\v2\".keelson.wire.v1.BackupPredecessorR\fpredecessors\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x06 \x01(\x04R\tclusterId\"\x85\x01\n" +
 	"\x11BackupPredecessor\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
