@@ -42,6 +42,7 @@ func (e *Engine) recordErasureLocked(p *partitionState, deleted keys.RangeSet) {
 		if file.hasDeadExtent() && !file.isHeld || len(erased.ListOverlapping(member.extent.index.Range)) > 0 {
 			e.erasure.files[file.number] = file
 		}
+		file.erasedBytes += member.measureBlocksIn(erased)
 		if file.holeCount += len(erased.ListOverlapping(member.Range)); file.holeCount > maxHoleCount && !file.isSparse {
 			e.markSparseLocked(file)
 		}
@@ -49,6 +50,18 @@ func (e *Engine) recordErasureLocked(p *partitionState, deleted keys.RangeSet) {
 	for _, running := range p.merges {
 		running.erased = append(running.erased, erased...)
 	}
+}
+
+// measureBlocksIn returns the size of the segment's blocks that may have a key of ranges.
+func (s segment) measureBlocksIn(ranges keys.RangeSet) (byteCount int64) {
+	index, countedEnd := s.extent.index, 0
+	for _, hole := range ranges.ListOverlapping(s.Range) {
+		if first, end := index.FindBlocks(s.Intersect(hole)); end > countedEnd {
+			byteCount += index.GetBlockOffset(end) - index.GetBlockOffset(max(first, countedEnd))
+			countedEnd = end
+		}
+	}
+	return byteCount
 }
 
 // recordMergeErasureLocked lists the files to which a merge has written rows that were deleted meanwhile.

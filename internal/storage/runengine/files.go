@@ -42,6 +42,8 @@ type dataFile struct {
 	liveExtentBytes int64
 	// holeCount counts the erased ranges that have clipped them.
 	holeCount int
+	// erasedBytes is the size of the blocks in those ranges. They stay part of liveBytes while any segment overlaps them.
+	erasedBytes int64
 	// isSparse files get no further extent, and their segments are rewritten.
 	isSparse bool
 	// isHeld is true during a writer's batch, whose extents count as used before they are live.
@@ -204,7 +206,7 @@ func (e *Engine) reviewFileLocked(file *dataFile) {
 		// Range deletions free space at the same ratio as point deletes.
 		maxDeadBytes = int64(deletedRatio * float64(file.usedBytes))
 	}
-	needsRewrite := !file.isHeld && file.usedBytes-file.liveBytes >= max(maxDeadBytes, e.options.Tuning.MinDeadBytes)
+	needsRewrite := !file.isHeld && max(file.usedBytes-file.liveBytes, file.erasedBytes) >= max(maxDeadBytes, e.options.Tuning.MinDeadBytes)
 	// The rewrite of a damaged file verifies the rest of it. Otherwise a lost index would cost its extent at the next start.
 	if file.isSparse || !needsRewrite && !file.isDamaged.Load() {
 		return

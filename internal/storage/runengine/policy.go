@@ -147,10 +147,14 @@ func (e *Engine) planRewrite(p *partitionState) (plan mergePlan, isNeeded bool) 
 			plan, isNeeded, bestScore = candidate, true, score
 		}
 	}
-	if isNeeded {
+	if isNeeded && !p.policy.lacksSpace {
 		return plan, true
 	}
-	return planSparseRewrite(runs)
+	// A merge that does not fit must not hold up a smaller rewrite, which frees space.
+	if rewrite, isSparse := planSparseRewrite(runs); isSparse && (!isNeeded || rewrite.outputBytes < plan.outputBytes) {
+		return rewrite, true
+	}
+	return plan, isNeeded
 }
 
 // getJitter returns a number in [0, 1).
@@ -282,6 +286,8 @@ func planSparseRewrite(runs []sortedRun) (plan mergePlan, isNeeded bool) {
 			}
 		}
 		if file != nil {
+			// Segments that share a block each count it.
+			plan.inputBytes = min(plan.inputBytes, file.usedBytes)
 			plan.outputBytes = plan.inputBytes
 			return plan, true
 		}

@@ -127,13 +127,43 @@ func TestBatchDoesNotMakeItsSharedFileSparse(t *testing.T) {
 	testutil.RequireValue(t, "the number of merged bytes", f.engine.GetStatistics().MergedBytes, 0)
 }
 
+// addPurge deletes an item as a purge does: by several ranges, between which parts of its block stay in segments.
+func (f itemFixture) addPurge(deleted keys.RangeSet, index int) keys.RangeSet {
+	for _, suffix := range []string{"", "a", "b", "c", "d", "e", "f", "g"} {
+		deleted = deleted.Add(keys.MakeKeyRange([]byte(f.makeKey(index) + suffix)))
+	}
+	return deleted
+}
+
 func TestPurgesOfAFifthFreeTheirSpace(t *testing.T) {
 	const itemCount, valueBytes = 200, 16 << 10
 	f := newItemFixture(t, Tuning{}, itemCount, func(int) int { return valueBytes })
 	change := modelChange{model: f.model}
 	for index := 0; index < itemCount; index += 10 {
-		change.Deleted = change.Deleted.Add(keys.Range{Start: []byte(f.makeKey(index)), End: []byte(f.makeKey(index + 2))})
+		change.Deleted = f.addPurge(f.addPurge(change.Deleted, index), index+1)
 	}
 	f.commitChanges(change)
 	f.requireUsedBytes(itemCount * valueBytes * 85 / 100)
+}
+
+// The small run is due for a merge into the base run, which does not fit on the disk.
+func TestPurgesFreeSpaceBesideMergeThatDoesNotFit(t *testing.T) {
+	const itemCount, valueBytes, fileBytes = 1000, 16 << 10, 1 << 20
+	f := newItemFixture(t, Tuning{MaxFileBytes: fileBytes}, 1, func(int) int { return valueBytes })
+	puts, purges := modelChange{model: f.model, puts: rowMap{}}, modelChange{model: f.model}
+	for index := range itemCount {
+		if puts.puts[f.makeKey(index)] = f.drawIncompressibleValue(valueBytes); index%10 == 0 {
+			purges.Deleted = f.addPurge(f.addPurge(purges.Deleted, index), index+1)
+		}
+	}
+	f.commitChanges(puts)
+	f.disk.capacityBytes = f.disk.measureUsedBytes() + 4*fileBytes
+	f.commitChanges(purges)
+	for range 1000 {
+		f.runMaintenance()
+	}
+	if usedBytes := f.disk.measureUsedBytes(); usedBytes > itemCount*valueBytes*85/100 {
+		t.Fatalf("the files have %d bytes after the purge of a fifth of %d", usedBytes, itemCount*valueBytes)
+	}
+	f.checkAllRows()
 }
