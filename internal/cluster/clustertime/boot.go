@@ -32,7 +32,8 @@ func (b Boot) resumeClock(now time.Duration, wallTime id.Time, stored *wire.Clus
 	}
 	// The gap stays open, because the monotonic clock omits the time for which the machine was suspended.
 	clock.gap = max(clock.gap, GapMeasured)
-	if 2*maxDrift > stepThreshold {
+	// The wall clocks may have been corrected since a stored pending step, so a majority must measure it again.
+	if 2*maxDrift > stepThreshold || clock.pendingStep > 0 {
 		clock.gap = GapUnknown
 	}
 	return clock

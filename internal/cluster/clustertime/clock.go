@@ -55,7 +55,10 @@ type Clock struct {
 	unsettledStep, settleTime id.Time
 	hasUnsettledOutage        bool
 	isGapDisputed             bool
+	isStepBeforeGap           bool
 	stepTotal                 id.Time
+	// maxGap is valid only in a reading whose delay is known, so decodeClock omits it.
+	maxGap id.Time
 }
 
 func decodeClock(now time.Duration, reading *wire.ClusterTime) *Clock {
@@ -91,7 +94,17 @@ func ResumeClock(now time.Duration, stored *wire.ClusterTime) *Clock {
 	}
 	clock := decodeClock(now, stored)
 	clock.gap = GapUnknown
+	clock.isStepBeforeGap = clock.pendingStep > 0 && (!stored.HasGap || stored.IsStepBeforeGap)
 	return clock
+}
+
+// decodeMaxGap returns the upper bound of the time that reading had missed when it was sent, or 0 if there is none.
+func decodeMaxGap(reading *wire.ClusterTime) id.Time {
+	if gap := reading.PresentTime - reading.Time; gap > 0 && reading.PendingStep == 0 {
+		// A manager of release 0.3.0 sends no upper bound, and the nodes of that release assume this one.
+		return id.Time(max(gap, reading.SuspectedLag)) + ConvertDuration(MaxReadingAge)
+	}
+	return id.Time(reading.MaxGap)
 }
 
 // GetTime returns the cluster's time at the monotonic time now.
@@ -126,6 +139,14 @@ func (c *Clock) GetUncertainty() id.Time {
 	}
 }
 
+// getMaxGap returns the upper bound of a gap that is not measured, or 0 if there is none.
+func (c *Clock) getMaxGap() id.Time {
+	if c.gap != GapUnbounded || c.maxGap < c.pendingStep {
+		return 0
+	}
+	return c.maxGap
+}
+
 // raiseOffset moves the time forward to offset. A pending step forward keeps its target, unless it was resumed together
 // with the time and has the same lag.
 func (c *Clock) raiseOffset(offset id.Time) {
@@ -156,6 +177,7 @@ func (c *Clock) EncodeReading(now time.Duration) *wire.ClusterTime {
 		PendingStep: int64(c.pendingStep), PendingDuration: int64(c.pendingDuration), SuspectedLag: int64(max(c.pendingStep, 0)),
 		UnsettledStep: int64(c.unsettledStep), SettleTime: int64(c.settleTime), HasUnsettledOutage: c.hasUnsettledOutage,
 		StepTotal: int64(c.stepTotal), IsGapDisputed: c.isGapDisputed,
+		IsStepBeforeGap: c.isStepBeforeGap && c.gap == GapUnknown, MaxGap: int64(c.getMaxGap()),
 	}
 	if c.gap == GapMeasured || c.gap == GapUnbounded {
 		reading.PresentTime = reading.Time + int64(c.GetUnacceptedGap())

@@ -13,6 +13,8 @@ const (
 	handoverDuration = 10 * time.Second
 	// maxClosingLag is the lag with which a gap closes during the handover. Afterwards only the slew corrects it.
 	maxClosingLag = 20 * time.Millisecond
+	// legacyMaxGap is the longest gap that a leader of release 0.3.0 closes without a step.
+	legacyMaxGap = time.Minute
 	// slewDivisor limits the correction of a difference below StepThreshold to 0.1% of the elapsed time.
 	slewDivisor = 1000
 )
@@ -43,6 +45,8 @@ type Estimator struct {
 	origin    Origin
 	// maxGapOffset is the highest offset that the median may give a clock with a gap at once. Any higher one is a step.
 	maxGapOffset id.Time
+	// legacyGapAllowance adds to maxGapOffset. See SetLegacyNodes.
+	legacyGapAllowance id.Time
 	// hasMeasuredGap is true once a majority has measured the gap during this term.
 	hasMeasuredGap bool
 	samples        map[id.Node]sample
@@ -66,6 +70,15 @@ func (e *Estimator) resumeReading(now time.Duration, reading *wire.ClusterTime) 
 
 // SetOrigin replaces the argument of NewEstimator.
 func (e *Estimator) SetOrigin(origin Origin) { e.origin = origin }
+
+// SetLegacyNodes tells whether a node of release 0.3.0 or earlier runs. Such a node neither measures its downtime nor
+// refuses undecided items, and relies on the leader to close a gap of up to legacyMaxGap at once.
+func (e *Estimator) SetLegacyNodes(hasLegacyNodes bool) {
+	e.legacyGapAllowance = 0
+	if hasLegacyNodes {
+		e.legacyGapAllowance = ConvertDuration(legacyMaxGap - StepThreshold)
+	}
+}
 
 // EncodeReading returns the cluster's time, or nil if it is unknown.
 func (e *Estimator) EncodeReading(now time.Duration) *wire.ClusterTime {
@@ -141,6 +154,10 @@ func (e *Estimator) adoptReading(now time.Duration, reading *wire.ClusterTime, i
 // only if this term's evidence, supportedOffset, agrees with it.
 func (e *Estimator) limitResumedStep(supportedOffset id.Time) {
 	clock := e.clock
+	if clock.gap == GapUnknown && clock.isStepBeforeGap {
+		// applyStep takes every step that closes a gap for an outage.
+		clock.stepTotal += max(clock.pendingStep, 0)
+	}
 	switch supported := supportedOffset - clock.offset; {
 	case clock.gap != GapUnknown || clock.pendingStep <= max(supported, 0):
 	case clock.pendingStep <= supported+stepThreshold:
@@ -211,17 +228,21 @@ func (e *Estimator) restartAtMedian(median interval) {
 // narrowGap records what median tells about the gap. Wall clocks that are behind the stored time do not bound it.
 func (e *Estimator) narrowGap(now time.Duration, median interval, samples []sample) {
 	clock := e.clock
-	if median.lower <= e.maxGapOffset {
+	if median.lower <= e.maxGapOffset+e.legacyGapAllowance {
 		clock.raiseOffset(median.lower)
 	}
 	e.limitResumedStep(median.lower)
-	clock.isGapDisputed = false
+	clock.isGapDisputed, clock.maxGap = false, 0
 	switch {
 	case !median.isNarrow() || median.upper < clock.offset-stepThreshold:
 		clock.gap = min(clock.gap, GapUnbounded)
 		presentOffset := max(clock.offset, median.lower)
 		clock.isGapDisputed = median.lower < clock.offset-ConvertDuration(sampleLifetime) ||
 			slices.ContainsFunc(samples, func(s sample) bool { return !s.isNear(presentOffset) })
+		// One wrong clock can set median.upper, so the other nodes get the handover to report, and the width is limited.
+		if !e.isInHandover(now) && median.upper-median.lower <= ConvertDuration(MaxReadingAge) {
+			clock.maxGap = max(median.upper-clock.offset, 0)
+		}
 	case !median.isNear(clock.offset), e.isInHandover(now) && median.upper-clock.offset > ConvertDuration(maxClosingLag):
 		clock.gap = GapMeasured
 		e.maxGapOffset = min(e.maxGapOffset, clock.offset+stepThreshold)
@@ -309,7 +330,7 @@ func (e *Estimator) GetRemainingDelay() time.Duration {
 
 // HasUnmeasuredGap reports whether the time still has no upper bound although the handover has ended.
 func (e *Estimator) HasUnmeasuredGap(now time.Duration) bool {
-	return e.clock != nil && e.clock.gap > GapMeasured && !e.isInHandover(now)
+	return e.clock != nil && e.clock.gap > GapMeasured && e.clock.getMaxGap() == 0 && !e.isInHandover(now)
 }
 
 // HasWrongClock reports whether the latest sample of node differs from the cluster's time by more than StepThreshold.

@@ -87,6 +87,9 @@ func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatRes
 			next.raisePendingStep(own)
 		}
 	}
+	if maxGap := decodeMaxGap(response.ClusterTime); maxGap > 0 && roundTrip <= StepThreshold/2 {
+		next.maxGap = maxGap + ConvertDuration(roundTrip)
+	}
 	f.setClock(next)
 }
 

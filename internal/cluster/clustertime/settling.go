@@ -40,6 +40,9 @@ func (c *Clock) GetLatestExpiryTime(now time.Duration, wallTime id.Time) id.Time
 
 // GetLifetimeStart returns the time at which a new time to live starts, or 0 if the time has no upper bound.
 func (c *Clock) GetLifetimeStart(now time.Duration, wallTime id.Time) id.Time {
+	if maxGap := c.getMaxGap(); maxGap > 0 {
+		return c.GetTime(now) + max(maxGap, -c.unsettledStep)
+	}
 	if c.gap > GapMeasured {
 		return 0
 	}

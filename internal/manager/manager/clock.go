@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -89,6 +90,9 @@ func (l *Leader) addClockSample(n *node, heartbeat *wire.Heartbeat) {
 
 func (l *Leader) updateClock() {
 	l.clock.SetOrigin(l.findClockOrigin())
+	l.clock.SetLegacyNodes(slices.ContainsFunc(l.nodes, func(n *node) bool {
+		return n.isRegistered() && n.hasHeartbeat && max(n.maxClusterVersion, l.proposedClusterVersion) < id.ClusterVersion4
+	}))
 	l.clock.UpdateClock(l.now, l.listClockSources(), len(l.tables) > 0)
 	l.commitTime()
 }

@@ -331,3 +331,13 @@ func TestClockAloneWithManagerFiresNoTimer(t *testing.T) {
 		s.waitPastQueuePoll()
 	})
 }
+
+// The drift that a node subtracts grows with the age of the last reading in its WAL.
+func TestRestartAfterIdleHourLosesNoTime(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.runFor(time.Hour)
+		s.restartServers(func() { s.runFor(2 * time.Second) })
+		s.runFor(3 * time.Second)
+		s.requireTrueTime()
+	})
+}

@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 		{estimatorPath, "clock.pendingDuration >= e.stepDelay", "true"},
 	}},
 	{name: "long-gap-accepted-at-once", test: "TestColdStartWithClocksAheadFiresNoTimer", edits: []edit{
-		{estimatorPath, "median.lower <= e.maxGapOffset", "true"},
+		{estimatorPath, "median.lower <= e.maxGapOffset+e.legacyGapAllowance", "true"},
 	}},
 	{name: "short-gap-is-step", test: "TestShortRestartLosesNoTime", edits: []edit{
 		{"cluster/clustertime/boot.go", "b.ID == 0", "true"},

@@ -50,8 +50,12 @@ type ClusterTime struct {
 	// No majority agrees on the gap, and some wall clock contradicts present_time.
 	IsGapDisputed bool `protobuf:"varint,13,opt,name=is_gap_disputed,json=isGapDisputed,proto3" json:"is_gap_disputed,omitempty"`
 	// In a node's reading, the ID of its machine's monotonic clock or 0, and the nanoseconds on that clock.
-	BootId        uint64 `protobuf:"fixed64,14,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	BootTime      int64  `protobuf:"varint,15,opt,name=boot_time,json=bootTime,proto3" json:"boot_time,omitempty"`
+	BootId   uint64 `protobuf:"fixed64,14,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	BootTime int64  `protobuf:"varint,15,opt,name=boot_time,json=bootTime,proto3" json:"boot_time,omitempty"`
+	// pending_step began before the gap, so it is no outage, and step_total does not include it yet.
+	IsStepBeforeGap bool `protobuf:"varint,16,opt,name=is_step_before_gap,json=isStepBeforeGap,proto3" json:"is_step_before_gap,omitempty"`
+	// During a gap that is not measured, an upper bound of the missed time in microseconds, or 0 if there is none.
+	MaxGap        int64 `protobuf:"varint,17,opt,name=max_gap,json=maxGap,proto3" json:"max_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +195,20 @@ func (x *ClusterTime) GetBootTime() int64 {
 	return 0
 }
 
+func (x *ClusterTime) GetIsStepBeforeGap() bool {
+	if x != nil {
+		return x.IsStepBeforeGap
+	}
+	return false
+}
+
+func (x *ClusterTime) GetMaxGap() int64 {
+	if x != nil {
+		return x.MaxGap
+	}
+	return 0
+}
+
 // ClockSample holds simultaneous readings of a node's clocks.
 type ClockSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -324,7 +342,7 @@ var File_keelson_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\x8b\x04\n" +
+	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\xd1\x04\n" +
 	"\vClusterTime\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
@@ -343,7 +361,9 @@ const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"step_total\x18\f \x01(\x03R\tstepTotal\x12&\n" +
 	"\x0fis_gap_disputed\x18\r \x01(\bR\risGapDisputed\x12\x17\n" +
 	"\aboot_id\x18\x0e \x01(\x06R\x06bootId\x12\x1b\n" +
-	"\tboot_time\x18\x0f \x01(\x03R\bbootTime\"\xd3\x01\n" +
+	"\tboot_time\x18\x0f \x01(\x03R\bbootTime\x12+\n" +
+	"\x12is_step_before_gap\x18\x10 \x01(\bR\x0fisStepBeforeGap\x12\x17\n" +
+	"\amax_gap\x18\x11 \x01(\x03R\x06maxGap\"\xd3\x01\n" +
 	"\vClockSample\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x10R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x12?\n" +

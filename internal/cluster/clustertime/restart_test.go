@@ -1,0 +1,77 @@
+package clustertime
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestCorrectedStepDoesNotReturnFromWAL(t *testing.T) {
+	c := newTestCluster(t)
+	c.runWithClockError(outageDuration, 4*time.Second)
+	stored := c.followers[0].GetClock().EncodeReading(c.now)
+	stored.BootId, stored.BootTime = 1, int64(c.now)
+	c.runWithClockError(0, 12*time.Second)
+	c.restartProcesses(time.Second, 1)
+	c.followers[0] = NewFollower(c.now, c.getTrueTime(), Boot{ID: 1}, stored)
+	for _, c.nodes = range [][]id.Node{{0}, {0}, {0}, registeredNodes, registeredNodes, registeredNodes} {
+		c.runFor(time.Second)
+		c.requireGap(0)
+		testutil.RequireValue(t, "the leader's pending step", c.leader.GetPendingStep(), 0)
+	}
+	c.requireExpiryOffsets(0, 0)
+}
+
+func TestRestartTurnsNoPendingStepIntoOutage(t *testing.T) {
+	for _, bootID := range []uint64{1, 2} {
+		c := newTestCluster(t)
+		c.runWithClockError(outageDuration, StepDelay-5*time.Second)
+		c.restartProcesses(0, bootID)
+		c.now += time.Millisecond
+		c.replaceLeader()
+		c.runFor(StepDelay + time.Minute)
+		clock := c.followers[0].GetClock()
+		c.requireOffset(outageDuration)
+		testutil.RequireValue(t, "the total of the steps", clock.GetStepTotal(), ConvertDuration(outageDuration))
+	}
+}
+
+func TestLifetimeStartsAtUpperBoundOfWideMedian(t *testing.T) {
+	for _, clockError := range []time.Duration{2 * time.Second, -2 * time.Second, MaxReadingAge} {
+		c := newTestCluster(t)
+		c.restartProcesses(5*time.Second, 2)
+		c.nodes, c.clockErrors[1] = []id.Node{0, 1}, clockError
+		c.runFor(handoverDuration + time.Second)
+		c.requireExpiryOffsets(-5*time.Second, max(clockError, 0))
+	}
+}
+
+func TestLifetimeStartsAfterOutageUnderLeaderOfFormat3(t *testing.T) {
+	presentTime := trueTimeOrigin + ConvertDuration(outageDuration)
+	follower := NewFollower(time.Second, presentTime, Boot{}, &wire.ClusterTime{Time: int64(trueTimeOrigin)})
+	follower.HandleResponse(time.Second, &wire.HeartbeatResponse{
+		Admission: wire.Admission_ADMISSION_ADMITTED, HeartbeatTime: int64(time.Second),
+		ClusterTime: &wire.ClusterTime{
+			Time: int64(trueTimeOrigin), HasGap: true, PresentTime: int64(presentTime),
+			SuspectedLag: int64(presentTime - trueTimeOrigin),
+		},
+	})
+	testutil.RequireEqual(t, follower.GetClock().GetLifetimeStart(time.Second, 0), presentTime+ConvertDuration(MaxReadingAge))
+}
+
+// A suspend stops the monotonic clocks, so the correct wall clocks are ahead of them afterwards.
+func TestSuspendOfAllMachinesDelaysNoExpiry(t *testing.T) {
+	c := newTestCluster(t)
+	c.runWithClockError(outageDuration, time.Minute)
+	wallTime := c.getTrueTime() + ConvertDuration(outageDuration)
+	var violation error
+	if lag := wallTime - c.followers[0].GetClock().GetLatestExpiryTime(c.now, wallTime); lag > stepThreshold {
+		violation = fmt.Errorf("reads return items for %d microseconds after their expiry time", lag)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
