@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -67,5 +68,63 @@ func TestStepDoesNotCommitWithoutItsExpiryEntry(t *testing.T) {
 		f.advanceTime(sweepInterval)
 		f.finishTask(f.takeTask(), makeState("current"))
 		testutil.RequireValue(f, "the state", string(f.describeWorkflow("a").State), "current")
+	}
+}
+
+// putSlidingWindow stores items of workflow "a" that expire at intervals of 1 s, from 2 s on.
+func (f *fixture) putSlidingWindow() {
+	write := &keelsonv1.WriteRequest{PartitionKey: "a", RequestId: "window"}
+	for index := range 2 * maxConflicts {
+		ttl := durationpb.New(time.Duration(index+2) * time.Second)
+		put := &keelsonv1.Put{SortKey: fmt.Sprint("event-", index), Value: []byte("41"), Ttl: ttl}
+		write.Mutations = append(write.Mutations, &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: put}})
+	}
+	f.items.HandleWrite(f.primary, &wire.Request{Write: write}, func(*wire.Response) {})
+	f.finishLoads()
+	f.primary.Commit()
+}
+
+func TestStepCommitsAlthoughItemsExpireDuringEveryRun(t *testing.T) {
+	for _, request := range []*wire.Request{makeCall("a", ""), makeSend("a", "")} {
+		f := newExpiringItemFixture(t)
+		f.putSlidingWindow()
+		result := f.submitRequest(request)
+		// This item expires during the last run, whose increment must agree with its read.
+		sortKey := fmt.Sprint("event-", maxExpiryReruns-1)
+		increment := &keelsonv1.Increment{SortKey: sortKey, Delta: 1, Ttl: durationpb.New(time.Hour)}
+		for range maxExpiryReruns + 1 {
+			sent := f.takeTask()
+			f.readCounterItem(sent, true)
+			f.advanceTime(time.Second)
+			changes := makeState("counted")
+			changes.Mutations = []*keelsonv1.Mutation{{Operation: &keelsonv1.Mutation_Increment{Increment: increment}}}
+			f.finishTask(sent, changes)
+		}
+		f.expectCode(result, wire.Code_CODE_OK)
+		testutil.RequireValue(f, "the state", string(f.describeWorkflow("a").State), "counted")
+		var counter string
+		f.items.HandleGet(f.primary, &keelsonv1.GetRequest{PartitionKey: "a", SortKey: sortKey},
+			func(response *wire.Response) { counter = string(response.Get.GetItem().GetValue()) })
+		f.finishLoads()
+		f.primary.Commit()
+		testutil.RequireValue(f, "the counter", counter, "42")
+	}
+}
+
+func TestStepWithoutChangesRunsAgainOnlyIfItsReadsDisagree(t *testing.T) {
+	for _, readsAgain := range []bool{false, true} {
+		f := newExpiringItemFixture(t)
+		result := f.submitRequest(makeCall("a", ""))
+		sent := f.takeTask()
+		f.readCounterItem(sent, true)
+		f.advanceTime(time.Second)
+		f.primary.ProposeExpiry(f.primary.Time)
+		if readsAgain {
+			f.readCounterItem(sent, false)
+			f.finishTask(sent, &keelsonv1.TaskResult{})
+			sent = f.takeTask()
+		}
+		f.finishTask(sent, &keelsonv1.TaskResult{})
+		f.expectCode(result, wire.Code_CODE_OK)
 	}
 }

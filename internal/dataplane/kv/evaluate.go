@@ -40,7 +40,7 @@ func (s *Service) EvaluateChanges(primary partition.Primary, evaluationTime id.T
 	}
 	*batch = result
 	if len(s.readSets) > 0 {
-		s.markStaleReads(primary.GetID().GetTable(), partitionKey, mutations)
+		s.markStaleReads(primary, partitionKey, mutations)
 	}
 	return counters, nil
 }
