@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,9 +34,10 @@ func TestFormat3NodesExpireItemAfterRestartUnderUpgradedManager(t *testing.T) {
 		})
 		return err
 	})
-	f.Kill(f.ListServers()...)
+	servers := slices.Concat(f.ListManagers(), f.ListNodes())
+	f.Kill(servers...)
 	time.Sleep(time.Until(expireTime.Add(2 * time.Second)))
-	f.Start(f.ListServers()...)
+	f.StartProcesses(servers...)
 	f.WaitUntilHealthy()
 
 	var response *keelsonv1.GetResponse

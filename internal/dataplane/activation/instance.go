@@ -35,7 +35,7 @@ type instance struct {
 	lossCount, runLossCount uint8
 	// expiryRerunCount counts the consecutive runs that were discarded only because an item that they read had expired.
 	expiryRerunCount uint8
-	step, run               *task
+	step, run        *task
 	// reservation belongs to a budget of member.
 	reservation reservation
 

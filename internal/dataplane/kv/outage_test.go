@@ -1,10 +1,12 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -34,4 +36,18 @@ func TestUnboundedGapRefusesOnlyWritesWithTTL(t *testing.T) {
 	testutil.RequireEqual(t, p.sendWrite(expiring, false).Code, wire.Code_CODE_OK)
 	p.TimeGap = clustertime.GapUnknown
 	testutil.RequireEqual(t, p.sendWrite(p.makeRequest(makePut("b", "")), false).Code, wire.Code_CODE_OK)
+}
+
+func TestScanOverExpiringItemsSucceedsAfterLongOutage(t *testing.T) {
+	p, summary := newTestPrimary(), ""
+	p.UnacceptedGap = clustertime.ConvertDuration(time.Minute)
+	p.sendWrite(p.makeRequest(addTTL(makePut("a", ""), time.Second)), false)
+	p.advanceTime(2 * time.Second)
+	committedReads["scan"](p, summarizeRead(&summary))
+	p.Commit()
+	var violation error
+	if summary != "CODE_OK 0" {
+		violation = fmt.Errorf("the result of the scan is %q", summary)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -54,7 +54,13 @@ var _ = registerMutants([]mutant{
 		{estimatorPath, "median.lower <= e.maxGapOffset", "median.lower <= e.maxGapOffset+ConvertDuration(time.Minute)"},
 	}},
 	{name: "undecided-item-is-read", test: "TestItemThatExpiredInOutageIsNeverRead", edits: []edit{
-		{"dataplane/kv/expiry_check.go", " + c.primary.GetLatestExpiryTime() - c.primary.GetExpiryTime()", ""},
+		{"dataplane/kv/expiry_check.go", "item.IsDue(c.getLatestTime())", "item.IsDue(c.evaluationTime)"},
+	}},
+	{name: "scan-refuses-undecided-item", test: "TestScanOverExpiringItemsSucceedsAfterShortReboot", edits: []edit{
+		{"dataplane/kv/expiry_check.go", "maxUndecidedWaitCount = 3", "maxUndecidedWaitCount = 0"},
+	}},
+	{name: "idle-node-stores-no-time", test: "TestRestartAfterIdleHourLosesNoTime", edits: []edit{
+		{"node/nodecore/maintenance.go", "maxScrubInterval = 5 * time.Minute", "maxScrubInterval = 5 * time.Hour"},
 	}},
 	{name: "step-counts-for-delay", test: "TestAcceptedStepOfRunningClocksShortensNoDelay", edits: []edit{
 		{estimatorPath, "clock.stepTotal += max(step, 0)", ""},
