@@ -12,7 +12,12 @@ starts on another endpoint, and the endpoint that answers is preferred from then
 
 A timeout for each attempt is simpler, but a query or an upload that takes 5 s would be restarted until the deadline.
 
-**Cost.** A call that takes over 2 s is sent again, after 2, 6, 14 s and so on, with at most one attempt for each endpoint.
+The first fix did that for every call. An independent test of it showed that a queue of 2 s then doubles the load and never
+drains: 617 of 1,650 gets failed after one burst. A client now starts one such attempt a second. Only once one has overtaken
+an endpoint that answers nothing do all calls leave that endpoint.
+
+**Cost.** Up to one duplicate request a second for each client with slow calls.
 
 **Tests.** `retry.test.ts`: "a cancellation is repeated on another endpoint", "a call leaves an endpoint that answers only
-pings, and so do later calls", "a slow attempt still succeeds after other endpoints have refused".
+pings, and so do later calls", "a slow attempt still succeeds after other endpoints have refused", "slow calls cause
+few further attempts", "all calls leave an endpoint that answers none".

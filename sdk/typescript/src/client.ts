@@ -22,6 +22,7 @@ import {
   scanPages,
 } from "./items.js";
 import { decodeJson, encodeJson } from "./json.js";
+import { prepareStrictWrite } from "./strict-write.js";
 import type { InputOf, MethodName, OutputOf, WorkflowReference } from "./workflow.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -48,7 +49,6 @@ function createStubs(connection: Connection) {
     connection,
     store: createClient(StoreService, connection.transport),
     workflows: createClient(WorkflowService, connection.transport),
-    strictStore: createClient(StoreService, connection.strictTransport),
     strictWorkflows: createClient(WorkflowService, connection.strictTransport),
   };
 }
@@ -124,8 +124,10 @@ export class Client {
       conditions: options.conditions?.map(encodeCondition),
       mutations: mutations.map(encodeMutation),
     };
-    const stubName = request.mutations.some(hasExpiry) ? "strictStore" : "store";
-    return this.#invoker.invokeMethod(options, (stubs, call) => stubs[stubName].write(request, call), requestId);
+    if (!request.mutations.some(hasExpiry))
+      return this.#invoker.invokeMethod(options, ({ store }, call) => store.write(request, call), requestId);
+    const sendWrite = prepareStrictWrite(request);
+    return this.#invoker.invokeMethod(options, ({ connection }, call) => sendWrite(connection, call), requestId);
   }
 
   /** Returns the item's new version. */

@@ -10,6 +10,8 @@ const MAX_BACKOFF_MS = 500;
  * slow handler looks the same.
  */
 const HEDGE_DELAY_MS = 2000;
+/** The least time between two such attempts of a client, which must not double the load of an overload. */
+const HEDGE_INTERVAL_MS = 1000;
 /** A node limits the deadline to this. */
 const MAX_ATTEMPT_TIMEOUT_MS = 300_000;
 
@@ -92,6 +94,11 @@ async function waitForFirst<T>(results: Iterable<Promise<T>>, timeoutMs?: number
 /** Runs the attempts of calls on a set of endpoints, until each has a result or its deadline. */
 export class Invoker<Endpoint> {
   #preferredIndex: number;
+  #nextHedgeTime = 0;
+  /** The time of each endpoint's latest success. */
+  readonly #successTimes: number[] = [];
+  /** The endpoints that answer no call although another has answered one of theirs. Calls leave them at any rate. */
+  readonly #silentIndexes = new Set<number>();
 
   constructor(
     readonly endpoints: Endpoint[],
@@ -122,13 +129,14 @@ export class Invoker<Endpoint> {
     try {
       for (let result: AttemptResult<T> | undefined; ; ) {
         let delayMs = hedgeDelayMs;
-        if (!result) {
+        if (!result && !this.#admitAttempt([...attempts.keys()])) {
+          delayMs = HEDGE_INTERVAL_MS / 2;
+        } else if (!result) {
           while (attempts.has(nextIndex)) nextIndex = this.#getNextIndex(nextIndex);
           if (attempts.size > 0) delayMs = hedgeDelayMs *= 2;
           attempts.set(nextIndex, this.#runAttempt(nextIndex, sendRequest, cancellation.signal, deadline));
           nextIndex = this.#getNextIndex(nextIndex);
         } else if ("response" in result) {
-          this.#preferredIndex = result.endpointIndex;
           return result.response;
         } else {
           const { error, endpointIndex } = result;
@@ -145,12 +153,31 @@ export class Invoker<Endpoint> {
         const mayStartAttempt =
           attempts.size === 0 || (attempts.size < this.endpoints.length && performance.now() + delayMs < deadline);
         result = await waitForFirst(attempts.values(), mayStartAttempt ? delayMs : undefined);
+        if (result && "response" in result) this.#recordSuccess(result.endpointIndex, [...attempts.keys()]);
         if (result) attempts.delete(result.endpointIndex);
       }
     } finally {
       signal?.removeEventListener("abort", handleAbort);
       if (attempts.size > 0) cancellation.abort();
     }
+  }
+
+  /** Takes the endpoints on which the call has unanswered attempts. */
+  #admitAttempt(pendingIndexes: number[]): boolean {
+    if (pendingIndexes.every((index) => this.#silentIndexes.has(index))) return true;
+    if (performance.now() < this.#nextHedgeTime) return false;
+    this.#nextHedgeTime = performance.now() + HEDGE_INTERVAL_MS;
+    return true;
+  }
+
+  /** attemptIndexes has the endpoints of the call's attempts, in the order of their starts. */
+  #recordSuccess(endpointIndex: number, attemptIndexes: number[]): void {
+    const now = performance.now();
+    this.#preferredIndex = endpointIndex;
+    this.#successTimes[endpointIndex] = now;
+    this.#silentIndexes.delete(endpointIndex);
+    for (const index of attemptIndexes.slice(0, attemptIndexes.indexOf(endpointIndex)))
+      if (now - (this.#successTimes[index] ?? -Infinity) > HEDGE_DELAY_MS) this.#silentIndexes.add(index);
   }
 
   #getNextIndex(endpointIndex: number): number {

@@ -194,3 +194,34 @@ test("a timeout may exceed the range of the gRPC header", async (context) => {
     assert.equal(await client.put("key", "", "value", { timeoutMs, signal: AbortSignal.timeout(10_000) }), 7n);
   await assert.rejects(client.put("key", "", "value", { timeoutMs: Number.NaN }), RangeError);
 });
+
+test("slow calls cause few further attempts", async (context) => {
+  const { client, requestIds } = await startScriptedServer(context, [{ delayMs: 3000 }], 3);
+  const start = performance.now();
+  await Promise.all(Array.from({ length: 100 }, () => client.put("key", "", "value", { timeoutMs: 60_000 })));
+  assert.ok(requestIds.length <= 100 + (performance.now() - start) / 1000, `${requestIds.length} attempts`);
+});
+
+test("all calls leave an endpoint that answers none", async (context) => {
+  const { client } = await startScriptedServer(context, [...Array(100).fill({ delayMs: 60_000 }), "success"], 2);
+  await Promise.all(Array.from({ length: 100 }, () => client.put("key", "", "value", { timeoutMs: 30_000 })));
+});
+
+test("a large write with an expiry takes little CPU time", async (context) => {
+  const server = createServer((request, response) => request.resume().on("end", () => response.writeHead(403).end()));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const client = new Client({ endpoints: [`127.0.0.1:${(server.address() as AddressInfo).port}`], timeoutMs: 60_000 });
+  context.after(() => {
+    client.close();
+    server.close();
+  });
+  const measureWrites = async (ttlMs?: number) => {
+    const start = process.cpuUsage();
+    for (let count = 0; count < 20; count++)
+      await assert.rejects(client.put("key", "", new Uint8Array(1 << 20), { ttlMs }));
+    return process.cpuUsage(start).user / 1000;
+  };
+  const [plainMs, expiringMs] = [await measureWrites(), await measureWrites(1)];
+  context.diagnostic(`${plainMs} ms without and ${expiringMs} ms with an expiry`);
+  assert.ok(expiringMs < 4 * plainMs);
+});

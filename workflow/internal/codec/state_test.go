@@ -198,3 +198,26 @@ func TestGeneratedDefaultLosesNoUnknownField(t *testing.T) {
 		t.Errorf("the error is %v, expected one that names the nested field", err)
 	}
 }
+
+// renamedFlag reads the field "paid" as Settled, and gives a missing Group one of two values.
+type renamedFlag struct {
+	Settled bool
+	Group   int
+}
+
+func (r *renamedFlag) UnmarshalJSON(data []byte) error {
+	type plain renamedFlag
+	decoded := struct {
+		plain
+		Paid bool `json:"paid"`
+	}{plain: plain{Group: int(rand.Text()[0] % 2)}}
+	err := json.Unmarshal(data, &decoded)
+	*r = renamedFlag{decoded.Settled || decoded.Paid, decoded.Group}
+	return err
+}
+
+func TestRandomDefaultNeitherBlocksMigrationNorLosesField(t *testing.T) {
+	for range 100 {
+		expectState(t, `{"paid":true,"x":9}`, func(state *renamedFlag) { state.Group = 2 }, `{"Settled":true,"Group":2,"x":9}`)
+	}
+}

@@ -58,14 +58,28 @@ func newLossError(path string) error {
 		"or give that struct the field Unknown map[string]json.RawMessage `json:\",embed\"`", path)
 }
 
+// probeRepetitionCount keeps a decoder that generates values, such as IDs or a random choice, from seeming to read a field.
+const probeRepetitionCount = 16
+
 // isFieldRead reports whether the Go type reads a stored field, whose offset is relative to the whole state. It
-// replaces the value with a Boolean: a decoder that reads the field then fails or returns another result. This also
+// replaces the value: a decoder that reads the field then fails, or consistently returns another result. This also
 // works where an UnmarshalJSON method hides unknown fields from the strict decoding.
 func (s StoredState) isFieldRead(field member) bool {
-	probe := strconv.AppendBool(nil, field.value.Kind() != 't')
-	result, err := s.codec.normalizeEncoding(slices.Concat(s.stored[:field.offset], probe, s.stored[field.offset+len(field.value):]))
-	// Another result is no evidence if the decoder generates values, such as IDs or times.
-	return err != nil || !slices.Equal(result, s.baseline) && s.codec.decodesTo(s.stored, s.baseline)
+	replaceValue := func(value string) []byte {
+		return slices.Concat(s.stored[:field.offset], []byte(value), s.stored[field.offset+len(field.value):])
+	}
+	probe := replaceValue(strconv.FormatBool(field.value.Kind() != 't'))
+	for _, data := range [][]byte{probe, replaceValue("[]")} {
+		if _, err := s.codec.normalizeEncoding(data); err != nil {
+			return true
+		}
+	}
+	for range probeRepetitionCount {
+		if s.codec.decodesTo(probe, s.baseline) || !s.codec.decodesTo(s.stored, s.baseline) {
+			return false
+		}
+	}
+	return true
 }
 
 // fieldProber applies isFieldRead to the stored fields that the baseline lacks.
