@@ -263,7 +263,9 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 	switch action {
 	case retry.Finish:
 		isReplyErased := o.response.Code == wire.Code_CODE_ALREADY_EXISTS && o.request.GetCallerRequestID() != ""
-		return true, &Error{Code: codesByWireCode[o.response.Code], Message: o.response.Message, OutcomeUnknown: isReplyErased}
+		// A backlog of audit records refuses a workflow command before the lookup of its request ID.
+		lacksLookup := o.response.Code == wire.Code_CODE_RESOURCE_EXHAUSTED && o.request.Workflow != nil && o.destination.hasRequestID
+		return true, &Error{Code: codesByWireCode[o.response.Code], Message: o.response.Message, OutcomeUnknown: isReplyErased || lacksLookup}
 	case retry.FinishUnknown:
 		return true, o.makeError(ErrUnavailable, o.lastFailure.Error())
 	case retry.Relocate:

@@ -14,7 +14,8 @@ The first version exempted `Client.Do` as the gateway's method. The original scr
 Marking every refusal would be stricter, but such a loop would then never end for a missing table or a missing grant.
 
 The promise check then rejected `resource_exhausted` with an unknown outcome. It records each attempt by itself, so it
-now records a shed attempt with a request ID as not applied, as it did before.
+now records a shed attempt with a request ID as not applied, as it did before. An independent test of the fix found the
+same false alarm in `keelson verify`, and that the refusal for a backlog of audit records also precedes the lookup.
 
 **Cost.** The first use of an ID also gets exit code 6 instead of 5 in an outage.
 

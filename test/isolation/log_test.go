@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -52,6 +53,14 @@ func TestFatalErrorEndsProcessWithFullLogPipe(t *testing.T) {
 	}
 }
 
+func TestServerLeavesSharedLogPipeBlocking(t *testing.T) {
+	// The server exits after the start of its log, because its directory is a file. The reader begins a second later.
+	const script = `{ "$0" manager --data-dir /dev/null --managers 127.0.0.1:7400; seq 100000; } 2>&1 | { sleep 1; tail -n 1; }`
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, harness.GetBinary()).Output()
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the last line of the next program", string(output), "100000\n")
+}
+
 func TestNoPurgeRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
 	cluster, reader := startWithFullLog(t)
 	store := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout))
@@ -67,6 +76,8 @@ func TestNoPurgeRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 	writeKeys(t, store, 32, 1)
+	_, refusal := store.Purge(t.Context(), &keelsonv1.PurgeRequest{PartitionKey: request.PartitionKey, RequestId: "r1"})
+	testutil.RequireValue(t, "whether a request ID that was not looked up is unknown", client.IsOutcomeUnknown(refusal), true)
 
 	testutil.RequireNoError(t, reader.SetReadDeadline(time.Now().Add(harness.RecoveryTimeout)))
 	lines := bufio.NewReader(reader)

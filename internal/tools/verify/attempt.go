@@ -39,7 +39,8 @@ func (c *caller) classifyError(operation *checker.Operation, err error) checker.
 	isUnknown := code != client.ErrConditionFailed && code != client.ErrResourceExhausted
 	if native, isNative := errors.AsType[*client.Error](err); isNative {
 		code = native.Code
-		isUnknown = native.OutcomeUnknown
+		// For a shed request ID, only earlier attempts are unknown.
+		isUnknown = native.OutcomeUnknown && code != client.ErrResourceExhausted
 	} else if !connect.IsWireError(err) {
 		// The HTTP connection failed. Connect's code for that depends on the system call that noticed.
 		code = client.ErrUnavailable
@@ -48,7 +49,7 @@ func (c *caller) classifyError(operation *checker.Operation, err error) checker.
 	switch {
 	case code == client.ErrConditionFailed && len(operation.Conditions) > 0 && !isUnknown:
 		return checker.OutcomeConditionFailed
-	case code != client.ErrUnavailable && code != client.ErrDeadlineExceeded && (code != client.ErrResourceExhausted || isUnknown):
+	case code != client.ErrUnavailable && code != client.ErrDeadlineExceeded && code != client.ErrResourceExhausted:
 		c.recordFailure(operation, fmt.Errorf("unexpected error: %w", err))
 	case !isUnknown:
 		return checker.OutcomeNotApplied
