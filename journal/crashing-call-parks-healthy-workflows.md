@@ -12,3 +12,10 @@ Counting the losses by method would also cover new calls, but three unrelated cr
 deadlock those that call their own method.
 
 **Test.** `TestCallKeepsItsLossesWhileWorkerRestarts` fails without the fix.
+
+## A hang that the fix caused
+
+An independent test of the fix killed a type's last worker during two calls, and the nodes spun under a shard's lock. The sweep
+had relied on leaving no old call in a workflow that it moves to the end of the list. With kept calls, two workflows followed each
+other forever. The fix's own test had only one. The sweep now visits a copy of the list
+(`TestSweepEndsWhileSeveralLostCallsWaitForWorker`).

@@ -200,3 +200,14 @@ func TestCallKeepsItsLossesWhileWorkerRestarts(t *testing.T) {
 	}
 	f.expectCode(response, wire.Code_CODE_HANDLER_FAILED)
 }
+
+func TestSweepEndsWhileSeveralLostCallsWaitForWorker(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	first, second := f.submitRequest(makeCall("first", "")), f.submitRequest(makeCall("second", ""))
+	f.service.RemoveWorker(1)
+	f.advanceTime(2 * workerWaitTimeout)
+	f.advanceTime(defaultHandlerTimeout)
+	f.expectCode(first, wire.Code_CODE_UNAVAILABLE)
+	f.expectCode(second, wire.Code_CODE_UNAVAILABLE)
+}

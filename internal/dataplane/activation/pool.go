@@ -301,7 +301,8 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 		s.requestSweep()
 	}
 	s.sweepCapabilityWaiters(target)
-	for entry := range target.waiters.iterateValues() {
+	// refuseWaitingCalls can move a workflow to the end of the list.
+	for _, entry := range slices.Collect(target.waiters.iterateValues()) {
 		if workflow, isInstance := entry.(*instance); isInstance && workflow.calls.length > 0 {
 			s.refuseWaitingCalls(workflow, now)
 		}
