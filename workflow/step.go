@@ -49,7 +49,8 @@ func (s *StepContext) GetFailureCount() int { return int(s.execution.task.Failur
 // GetTime returns the cluster's time at the start of the step, which timers use. It moves back if wrong clocks are corrected.
 func (s *StepContext) GetTime() time.Time { return time.UnixMicro(s.execution.task.Time) }
 
-// Emit queues an effect. After the step commits, a sink gets it at least once, in order, with one idempotency key.
+// Emit queues an effect. After the step commits, a sink gets it at least once, with one idempotency key. First
+// deliveries are in order.
 func (s *StepContext) Emit(sink string, payload any) {
 	encoded, err := codec.EncodeAny(payload)
 	if err != nil {

@@ -41,7 +41,7 @@ type Config struct {
 
 // Effect is one attempt to deliver an effect to a sink.
 type Effect struct {
-	// IdempotencyKey is the same on every attempt, and different for every other effect.
+	// IdempotencyKey is the same on every attempt, and different for every other effect that does not share its business key.
 	IdempotencyKey string
 	// Table, Type and WorkflowID identify the workflow that emitted the effect.
 	Table, Type, WorkflowID string
