@@ -203,8 +203,9 @@ func TestCallKeepsItsLossesWhileWorkerRestarts(t *testing.T) {
 
 func TestSweepEndsWhileSeveralLostCallsWaitForWorker(t *testing.T) {
 	f := newFixture(t)
-	f.addWorker(1)
+	f.addWorker(1, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true })
 	first, second := f.submitRequest(makeCall("first", "")), f.submitRequest(makeCall("second", ""))
+	f.advanceTime(0)
 	f.service.RemoveWorker(1)
 	f.advanceTime(2 * workerWaitTimeout)
 	f.advanceTime(defaultHandlerTimeout)

@@ -13,7 +13,7 @@ func newPurgeCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "purge PARTITION_KEY",
 		Short: "Erase the items, workflows and stored replies of a partition key",
 		Long: "Erase the items, workflows and stored replies of a partition key. The bytes leave each node's disk " +
-			"after its --erasure-delay. Backups and exports keep them.",
+			"within 6 minutes plus its --erasure-delay. Backups keep them until they expire, and exports keep them.",
 		Example: "  keelson purge customer-17 --yes",
 		Args:    requireArguments,
 	}

@@ -7,9 +7,9 @@ import (
 )
 
 func newPauseWorkflowsCommand(connection *connectionFlags, isPaused bool) *cobra.Command {
-	name, summary, result := "resume-workflows", "Release a table's timers, messages and effects", "Resumed"
+	name, summary, result := "resume-workflows", "Release a table's timers, messages, residents and effects", "Resumed"
 	if isPaused {
-		name, summary, result = "pause-workflows", "Hold a table's timers, messages and effects; calls still run", "Paused"
+		name, summary, result = "pause-workflows", "Hold a table's timers, messages, residents and effects; calls still run", "Paused"
 	}
 	command := &cobra.Command{
 		Use: name + " NAME", Short: summary, Example: "  keelson table " + name + " shipments", Args: requireArguments,
