@@ -16,7 +16,11 @@ The first fix did that for every call. An independent test of it showed that a q
 drains: 617 of 1,650 gets failed after one burst. A client now starts one such attempt a second. Only once one has overtaken
 an endpoint that answers nothing do all calls leave that endpoint.
 
-**Cost.** Up to one duplicate request a second for each client with slow calls.
+That still failed 7 of 220 slow calls with one client each, and 10 of those gets. A further attempt now also needs an endpoint
+that has completed no call for 2 s, and then fails a small read for 1 s.
+
+**Cost.** One read every 2 s while only slow calls run. A node that reaches only some primaries can pass that read, and then
+keeps a call until its deadline.
 
 **Tests.** `retry.test.ts`: "a cancellation is repeated on another endpoint", "a call leaves an endpoint that answers only
 pings, and so do later calls", "a slow attempt still succeeds after other endpoints have refused", "slow calls cause

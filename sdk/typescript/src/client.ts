@@ -65,7 +65,9 @@ export class Client {
 
   constructor(options: ClientOptions = {}) {
     const stubs = getEndpoints(options).map((endpoint) => createStubs(new Connection(endpoint, options)));
-    this.#invoker = new Invoker(stubs, options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+    this.#invoker = new Invoker(stubs, options.timeoutMs ?? DEFAULT_TIMEOUT_MS, ({ store }, call) =>
+      store.get({ table: this.#table, partitionKey: "keelson.probe" }, call),
+    );
     this.#table = options.table ?? "";
   }
 

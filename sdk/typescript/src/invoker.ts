@@ -5,13 +5,14 @@ import { formatError } from "./encoding.js";
 const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 500;
 /**
- * After this time without an answer, a further attempt starts on another endpoint, and the delay doubles. A node that is
- * cut off from the cluster answers pings and holds a call until its deadline. The earlier attempts continue, because a
- * slow handler looks the same.
+ * After this time without an answer, a further attempt may start on another endpoint, and the delay doubles. A node that is
+ * cut off from the cluster answers pings and holds a call until its deadline. The earlier attempts continue, because they
+ * may only be slow.
  */
 const HEDGE_DELAY_MS = 2000;
 /** The least time between two such attempts of a client, which must not double the load of an overload. */
 const HEDGE_INTERVAL_MS = 1000;
+const PROBE_TIMEOUT_MS = 1000;
 /** A node limits the deadline to this. */
 const MAX_ATTEMPT_TIMEOUT_MS = 300_000;
 
@@ -97,12 +98,15 @@ export class Invoker<Endpoint> {
   #nextHedgeTime = 0;
   /** The time of each endpoint's latest success. */
   readonly #successTimes: number[] = [];
+  /** The time of the probe of each endpoint that has had no success since. */
+  readonly #probeTimes = new Map<number, number>();
   /** The endpoints that answer no call although another has answered one of theirs. Calls leave them at any rate. */
   readonly #silentIndexes = new Set<number>();
 
   constructor(
     readonly endpoints: Endpoint[],
     private readonly defaultTimeoutMs: number,
+    private readonly sendProbe: (endpoint: Endpoint, options: CallOptions) => Promise<unknown>,
   ) {
     this.#preferredIndex = randomInt(endpoints.length);
   }
@@ -165,19 +169,38 @@ export class Invoker<Endpoint> {
   /** Takes the endpoints on which the call has unanswered attempts. */
   #admitAttempt(pendingIndexes: number[]): boolean {
     if (pendingIndexes.every((index) => this.#silentIndexes.has(index))) return true;
-    if (performance.now() < this.#nextHedgeTime) return false;
+    if (!pendingIndexes.every((index) => this.#isUnresponsive(index)) || performance.now() < this.#nextHedgeTime)
+      return false;
     this.#nextHedgeTime = performance.now() + HEDGE_INTERVAL_MS;
     return true;
   }
 
+  /** Tells an endpoint that is cut off from one with slow calls, by a small read if no other call has succeeded. */
+  #isUnresponsive(endpointIndex: number): boolean {
+    const now = performance.now();
+    if (now - (this.#successTimes[endpointIndex] ?? -Infinity) < HEDGE_DELAY_MS) return false;
+    const probeTime = this.#probeTimes.get(endpointIndex);
+    if (probeTime !== undefined) return now - probeTime >= PROBE_TIMEOUT_MS;
+    this.#probeTimes.set(endpointIndex, now);
+    this.sendProbe(this.endpoints[endpointIndex] as Endpoint, { timeoutMs: PROBE_TIMEOUT_MS }).then(
+      () => this.#recordResponse(endpointIndex),
+      () => {},
+    );
+    return false;
+  }
+
+  #recordResponse(endpointIndex: number): void {
+    this.#successTimes[endpointIndex] = performance.now();
+    this.#probeTimes.delete(endpointIndex);
+    this.#silentIndexes.delete(endpointIndex);
+  }
+
   /** attemptIndexes has the endpoints of the call's attempts, in the order of their starts. */
   #recordSuccess(endpointIndex: number, attemptIndexes: number[]): void {
-    const now = performance.now();
     this.#preferredIndex = endpointIndex;
-    this.#successTimes[endpointIndex] = now;
-    this.#silentIndexes.delete(endpointIndex);
+    this.#recordResponse(endpointIndex);
     for (const index of attemptIndexes.slice(0, attemptIndexes.indexOf(endpointIndex)))
-      if (now - (this.#successTimes[index] ?? -Infinity) > HEDGE_DELAY_MS) this.#silentIndexes.add(index);
+      if (this.#probeTimes.has(index)) this.#silentIndexes.add(index);
   }
 
   #getNextIndex(endpointIndex: number): number {

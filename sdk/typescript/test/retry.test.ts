@@ -22,7 +22,7 @@ type Answer =
   | "success";
 
 /** Starts servers that together give answers in order and repeat the last, and returns a client of them. */
-async function startScriptedServer(context: TestContext, answers: Answer[], serverCount = 1) {
+async function startScriptedServer(context: TestContext, answers: Answer[], serverCount = 1, answersProbes = false) {
   const requestIds: string[] = [];
   const serverIndexes: number[] = [];
   const contentTypes: unknown[] = [];
@@ -49,6 +49,7 @@ async function startScriptedServer(context: TestContext, answers: Answer[], serv
       connectNodeAdapter({
         routes: (router) =>
           router
+            .rpc(StoreService.method.get, (_, { signal }) => sleep(answersProbes ? 0 : 60_000, {}, { signal }))
             .rpc(StoreService.method.write, answerRequest)
             .rpc(WorkflowService.method.call, answerRequest)
             .rpc(WorkflowService.method.cancel, (...args) => answerRequest(...args).then(() => ({}))),
@@ -172,7 +173,7 @@ test("a call leaves an endpoint that answers only pings, and so do later calls",
 });
 
 test("a slow attempt still succeeds after other endpoints have refused", async (context) => {
-  const answers = [{ delayMs: 3000 }, { deliveryCode: Code.ResourceExhausted }];
+  const answers = [{ delayMs: 6000 }, { deliveryCode: Code.ResourceExhausted }];
   const { client, requestIds } = await startScriptedServer(context, answers, 2);
   assert.equal(await client.put("key", "", "value"), 7n);
   assert.ok(requestIds.length > 1);
@@ -196,10 +197,16 @@ test("a timeout may exceed the range of the gRPC header", async (context) => {
 });
 
 test("slow calls cause few further attempts", async (context) => {
-  const { client, requestIds } = await startScriptedServer(context, [{ delayMs: 3000 }], 3);
+  const { client, requestIds } = await startScriptedServer(context, [{ delayMs: 6000 }], 3);
   const start = performance.now();
   await Promise.all(Array.from({ length: 100 }, () => client.put("key", "", "value", { timeoutMs: 60_000 })));
   assert.ok(requestIds.length <= 100 + (performance.now() - start) / 1000, `${requestIds.length} attempts`);
+});
+
+test("a slow call is not repeated while its endpoint answers reads", async (context) => {
+  const { client, requestIds } = await startScriptedServer(context, [{ delayMs: 4000 }], 2, true);
+  await client.put("key", "", "value", { timeoutMs: 60_000 });
+  assert.equal(requestIds.length, 1);
 });
 
 test("all calls leave an endpoint that answers none", async (context) => {
