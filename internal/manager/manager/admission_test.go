@@ -182,8 +182,8 @@ func TestMovedVolumeWithStaleMarkReturnsForQuorum(t *testing.T) {
 	testutil.RequireValue(t, "the admission of the volume", c.awaitVerdict(moved, time.Minute), wire.Admission_ADMISSION_ADMITTED)
 }
 
-// A peer's high-water mark exposed a rollback at a new address. The copy starts at the store's last active address, meets
-// the manager's older mark, and its store still votes.
+// A peer's high-water mark exposed a rollback. The copy meets the manager's older mark, and its store still votes. It starts
+// at the store's last active address, or at another one while a quorum needs its vote.
 func TestCopyBehindQuarantinedStoreDoesNotDisplaceRunningNode(t *testing.T) {
 	const quarantinedPosition = 8192
 	for name, test := range map[string]struct {
@@ -197,21 +197,27 @@ func TestCopyBehindQuarantinedStoreDoesNotDisplaceRunningNode(t *testing.T) {
 		"different incarnations":  {position: quarantinedPosition - 1, incarnations: []uint64{7}, expected: wire.Admission_ADMISSION_ADMITTED},
 		"corrupt quarantined WAL": {position: quarantinedPosition - 1, isIncomplete: true, expected: wire.Admission_ADMISSION_ADMITTED},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 3, 3, 4, Options{ReplaceDelay: time.Second})
-			c.holdsCopies = true
-			n := c.nodes[0]
-			clone := c.cloneProcess(n)
-			clone.Address, n.heartbeat.Address = n.heartbeat.Address, clone.Address
-			clone.RecoveredPosition = test.position
-			clone.ActivatedIncarnations = test.incarnations
-			c.quarantineStore(n)
-			n.quarantinedStores[0].EndPosition = quarantinedPosition
-			n.quarantinedStores[0].Incomplete = test.isIncomplete
-			c.startNodes(n)
-			c.runFor(10 * time.Second)
-			testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), test.expected)
-		})
+		for address, isMoved := range map[string]bool{"last active address": false, "another address": true} {
+			t.Run(name+" at "+address, func(t *testing.T) {
+				c := startCluster(t, 3, 3, 4, Options{ReplaceDelay: time.Second})
+				c.holdsCopies = true
+				n := c.nodes[0]
+				clone := c.cloneProcess(n)
+				if isMoved {
+					c.killNodes(c.nodes[1])
+				} else {
+					clone.Address, n.heartbeat.Address = n.heartbeat.Address, clone.Address
+				}
+				clone.RecoveredPosition = test.position
+				clone.ActivatedIncarnations = test.incarnations
+				c.quarantineStore(n)
+				n.quarantinedStores[0].EndPosition = quarantinedPosition
+				n.quarantinedStores[0].Incomplete = test.isIncomplete
+				c.startNodes(n)
+				c.runFor(10 * time.Second)
+				testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), test.expected)
+			})
+		}
 	}
 }
 

@@ -69,6 +69,26 @@ func TestDelayedHeartbeatDoesNotShortenWait(t *testing.T) {
 	c.requireWaitEnd(20 * time.Second)
 }
 
+// Only a heartbeat that continues the clock of the new leader was certainly sent in its term.
+func TestNewLeaderDatesHeartbeatByItsOwnClock(t *testing.T) {
+	for hasLeaderClock, expected := range map[bool]time.Duration{false: unobservedRestartTimeout, true: 0} {
+		c := startCluster(t, 3, 3, 1, Options{})
+		voters := c.listVoters(0)
+		heartbeat := proto.CloneOf(voters[1].heartbeat)
+		heartbeat.Clock = &wire.ClockSample{MonotonicTime: int64(time.Hour)}
+		c.killNodes(voters[0], voters[1])
+		c.runFor(time.Second)
+		c.replaceLeader()
+		c.runFor(time.Minute)
+		if hasLeaderClock {
+			heartbeat.Clock.LeaderClock = voters[2].response.LeaderClock
+		}
+		c.requestAdmission(heartbeat)
+		c.startNodes(voters[1])
+		c.requireWaitEnd(expected)
+	}
+}
+
 // The primary is cut off from the manager, but the restarted voter acknowledges its entries.
 func TestServiceUnderCutOffPrimaryStartsNewWait(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})

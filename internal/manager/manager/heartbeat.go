@@ -32,8 +32,12 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 		return
 	}
 	n := l.getNode(id.Node(heartbeat.NodeId))
+	previousWait := n.record.RestartWait
 	l.trackRestart(n, heartbeat)
 	l.updateNode(n, heartbeat)
+	if previousWait.GetIncarnation() != heartbeat.Incarnation {
+		l.continueSealedWaits(n, previousWait)
+	}
 	l.recordStoreListVersion(n, heartbeat.StoreListVersion)
 	l.answerRestart(n, heartbeat, response)
 	l.addClockSample(n, heartbeat)

@@ -103,6 +103,7 @@ func NewLeader(now time.Duration, state *State, options Options, output Output, 
 		state: state, options: options.withDefaults(), output: output, random: random, now: now,
 		commands:  commandLog{leaderID: random.Uint64() | 1},
 		nodesByID: map[id.Node]*node{}, tablesByID: map[id.Table]*table{},
+		window: attemptWindow{timeoutCounts: map[nodePair]int{}},
 	}
 	l.RaiseClusterVersion(cmp.Or(options.ClusterVersion, id.NewestClusterVersion))
 	l.commands.runAfterCommit(l.loadState)

@@ -50,6 +50,8 @@ type task struct {
 	// failureCount counts the recent failed attempts and stalls, the last of them at failureTime.
 	failureCount int
 	failureTime  time.Duration
+	// consecutiveFailureCount counts those since the last finalization.
+	consecutiveFailureCount int
 	// failedPrimaries lists the nodes that failed as the primary, the latest last.
 	failedPrimaries []id.Node
 	// failedPairs lists the failed promotions since the last finalization, the latest last.
@@ -86,6 +88,8 @@ type task struct {
 	// abandonedReplicas lists replicas of another history that have yet to confirm their quarantine.
 	abandonedReplicas []slot
 	doubtWait         doubtWait
+	// sealedWaits holds the waits of the nodes that have restarted since the last promotion.
+	sealedWaits map[id.Node]sealedWait
 
 	// inventoryResponses describe a partition whose configuration is unknown.
 	inventoryResponses []slot

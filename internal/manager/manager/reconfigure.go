@@ -143,6 +143,7 @@ func (l *Leader) retryAttempt(p *partitionState, why reason) {
 func (l *Leader) recordFailure(p *partitionState, failedNode id.Node) {
 	t := p.task
 	t.failureCount++
+	t.consecutiveFailureCount++
 	t.failureTime = l.now
 	if failedNode != 0 {
 		t.failedPrimaries = append(slices.DeleteFunc(t.failedPrimaries, func(n id.Node) bool { return n == failedNode }), failedNode)
@@ -240,6 +241,7 @@ func (l *Leader) promotePair(p *partitionState, a *attempt, choice pairChoice) {
 	}
 	a.incarnation = l.getNode(primary.node).condition.incarnation
 	a.slots = nil
+	p.task.sealedWaits = nil
 	l.awaitReady(p, a)
 }
 
@@ -257,6 +259,7 @@ func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 		l.wakeAt(p, deadline)
 		l.sendWithBackoff(p, a.primary, &a.promotion, func() *wire.ReplicaCommand { return l.makePromotion(p, a) })
 	case p.hasQuorum(l.isReachable):
+		l.window.timeoutCounts[a.getNodePair()]++
 		l.failPromotion(p, a, "the promoted replica did not become ready")
 	default:
 		l.failAttempt(p, 0, "the voters have lost their majority")
@@ -315,6 +318,8 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	t.isDeposed = false
 	t.isRestartingEmpty = false
 	t.failedPairs = nil
+	t.consecutiveFailureCount = 0
+	delete(l.window.timeoutCounts, a.getNodePair())
 	t.needsStatus = true
 	t.pollTime = never
 	t.status = nil

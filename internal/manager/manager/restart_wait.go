@@ -55,14 +55,19 @@ func (l *Leader) recordObservation(n *node, heartbeat *wire.Heartbeat) {
 	const rateToleranceDivisor = 8
 	monotonicTime := time.Duration(heartbeat.Clock.GetMonotonicTime())
 	switch interval := monotonicTime - n.observedMonotonicTime; {
-	case heartbeat.Incarnation != n.record.Incarnation || n.observedMonotonicTime == 0:
+	case heartbeat.Incarnation != n.record.Incarnation || monotonicTime == 0:
 		n.observationTime = l.now
+	case n.observedMonotonicTime == 0:
+		// The first heartbeat that this Leader gets from a registered process can have any age.
 	case interval > 0:
 		n.observationTime = min(l.now, n.observationTime+interval+interval/rateToleranceDivisor)
 	default:
 		return
 	}
 	n.observedMonotonicTime = monotonicTime
+	if sendTime, found := l.clock.GetEarliestSendTime(heartbeat.Clock); found {
+		n.observationTime = max(n.observationTime, min(l.now, sendTime))
+	}
 }
 
 // isEndObserved reports whether the high-water mark of n covers all but the last seconds of its recorded process, provided
@@ -127,13 +132,13 @@ func (l *Leader) takeRestartProgress(n *node) *wire.RestartWait {
 	return proto.CloneOf(wait)
 }
 
-// getRestartDeadline returns the earliest end of n's wait. The wait advances only while the Leader handles n's heartbeats.
-func (l *Leader) getRestartDeadline(n *node) time.Duration {
+// getRestartDeadline returns the earliest end of n's wait for p. It advances only while the Leader handles n's heartbeats.
+func (l *Leader) getRestartDeadline(p *partitionState, n *node) time.Duration {
 	wait := n.record.RestartWait
 	if wait.GetRequiredDuration() == 0 {
 		return never
 	}
-	remaining := time.Duration(getRemainingDuration(wait))
+	remaining := time.Duration(p.getRemainingWait(n))
 	deadline := n.heartbeatTime + remaining
 	if remaining == 0 {
 		deadline = never

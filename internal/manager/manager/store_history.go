@@ -94,17 +94,15 @@ func (n *node) hasQuarantinedLongerWAL(heartbeat *wire.Heartbeat) bool {
 }
 
 // isSuspectedCopy reports whether the sender, away from its store's last active address, may be outdated although it meets
-// the high-water mark. If the registered process has quarantined that store, the sender is certainly a copy. Otherwise it
-// may be a volume that was moved, which is believed if the mark is recent or a quorum needs its vote.
+// the high-water mark. That is so if the mark is stale, or if the registered process has quarantined that store, of which
+// two directories then exist. The sender may still be a volume that was moved, which is believed if a quorum needs its vote.
 func (l *Leader) isSuspectedCopy(n *node, heartbeat *wire.Heartbeat) bool {
 	history := n.findHistory(heartbeat.StoreId)
 	if address := history.GetAddress(); address == heartbeat.Address || address == "" && (!heartbeat.Moved || heartbeat.Active) {
 		return false
 	}
-	if slices.Contains(n.quarantinedStoreIDs, heartbeat.StoreId) {
-		return true
-	}
-	return history != nil && !history.HasRecentMark && !slices.ContainsFunc(n.partitions, func(p *partitionState) bool {
+	mayBeOutdated := slices.Contains(n.quarantinedStoreIDs, heartbeat.StoreId) || history != nil && !history.HasRecentMark
+	return mayBeOutdated && !slices.ContainsFunc(n.partitions, func(p *partitionState) bool {
 		return p.hasVoter(n.ID, id.Store(heartbeat.StoreId)) && !p.hasQuorum(l.isReachable)
 	})
 }

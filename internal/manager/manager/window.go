@@ -3,6 +3,8 @@ package manager
 import (
 	"slices"
 	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
 const (
@@ -13,9 +15,12 @@ const (
 	// minSlotDuration only an attempt with a reachable quorum keeps its slot, and after maxSlotDuration none does.
 	minSlotDuration = time.Second
 	maxSlotDuration = 10 * time.Second
-	// Each recent failure of a partition, up to maxFailureRank, bars it from a further part of the window. Attempts that keep
-	// timing out would otherwise fill it, and delay every other failover.
+	// Each consecutive failure of a partition, up to maxFailureRank, bars it from a further part of the window. Attempts
+	// that keep timing out would otherwise fill it, and delay every other failover.
 	maxFailureRank, reservedSlotDivisor = 3, 5
+	// After maxPairTimeoutCount consecutive timeouts of one nodePair, in any partitions, a cut link is the likely cause.
+	// Its attempts then hold a slot only until their promotion. Overloaded nodes still delay that, by sealing slowly.
+	maxPairTimeoutCount = 16
 )
 
 // attemptWindow limits the reconfigurations in flight. Without it, a cold start gives every node more work than it can
@@ -24,7 +29,15 @@ type attemptWindow struct {
 	slots []windowSlot
 	// waiting lists the partitions that need a slot, by their failure rank and then oldest first.
 	waiting [maxFailureRank + 1][]*partitionState
+	// timeoutCounts holds the number of promotions of each nodePair that have timed out since one was finalized.
+	timeoutCounts map[nodePair]int
 }
+
+// nodePair identifies the nodes of a promotion.
+type nodePair struct{ source, primary id.Node }
+
+// getNodePair returns the zero value before the promotion.
+func (a *attempt) getNodePair() nodePair { return nodePair{a.source.node, a.primary.node} }
 
 type windowSlot struct {
 	partition *partitionState
@@ -44,7 +57,7 @@ func (p *partitionState) getFailureRank() int {
 	if p.task == nil {
 		return 0
 	}
-	return min(p.task.failureCount, maxFailureRank)
+	return min(p.task.failureCount, p.task.consecutiveFailureCount, maxFailureRank)
 }
 
 // enqueueForSlot reconciles p again when the full window has room.
@@ -64,6 +77,7 @@ func (l *Leader) advanceWindow() {
 		a := s.attempt
 		age := l.now - a.startTime
 		return a.isReady || a.hasFailed || p.task == nil || p.task.attempt != a || age >= maxSlotDuration ||
+			w.timeoutCounts[a.getNodePair()] >= maxPairTimeoutCount ||
 			age >= minSlotDuration && (p.table.isDropped || len(a.awaitedVoters) > 0 || !p.hasQuorum(l.isReachable))
 	})
 	grantedCount := 0

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -20,4 +21,33 @@ func TestFailingPromotionsDelayNoOtherFailover(t *testing.T) {
 	p := &c.leader.findTable("events").partitions[0]
 	c.killNodes(c.nodesByID[p.primary])
 	c.runUntil(time.Second, "the connected partition has a primary", func() bool { return c.leader.hasPrimary(p) })
+}
+
+// Each partition must try the pairs with the cut-off node before it may skip that node's log, so a queue of those
+// attempts would delay the recovery in proportion to the partition count.
+func TestPromotionsAcrossCutLinkDoNotFillWindow(t *testing.T) {
+	const partitionCount = 2 * minWindowCapacity
+	c := startCluster(t, 3, 3, partitionCount, Options{BalanceDelay: time.Hour, ReplaceDelay: time.Hour})
+	c.killNodes(c.nodes[1])
+	c.runUntilAvailable()
+	c.nodes[0].isCutOff = true
+	for index := range partitionCount {
+		c.writeEntry(c.getPartition(index).id)
+	}
+	c.runFor(20 * time.Second)
+	testutil.RequireValue(t, "the count of queued retries", len(c.leader.window.waiting[maxFailureRank]), 0)
+	c.startNodes(c.nodes[1])
+	c.runUntilAvailable()
+}
+
+func TestFinalizationResetsFailureRank(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters, p := c.listVoters(0), c.getPartition(0)
+	voters[1].isCutOff = true
+	c.killNodes(voters[0])
+	c.runFor(12 * time.Second)
+	testutil.RequireValue(t, "the failure rank during the cut", p.getFailureRank(), maxFailureRank)
+	voters[1].isCutOff = false
+	c.runUntilAvailable()
+	testutil.RequireValue(t, "the failure rank after the finalization", p.getFailureRank(), 0)
 }
