@@ -12,28 +12,24 @@ table's ID, so it came after the table was bound to the backup.
 
 ## Fix
 
-If a fork of partition 0 has lost the entry of that backup's cut, the backup is the table's own, and the job continues. That
-covers forced recoveries, `cluster recover` and failovers to a rolled-back replica.
+The need for `--full` is open. An exception for forks [was withdrawn](recovered-clone-takes-over-url.md).
 
 The pin is named by the version epoch, and precedes the table. A restore reads the summary after its pin, and selects again
 if that is gone. Retention lists the pins after it has deleted summaries, and writes back those that have one.
 
 ## Cost and limits
 
-**A rollback of all disks still needs `--full`, and of two copies the first writer continues.** No fix is possible while only
+**A rollback still needs `--full`, and of two copies the first writer continues.** No fix is possible while only
 one copy may continue at a URL. A cluster that is started from snapshots has the same bytes, and sees the same repository,
 whether its original is gone or merely between two backups. Whatever lets the first case continue lets a test clone supersede
-the backups of production. The promise check now allows `--full` only in its three scenarios that put all disks back.
+the backups of production.
 
-A clone that has had a fork since the snapshot can take the URL over; the original's jobs then fail, and its schedule warns.
 A coordinator that crashes between deleting a summary and writing it back still costs that restore its backup.
 
 ## Tests
 
-`TestBackupsContinueAfterForcedRecovery`, `TestRestoreSelectsAgainIfBackupExpiresBeforeItsPin` and
-`TestPinDuringDeletionOfSummaryKeepsBackup` fail on `2d6563a`. `LifecycleWithRecoveries` passed its nine scenarios once, with
-two takeovers.
-`TestBackupsContinueAfterRollbackOfAllDisks` is expected to fail.
+`TestRestoreSelectsAgainIfBackupExpiresBeforeItsPin` and `TestPinDuringDeletionOfSummaryKeepsBackup` fail on `2d6563a`.
+`TestBackupsContinueAfterForcedRecovery` and `TestBackupsContinueAfterRollbackOfAllDisks` are expected to fail.
 
 ## Rejected options and wrong guesses
 

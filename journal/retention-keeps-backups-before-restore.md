@@ -12,7 +12,7 @@ Retention went by table ID, while the list and the selection go by name. A resto
 ## Fix
 
 Each summary lists the newest backup of each table with its name that its cluster has dropped or that it descends from, and the age at which this table first saw it.
-Those backups expire like an own one of that age, unless they are pinned or their table has made another. The primaries share
+Those of its own cluster expire like an own one of that age, unless they are pinned or their table has made another. The primaries share
 the deletion. An entry stays until its manifests are gone, so an interrupted deletion is continued. The selection uses the
 same lists, so a restored cluster whose clock is behind no longer loses to its original.
 
@@ -20,10 +20,8 @@ same lists, so a restored cluster whose clock is behind no longer loses to its o
 
 - The old backups last for `--keep` from the first backup of the new table, and each backup reads one summary for each table
   ID at the URL.
-- A table that was dropped and created again keeps its last backups from 0.3.0, whose summaries name no cluster.
-- An original shares a retention with its restored copy under the same name and URL. If it makes no backup for the copy's `--keep`, its
-  backups are deleted. A job checks after its cut that its parent still exists, but a deletion between that check and its
-  summary is not excluded.
+- A table that was dropped keeps its last backups from 0.3.0, whose summaries name no cluster.
+- The backups of an original in another cluster [are never deleted](restored-copy-deletes-original-backups.md).
 
 ## Tests
 

@@ -66,8 +66,21 @@ func TestBackupsContinueAfterForcedRecovery(t *testing.T) {
 	make(itemSet, 50).changeItems(t, c.client, 2, 64)
 	c.createBackup(store.url)
 	c.recoverFromSurvivor(survivor)
-	c.createBackup(store.url)
+	c.expectRefusalAsCopy(store.url)
+	c.createBackup(store.url, "--full")
 	c.requireRestoredItems(store.url, "restored", items, "--replicas", "1")
+}
+
+func TestRecoveredCopyDoesNotTakeOverURL(t *testing.T) {
+	t.Parallel()
+	c, survivor := startRecoveryCluster(t)
+	store := openDirectory(t)
+	c.createBackup(store.url)
+	c.synchronizeVoter(survivor)
+	c.undoOnAllDisks(func() { c.createBackup(store.url) })
+	c.Kill(survivor)
+	c.recoverFromSurvivor(survivor)
+	c.requireFailure("which this table did not create", "backup", "create", store.url)
 }
 
 func TestBackupAcrossForcedRecoveryHasNoAbandonedRow(t *testing.T) {
@@ -149,6 +162,8 @@ func TestLostScheduleIsReported(t *testing.T) {
 		})
 	}
 	waitForWarning(true)
+	c.expectRefusalAsCopy(store.url)
+	c.createBackup(store.url, "--full")
 	c.requireSuccess("backup", "schedule", store.url)
 	c.waitForJob("default", "succeeds", hasSucceeded)
 	waitForWarning(false)

@@ -98,3 +98,32 @@ func TestRetentionDeletesBackupsOfDroppedTableButNotOfOtherCluster(t *testing.T)
 	isListed := strings.Contains(c.requireSuccess("backup", "list", url), droppedID)
 	testutil.RequireValue(t, "whether the backup of the dropped table is listed", isListed, false)
 }
+
+// runShortRetention makes backups until the first of them, and each predecessor that it lists, is older than --keep.
+func (c *cluster) runShortRetention(url string) {
+	c.createBackup(url, "--keep", "1s")
+	time.Sleep(1100 * time.Millisecond)
+	c.createBackup(url, "--keep", "1s")
+}
+
+func TestRestoredCopyDeletesNoBackupOfOtherCluster(t *testing.T) {
+	t.Parallel()
+	url, c, original := openDirectory(t).url, startCluster(t, 1, 3), startCluster(t, 1, 3)
+	originalID := original.createBackup(url).BackupID
+	c.requireSuccess("table", "drop", "default", "--yes")
+	c.requireSuccess("backup", "restore", url)
+	c.runShortRetention(url)
+	c.requireSuccess("backup", "verify", url, "--backup", originalID)
+}
+
+// The cluster that drops the table may be a copy of the one that runs the schedule.
+func TestRetentionRespectsScheduleOfDroppedTable(t *testing.T) {
+	t.Parallel()
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	c.requireSuccess("backup", "schedule", url, "--every", "24h", "--keep", "720h")
+	droppedID := c.createBackup(url).BackupID
+	c.requireSuccess("table", "drop", "default", "--yes")
+	c.requireSuccess("backup", "restore", url)
+	c.runShortRetention(url)
+	c.requireSuccess("backup", "verify", url, "--backup", droppedID)
+}

@@ -17,14 +17,8 @@ var recoveryScenarios = []scenario{
 	{"cluster recovery", (*fixture).recoverCluster},
 	{"holder returns after the wait", func(f *fixture) { f.returnHolderAfterWait(true) }},
 	{"holder without evidence returns after the wait", func(f *fixture) { f.returnHolderAfterWait(false) }},
-	{"restore of all servers", func(f *fixture) {
-		f.load.hasRestoredAllDisks.Store(true)
-		f.restoreCluster(f.listServers(), func() {})
-	}},
-	{"restore of the nodes without a manager", func(f *fixture) {
-		f.load.hasRestoredAllDisks.Store(true)
-		f.restoreCluster(f.ListNodes(), f.eraseManager)
-	}},
+	{"restore of all servers", func(f *fixture) { f.restoreCluster(f.listServers(), func() {}) }},
+	{"restore of the nodes without a manager", func(f *fixture) { f.restoreCluster(f.ListNodes(), f.eraseManager) }},
 	{"restore of staggered snapshots", (*fixture).restoreStaggeredSnapshots},
 	{"restore of the nodes under their manager", func(f *fixture) { f.restoreCluster(f.ListNodes(), f.recoverFromStores) }},
 }
@@ -190,7 +184,6 @@ func (f *fixture) restoreCluster(restored []*harness.Process, followRunbook func
 // partition returns to another time.
 func (f *fixture) restoreStaggeredSnapshots() {
 	const snapshotInterval = 3 * time.Second
-	f.load.hasRestoredAllDisks.Store(true)
 	undone := rollback{Start: readMonotonicClock()}
 	paths := map[*harness.Process]string{}
 	for _, node := range f.chooseProcesses(f.ListNodes(), maxNodeCount) {

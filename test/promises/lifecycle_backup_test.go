@@ -56,8 +56,8 @@ func (f *fixture) createBackup(l *load, random *rand.Rand, table string) *backup
 		output, err := f.tryCommand(arguments...)
 		backup.End = readMonotonicClock()
 		backup.ID, _ = decodeJSON[struct{ Job map[string]any }]([]byte(output)).Job["backup_id"].(string)
-		if err != nil && l.hasRestoredAllDisks.Load() && strings.Contains(err.Error(), "which this table did not create") {
-			// Such a cluster has the same disks as a copy, which must be refused. The error names this remedy.
+		if err != nil && f.combined.lifecycle == restoresAfterFaults && strings.Contains(err.Error(), "which this table did not create") {
+			// A table that was rolled back has forgotten its newest backup. The error names this remedy.
 			f.Logf("take the repository over after: %v", err)
 			arguments = append(arguments, "--full")
 		}

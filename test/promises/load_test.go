@@ -40,8 +40,6 @@ type load struct {
 	progressTimes map[*keyHistory]time.Duration
 	// versions holds the last version that any client has read, for the conditions of later writes.
 	versions map[[2]string]uint64
-	// hasRestoredAllDisks is set by the rollbacks of which no server has a record.
-	hasRestoredAllDisks atomic.Bool
 }
 
 func newLoad(prefix string, transports []transport) *load {

@@ -29,7 +29,7 @@ func (t *term) updateControl(change func(control *wire.BackupControl) error) (*w
 			return nil, err
 		}
 		if len(stored) == 0 && t.hasRestartedEmpty() {
-			control.IsSequenceLost, control.IsScheduleLost = true, true
+			control.IsScheduleLost = true
 		}
 		if err := change(control); err != nil {
 			return nil, err

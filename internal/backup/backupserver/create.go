@@ -65,13 +65,14 @@ func (b *backupJob) assignSequence(ctx context.Context) error {
 		return err
 	}
 	// The backups of two copies would alternate, so the newest one would hold the data of either.
-	if newestSequence > control.LastSequence && !b.record.Full && !control.IsSequenceLost {
-		if err := b.requireAbandoned(ctx, backups[len(backups)-1]); err != nil {
-			return err
-		}
+	// A forced recovery is no exception, because a copy can be started by one.
+	if newestSequence > control.LastSequence && !b.record.Full {
+		return repository.NewError(client.ErrConditionFailed, "%s has backup %s, which this table did not create: "+
+			"a copy of this cluster writes there, or this one was rolled back. Use another URL, or take this one over "+
+			"with `keelson backup create --full`", b.record.Job.Url, backups[len(backups)-1])
 	}
 	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
-		control.LastSequence, control.IsSequenceLost = max(control.LastSequence, newestSequence)+1, false
+		control.LastSequence = max(control.LastSequence, newestSequence) + 1
 		record.Job.BackupId = repository.BackupID{Table: id.Table(b.table.Id), Sequence: control.LastSequence}.String()
 		parentSequence := newestSequence
 		if record.Full {
@@ -81,24 +82,6 @@ func (b *backupJob) assignSequence(ctx context.Context) error {
 			record.ParentSequence, record.Checkpoint = parentSequence, nil
 		}
 	})
-}
-
-// requireAbandoned takes a backup that the control record lacks. It fails unless a fork of partition 0 has lost the entry
-// of that backup's cut. The backup is then this table's own, and no other copy continues it.
-func (b *backupJob) requireAbandoned(ctx context.Context, backupID repository.BackupID) error {
-	_, manifest, err := b.repository.ReadBackup(ctx, backupID)
-	if err != nil && !errors.Is(err, client.ErrDataLoss) {
-		return err
-	}
-	if err == nil && len(manifest.Partitions) > 0 && slices.ContainsFunc(b.forks, func(fork *wire.Fork) bool {
-		cut := manifest.Partitions[0].LastEntry
-		return cut.GetNumber() < fork.Number && (cut.GetNumber() > fork.LastNumber || cut.GetIndex() > fork.LastIndex)
-	}) {
-		return nil
-	}
-	return repository.NewError(client.ErrConditionFailed, "%s has backup %s, which this table did not create: "+
-		"a copy of this cluster writes there, or this one was rolled back. Use another URL, or take this one over "+
-		"with `keelson backup create --full`", b.record.Job.Url, backupID)
 }
 
 func (b *backupJob) listTableBackups(ctx context.Context, table id.Table) ([]repository.BackupID, error) {
@@ -220,6 +203,7 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
 		control.CutEpoch += 1 + uint64(rand.Uint32())
 		epoch, record.NeedsCut = control.CutEpoch, false
+		summary.ProtectedSeconds = max(control.Schedule.GetKeepSeconds(), 2*control.Schedule.GetIntervalSeconds())
 		summary.Age = int64(b.primary.GetAge())
 		summary.Backup.Time = timestamppb.New(time.UnixMicro(int64(b.primary.GetPresentTime())))
 	})

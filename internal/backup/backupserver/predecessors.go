@@ -12,7 +12,8 @@ import (
 // A predecessor is a table with the same name and backups in the same repository, which this cluster has dropped or from
 // which this table descends by restores.
 // The ages and clocks of two tables are not comparable. So each summary has the newest backup of each predecessor, and
-// the age at which this table first saw it. All backups of the predecessor expire like an own one of that age.
+// the age at which this table first saw it. The backups of a dropped table expire like an own one of that age. Those of
+// another cluster never do, because their table may be live.
 
 // maxPredecessorCount bounds the size of a summary. Further predecessors are listed once these have been deleted.
 const maxPredecessorCount = 256
@@ -55,6 +56,7 @@ func (b *backupJob) listPredecessors(ctx context.Context) (predecessors []*wire.
 		if backup := table.Summary.GetBackup(); isRelated && backup.GetTable() == b.table.Name && !isListed[table.Newest.Table] {
 			predecessors = append(predecessors, &wire.BackupPredecessor{
 				TableId: uint64(table.Newest.Table), Sequence: table.Newest.Sequence, PartitionCount: backup.PartitionCount,
+				ClusterId: table.Summary.ClusterId, ProtectedSeconds: table.Summary.ProtectedSeconds,
 			})
 		}
 	}
@@ -83,7 +85,9 @@ func (b *backupJob) deletePredecessorSummaries(ctx context.Context) (expired []*
 		return nil, nil
 	}
 	for _, predecessor := range b.record.Summary.Predecessors {
-		if predecessor.Age >= b.getMinKeptAge() {
+		// A copy of this cluster's disks has the same cluster ID, and may still run the predecessor's schedule.
+		minKeptAge := min(b.getMinKeptAge(), b.record.Summary.Age-convertSeconds(predecessor.ProtectedSeconds).Microseconds())
+		if predecessor.ClusterId != b.service.config.GetClusterID() || predecessor.Age >= minKeptAge {
 			continue
 		}
 		newest := getNewestID(predecessor)

@@ -99,6 +99,6 @@ func (p *Primary) markBackupControlLost(discarded keys.RangeSet, batch *partitio
 	key := keys.AppendPartitionPrefix(nil, p.GetRange(), keys.KindBackupControl)
 	_, isDiscarded := discarded.FindOverlap(keys.Range{Start: key, End: keys.MakeSuccessor(key)})
 	if isDiscarded && p.GetID().GetIndex() == 0 && p.GetClusterVersion() >= id.ClusterVersion4 {
-		batch.Put(key, mustMarshal(&wire.BackupControl{IsSequenceLost: true, IsScheduleLost: true}))
+		batch.Put(key, mustMarshal(&wire.BackupControl{IsScheduleLost: true}))
 	}
 }

@@ -52,5 +52,5 @@ func TestDiscardMarksBackupControlAsLost(t *testing.T) {
 	stored, _ := p.Get(keys.AppendPartitionPrefix(nil, p.GetRange(), keys.KindBackupControl))
 	control := &wire.BackupControl{}
 	testutil.RequireNoError(t, control.UnmarshalVT(stored))
-	testutil.RequireEqual(t, control.IsScheduleLost && control.IsSequenceLost, true)
+	testutil.RequireEqual(t, control.IsScheduleLost, true)
 }

@@ -231,9 +231,11 @@ type BackupSummary struct {
 	Age          int64                `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
 	Predecessors []*BackupPredecessor `protobuf:"bytes,5,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// Release 0.3.0 does not set it.
-	ClusterId     uint64 `protobuf:"varint,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId uint64 `protobuf:"varint,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The minimum keep_seconds that a successor applies to this table's backups. It is 0 without a schedule.
+	ProtectedSeconds uint64 `protobuf:"varint,7,opt,name=protected_seconds,json=protectedSeconds,proto3" json:"protected_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupSummary) Reset() {
@@ -308,6 +310,13 @@ func (x *BackupSummary) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *BackupSummary) GetProtectedSeconds() uint64 {
+	if x != nil {
+		return x.ProtectedSeconds
+	}
+	return 0
+}
+
 // BackupPredecessor names the newest backup of an earlier table with the same name.
 type BackupPredecessor struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -315,9 +324,12 @@ type BackupPredecessor struct {
 	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// The age of the first summary that has listed it.
-	Age           int64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Age int64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
+	// These are copied from its BackupSummary.
+	ClusterId        uint64 `protobuf:"varint,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ProtectedSeconds uint64 `protobuf:"varint,6,opt,name=protected_seconds,json=protectedSeconds,proto3" json:"protected_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupPredecessor) Reset() {
@@ -374,6 +386,20 @@ func (x *BackupPredecessor) GetPartitionCount() uint32 {
 func (x *BackupPredecessor) GetAge() int64 {
 	if x != nil {
 		return x.Age
+	}
+	return 0
+}
+
+func (x *BackupPredecessor) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *BackupPredecessor) GetProtectedSeconds() uint64 {
+	if x != nil {
+		return x.ProtectedSeconds
 	}
 	return 0
 }
@@ -921,9 +947,7 @@ type BackupControl struct {
 	LastSequence uint64             `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// The checksum of the manifest from which the table is restored.
 	RestoredChecksum []byte `protobuf:"bytes,8,opt,name=restored_checksum,json=restoredChecksum,proto3" json:"restored_checksum,omitempty"`
-	// An earlier record was lost, with its last_sequence.
-	IsSequenceLost bool `protobuf:"varint,9,opt,name=is_sequence_lost,json=isSequenceLost,proto3" json:"is_sequence_lost,omitempty"`
-	// It may have had a schedule, and none has been set or removed since.
+	// An earlier record was lost. It may have had a schedule, and none has been set or removed since.
 	IsScheduleLost bool `protobuf:"varint,10,opt,name=is_schedule_lost,json=isScheduleLost,proto3" json:"is_schedule_lost,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1013,13 +1037,6 @@ func (x *BackupControl) GetRestoredChecksum() []byte {
 		return x.RestoredChecksum
 	}
 	return nil
-}
-
-func (x *BackupControl) GetIsSequenceLost() bool {
-	if x != nil {
-		return x.IsSequenceLost
-	}
-	return false
 }
 
 func (x *BackupControl) GetIsScheduleLost() bool {
@@ -1492,7 +1509,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x9b\x02\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\xc8\x02\n" +
 	"\rBackupSummary\x12*\n" +
 	"\x06backup\x18\x01 \x01(\v2\x12.keelson.v1.BackupR\x06backup\x12<\n" +
 	"\bmanifest\x18\x02 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\bmanifest\x12'\n" +
@@ -1500,12 +1517,16 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x03age\x18\x04 \x01(\x03R\x03age\x12F\n" +
 	"\fpredecessors\x18\x05 \x03(\v2\".keelson.wire.v1.BackupPredecessorR\fpredecessors\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x04R\tclusterId\"\x85\x01\n" +
+	"cluster_id\x18\x06 \x01(\x04R\tclusterId\x12+\n" +
+	"\x11protected_seconds\x18\a \x01(\x04R\x10protectedSeconds\"\xd1\x01\n" +
 	"\x11BackupPredecessor\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12\x10\n" +
-	"\x03age\x18\x04 \x01(\x03R\x03age\"\xed\x01\n" +
+	"\x03age\x18\x04 \x01(\x03R\x03age\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\x04R\tclusterId\x12+\n" +
+	"\x11protected_seconds\x18\x06 \x01(\x04R\x10protectedSeconds\"\xed\x01\n" +
 	"\x0eBackupManifest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12@\n" +
@@ -1552,7 +1573,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x06 \x01(\rR\x0einheritedCount\x12%\n" +
 	"\x0ecompared_count\x18\a \x01(\rR\rcomparedCount\x12:\n" +
 	"\apatches\x18\b \x03(\v2 .keelson.wire.v1.ObjectReferenceR\apatches\x12;\n" +
-	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xbe\x03\n" +
+	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\x9a\x03\n" +
 	"\rBackupControl\x12@\n" +
 	"\bschedule\x18\x01 \x01(\v2$.keelson.v1.SetBackupScheduleRequestR\bschedule\x124\n" +
 	"\x16schedule_repository_id\x18\x02 \x01(\x06R\x14scheduleRepositoryId\x12\x17\n" +
@@ -1562,9 +1583,9 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\tcut_epoch\x18\x06 \x01(\x04R\bcutEpoch\x12#\n" +
 	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\x12+\n" +
 	"\x11restored_checksum\x18\b \x01(\fR\x10restoredChecksum\x12(\n" +
-	"\x10is_sequence_lost\x18\t \x01(\bR\x0eisSequenceLost\x12(\n" +
 	"\x10is_schedule_lost\x18\n" +
-	" \x01(\bR\x0eisScheduleLost\"\xbb\x03\n" +
+	" \x01(\bR\x0eisScheduleLostJ\x04\b\t\x10\n" +
+	"\"\xbb\x03\n" +
 	"\x0fBackupJobRecord\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\x126\n" +
 	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12#\n" +

@@ -1,0 +1,27 @@
+# A recovered clone took over the URL of its original
+
+## Symptom
+
+An independent test of the backup fixes started a clone from one node's snapshot with `cluster recover`. The clone's plain
+`backup create` superseded the original's backups, again after the original's `--full`, and its `--keep` deleted them. The same
+test found that after `force-recover --allow-empty` only the first of a table's two URLs continued.
+
+## Cause
+
+`363eb08` let a job continue if a fork of partition 0 had lost the cut of the unknown backup. A manager rebuild gives the fork a
+higher generation, so that held for every later backup of the original. `58756b3` made a second exception, for one job after an
+empty restart of partition 0. By reading, a clone that lacks partition 0 gets that too.
+
+## Fix
+
+Both exceptions are deleted. A recovery proves that entries were lost, and not that their writer is gone.
+
+## Cost and limits
+
+As in `2d6563a`, a table that has lost the record of its newest backup needs `--full`, which can apply to each of its URLs. The
+promise check again follows that advice after every kind of rollback.
+
+## Tests
+
+`TestRecoveredCopyDoesNotTakeOverURL`. `TestBackupsContinueAfterForcedRecovery` and `TestLostScheduleIsReported` expect the plain
+backup to fail, and require `--full` to work.
