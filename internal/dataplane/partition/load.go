@@ -69,6 +69,8 @@ type Query struct {
 	// Range has a nil End for the single key Start.
 	keys.Range
 	Reverse bool
+	// VerifyFiles makes a snapshot fail unless a restart could open all files of the partition.
+	VerifyFiles bool
 	// A read ends after RowLimit rows, or after the row with which the keys and values reach ByteLimit. 0 means unlimited.
 	// For Reader.TryScan they only size the load.
 	RowLimit, ByteLimit int

@@ -69,6 +69,7 @@ func (p *Primary) verifyNextRange() {
 	v.isLoading = true
 	query := &partition.Query{
 		Range: keys.Range{Start: v.cursor, End: r.keyRange.End}, ByteLimit: h.config.MaxChunkBytes, VisitRow: func(_, _ []byte) {},
+		VerifyFiles: bytes.Equal(v.cursor, r.keyRange.Start),
 	}
 	r.loadSnapshot(query, func(*partition.Rows) {}, func(rows *partition.Rows, isIntact bool) {
 		v.isLoading = false
@@ -79,6 +80,10 @@ func (p *Primary) verifyNextRange() {
 		switch {
 		case !isIntact:
 			v.nextLoadTime += maintenanceInterval
+			if query.VerifyFiles {
+				// The rewrite of a file may lack disk space, which must not block the other primaries. The manager asks again.
+				p.stopVerification()
+			}
 		case !bytes.Equal(rows.Covered.End, r.keyRange.End):
 			v.cursor = rows.Covered.End
 		default:

@@ -18,7 +18,7 @@ import (
 var ErrCorrupt = errors.New("store is corrupt")
 
 // ErrStale ends a Cursor whose files have turned out to be damaged, or have been replaced. By then the DamageLog has the
-// lost ranges, and new cursors succeed.
+// lost ranges, and new cursors succeed, except that partition.Query.VerifyFiles fails until those files are rewritten.
 var ErrStale = errors.New("the files of a read have changed")
 
 // ErrDiskFull means that a call may succeed when it is repeated.

@@ -97,7 +97,11 @@ func (e *Engine) AppendCursors(cursors []engine.Cursor, partitionID id.Partition
 
 // OpenSnapshot implements engine.Engine. It does not block.
 func (e *Engine) OpenSnapshot(partitionID id.Partition, query *partition.Query) []engine.Cursor {
-	return e.appendPinnedCursors(nil, partitionID, query, readForSnapshot)
+	cursors := e.appendPinnedCursors(nil, partitionID, query, readForSnapshot)
+	if query.VerifyFiles {
+		cursors = append(cursors, &fileVerifier{engine: e, partitionID: partitionID})
+	}
+	return cursors
 }
 
 func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Partition, query *partition.Query, purpose readPurpose) []engine.Cursor {
@@ -433,18 +437,20 @@ func (c *runCursor) reportBadBlocks(cause error) error {
 
 // readPages fills at least minBytes of buffer.
 func (e *Engine) readPages(file *dataFile, buffer []byte, offset int64, minBytes int) error {
-	return e.files.useHandle(file, func(handle wal.File) error {
-		e.reads.BeginOperation()
-		defer e.reads.EndOperation()
-		count, err := handle.ReadAt(buffer, offset)
-		switch {
-		case count >= minBytes:
-			return nil
-		// After a short direct read, the attempt to read the rest is not aligned.
-		case errors.Is(err, io.EOF) || count%wal.PageSize != 0:
-			return fmt.Errorf("%w: the file ends at offset %d", run.ErrInvalid, offset+int64(count))
-		default:
-			return err
-		}
-	})
+	return e.files.useHandle(file, func(handle wal.File) error { return e.readHandle(handle, buffer, offset, minBytes) })
+}
+
+func (e *Engine) readHandle(handle wal.File, buffer []byte, offset int64, minBytes int) error {
+	e.reads.BeginOperation()
+	defer e.reads.EndOperation()
+	count, err := handle.ReadAt(buffer, offset)
+	switch {
+	case count >= minBytes:
+		return nil
+	// After a short direct read, the attempt to read the rest is not aligned.
+	case errors.Is(err, io.EOF) || count%wal.PageSize != 0:
+		return fmt.Errorf("%w: the file ends at offset %d", run.ErrInvalid, offset+int64(count))
+	default:
+		return err
+	}
 }

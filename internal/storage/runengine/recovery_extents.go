@@ -58,14 +58,19 @@ func (r *recovery) loadExtents(partitions []*wire.ManifestPartition) error {
 	return errors.Join(errs...)
 }
 
+// locateIndex returns the file offset of the first page of the index, and the bounds of the index relative to that.
+func (x *extent) locateIndex() (pageOffset int64, start, end int) {
+	indexOffset := x.offset + int64(x.BlockBytes)
+	start = int(indexOffset % wal.PageSize)
+	return indexOffset - int64(start), start, start + int(x.IndexBytes)
+}
+
 // readIndex leaves a damaged index nil. It returns the buffer for the next call.
 func (e *Engine) readIndex(loaded *extent, buffer *alignedBuffer) (*alignedBuffer, error) {
-	indexOffset := loaded.offset + int64(loaded.BlockBytes)
-	start := int(indexOffset % wal.PageSize)
-	end := start + int(loaded.IndexBytes)
+	pageOffset, start, end := loaded.locateIndex()
 	buffer = buffer.resize(wal.AlignUp(max(end, 1)))
 	cause, err := e.confirmDamage(loaded.file, func() (err error) {
-		if err := e.readPages(loaded.file, buffer.data, indexOffset-int64(start), end); err != nil {
+		if err := e.readPages(loaded.file, buffer.data, pageOffset, end); err != nil {
 			return err
 		}
 		if len(bytes.TrimLeft(buffer.data[end:], "\x00")) == 0 {
