@@ -1,4 +1,6 @@
-# A quarantined store left no space for its own replacement
+# A quarantined store leaves no space for its own replacement
+
+This bug is open.
 
 ## Symptom
 
@@ -7,19 +9,15 @@ partitions still had two replicas.
 
 ## Cause
 
-The store was deleted only after full redundancy, which needed its space. An obsolete replica on the only possible repair target already had an exception, and a store had none.
+The store is deleted only after full redundancy, which needs its space. An obsolete replica on the only possible repair target has an exception, and a store has none.
+The operator must add a node or space, or run `keelson quarantine delete`.
 
-## Fix
+## Failed attempt
 
-Once the node has reported a full disk, an intact majority suffices for each partition in which the store is a voter and that no other node can repair. The primary still
-[reads all its data](intact-copy-deleted.md) first, and a store that may hold lost writes still waits for the operator. The leader remembers the report, because cancelling the copies frees a little space again.
+Commit fdadc81 let an intact majority suffice once the node had reported a full disk and no other node was eligible. It
+[deleted a store while a spare node restarted](store-deleted-while-spare-restarts.md), and was reverted. Another attempt must count every node that
+may return as a target, and needs a deletion oracle that checks each condition of the rule.
 
-The simulator's deletion check required full redundancy for every store. For a store on a full disk it now requires that majority.
+## Test
 
-## Cost
-
-Such a store is deleted while its partitions have two of three replicas, also if something else has filled the disk.
-
-## Tests
-
-`TestStoreThatBlocksRepairNeedsOnlyIntactMajority` fails without the fix. It and `TestQuarantinedStoreOnFullDiskWaitsForIntactMajority` also require that the store stays without that majority.
+`TestStoreThatBlocksRepairIsDeleted` is expected to fail.

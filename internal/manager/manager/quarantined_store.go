@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -17,8 +16,6 @@ type quarantinedStore struct {
 	*wire.QuarantinedStore
 	// isDeletionRequested is true if the operator has asked for the deletion.
 	isDeletionRequested bool
-	// hasFilledDisk is true once the node has reported a full disk with this store. Cancelled copies free a little space again.
-	hasFilledDisk bool
 	// verified holds the partitions whose data has been read for the deletion. Those reads end at different times.
 	verified map[id.Partition]bool
 	// deletableTime is the latest time at which the deletion lacked only evidence.
@@ -61,9 +58,6 @@ func (l *Leader) updateQuarantinedStores(n *node, heartbeat *wire.Heartbeat) {
 	n.quarantinedStores = slices.DeleteFunc(n.quarantinedStores, func(store *quarantinedStore) bool {
 		return !slices.Contains(heartbeat.QuarantinedStoreIds, store.StoreId)
 	})
-	for _, store := range n.quarantinedStores {
-		store.hasFilledDisk = store.hasFilledDisk || heartbeat.DiskFull
-	}
 	// Release 0.1.0, whose heartbeats have no sequence, never describes its stores.
 	if len(n.quarantinedStores) < len(heartbeat.QuarantinedStoreIds) && heartbeat.Sequence != 0 {
 		n.inventory.nextTime = min(n.inventory.nextTime, l.now+inventoryTimeout)
@@ -103,79 +97,42 @@ func (l *Leader) explainQuarantinedReplica(replica *wire.ReplicaResponse) string
 	return ""
 }
 
-// isRepairBlockedByStore reports whether only n can replace the vote of store in p, and store leaves no space for that.
-func (l *Leader) isRepairBlockedByStore(p *partitionState, n *node, store *quarantinedStore) bool {
-	return store.hasFilledDisk && p.hasVoter(n.ID, id.Store(store.StoreId)) && !slices.ContainsFunc(l.nodes, func(other *node) bool {
-		return other.Eligible && !containsNode(p.voters, other.ID)
-	})
-}
-
-// countVotersForStoreDeletion returns how many voters of p must be intact before store is deleted.
-func (l *Leader) countVotersForStoreDeletion(p *partitionState, n *node, store *quarantinedStore) int {
-	if l.isRepairBlockedByStore(p, n, store) {
-		return quorum.CountMajority(len(p.voters))
-	}
-	return p.countFullRedundancy()
-}
-
-// listDependentPartitions returns the partitions that must have enough intact voters before store is deleted. isDeletable is
+// listDependentPartitions returns the partitions that must be fully redundant before store is deleted. isDeletable is
 // false if that would not suffice at present.
 func (l *Leader) listDependentPartitions(n *node, store *quarantinedStore) (partitions []*partitionState, isDeletable bool) {
-	if l.isRebuildStarting() || l.countRebuilding() > 0 || len(store.Replicas) > 0 && n.mayHaveDiverged(store.QuarantinedStore) {
+	if l.isRebuildStarting() || l.countRebuilding() > 0 || n.isMember(id.Store(store.StoreId)) || len(store.Replicas) > 0 && n.mayHaveDiverged(store.QuarantinedStore) {
 		return nil, false
 	}
 	for _, replica := range store.Replicas {
-		if l.explainOperatorQuarantine(replica) != "" {
+		if l.explainQuarantinedReplica(replica) != "" {
 			return nil, false
 		}
 		if p := l.findPartition(id.Partition(replica.Partition)); p != nil {
 			partitions = append(partitions, p)
 		}
 	}
-	if store.Incomplete && l.mayNeedUnreadableReplica(n, store, partitions) {
+	if !store.Incomplete {
+		return partitions, true
+	}
+	// The unreadable part of the WAL may describe a replica of any partition, in any state.
+	if !slices.Contains(n.record.PreviousStores, store.StoreId) || slices.ContainsFunc(l.tables, func(t *table) bool { return t.underReplicatedCount > 0 }) {
 		return nil, false
-	}
-	for _, p := range n.partitions {
-		switch {
-		case !p.hasMember(n.ID, id.Store(store.StoreId)):
-		case !l.isRepairBlockedByStore(p, n, store):
-			return nil, false
-		default:
-			partitions = append(partitions, p)
-		}
-	}
-	for _, p := range partitions {
-		if !l.mayHaveIntactVoters(p, l.countVotersForStoreDeletion(p, n, store)) {
-			return nil, false
-		}
-	}
-	return partitions, true
-}
-
-// mayNeedUnreadableReplica covers the unreadable part of a store's WAL, which may describe a replica of any partition, in any
-// state. described lists the partitions of the readable part.
-func (l *Leader) mayNeedUnreadableReplica(n *node, store *quarantinedStore, described []*partitionState) bool {
-	if !slices.Contains(n.record.PreviousStores, store.StoreId) {
-		return true
 	}
 	for _, t := range l.tables {
 		for index := range t.partitions {
-			p := &t.partitions[index]
-			if p.health.isUnderReplicated && !l.isRepairBlockedByStore(p, n, store) || p.recoveryCount != 0 && !slices.Contains(described, p) {
-				return true
+			if p := &t.partitions[index]; p.recoveryCount != 0 && !slices.Contains(partitions, p) {
+				return nil, false
 			}
 		}
 	}
-	return false
+	return partitions, true
 }
 
 // listObsoleteStores returns the quarantined stores that n may delete now.
 func (l *Leader) listObsoleteStores(n *node) (stores []uint64) {
 	for _, store := range n.quarantinedStores {
 		partitions, isDeletable := l.listDependentPartitions(n, store)
-		lacksEvidence := func(p *partitionState) bool {
-			return !l.hasIntactVoters(p, l.countVotersForStoreDeletion(p, n, store)) || !store.verified[p.id]
-		}
+		lacksEvidence := func(p *partitionState) bool { return !l.isFullyRedundant(p) || !store.verified[p.id] }
 		if store.isDeletionRequested || isDeletable && !slices.ContainsFunc(partitions, lacksEvidence) {
 			stores = append(stores, store.StoreId)
 		}
@@ -194,9 +151,9 @@ func (l *Leader) requestStoreEvidence(n *node) {
 			store.deletableTime = l.now
 		}
 		for _, p := range partitions {
-			switch count := l.countVotersForStoreDeletion(p, n, store); {
-			case !l.hasIntactVoters(p, count):
-				l.requestRedundancy(p, count)
+			switch {
+			case !l.isFullyRedundant(p):
+				l.requestRedundancy(p)
 			case l.isDataVerified(p):
 				store.verified[p.id] = true
 			case !store.verified[p.id]:

@@ -1,9 +1,12 @@
 package manager
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -61,24 +64,35 @@ func TestIncompleteStoreWaitsForEveryPartition(t *testing.T) {
 	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
 }
 
-// The node is the only possible target of the repair, and the store leaves no space for it.
-func TestStoreThatBlocksRepairNeedsOnlyIntactMajority(t *testing.T) {
-	for _, isIncomplete := range []bool{false, true} {
-		c := startCluster(t, 3, 3, 2, Options{})
-		holder, other := c.nodes[0], c.nodes[1]
-		c.quarantineStore(holder)
-		if isIncomplete {
-			holder.quarantinedStores[0].Incomplete = true
-			holder.quarantinedStores[0].Replicas = nil
-		}
-		holder.heartbeat.DiskFull = true
-		c.killNodes(other)
-		c.startNodes(holder)
-		for range 60 {
-			c.runFor(500 * time.Millisecond)
-			testutil.RequireValue(t, "the obsolete store count without a majority", len(holder.response.ObsoleteStores), 0)
-		}
-		c.startNodes(other)
-		c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
+func TestStoreOnFullDiskOutlivesRestartOfSpareNode(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, Options{})
+	voters := c.listVoters(0)
+	holder := voters[2]
+	spare := c.nodes[slices.IndexFunc(c.nodes, func(n *fakeNode) bool { return !slices.Contains(voters, n) })]
+	c.killNodes(spare)
+	c.quarantineStore(holder)
+	holder.heartbeat.DiskFull = true
+	c.startNodes(holder)
+	for range 60 {
+		c.runFor(500 * time.Millisecond)
+		testutil.RequireValue(t, "the obsolete store count", len(holder.response.ObsoleteStores), 0)
 	}
+	c.startNodes(spare)
+	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
+}
+
+// The node is the only possible target of the repair, and the store leaves no space for it.
+func TestStoreThatBlocksRepairIsDeleted(t *testing.T) {
+	c := startCluster(t, 3, 3, 2, Options{})
+	holder := c.nodes[0]
+	c.quarantineStore(holder)
+	holder.heartbeat.DiskFull = true
+	c.startNodes(holder)
+	violation := errors.New("the quarantined store still blocks the repair after 60 s")
+	for range 120 {
+		if c.runFor(500 * time.Millisecond); len(holder.response.ObsoleteStores) == 1 {
+			violation = nil
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -66,6 +66,12 @@ func (p *partitionState) countFullRedundancy() int {
 	return max(int(p.table.info.ReplicaCount), len(p.voters))
 }
 
+// isFullyRedundant reports whether p has all its voters, and a recent status shows each of them intact. If it is false,
+// call requestRedundancy and ask again later.
+func (l *Leader) isFullyRedundant(p *partitionState) bool {
+	return l.hasIntactVoters(p, p.countFullRedundancy())
+}
+
 // isDataVerified reports whether all data of p has just been read without damage, by its primary or for the copy of a new
 // voter. If it is false, call requestVerification and ask again later.
 func (l *Leader) isDataVerified(p *partitionState) bool {
@@ -79,9 +85,9 @@ func (l *Leader) requestVerification(p *partitionState) {
 	l.markDirty(p)
 }
 
-// requestRedundancy asks the primary for a status if that could make hasIntactVoters true.
-func (l *Leader) requestRedundancy(p *partitionState, count int) {
-	if l.mayHaveIntactVoters(p, count) {
+// requestRedundancy asks the primary for a status if that could make isFullyRedundant true.
+func (l *Leader) requestRedundancy(p *partitionState) {
+	if l.mayHaveIntactVoters(p, p.countFullRedundancy()) && !l.isFullyRedundant(p) {
 		l.getTask(p).needsStatus = true
 		l.markDirty(p)
 	}

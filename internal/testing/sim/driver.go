@@ -115,7 +115,6 @@ func (d nodeDriver) SendToManager(address string, message *wire.ControlMessage) 
 	receiver := d.world.managersByAddress[address]
 	sendMessage(d.machine, receiver.machine, deliverUnreliably, message, func(message *wire.ControlMessage) {
 		getState[forkOracle](d.world).observeHeartbeat(receiver, message.Heartbeat)
-		getState[deletionOracle](d.world).observeHeartbeat(message.Heartbeat)
 		receiver.member.HandleControl(receiver.process.getTime(), message)
 	})
 }

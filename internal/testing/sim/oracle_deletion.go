@@ -23,8 +23,6 @@ type deletionOracle struct {
 	// promotions holds each partition's promoted configurations in the order of their numbers.
 	promotions map[id.Partition][]promotion
 	copies     map[copyKey]*copyRecord
-	// fullStores holds the quarantined stores whose nodes have reported a full disk.
-	fullStores map[id.Store]bool
 }
 
 type promotion struct {
@@ -71,7 +69,6 @@ func (d deletion) isQuarantined() bool { return d.store != d.node.storeID }
 func setUpDeletionChecks(w *world) {
 	o := getState[deletionOracle](w)
 	*o = deletionOracle{world: w, promotions: map[id.Partition][]promotion{}, copies: map[copyKey]*copyRecord{}}
-	o.fullStores = map[id.Store]bool{}
 	w.hooks.onCommand.subscribe(o.observeCommand)
 	w.hooks.onRecord.subscribe(o.observeRecord)
 	w.hooks.onStoreWrite.subscribe(o.sampleReplica)
@@ -178,43 +175,10 @@ func (o *deletionOracle) checkDeletion(deleted deletion, verb string) {
 		return
 	}
 	replicaID := o.copies[copyKey{deleted.store, deleted.partition}].replica
-	if reason := o.explainNeed(record, deleted, replicaID); reason != "" && !o.isDeletionForRepair(record, deleted) {
+	if reason := o.explainNeed(record, deleted, replicaID); reason != "" {
 		w.reportViolation("needed copy deleted: %s %s replica %d of partition %v in store %d, but %s",
 			deleted.node.name, verb, replicaID, deleted.partition, deleted.store, reason)
 	}
-}
-
-// observeHeartbeat accepts nil.
-func (o *deletionOracle) observeHeartbeat(heartbeat *wire.Heartbeat) {
-	if heartbeat.GetDiskFull() {
-		for _, store := range heartbeat.QuarantinedStoreIds {
-			o.fullStores[id.Store(store)] = true
-		}
-	}
-}
-
-// isDeletionForRepair reports whether a quarantined store has filled its disk, and a majority of its last or a later
-// configuration has been intact since its own replica last was.
-func (o *deletionOracle) isDeletionForRepair(record *partitionRecord, deleted deletion) bool {
-	if !deleted.isQuarantined() || !o.fullStores[deleted.store] {
-		return false
-	}
-	o.world.counters["path: quarantined store deleted from a full disk"]++
-	o.samplePartition(record.id)
-	own := o.copies[copyKey{deleted.store, record.id}]
-	isSuccessor := func(member *wire.Member) bool {
-		held := o.copies[copyKey{id.Store(member.StoreId), record.id}]
-		return held != nil && held != own && held.intactTimes[id.Replica(member.ReplicaId)] > own.intactTimes[own.replica]
-	}
-	for _, promoted := range slices.Backward(o.promotions[record.id]) {
-		if hasMajority(promoted.voters, isSuccessor) {
-			return true
-		}
-		if listsStore(promoted.voters, deleted.store) {
-			break
-		}
-	}
-	return false
 }
 
 // explainNeed returns why a partition may still need a replica, or "". An obsolete replica needs a majority of successors.

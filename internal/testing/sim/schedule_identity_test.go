@@ -282,22 +282,3 @@ func TestRebuiltManagerLeavesNameToOriginal(t *testing.T) {
 		s.commitWrite()
 	})
 }
-
-func TestQuarantinedStoreOnFullDiskWaitsForIntactMajority(t *testing.T) {
-	runScript(t, 3, func(s *script) {
-		holder := s.secondaries[0]
-		isDeleted := false
-		s.hooks.onDeletion.subscribe(func(deleted deletion) { isDeleted = isDeleted || deleted.isQuarantined() })
-		s.dropMessages(matchChunkRequestTo())
-		s.damagePartition(s.secondaries[1])
-		s.quarantineStore(holder)
-		holder.device.fullUntil = s.now + noDeadline
-		s.runFor(15 * time.Second)
-		if isDeleted {
-			s.reportViolation("needed copy deleted: %s has deleted its store although only one voter is intact", holder.name)
-		}
-		s.dropMessages()
-		s.waitUntil("the store is deleted", func() bool { return isDeleted })
-		holder.device.fullUntil = 0
-	})
-}

@@ -50,7 +50,7 @@ var _ = registerMutants([]mutant{
 		{admissionPath, "return l.decideAddress(n, heartbeat)", "return admitted"},
 	}},
 	{name: "store-deleted-without-status", test: "TestQuarantinedStoreWaitsForFullRedundancy", edits: []edit{
-		{quarantinedStorePath, "!l.hasIntactVoters(p, l.countVotersForStoreDeletion(p, n, store)) || !store.verified[p.id]", "false"},
+		{quarantinedStorePath, "!l.isFullyRedundant(p) || !store.verified[p.id]", "false"},
 	}},
 	{name: "store-deleted-without-verification", test: "TestUndetectedDamageKeepsQuarantinedStore", edits: []edit{
 		{quarantinedStorePath, " || !store.verified[p.id]", ""},
