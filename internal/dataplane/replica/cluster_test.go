@@ -40,6 +40,8 @@ type testNode struct {
 	loads                    []partition.Load
 	// onSend, if not nil, observes each message that the node sends.
 	onSend func(*wire.PeerMessage)
+
+	isCheckpointBlocked bool
 }
 
 type testMessage struct {
@@ -193,7 +195,7 @@ func (c *testCluster) runUntilIdle() {
 				node.flushedStore = node.store.Clone()
 				finishFlush()
 			}
-			if node.host.NeedsCheckpoint() {
+			if node.host.NeedsCheckpoint() && !node.isCheckpointBlocked {
 				node.runCheckpoint(false)
 			}
 			if !node.isSyncBlocked && node.syncCount < len(node.records) {
