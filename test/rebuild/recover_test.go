@@ -1,6 +1,7 @@
 package rebuild_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -67,4 +68,34 @@ func TestOneCommandRecoversFromTwoLostMachines(t *testing.T) {
 		t.Fatalf("the dry run returned %v and %q, and the status is {%v}", err, output, f.GetStatus())
 	}
 	f.requireRecovery(lost)
+}
+
+func TestClusterRecoveryNamesObsoleteReplica(t *testing.T) {
+	t.Parallel()
+	f := &fixture{t: t, Cluster: harness.Start(t, harness.Options{
+		Shape:        devcluster.Shape{NodeCount: 5, RackCount: 5, PartitionCount: 1},
+		ManagerFlags: []string{"--balance-delay", "1h", "--replace-delay", "2s"},
+	})}
+	f.writeItems(f.NewClient(), "kept", 1)
+	replaced := f.ListVoters(0)[2]
+	f.Kill(replaced)
+	f.waitForStatus("the voter is replaced", func(status *keelsonv1.GetStatusResponse) bool {
+		return status.PartitionsUnderReplicated == 0 && !slices.Contains(f.ListVoters(0), replaced)
+	})
+	lost := f.ListVoters(0)
+	f.Kill(lost...)
+	f.waitForStatus("all voters are down", func(status *keelsonv1.GetStatusResponse) bool { return status.NodesDown == 4 })
+	f.StartProcesses(replaced)
+	f.WaitUntil(harness.RecoveryTimeout, "the refusal names the replaced voter", func() error {
+		if _, err := f.runRecovery(lost, "--dry-run"); err == nil || !strings.Contains(err.Error(), replaced.Name) {
+			return errors.Join(errors.New("no refusal names "+replaced.Name), err)
+		}
+		return nil
+	})
+	for _, flags := range [][]string{{"--dry-run"}, {"--dry-run", "--json"}, {"--yes"}} {
+		output, err := f.runRecovery(lost, append(flags, "--allow-empty")...)
+		if err != nil || !strings.Contains(output, replaced.Name) {
+			t.Fatalf("the recovery with %v returned %v and %q, expected the name %q", flags, err, output, replaced.Name)
+		}
+	}
 }

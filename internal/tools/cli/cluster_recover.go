@@ -30,6 +30,7 @@ type partitionRecovery struct {
 	SurvivingNodes []string `json:"surviving_nodes"`
 	AbandonedNodes []string `json:"abandoned_nodes"`
 	LastIndex      uint64   `json:"last_index"`
+	Warning        string   `json:"warning"`
 	// response is the manager's last description of the recovery.
 	response *keelsonv1.ForceRecoverResponse
 }
@@ -66,7 +67,7 @@ If most manager members are lost, first start the remaining ones with empty dire
 		if *isDryRun {
 			return r.printPlan(r.describePlan(needsRebuild, plan), needsRebuild, plan)
 		}
-		if err := confirm(r.describePlan(needsRebuild, plan)); err != nil {
+		if err := confirm(strings.Join(append(listRecoveryWarnings(plan), r.describePlan(needsRebuild, plan)), "\n")); err != nil {
 			return err
 		}
 		if needsRebuild {
@@ -108,7 +109,22 @@ func (r *clusterRecovery) printPlan(summary string, needsRebuild bool, plan []pa
 			fmt.Sprintf("%s/%d", p.Table, p.Partition), strings.Join(p.SurvivingNodes, ","), p.LastIndex, strings.Join(p.AbandonedNodes, ","),
 		})
 	}
-	return errors.Join(r.printRows(rows), r.printLine("%s", summary))
+	err := r.printRows(rows)
+	for _, line := range append(listRecoveryWarnings(plan), summary) {
+		err = errors.Join(err, r.printLine("%s", line))
+	}
+	return err
+}
+
+// listRecoveryWarnings returns the manager's warning, which names any other usable copy, for each partition of plan that
+// loses all its items or a key range.
+func listRecoveryWarnings(plan []partitionRecovery) (lines []string) {
+	for _, p := range plan {
+		if len(p.SurvivingNodes) == 0 || len(p.response.GetLostRanges()) > 0 {
+			lines = append(lines, fmt.Sprintf("Partition %s/%d: %s", p.Table, p.Partition, p.Warning))
+		}
+	}
+	return lines
 }
 
 func (r *clusterRecovery) rebuildAndPlan() ([]partitionRecovery, error) {
@@ -162,7 +178,8 @@ func (r *clusterRecovery) planRecoveries() ([]partitionRecovery, error) {
 			}
 		}
 		if len(p.SurvivingNodes) == 0 && !r.allowsEmpty {
-			return nil, fmt.Errorf("partition %s/%d has no surviving replica; restore its table from a backup, or add --allow-empty", p.Table, p.Partition)
+			return nil, fmt.Errorf("partition %s/%d has no surviving replica; restore its table from a backup, or add --allow-empty\n%s",
+				p.Table, p.Partition, p.Warning)
 		}
 	}
 	return plan, nil
@@ -179,7 +196,7 @@ func (r *clusterRecovery) callForceRecover(plan []partitionRecovery, isConfirmed
 				Table: p.Table, Partition: p.Partition, Confirm: isConfirmed, AllowEmpty: r.allowsEmpty, OnlyIfNeeded: true,
 				ExpectedPlan: p.response,
 			})
-			p.response = response
+			p.response, p.Warning = response, response.GetWarning()
 			p.SurvivingNodes, p.AbandonedNodes, p.LastIndex = response.GetSurvivingNodes(), response.GetAbandonedNodes(), response.GetLastIndex()
 			if response.GetUnneeded() {
 				p.Table = ""
