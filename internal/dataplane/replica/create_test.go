@@ -43,10 +43,11 @@ func TestEmptyReplicaFindsNoDataOfDeletedLearner(t *testing.T) {
 	c.number++
 	node.member.ReplicaId = 1
 	for attempt := 0; node.getReplica().isTombstone; attempt++ {
-		if attempt == 2 {
-			t.Fatal("the tombstone remains after a checkpoint")
-		} else if attempt == 1 {
+		switch attempt {
+		case 1:
 			node.runCheckpoint(false)
+		case 2:
+			t.Fatal("the tombstone remains after a checkpoint")
 		}
 		c.sendCommand(3, &wire.ReplicaCommand{
 			Type: wire.CommandType_COMMAND_TYPE_SEAL, ReplacesTombstone: true,
