@@ -298,3 +298,40 @@ func TestWaitingRebuildDeposesAbandonedPrimary(t *testing.T) {
 	testutil.RequireValue(t, "the wait of the rebuild", c.getStatus().RebuildWaiting, true)
 	testutil.RequireValue(t, "a write of the abandoned primary", c.writeEntry(partition), false)
 }
+
+// The list names both stores of the erased node, and the manager is lost before the new store has saved that list.
+func TestRebuildNeedsNoListOnNewStoreOfErasedNode(t *testing.T) {
+	for name, isListLost := range map[string]bool{"two stores have the list": false, "one store has the list": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, 3, 1, Options{})
+			erased := c.listVoters(0)[1]
+			intact := c.listOthers(erased)
+			erased.dropsStoreLists = true
+			c.eraseNode(erased)
+			c.runUntil(time.Minute, "both intact nodes list 4 stores", func() bool {
+				return len(intact[0].storeList.Stores) == 4 && len(intact[1].storeList.Stores) == 4
+			})
+			if isListLost {
+				intact[0].storeList = nil
+			}
+			c.rebuildManager(1)
+			erased.dropsStoreLists = false
+			blockers := strings.Join(c.continueRebuild(&keelsonv1.ContinueRebuildRequest{}, erased), "")
+			if isListLost {
+				requireText(t, blockers, "--allow-minority")
+				return
+			}
+			testutil.RequireValue(t, "the blockers", blockers, "")
+			c.runUntilAvailable()
+			c.requireWrite(0)
+		})
+	}
+}
+
+// The other half can have recorded a forced recovery or a drop.
+func TestRebuildRefusesHalfOfStores(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, Options{})
+	c.killNodes(c.nodes[:2]...)
+	c.rebuildManager(1)
+	requireText(t, strings.Join(c.continueRebuild(&keelsonv1.ContinueRebuildRequest{}, c.nodes[:2]...), ""), "--allow-minority")
+}
