@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -49,13 +50,13 @@ func (f *fixture) restartOnDirectories(nodes []*harness.Process, paths map[*harn
 	f.StartProcesses(nodes...)
 }
 
-// prepareClone copies the directory of a stopped node. start runs the copy on another host, and returns its stop function.
-func (f *fixture) prepareClone(original *harness.Process) (start func() (stop func())) {
+// prepareClone copies the directory of a stopped node to path. start runs the copy on another host, and returns its stop function.
+func (f *fixture) prepareClone(original *harness.Process) (path string, start func() (stop func())) {
 	host, path := f.NewHost(), f.SnapshotData(original)
 	argv := slices.Concat(host.GetCommandPrefix(), original.Argv[slices.Index(original.Argv, harness.GetBinary()):], []string{
 		"--data-dir", path, "--listen", host.Address.String() + ":7410", "--http-listen", host.Address.String() + ":7411",
 	})
-	return func() func() {
+	return path, func() func() {
 		log, err := os.Create(path + ".log")
 		f.requireNoError(err)
 		defer log.Close()
@@ -79,7 +80,8 @@ func (f *fixture) startClones() {
 	var starts []func() func()
 	f.Kill(originals...)
 	for _, original := range originals {
-		starts = append(starts, f.prepareClone(original))
+		_, start := f.prepareClone(original)
+		starts = append(starts, start)
 	}
 	f.StartProcesses(originals...)
 	f.waitUntilRecovered()
@@ -99,7 +101,7 @@ func (f *fixture) startClones() {
 func (f *fixture) raceWithClone() {
 	original := f.faults.ChooseProcess(f.ListNodes())
 	f.Kill(original)
-	start := f.prepareClone(original)
+	clonePath, start := f.prepareClone(original)
 	f.faults.SleepRandomly(3 * time.Second)
 	stop := start()
 	f.faults.SleepRandomly(time.Second)
@@ -114,6 +116,30 @@ func (f *fixture) raceWithClone() {
 	f.combined.replacedNodes[original.Name] = true
 	f.Restart(original)
 	f.interruptRecovery()
+	cloneLog, err := os.ReadFile(clonePath + ".log")
+	f.requireNoError(err)
+	if bytes.Contains(cloneLog, []byte(`"node is active"`)) {
+		f.replaceOutdatedDirectory(original, clonePath)
+	}
+}
+
+// replaceOutdatedDirectory waits for the verdict on node, whose clone has been active at another address. If node has to
+// wait for --replace-delay as an outdated copy, it is restarted on the complete directory at clonePath.
+func (f *fixture) replaceOutdatedDirectory(node *harness.Process, clonePath string) {
+	isOutdated := false
+	f.WaitUntil(repairTimeout, node.Name+" is ready or waits as an outdated copy", func() error {
+		_, err := node.FetchPage("/readyz")
+		if isOutdated = err != nil && strings.Contains(err.Error(), "is an outdated copy"); isOutdated {
+			return nil
+		}
+		return err
+	})
+	if isOutdated {
+		f.requireProgress()
+		f.Kill(node)
+		f.RollBackData(node, clonePath)
+		f.StartProcesses(node)
+	}
 }
 
 func (f *fixture) corruptWAL() {
