@@ -2,6 +2,7 @@ package manager
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,5 +19,23 @@ func TestExactCopyOfCutOffNodeGetsNoVote(t *testing.T) {
 	if c.awaitVerdict(c.cloneProcess(original), time.Minute) == wire.Admission_ADMISSION_ADMITTED && original.isRunning() {
 		violation = errors.New("the copy was admitted while the original was running")
 	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// The wait leaves a workflow only 10 of the 30 s for its backlog; see journal/restart-wait-and-backlog.md.
+func TestFailoverAfterLongOutageOfIntactVoterTakesUnderFiveSeconds(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.killNodes(voters[1])
+	c.runFor(12 * time.Second)
+	c.killNodes(voters[0])
+	c.startNodes(voters[1])
+	start := c.now
+	c.runUntilAvailable()
+	var violation error
+	if elapsed := c.now - start; elapsed >= 5*time.Second {
+		violation = fmt.Errorf("the failover took %v", elapsed)
+	}
+	c.requireWrite(0)
 	knownbug.ExpectFailure(t, violation)
 }
