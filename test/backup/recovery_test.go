@@ -77,9 +77,18 @@ func TestRecoveredCopyDoesNotTakeOverURL(t *testing.T) {
 	store := openDirectory(t)
 	c.createBackup(store.url)
 	c.synchronizeVoter(survivor)
-	c.undoOnAllDisks(func() { c.createBackup(store.url) })
 	c.Kill(survivor)
-	c.recoverFromSurvivor(survivor)
+	snapshot := c.SnapshotData(survivor)
+	c.createBackup(store.url)
+	c.Kill(c.ListProcesses()...)
+	manager, lost := c.ListManagers()[0], harness.Exclude(c.ListNodes(), survivor)
+	c.WipeData(manager)
+	c.RollBackData(survivor, snapshot)
+	c.StartProcesses(manager, survivor)
+	c.WaitUntil(timeout, "the copy is recovered", func() error {
+		_, err := c.runCommand("cluster", "recover", "--lost", lost[0].Name+","+lost[1].Name, "--yes")
+		return err
+	})
 	c.requireFailure("which this table did not create", "backup", "create", store.url)
 }
 

@@ -110,3 +110,39 @@ func TestVerificationOfBackupThatExpiresReportsNoDamage(t *testing.T) {
 	})
 	c.requireFailure("has no backup "+backupID, "backup", "verify", url)
 }
+
+func TestUnreadableSummaryStopsNoOtherTable(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	c.requireSuccess("table", "create", "orders", "--partitions", "1")
+	summaryKey := "repository/backups/" + c.createBackup(url, "--table", "orders").BackupID
+	for _, failure := range []s3Error{truncatedBody, accessDenied} {
+		server.failReads(summaryKey, failure)
+		c.requireSuccess("backup", "verify", url, "--backup", c.createBackup(url, "--keep", "1s").BackupID)
+	}
+	server.refuseRequests(http.MethodGet, "repository/progress/")
+	c.createBackup(url)
+}
+
+func TestBackupReplacesUnreadableObjectOfItsParent(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 200)
+	url := server.makeURL("repository")
+	items.changeItems(t, c.client, 1, 1024)
+	c.createBackup(url)
+	chunkKey := server.findLargestKey("repository/tables/")
+	var readCount atomic.Int64
+	server.setHook(func(_, key string) s3Error {
+		if key == chunkKey && readCount.Add(1) <= 4 {
+			return truncatedBody
+		}
+		return s3Error{}
+	})
+	c.requireRestoredItems(url, "retried", items)
+
+	server.failReads(chunkKey, truncatedBody)
+	c.requireFailure("is unreadable", "backup", "verify", url)
+	c.createBackup(url)
+	c.requireRestoredItems(url, "repaired", items)
+}

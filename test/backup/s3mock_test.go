@@ -23,6 +23,9 @@ type s3Error struct {
 // accessDenied is an error that the AWS SDK does not retry.
 var accessDenied = s3Error{http.StatusForbidden, "AccessDenied"}
 
+// truncatedBody announces a body and sends none, as SeaweedFS does if an object fails its own checksum.
+var truncatedBody = s3Error{status: http.StatusOK}
+
 // faultHook runs before each request, and may block. key is empty for a listing.
 type faultHook func(method, key string) s3Error
 
@@ -60,6 +63,15 @@ func (m *s3Mock) refuseRequests(refusedMethod, prefix string) {
 	m.setHook(func(method, key string) s3Error {
 		if method == refusedMethod && strings.HasPrefix(key, prefix) {
 			return accessDenied
+		}
+		return s3Error{}
+	})
+}
+
+func (m *s3Mock) failReads(failedKey string, failure s3Error) {
+	m.setHook(func(method, key string) s3Error {
+		if method == http.MethodGet && key == failedKey {
+			return failure
 		}
 		return s3Error{}
 	})
@@ -127,6 +139,8 @@ func (m *s3Mock) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		body, failure = m.executeRequest(request, key, content)
 	}
 	switch {
+	case failure == truncatedBody:
+		writer.Header().Set("Content-Length", strconv.Itoa(len(m.getObject(key))))
 	case failure != s3Error{}:
 		writer.WriteHeader(failure.status)
 		body = fmt.Appendf(nil, "<Error><Code>%s</Code></Error>", failure.code)

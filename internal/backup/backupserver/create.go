@@ -3,7 +3,6 @@ package backupserver
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -108,7 +107,7 @@ func (b *backupJob) loadManifest(ctx context.Context) (err error) {
 		parent := repository.BackupID{Table: b.backupID.Table, Sequence: record.ParentSequence}
 		_, b.manifest, err = b.repository.ReadBackup(ctx, parent)
 	}
-	if errors.Is(err, client.ErrDataLoss) {
+	if repository.IsObjectError(err) {
 		b.manifest, err = nil, nil
 	}
 	b.manifest = &wire.BackupManifest{

@@ -28,16 +28,17 @@ func (b *backupJob) listPredecessors(ctx context.Context) (predecessors []*wire.
 	if err != nil {
 		return nil, err
 	}
-	tables, err := b.repository.DescribeTables(ctx, backups)
-	if err != nil {
-		return nil, err
-	}
+	// Another table without a readable summary is left for a later backup to list.
+	tables := b.repository.DescribeTables(ctx, backups)
 	tablesByID := map[id.Table]*repository.TableBackups{}
 	for _, table := range tables {
 		tablesByID[table.Newest.Table] = table
 	}
 	isListed := map[id.Table]bool{b.backupID.Table: true}
 	if own := tablesByID[b.backupID.Table]; own != nil {
+		if own.ReadError != nil && !b.record.Full {
+			return nil, own.ReadError
+		}
 		for _, known := range own.Summary.GetPredecessors() {
 			newest := getNewestID(known)
 			if table := tablesByID[newest.Table]; table != nil {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -41,10 +41,7 @@ type upload struct {
 
 func (t *task) uploadPartition(ctx context.Context) error {
 	input := append(mustMarshal(t.request.Partition), t.request.BackupId...)
-	saved, err := t.repository.ReadProgress(ctx, t.partitionID, input)
-	if err != nil {
-		return err
-	}
+	saved := t.repository.ReadProgress(ctx, t.partitionID, input)
 	previous := cmp.Or(saved, t.request.Partition)
 	list, err := readObjectList(ctx, t.directory, previous.GetObjects())
 	if err == nil && previous.GetObjects() != nil && t.request.Type == wire.BackupTask_TYPE_PREPARE && !t.request.UploadsLog {
@@ -78,9 +75,9 @@ func (t *task) uploadPartition(ctx context.Context) error {
 	return cmp.Or(sliceErr, err)
 }
 
-// discardIfDamaged starts the partition's upload again if err names a missing or damaged object, and else returns err.
+// discardIfDamaged starts the partition's upload again if err is a *repository.ObjectError, and else returns err.
 func (u *upload) discardIfDamaged(err error) error {
-	if !errors.Is(err, client.ErrDataLoss) {
+	if !repository.IsObjectError(err) {
 		return err
 	}
 	u.service.config.Logger.Warn("earlier backups are damaged; the partition is uploaded again", "table", u.table.Name, "error", err)
@@ -206,7 +203,7 @@ func (u *upload) uploadChunk(ctx context.Context) error {
 	isPatch := next.ComparedCount < next.InheritedCount
 	if isPatch {
 		err := u.directory.ReadObject(ctx, next.Chunks[next.ComparedCount], &u.buffers.Buffers, validateBatch)
-		if errors.Is(err, client.ErrDataLoss) {
+		if repository.IsObjectError(err) {
 			u.list.NextBase = u.makeEmptyBase()
 			return nil
 		} else if err != nil {

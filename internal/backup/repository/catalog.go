@@ -80,7 +80,7 @@ func (r *Repository) ReadSummaries(
 	group.SetLimit(maxSummaryReads)
 	for index, backupID := range backups {
 		group.Go(func() error {
-			if results[index], errs[index] = r.ReadSummary(ctx, backupID); errors.Is(errs[index], client.ErrDataLoss) {
+			if results[index], errs[index] = r.ReadSummary(ctx, backupID); IsObjectError(errs[index]) {
 				return nil
 			}
 			return errs[index]

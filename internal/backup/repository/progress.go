@@ -3,10 +3,8 @@ package repository
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 
-	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -24,17 +22,14 @@ func (r *Repository) SaveProgress(ctx context.Context, partitionID id.Partition,
 	return r.writePlainMessage(ctx, formatProgressName(partitionID), progress, false)
 }
 
-// ReadProgress returns nil unless the latest SaveProgress had the same input.
-func (r *Repository) ReadProgress(ctx context.Context, partitionID id.Partition, input []byte) (result *wire.PartitionBackup, _ error) {
+// ReadProgress returns nil unless the latest SaveProgress had the same input, and its object can be read.
+func (r *Repository) ReadProgress(ctx context.Context, partitionID id.Partition, input []byte) *wire.PartitionBackup {
 	progress := &wire.BackupTaskProgress{}
 	err := r.readPlainMessage(ctx, formatProgressName(partitionID), progress)
-	if err != nil && !errors.Is(err, client.ErrDataLoss) {
-		return nil, err
+	if err != nil || !bytes.Equal(progress.InputChecksum, computeChecksum(input)) {
+		return nil
 	}
-	if err == nil && bytes.Equal(progress.InputChecksum, computeChecksum(input)) {
-		result = progress.Result
-	}
-	return result, nil
+	return progress.Result
 }
 
 // DeletePartition deletes every object of a partition of last's table, up to the sequence of last.

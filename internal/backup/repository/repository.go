@@ -164,11 +164,13 @@ func (r *Repository) ReadID(ctx context.Context, mayCreate bool) (uint64, error)
 }
 
 var (
-	errMissing = errors.New("missing")
-	errExists  = errors.New("the object exists")
+	errMissing    = errors.New("missing")
+	errUnreadable = errors.New("unreadable")
+	errExists     = errors.New("the object exists")
 )
 
-// ObjectError names a missing or damaged object. It counts as client.ErrDataLoss.
+// ObjectError names a missing, damaged or unreadable object. It counts as client.ErrDataLoss, except that an unreadable
+// one counts as client.ErrUnavailable, so that a restore retries it.
 type ObjectError struct {
 	name  string
 	cause error
@@ -178,8 +180,15 @@ func (e *ObjectError) Error() string { return fmt.Sprintf("object %s is %v", e.n
 
 // Unwrap returns the cause and a *client.Error.
 func (e *ObjectError) Unwrap() []error {
-	return []error{e.cause, &client.Error{Code: client.ErrDataLoss, Message: e.Error()}}
+	code := client.ErrDataLoss
+	if errors.Is(e.cause, errUnreadable) {
+		code = client.ErrUnavailable
+	}
+	return []error{e.cause, &client.Error{Code: code, Message: e.Error()}}
 }
+
+// IsObjectError reports whether err wraps an *ObjectError.
+func IsObjectError(err error) bool { return errors.As(err, new(*ObjectError)) }
 
 func newDamageError(name string, cause error) error {
 	return &ObjectError{name, fmt.Errorf("damaged: %w", cause)}

@@ -18,30 +18,32 @@ type TableBackups struct {
 	Newest BackupID
 	// Summary is the newest intact one, or nil.
 	Summary *wire.BackupSummary
+	// ReadError is an error other than an *ObjectError that has ended the search for Summary.
+	ReadError error
 	// damage is nil if Summary is that of Newest.
 	damage error
 }
 
 // DescribeTables returns an element for each table ID of backups, which is a result of ListBackups.
-func (r *Repository) DescribeTables(ctx context.Context, backups []BackupID) (tables []*TableBackups, _ error) {
+func (r *Repository) DescribeTables(ctx context.Context, backups []BackupID) (tables []*TableBackups) {
 	var table *TableBackups
 	for _, backupID := range slices.Backward(backups) {
 		if table == nil || table.Newest.Table != backupID.Table {
 			table = &TableBackups{Newest: backupID}
 			tables = append(tables, table)
 		}
-		if table.Summary != nil {
+		if table.Summary != nil || table.ReadError != nil {
 			continue
 		}
 		var err error
-		if table.Summary, err = r.ReadSummary(ctx, backupID); err != nil && !errors.Is(err, client.ErrDataLoss) {
-			return nil, err
+		if table.Summary, err = r.ReadSummary(ctx, backupID); !IsObjectError(err) {
+			table.ReadError = err
 		}
 		if backupID == table.Newest {
 			table.damage = err
 		}
 	}
-	return tables, nil
+	return tables
 }
 
 // RequireBackup fails with client.ErrNotFound if the backup does not exist. It accepts a damaged summary.
@@ -50,7 +52,7 @@ func (r *Repository) RequireBackup(ctx context.Context, backupID BackupID) error
 	case errors.Is(err, errMissing):
 		return NewError(client.ErrNotFound,
 			"%s has no backup %s: object %s%s is missing", r.url, backupID, summaryDirectory, backupID)
-	case errors.Is(err, client.ErrDataLoss):
+	case IsObjectError(err):
 		return nil
 	default:
 		return err
@@ -71,12 +73,11 @@ func (r *Repository) SelectBackup(ctx context.Context, backupID, tableName strin
 	if err != nil {
 		return BackupID{}, err
 	}
-	tables, err := r.DescribeTables(ctx, backups)
-	if err != nil {
-		return BackupID{}, err
-	}
 	tablesByName := map[string][]*TableBackups{}
-	for _, table := range tables {
+	for _, table := range r.DescribeTables(ctx, backups) {
+		if table.ReadError != nil {
+			return BackupID{}, table.ReadError
+		}
 		if table.Summary == nil {
 			return BackupID{}, table.explainDamage()
 		}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/aws/smithy-go"
@@ -79,26 +80,48 @@ func syncDirectory(path string) error {
 }
 
 // readBytes reads at most maxBytes+1 bytes, into the memory of buffer if they fit.
+// A store with its own checksums ends each read at the damage. So an object is unreadable if maxAttemptCount reads end
+// at one offset, while the header can be read.
 func (r *Repository) readBytes(ctx context.Context, name string, buffer []byte, maxBytes int64) ([]byte, error) {
-	return runWithTimeout(ctx, r, max(maxBytes, int64(cap(buffer))), func(ctx context.Context) ([]byte, error) {
-		return r.downloadBytes(ctx, name, buffer, maxBytes)
-	})
+	const maxAttemptCount, retryDelay = 3, 500 * time.Millisecond
+	for attemptCount, failedOffset := 1, 0; ; attemptCount++ {
+		content, err := runWithTimeout(ctx, r, max(maxBytes, int64(cap(buffer))), func(ctx context.Context) ([]byte, error) {
+			return r.downloadBytes(ctx, name, buffer, maxBytes)
+		})
+		isTruncated := errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EIO)
+		switch {
+		case err == nil:
+			return content, nil
+		case !isTruncated || name == headerName || attemptCount > 1 && len(content) != failedOffset:
+			return nil, err
+		case attemptCount == maxAttemptCount:
+			if _, headerErr := r.ReadHeader(ctx); headerErr == nil {
+				err = &ObjectError{name, fmt.Errorf("%w: %w", errUnreadable, err)}
+			}
+			return nil, err
+		case !wait.Sleep(ctx, retryDelay):
+			return nil, err
+		}
+		failedOffset = len(content)
+	}
 }
 
+// downloadBytes returns the bytes before an error too.
 func (r *Repository) downloadBytes(ctx context.Context, name string, buffer []byte, maxBytes int64) ([]byte, error) {
 	reader, err := r.bucket.NewReader(ctx, name, nil)
 	if gcerrors.Code(err) == gcerrors.NotFound && (name == headerName || !hasS3Code(err, "NoSuchBucket")) {
 		return nil, &ObjectError{name, errMissing}
 	}
+	buffer = buffer[:0]
 	if err == nil {
 		defer reader.Close()
 		// The size is 0 if the response has no Content-Length.
-		content := bytes.NewBuffer(slices.Grow(buffer[:0], int(min(max(reader.Size(), 0), maxBytes))+bytes.MinRead))
+		content := bytes.NewBuffer(slices.Grow(buffer, int(min(max(reader.Size(), 0), maxBytes))+bytes.MinRead))
 		_, err = content.ReadFrom(io.LimitReader(reader, maxBytes+1))
 		buffer = content.Bytes()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read object %s from %s: %w", name, r.url, err)
+		return buffer, fmt.Errorf("read object %s from %s: %w", name, r.url, err)
 	}
 	return buffer, nil
 }
