@@ -2,22 +2,31 @@ package backup_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-// Each server in turn is upgraded, so that coordinators and primaries of both releases work together.
-func TestBackupsOfFormat3AreRestoredAndContinued(t *testing.T) {
-	t.Parallel()
+func startFormat3Cluster(t *testing.T) *cluster {
 	releasedBinary := harness.GetFormat3Binary(t)
 	c := &cluster{t: t, Cluster: harness.Start(t, harness.Options{
 		Shape:     devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: partitionCount},
 		Configure: func(spec *devcluster.Spec) { spec.Binary = releasedBinary },
 	})}
 	c.client = c.newTableClient("default")
+	return c
+}
+
+// Each server in turn is upgraded, so that coordinators and primaries of both releases work together.
+func TestBackupsOfFormat3AreRestoredAndContinued(t *testing.T) {
+	t.Parallel()
+	c := startFormat3Cluster(t)
 	store, items := openDirectory(t), make(itemSet, 1000)
 	items.changeItems(t, c.client, 1, 4096)
 	full := c.createBackup(store.url)
@@ -31,6 +40,7 @@ func TestBackupsOfFormat3AreRestoredAndContinued(t *testing.T) {
 		}
 		itemsByBackupID[incremental.BackupID] = slices.Clone(items)
 		c.requireRestoredItems(store.url, fmt.Sprint("restored-", len(itemsByBackupID)), items)
+		testutil.RequireValue(t, "the pins of complete restores", len(store.listObjects(t, "pins/")), 0)
 	}
 	continueBackups()
 	for _, process := range slices.Concat(c.ListManagers(), c.ListNodes()) {
@@ -48,4 +58,33 @@ func TestBackupsOfFormat3AreRestoredAndContinued(t *testing.T) {
 		c.requireSuccess("backup", "verify", store.url, "--backup", backupID)
 		c.requireRestoredItems(store.url, backupID, expected, "--backup", backupID)
 	}
+}
+
+// Until the upgrade is finalized, the coordinator that ends a restore may delete only the pin with the table's ID.
+func TestRestoreBeforeFinalizationWritesOnlyPinOfFormat3(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startFormat3Cluster(t)
+	url := server.makeURL("repository")
+	backupID := c.createBackup(url).BackupID
+	c.Kill(c.ListProcesses()...)
+	for _, process := range c.ListProcesses() {
+		process.InstallBinary(harness.GetBinary())
+	}
+	c.StartProcesses(c.ListProcesses()...)
+	c.WaitUntilHealthy()
+	var pinKeys sync.Map
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodPut && strings.Contains(key, "/pins/") {
+			pinKeys.Store(key, true)
+		}
+		return s3Error{}
+	})
+	c.requireSuccess("backup", "restore", url, "--table", "restored")
+	tableID, _, _ := strings.Cut(c.createBackup(url, "--table", "restored").BackupID, "-")
+	var writtenKeys []any
+	for key := range pinKeys.Range {
+		writtenKeys = append(writtenKeys, key)
+	}
+	testutil.RequireValue(t, "the written pins", fmt.Sprint(writtenKeys), "[repository/pins/"+backupID+"."+tableID+"]")
+	testutil.RequireValue(t, "the remaining pins", len(server.listKeys("repository/pins/")), 0)
 }

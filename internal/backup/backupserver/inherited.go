@@ -16,8 +16,11 @@ import (
 // fixed position in [0, 1), so the state of a pass stays valid while backups add and remove objects.
 
 const (
-	// A scheduled backup reads at least minVerifiedBytes, which is a whole pass for a small table.
-	minVerifiedBytes = 64 << 20
+	// A scheduled backup reads at least minVerifiedBytes or a number of objects, whichever is the smaller share. That
+	// number is minVerifiedObjectsPerPartition for each partition, and at least minVerifiedObjectCount.
+	minVerifiedBytes               = 64 << 20
+	minVerifiedObjectCount         = 1024
+	minVerifiedObjectsPerPartition = 16
 	// A scheduled pass takes 1/passesPerKeep of the schedule's keep_seconds, and at most maxPassDuration.
 	passesPerKeep   = 4
 	maxPassDuration = 48 * time.Hour
@@ -37,9 +40,10 @@ func planVerification(manifest *wire.BackupManifest, record *wire.BackupJobRecor
 		pass, verifiedFraction = &wire.VerificationPass{StartAge: age, VerifiedAge: getVerifiedAge(manifest)}, 0
 		manifest.Verification = pass
 	}
-	var totalBytes uint64
+	var totalBytes, objectCount uint64
 	for _, inherited := range manifest.Partitions {
 		totalBytes += inherited.TotalBytes
+		objectCount += estimateObjectCount(inherited)
 		if isNewPass {
 			inherited.VerifiedFraction = 0
 		}
@@ -48,9 +52,19 @@ func planVerification(manifest *wire.BackupManifest, record *wire.BackupJobRecor
 	if record.IntervalSeconds != 0 {
 		elapsed := time.Duration(age-pass.StartAge)*time.Microsecond + convertSeconds(record.IntervalSeconds)
 		dueFraction := float64(elapsed) / float64(min(convertSeconds(record.KeepSeconds)/passesPerKeep, maxPassDuration))
-		pass.TargetFraction = min(max(dueFraction, verifiedFraction+minVerifiedBytes/float64(max(totalBytes, 1))), 1)
+		minObjectCount := max(minVerifiedObjectCount, minVerifiedObjectsPerPartition*len(manifest.Partitions))
+		minShare := min(minVerifiedBytes/float64(max(totalBytes, 1)), float64(minObjectCount)/float64(max(objectCount, 1)))
+		pass.TargetFraction = min(max(dueFraction, verifiedFraction+minShare), 1)
 	}
 	pass.IsWhole = isNewPass && pass.TargetFraction == 1
+}
+
+// estimateObjectCount assumes one object for each backup if release 0.3.0 wrote backedUp.
+func estimateObjectCount(backedUp *wire.PartitionBackup) uint64 {
+	if backedUp.ObjectCount == 0 && backedUp.TotalBytes > 0 {
+		return min(backedUp.Objects.GetSequence(), maxLogObjectCount)
+	}
+	return backedUp.ObjectCount
 }
 
 func findVerifiedFraction(manifest *wire.BackupManifest) float64 {

@@ -36,3 +36,14 @@ func TestScheduledBackupsOfLargeTableShareOnePass(t *testing.T) {
 	testutil.RequireValue(t, "the share of a request", manifest.Verification.TargetFraction-backedUp.VerifiedFraction, 1)
 	testutil.RequireValue(t, "the verified age", getVerifiedAge(manifest), expectedAge)
 }
+
+func TestScheduledBackupReadsShareOfManySmallObjects(t *testing.T) {
+	for objectCount, expectedFraction := range map[uint64]float64{0: 0.25, 1024: 1, 2048: 0.5} {
+		manifest := &wire.BackupManifest{Partitions: []*wire.PartitionBackup{
+			{TotalBytes: 1 << 20, ObjectCount: objectCount, Objects: &wire.ObjectReference{Sequence: 5000}},
+		}}
+		planVerification(manifest, &wire.BackupJobRecord{Job: &keelsonv1.BackupJob{}, IntervalSeconds: 240, KeepSeconds: 86400}, 1)
+		testutil.RequireValue(t, fmt.Sprint("the share with object_count ", objectCount),
+			manifest.Verification.TargetFraction, expectedFraction)
+	}
+}

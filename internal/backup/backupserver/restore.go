@@ -115,7 +115,11 @@ func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.C
 	}
 	var created *keelsonv1.CreateTableResponse
 	// Retention spares a backup that still exists after its pin was written.
-	if err = source.PinBackup(ctx, backupID, origin.VersionEpoch); err == nil {
+	pin := repository.MakeEpochPin(backupID, origin.VersionEpoch)
+	if s.config.GetClusterVersion() >= id.ClusterVersion4 {
+		err = source.PinBackup(ctx, pin)
+	}
+	if err == nil {
 		_, err = source.ReadSummary(ctx, backupID)
 	}
 	if err == nil {
@@ -123,7 +127,7 @@ func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.C
 	}
 	if err != nil && !client.IsOutcomeUnknown(err) {
 		ctx := context.WithoutCancel(ctx)
-		err = errors.Join(err, source.UnpinBackup(ctx, backupID, origin.VersionEpoch),
+		err = errors.Join(err, source.UnpinBackup(ctx, pin),
 			source.ReleaseVersionEpoch(ctx, origin.VersionEpoch, generation))
 	}
 	return created.GetTable(), err
@@ -147,10 +151,20 @@ func (j *job) restoreTable(ctx context.Context) error {
 	}
 	if err == nil {
 		j.cleanupErr = j.retryOperation(ctx, func(ctx context.Context) error {
-			return j.repository.UnpinBackup(context.WithoutCancel(ctx), backupID, j.table.Settings.GetOrigin().GetVersionEpoch())
+			// The cluster version may have risen during the restore.
+			ctx = context.WithoutCancel(ctx)
+			return cmp.Or(j.repository.UnpinBackup(ctx, j.makePin(backupID, id.ClusterVersion4)),
+				j.repository.UnpinBackup(ctx, j.makePin(backupID, id.ClusterVersion3)))
 		})
 	}
 	return err
+}
+
+func (j *job) makePin(backupID repository.BackupID, version id.ClusterVersion) repository.Pin {
+	if version < id.ClusterVersion4 {
+		return repository.MakeTablePin(backupID, id.Table(j.table.Id))
+	}
+	return repository.MakeEpochPin(backupID, j.table.Settings.GetOrigin().GetVersionEpoch())
 }
 
 // fillPartitions applies a backup, and then lets the table serve. That ends the coordinator's term.
@@ -161,7 +175,7 @@ func (j *job) fillPartitions(ctx context.Context, backupID repository.BackupID) 
 	}
 	var manifest *wire.BackupManifest
 	err = j.retryOperation(ctx, func(ctx context.Context) (err error) {
-		if err = j.repository.PinBackup(ctx, backupID, j.table.Settings.GetOrigin().GetVersionEpoch()); err == nil {
+		if err = j.repository.PinBackup(ctx, j.makePin(backupID, j.service.config.GetClusterVersion())); err == nil {
 			manifest, err = j.readRestoredManifest(ctx, backupID)
 		}
 		return err

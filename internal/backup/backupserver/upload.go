@@ -64,7 +64,7 @@ func (t *task) uploadPartition(ctx context.Context) error {
 		return sliceErr
 	}
 	next.LastEntry, next.TotalBytes = u.lastEntry, sumObjectBytes(listRestoredObjects(u.list))
-	next.VerifiedFraction = u.verifiedFraction
+	next.VerifiedFraction, next.ObjectCount = u.verifiedFraction, uint64(len(listRestoredObjects(u.list)))
 	if !bytes.Equal(mustMarshal(u.list), previousList) {
 		next.Objects, err = t.directory.WriteMessage(ctx, t.backupID.Sequence, u.list)
 		t.result.TransferredBytes += next.Objects.GetSizeBytes()

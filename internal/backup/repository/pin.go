@@ -4,25 +4,36 @@ import (
 	"context"
 	"fmt"
 	"strings"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
 // A pin tells the retention of the original table, which may be in another cluster, that a restore needs a backup.
 
 const pinDirectory = "pins/"
 
-// formatPinName identifies a restore by its version epoch, which is known before its table exists.
-func formatPinName(backupID BackupID, versionEpoch uint32) string {
-	return fmt.Sprintf("%s%s.%d", pinDirectory, backupID, versionEpoch)
+// Pin is the name of a pin's object.
+type Pin string
+
+// MakeTablePin identifies a restore by its table. Release 0.3.0 deletes only this pin.
+func MakeTablePin(backupID BackupID, restored id.Table) Pin {
+	return Pin(fmt.Sprintf("%s%s.%010x", pinDirectory, backupID, uint64(restored)))
 }
 
-// PinBackup records that the restore with versionEpoch is reading a backup. It may be repeated.
-func (r *Repository) PinBackup(ctx context.Context, backupID BackupID, versionEpoch uint32) error {
-	return r.writeBytes(ctx, formatPinName(backupID, versionEpoch), []byte(backupID.String()), false)
+// MakeEpochPin identifies a restore by its version epoch, which is known before its table exists. It needs
+// id.ClusterVersion4.
+func MakeEpochPin(backupID BackupID, versionEpoch uint32) Pin {
+	return Pin(fmt.Sprintf("%s%s.%d", pinDirectory, backupID, versionEpoch))
+}
+
+// PinBackup records that a restore is reading a backup. It may be repeated.
+func (r *Repository) PinBackup(ctx context.Context, pin Pin) error {
+	return r.writeBytes(ctx, string(pin), []byte(pin), false)
 }
 
 // UnpinBackup reverses PinBackup.
-func (r *Repository) UnpinBackup(ctx context.Context, backupID BackupID, versionEpoch uint32) error {
-	return r.deleteObject(ctx, formatPinName(backupID, versionEpoch))
+func (r *Repository) UnpinBackup(ctx context.Context, pin Pin) error {
+	return r.deleteObject(ctx, string(pin))
 }
 
 // ListPinnedBackups returns the IDs of the backups with an incomplete restore.

@@ -1,0 +1,24 @@
+# The scheduled backups of a small table took longer each time
+
+## Symptom
+
+An independent test of the backup fixes made 360 incremental backups of 24 MiB in 64 partitions. With 30 ms for each request, the
+next scheduled one took about 2 minutes and 22,000 reads, against 2 s on `2d6563a`.
+
+## Cause
+
+`fc34da4` measured the minimum share of a verification pass in bytes alone. A partition can have 4,096 small log objects.
+
+## Fix
+
+The minimum share also ends at 1,024 objects, or 16 for each partition if that is more. The manifest records the counts. For one
+of `2d6563a`, the sequence serves as an estimate.
+
+## Cost and limits
+
+A small table with more objects can inherit a damaged one until the pass reaches it, like a large table. Retention still waits for
+the pass.
+
+## Tests
+
+`TestScheduledBackupReadsShareOfManySmallObjects`.
