@@ -14,7 +14,7 @@ A backup only checked that the names of its inherited objects were listed. Nothi
 - Every upload is read back.
 - `backup create` reads every inherited object, and uploads a partition again if one is damaged. A request that joins a
   scheduled job makes it do so too.
-- Scheduled backups divide such a pass among them: at least 64 MiB each, and all of it in a quarter of `--keep` or 2 days.
+- Scheduled backups divide such a pass among them: at least 64 MiB or [a number of objects](small-table-backup-time-grows.md) each, and all of it in a quarter of `--keep` or 2 days.
 - Retention counts from the start of the latest complete pass. A backup is thus deleted only after a later one has been read
   whole since it expired. Bases are replaced after 26 days instead of 30, so that purged data still leaves within 31 days
   plus `--keep`.

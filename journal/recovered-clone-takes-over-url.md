@@ -25,3 +25,5 @@ promise check again follows that advice after every kind of rollback.
 
 `TestRecoveredCopyDoesNotTakeOverURL`. `TestBackupsContinueAfterForcedRecovery` and `TestLostScheduleIsReported` expect the plain
 backup to fail, and require `--full` to work.
+
+The first version of the test used `force-recover` on a copy of all disks, and passed without the fix. It needs the manager rebuild.
