@@ -26,7 +26,8 @@ The read fails until that rewrite is durable.
 
 Each such read also reads the manifest and the partition's indexes once, unpaced. It does not reread the WAL, or reopen the files of a partition that is still in format 2.
 
-## Test
+## Tests
 
+`TestObsoleteReplicaOutlivesMissingManifests` deletes the manifests of real voters.
 `TestVerifiedFilesSurviveRestart` cuts the power as soon as the check passes. Its first version required that nothing is lost, which is wrong
 for a deleted file whose descriptor has been evicted. That loss is reported before the check passes, and so keeps the obsolete copy.

@@ -70,7 +70,8 @@ func TestOneCommandRecoversFromTwoLostMachines(t *testing.T) {
 	f.requireRecovery(lost)
 }
 
-func TestClusterRecoveryNamesObsoleteReplica(t *testing.T) {
+// startWithReplacedVoter returns a stopped node whose obsolete replica has the item "kept".
+func startWithReplacedVoter(t *testing.T) (*fixture, *harness.Process) {
 	t.Parallel()
 	f := &fixture{t: t, Cluster: harness.Start(t, harness.Options{
 		Shape:        devcluster.Shape{NodeCount: 5, RackCount: 5, PartitionCount: 1},
@@ -82,6 +83,11 @@ func TestClusterRecoveryNamesObsoleteReplica(t *testing.T) {
 	f.waitForStatus("the voter is replaced", func(status *keelsonv1.GetStatusResponse) bool {
 		return status.PartitionsUnderReplicated == 0 && !slices.Contains(f.ListVoters(0), replaced)
 	})
+	return f, replaced
+}
+
+func TestClusterRecoveryNamesObsoleteReplica(t *testing.T) {
+	f, replaced := startWithReplacedVoter(t)
 	lost := f.ListVoters(0)
 	f.Kill(lost...)
 	f.waitForStatus("all voters are down", func(status *keelsonv1.GetStatusResponse) bool { return status.NodesDown == 4 })
