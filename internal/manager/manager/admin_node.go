@@ -162,7 +162,7 @@ func (l *Leader) handleRemoveNode(call *adminCall, request *keelsonv1.RemoveNode
 	}
 	for _, p := range n.partitions {
 		isNeeded := slices.ContainsFunc(p.listMembers(), func(m replicaMember) bool { return m.node == n.ID && m != p.learner && l.mayReturn(m) })
-		if !request.Force && isNeeded && !p.hasQuorum(func(m replicaMember) bool { return m.node != n.ID && l.isReachable(m) }) {
+		if !request.Force && isNeeded && !p.hasQuorum(func(m replicaMember) bool { return m.node != n.ID && l.canVote(p, m) }) {
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has no quorum without node %q (%s); a removed node can never return its data",
 				p.getName(), n.getName(), l.describeVoters(p))
 			return

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/testing/memhost"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -39,4 +41,23 @@ func TestLearnerThatHasLostItsReplicaIsReplacedAtOnce(t *testing.T) {
 	c.holdsCopies = false
 	c.startNodes(learner)
 	c.runUntil(30*time.Second, "a copy completes", func() bool { return c.getStatus().CopiesTotal == 1 })
+}
+
+func TestRemovalCountsNoMissingVoter(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.requireWrite(0)
+	// A SEAL would create an initial member again.
+	c.wipeNode(voters[1])
+	c.runUntil(time.Minute, "the voter is replaced", func() bool { return c.getStatus().CopiesTotal == 1 })
+	c.killNodes(voters[:2]...)
+	voters[1].disk = memhost.NewDisk()
+	c.startNodes(voters[1])
+	c.runFor(5 * time.Second)
+	testutil.RequireValue(t, "the unavailable count", c.getStatus().PartitionsWithoutPrimary, 1)
+	request := &keelsonv1.RemoveNodeRequest{Node: voters[0].heartbeat.Name}
+	requireText(t, c.invokeMethod("RemoveNode", request, nil).Message, "has no quorum without")
+	c.startNodes(voters[0])
+	c.runUntilAvailable()
+	c.requireWrite(0)
 }
