@@ -6,13 +6,17 @@ committed without a stored field that the type lacks.
 **Cause.** To learn whether a decoder reads a field, the codec replaces the field and compares the results. With a
 generated value they always differ, so every field counted as read.
 
-**Fix.** A field is read if a Boolean or an array in its place is an error. Without an error, the results must differ 16 times
-while the unchanged state gives the same result 16 times. Any other field is unknown: it stays at the top level, and fails the
+**Fix.** A field is read if a Boolean or an array in its place is an error, unless it is one under any name. Otherwise one part
+of the result must differ 16 times, while the unchanged state gives the same part 16 times. Any other field is unknown: it stays at the top level, and fails the
 step below it.
 
 The first fix repeated the decoding once, and had only the Boolean. An independent test of it found both faults: a random
 choice of two values still lost the field in 7 of 30 states, and a renamed Boolean field beside a random ID failed every step.
 
-**Cost.** Two more decodings for each unknown field of a type with `UnmarshalJSON`, and 33 for one that is read as `any`.
+The second fix took every error as evidence, and compared whole results. Another independent test showed that a decoder through
+`map[string]bool` then loses fields, and that a `json.RawMessage` beside a random ID still failed.
 
-**Tests.** `TestGeneratedDefaultLosesNoUnknownField`, `TestRandomDefaultNeitherBlocksMigrationNorLosesField`.
+**Cost.** Five more decodings for each unknown field of a type with `UnmarshalJSON`, and 35 for one that is read as `any`.
+
+**Tests.** `TestGeneratedDefaultLosesNoUnknownField`, `TestRandomDefaultNeitherBlocksMigrationNorLosesField`,
+`TestUntypedDecodersEraseOnlyFieldsThatTheyRead`.

@@ -221,3 +221,32 @@ func TestRandomDefaultNeitherBlocksMigrationNorLosesField(t *testing.T) {
 		expectState(t, `{"paid":true,"x":9}`, func(state *renamedFlag) { state.Group = 2 }, `{"Settled":true,"Group":2,"x":9}`)
 	}
 }
+
+// typedMap decodes all fields as V, and reads "old" as New.
+type typedMap[V comparable] struct{ New V }
+
+func (m *typedMap[V]) UnmarshalJSON(data []byte) error {
+	var fields map[string]V
+	err := json.Unmarshal(data, &fields)
+	m.New = cmp.Or(fields["New"], fields["old"])
+	return err
+}
+
+// rawMigration reads "old" as text, and generates a missing ID.
+type rawMigration struct{ ID, New string }
+
+func (m *rawMigration) UnmarshalJSON(data []byte) error {
+	var decoded struct {
+		ID, New string
+		Old     json.RawMessage
+	}
+	err := json.Unmarshal(data, &decoded)
+	*m = rawMigration{cmp.Or(decoded.ID, rand.Text()), cmp.Or(decoded.New, string(decoded.Old))}
+	return err
+}
+
+func TestUntypedDecodersEraseOnlyFieldsThatTheyRead(t *testing.T) {
+	expectState(t, `{"old":true,"x":true}`, func(state *typedMap[bool]) { state.New = false }, `{"New":false,"x":true}`)
+	expectState(t, `{"old":"a","x":"b"}`, func(state *typedMap[string]) { state.New = "c" }, `{"New":"c","x":"b"}`)
+	expectState(t, `{"old":5,"x":9}`, func(state *rawMigration) { state.ID = "a" }, `{"ID":"a","New":"5","x":9}`)
+}

@@ -1,8 +1,10 @@
 package codec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strconv"
@@ -68,18 +70,57 @@ func (s StoredState) isFieldRead(field member) bool {
 	replaceValue := func(value string) []byte {
 		return slices.Concat(s.stored[:field.offset], []byte(value), s.stored[field.offset+len(field.value):])
 	}
-	probe := replaceValue(strconv.FormatBool(field.value.Kind() != 't'))
-	for _, data := range [][]byte{probe, replaceValue("[]")} {
-		if _, err := s.codec.normalizeEncoding(data); err != nil {
+	isRefused := func(value string) bool {
+		_, err := s.codec.normalizeEncoding(replaceValue(value))
+		return err != nil
+	}
+	withInventedField := string(field.value) + `,"keelson.probe":`
+	probe := strconv.FormatBool(field.value.Kind() != 't')
+	for _, value := range []string{probe, "[]"} {
+		// A typed map refuses such a value under any name.
+		if isRefused(value) && (!isRefused(withInventedField+value) || isRefused(withInventedField+string(field.value))) {
 			return true
 		}
 	}
-	for range probeRepetitionCount {
-		if s.codec.decodesTo(probe, s.baseline) || !s.codec.decodesTo(s.stored, s.baseline) {
-			return false
+	for _, value := range []string{probe, `"keelson.probe"`, "1", "2", "{}", "[]"} {
+		if value != string(field.value) && !isRefused(value) {
+			return s.changesResult(replaceValue(value))
 		}
 	}
-	return true
+	return false
+}
+
+// changesResult reports whether a part of the result is always the same for the stored state, and never for probe.
+func (s StoredState) changesResult(probe []byte) bool {
+	decodeLeaves := func(data []byte) map[jsontext.Pointer]string {
+		result, _ := s.codec.normalizeEncoding(data) // Both inputs have been decoded before.
+		return collectLeaves(map[jsontext.Pointer]string{}, "", result)
+	}
+	// An absent leaf has the value "".
+	candidates := decodeLeaves(probe)
+	for path := range candidates {
+		candidates[path] = ""
+	}
+	collectLeaves(candidates, "", s.baseline)
+	for count := 0; count < probeRepetitionCount && len(candidates) > 0; count++ {
+		unchanged, changed := decodeLeaves(s.stored), decodeLeaves(probe)
+		maps.DeleteFunc(candidates, func(path jsontext.Pointer, value string) bool {
+			return unchanged[path] != value || changed[path] == value
+		})
+	}
+	return len(candidates) > 0
+}
+
+// collectLeaves adds each scalar, empty object and empty array of value to leaves.
+func collectLeaves(leaves map[jsontext.Pointer]string, path jsontext.Pointer, value jsontext.Value) map[jsontext.Pointer]string {
+	children := splitMembers(value)
+	if len(children) == 0 {
+		leaves[path] = string(value)
+	}
+	for index, child := range children {
+		collectLeaves(leaves, path.AppendToken(cmp.Or(child.name, strconv.Itoa(index))), child.value)
+	}
+	return leaves
 }
 
 // fieldProber applies isFieldRead to the stored fields that the baseline lacks.
