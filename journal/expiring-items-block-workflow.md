@@ -6,12 +6,13 @@ As a message it ran without end, and blocked its workflow.
 **Cause.** A step had to be valid at the time of its commit, and some item was always due by then.
 
 **Fix.** A step without changes or conditions takes effect at the time of its reads. It runs again only if a later read could have seen
-something that followed the expiry of an earlier one: an expiry entry, or a write to the workflow's key.
+something that followed the expiry of an earlier one: an expiry entry, or a write to an item that it reads.
 
-That alone would have left the usual sliding window blocked, which scans and then writes. A step with changes still runs again twice, so a
-single lease or counter is judged at the commit. Then it evaluates its conditions and increments at the time of its reads, unless an expiry entry
-covers an item that it read. No request has seen such an item absent, so this equals a slow commit. A counter that was read as 41 still becomes 42.
+The first version counted a write to any item of the key. An independent test of it blocked a workflow with puts that the handler never reads.
 
-**Cost.** Such a step runs three times. As in 0.3.0, it runs again without a limit while other readers log the expiry of its items during every run.
+**Still open for steps with changes.** Commit bfeff1b let the third run take effect at the time of its reads. The same test showed that this is
+not linearizable: a step saw a lease, and incremented a total that a client had written after the lease's end. It is removed, because a
+wait is better than a wrong answer. A correct form must also know of every read and write of the step's own keys since that expiry.
+`TestStepCommitsAlthoughItemsExpireDuringEveryRun` is expected to fail.
 
-**Tests.** `TestStepCommitsAlthoughItemsExpireDuringEveryRun`, `TestStepWithoutChangesRunsAgainOnlyIfItsReadsDisagree`.
+**Tests.** `TestStepWithoutChangesRunsAgainOnlyIfItsReadsDisagree`, `TestStepWithoutChangesIgnoresWritesOfItemsThatItDoesNotRead`.

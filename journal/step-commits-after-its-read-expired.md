@@ -13,6 +13,6 @@ A review of the read set found two more cases, which unit tests confirmed:
   cover, while it covers an older one. The set now checks the horizon before it replaces the item.
 - `discard-lost` deleted items without marking the read sets that had them.
 
-**Cost.** Expiry counts as a conflict. Without a limit, that [blocked workflows](expiring-items-block-workflow.md).
+**Cost.** Expiry counts as a conflict. That can [block a workflow](expiring-items-block-workflow.md).
 
 **Tests.** `TestStepRunsAgainAfterItsReadHasExpired`, `TestReadSetStaysStaleAfterStepBack`, `TestDiscardMakesOverlappingReadSetStale`.

@@ -33,9 +33,7 @@ type instance struct {
 	// lossCount counts the workers that were lost during the next message, since its last failure, and
 	// runLossCount those that were lost at the start of the Run function.
 	lossCount, runLossCount uint8
-	// expiryRerunCount counts the consecutive runs that were discarded only because an item that they read had expired.
-	expiryRerunCount uint8
-	step, run        *task
+	step, run               *task
 	// reservation belongs to a budget of member.
 	reservation reservation
 

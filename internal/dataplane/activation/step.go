@@ -20,8 +20,6 @@ const (
 	maxMessageBackoff = time.Minute
 	// maxConflicts bounds the runs of one call whose item reads were overwritten.
 	maxConflicts = 16
-	// maxExpiryReruns bounds the repetitions of a step whose items have become due without an expiry entry.
-	maxExpiryReruns = 2
 	// maxUncommittedBytes is the size of a partition's uncommitted steps above which no step starts.
 	maxUncommittedBytes = 8 << 20
 	smallStepBytes      = 1 << 10
@@ -78,8 +76,8 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 		return
 	}
 	var failure *wire.Response
-	evaluationTime, isValid := validateReads(step, result)
-	if !isValid {
+	evaluationTime := workflow.primary.GetExpiryTime()
+	if !hasValidReads(step, result, evaluationTime) {
 		// The work stays queued, so the step runs again.
 		s.stats.Conflicts++
 		if step.call != nil {
@@ -91,7 +89,6 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 		}
 		return
 	}
-	workflow.expiryRerunCount = 0
 	if result.Error != "" {
 		failure = makeHandlerError(result.Error)
 	} else if err := validateResult(workflow, result); err != nil {
@@ -120,24 +117,13 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 	}
 }
 
-// validateReads returns the time at which the step takes effect. isValid is false if the step must run again.
-func validateReads(step *task, result *keelsonv1.TaskResult) (evaluationTime id.Time, isValid bool) {
-	workflow, primary := step.instance, step.instance.primary.Primary
-	evaluationTime = primary.GetExpiryTime()
-	switch {
-	case step.reads == nil || !step.reads.IsStale(primary, evaluationTime):
-		return evaluationTime, true
-	case step.reads.HasConflict():
-		return 0, false
-	case !hasChanges(result) && len(result.Conditions) == 0:
-		// The step evaluates nothing, so it takes effect at the time of its reads.
-		return evaluationTime, true
-	case workflow.expiryRerunCount < maxExpiryReruns:
-		workflow.expiryRerunCount++
-		return 0, false
-	default:
-		return step.reads.FindReadTime(primary)
+// hasValidReads returns false if the step must run again.
+func hasValidReads(step *task, result *keelsonv1.TaskResult, evaluationTime id.Time) bool {
+	if step.reads == nil || !step.reads.IsStale(step.instance.primary.Primary, evaluationTime) {
+		return true
 	}
+	// A step that evaluates nothing takes effect at the time of its reads.
+	return !step.reads.HasConflict() && !hasChanges(result) && len(result.Conditions) == 0
 }
 
 // refuseStep discards a result without a failure of the workflow. A client's call gets refusal. Other work stays queued,

@@ -1,20 +1,9 @@
 package kv
 
 import (
-	"time"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
-)
-
-const (
-	// maxUndecidedWait is the longest time for which a scan waits for undecided items to become due.
-	maxUndecidedWait = 20 * time.Second
-	// maxUndecidedWaitCount allows for the first item, for all others, and for one correction of the clock.
-	maxUndecidedWaitCount = 3
-	// undecidedWaitMargin covers the slew of the cluster's time during maxUndecidedWait.
-	undecidedWaitMargin = 25 * time.Millisecond
 )
 
 // errExpiryNotLogged refuses an operation that has met a due item. The item must not be returned, and without an expiry
@@ -44,11 +33,6 @@ type expiryCheck struct {
 	evaluationTime id.Time
 	// readsCommitted is true for a reader of GetCommitted, which must call awaitEntry after an expired item.
 	readsCommitted, hasWaited bool
-	// latestTime is the result of GetLatestExpiryTime before the first wait of a reader of committed state.
-	latestTime id.Time
-	// undecidedWaitCount counts the waits of awaitUndecided, and undecidedTime is the expiry time of an undecided item.
-	undecidedWaitCount int
-	undecidedTime      id.Time
 
 	// hasExpiredItem is true once expireItem has returned true.
 	hasExpiredItem bool
@@ -67,10 +51,11 @@ func (c *expiryCheck) expireItemIfDue(item partition.ItemHeader) bool {
 	isCovered := c.primary.GetHorizon().CoversItem(item)
 	// A reader of committed state precedes the entries that are not applied.
 	if !item.IsDue(c.evaluationTime) && (!isCovered || c.readsCommitted) {
-		if !item.IsDue(c.getLatestTime()) {
+		// The lag is relative, because evaluationTime stands still during a wait.
+		if !item.IsDue(c.evaluationTime + c.primary.GetLatestExpiryTime() - c.primary.GetExpiryTime()) {
 			return false
 		}
-		c.hasExpiredItem, c.refusal, c.undecidedTime = true, errExpiryUndecided, item.ExpireTime
+		c.hasExpiredItem, c.refusal = true, errExpiryUndecided
 		return true
 	}
 	c.hasExpiredItem = true
@@ -85,48 +70,14 @@ func (c *expiryCheck) expireItemIfDue(item partition.ItemHeader) bool {
 	return true
 }
 
-// getLatestTime returns the latest time that can be true at the operation's instant.
-func (c *expiryCheck) getLatestTime() id.Time {
-	if c.readsCommitted {
-		return c.latestTime
-	}
-	return c.evaluationTime + c.primary.GetLatestExpiryTime() - c.primary.GetExpiryTime()
-}
-
-// beginCommittedRead precedes each attempt of a reader of committed state. Its times stop rising with the first wait,
-// except that awaitUndecided lets evaluationTime reach latestTime. A write stores no item that is due, so the waits end
-// although further items expire or are written.
+// beginCommittedRead precedes each attempt of a reader of committed state. The evaluation time stops rising with the
+// first wait. A write stores no item that is due, so the waits end although further items expire or are written.
 func (c *expiryCheck) beginCommittedRead(primary partition.Primary) {
-	now, latest := primary.GetExpiryTime(), primary.GetLatestExpiryTime()
-	if c.hasWaited || c.undecidedWaitCount > 0 {
-		latest = min(latest, c.latestTime)
-	}
+	now := primary.GetExpiryTime()
 	if c.hasWaited {
 		now = min(now, c.evaluationTime)
 	}
-	*c = expiryCheck{
-		primary: primary, evaluationTime: min(now, latest), latestTime: latest, readsCommitted: true,
-		hasWaited: c.hasWaited, undecidedWaitCount: c.undecidedWaitCount,
-	}
-}
-
-// awaitUndecided runs done once the undecided item is due, or returns false if the refusal stands. A new request
-// would meet the items that have become undecided meanwhile, so a scan over expiring items would never succeed.
-func (c *expiryCheck) awaitUndecided(done partition.LoadCompletion) (isWaiting bool) {
-	if c.refusal != errExpiryUndecided || c.undecidedWaitCount == maxUndecidedWaitCount {
-		return false
-	}
-	now, target := c.primary.GetExpiryTime(), c.latestTime
-	if int64(target-now) > maxUndecidedWait.Microseconds() {
-		return false
-	}
-	if c.undecidedWaitCount == 0 {
-		target = c.undecidedTime
-	}
-	c.undecidedWaitCount++
-	c.hasWaited = false
-	delay := time.Duration(max(target-now, 0))*time.Microsecond + undecidedWaitMargin
-	return c.primary.AwaitDelay(delay, convertCompletion(done))
+	*c = expiryCheck{primary: primary, evaluationTime: now, readsCommitted: true, hasWaited: c.hasWaited}
 }
 
 // awaitEntry runs done once the expiry entry is applied. The reader must then read again, because an uncommitted write

@@ -182,10 +182,6 @@ func (r *pendingRead) readPage() (isLoaded bool) {
 
 // awaitExpiry reads again once the entry of expireItem is applied.
 func (r *pendingRead) awaitExpiry() {
-	if r.scan != nil && r.expiry.awaitUndecided(r.onLoad) {
-		r.isLoading = true
-		return
-	}
 	if err := r.expiry.refusal; err != nil {
 		r.setError(err.Code, err.Message)
 		return

@@ -19,11 +19,9 @@ type ReadSet struct {
 	isStale bool
 	// firstExpiring is the item with the earliest expiry time that was read.
 	firstExpiring partition.ItemHeader
-	// lastWriteTime is the latest expiry time at the last write to any item of owner.
-	lastWriteTime id.Time
-	// lastReadTime is the expiry time at the last read.
-	lastReadTime id.Time
-	refusal      *partition.LoadError
+	// lateWrites has the keys that were written after the expiry of firstExpiring.
+	lateWrites keys.RangeSet
+	refusal    *partition.LoadError
 }
 
 type readSetOwner struct {
@@ -60,21 +58,22 @@ func (r *ReadSet) IsStale(primary partition.Primary, evaluationTime id.Time) boo
 // HasConflict reports whether a read has been overwritten, or the results of the reads were valid at no single time.
 func (r *ReadSet) HasConflict() bool { return r.isStale }
 
-// FindReadTime returns an evaluation time at which all reads were valid. found is false unless changes can still take
-// effect at that time, which requires that no operation has seen the expiry of an item that was read.
-func (r *ReadSet) FindReadTime(primary partition.Primary) (readTime id.Time, found bool) {
-	readTime = min(r.lastReadTime, primary.GetExpiryTime())
-	if r.firstExpiring.IsDue(readTime) {
-		readTime = r.firstExpiring.ExpireTime - 1
-	}
-	return readTime, !r.isStale && !primary.GetHorizon().CoversItem(r.firstExpiring)
+// recordRead follows each read of covered. Its result can reflect an expiry entry or a write that followed the expiry of
+// an item of an earlier read.
+func (r *ReadSet) recordRead(primary partition.Primary, covered keys.Range) {
+	r.ranges = append(r.ranges, covered)
+	_, hasLateWrite := r.lateWrites.FindOverlap(covered)
+	r.isStale = r.isStale || hasLateWrite || primary.GetHorizon().CoversItem(r.firstExpiring)
 }
 
-// recordRead follows each read. Its result can reflect an expiry entry or a write that followed the expiry of an item
-// of an earlier read.
-func (r *ReadSet) recordRead(primary partition.Primary) {
-	r.lastReadTime = primary.GetExpiryTime()
-	r.isStale = r.isStale || r.firstExpiring.IsDue(r.lastWriteTime) || primary.GetHorizon().CoversItem(r.firstExpiring)
+// recordLateWrite adds key to lateWrites, or all keys if that has become large.
+func (r *ReadSet) recordLateWrite(key []byte) {
+	const maxRangeCount = 64
+	if len(r.lateWrites) < maxRangeCount {
+		r.lateWrites = r.lateWrites.Add(keys.Range{Start: key, End: keys.MakeSuccessor(key)})
+	} else {
+		r.lateWrites = keys.RangeSet{keys.MakeFullRange()}
+	}
 }
 
 // GetRefusal returns nil unless a read has had no valid answer. The step's result must then be discarded.
@@ -95,8 +94,7 @@ func (s *Service) ReadItem(primary partition.Primary, set *ReadSet, sortKey stri
 	key := s.makeItemKey(set.owner.table, set.owner.partitionKey, sortKey)
 	stored, found, isLoaded := primary.TryGet(key, nil)
 	if isLoaded {
-		defer set.recordRead(primary)
-		set.ranges = append(set.ranges, keys.Range{Start: bytes.Clone(key), End: keys.MakeSuccessor(key)})
+		defer set.recordRead(primary, keys.Range{Start: bytes.Clone(key), End: keys.MakeSuccessor(key)})
 	}
 	if !found {
 		return nil, isLoaded
@@ -128,11 +126,10 @@ func (s *Service) ScanItems(primary partition.Primary, set *ReadSet, request *ke
 	if page.response.NextPageToken != "" {
 		covered = partition.ClipAfter(covered, page.nextKey, request.Reverse)
 	}
-	set.ranges = append(set.ranges, covered)
 	for _, item := range page.response.Items {
 		set.addItem(primary, item)
 	}
-	set.recordRead(primary)
+	set.recordRead(primary, covered)
 	return &page.response, true, nil
 }
 
@@ -145,10 +142,13 @@ func (s *Service) ReleasePage() {
 func (s *Service) markStaleReads(primary partition.Primary, partitionKey string, mutations []*keelsonv1.Mutation) {
 	table := primary.GetID().GetTable()
 	for _, set := range s.readSets[readSetOwner{table, partitionKey}] {
-		set.lastWriteTime = primary.GetLatestExpiryTime()
+		isLate := set.firstExpiring.IsDue(primary.GetLatestExpiryTime())
 		for index := 0; index < len(mutations) && !set.isStale; index++ {
 			key := s.makeItemKey(table, partitionKey, getSortKey(mutations[index]))
 			set.isStale = slices.ContainsFunc(set.ranges, func(read keys.Range) bool { return read.Contains(key) })
+			if isLate {
+				set.recordLateWrite(key)
+			}
 		}
 	}
 }

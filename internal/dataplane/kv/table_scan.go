@@ -61,9 +61,6 @@ func (s *tableScan) continueScan(err *partition.LoadError) {
 		s.expiry.beginCommittedRead(s.primary)
 		switch page, isLoaded := s.readPage(); {
 		case s.expiry.refusal != nil:
-			if s.expiry.awaitUndecided(s.continueScan) {
-				return
-			}
 			err = s.expiry.refusal
 		case s.expiry.hasExpiredItem:
 			s.expiry.awaitEntry(s.continueScan)

@@ -3,8 +3,6 @@
 package partition
 
 import (
-	"time"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
@@ -117,8 +115,6 @@ type Primary interface {
 	Confirm(done Completion)
 	// AddBarrier is Confirm that also waits until every batch proposed so far is applied.
 	AddBarrier(done Completion)
-	// AwaitDelay runs done after delay. If too many completions wait, it returns false and never runs done.
-	AwaitDelay(delay time.Duration, done Completion) (isScheduled bool)
 	// CheckCapacity returns wire.Code_CODE_OK if the node has room for a new client write. Otherwise it returns
 	// CODE_OVERLOADED, or CODE_RESOURCE_EXHAUSTED if the disk is full, with a message.
 	CheckCapacity() (wire.Code, string)

@@ -59,7 +59,6 @@ type Primary struct {
 	representsVoterSet bool
 
 	completions    []indexedCompletion
-	delayed        []delayedCompletion
 	unappliedBytes int
 	// writeWaitStart is the time of the last progress while entries are unapplied, and otherwise 0.
 	writeWaitStart time.Duration
@@ -307,7 +306,6 @@ func (p *Primary) stopServing() {
 	}
 	p.completions = nil
 	p.failReads()
-	p.finishDelays()
 	p.stopVerification()
 	p.loader.Stop()
 	if wasServing {
@@ -347,7 +345,6 @@ func (p *Primary) handleTick() {
 	if isActive {
 		r.scheduleMaintenance()
 	}
-	p.finishDelays()
 }
 
 func (p *Primary) isIncompleteVoter(f *follower) bool {

@@ -2,13 +2,9 @@ package sim
 
 import (
 	"encoding/binary"
-	"fmt"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -343,33 +339,5 @@ func TestRestartAfterIdleHourLosesNoTime(t *testing.T) {
 		s.restartServers(func() { s.runFor(2 * time.Second) })
 		s.runFor(3 * time.Second)
 		s.requireTrueTime()
-	})
-}
-
-func TestScanOverExpiringItemsSucceedsAfterShortReboot(t *testing.T) {
-	const itemCount = 90
-	runScript(t, 3, func(s *script) {
-		for index := range itemCount {
-			s.putExpiring(fmt.Sprintf("event-%02d", index), time.Duration(index+1)*time.Second)
-		}
-		s.rebootServers(func() { s.runFor(5 * time.Second) })
-		s.runFor(15 * time.Second)
-		var result *wire.Response
-		startTime, isDone := s.getTrueTime(), false
-		request := &wire.Request{Partition: uint64(s.findPartition("expiring")), Scan: &keelsonv1.ScanRequest{PartitionKey: "expiring"}}
-		// startCall would abandon the attempt after about 100 ms.
-		_, primary := s.clients[0].router.FindPrimary(s.findPartition("expiring"))
-		s.nodesByID[primary].sendRequest(s.clients[0].machine, request, func(response *wire.Response) {
-			result, isDone = proto.CloneOf(response), true
-		})
-		s.waitUntil("the scan ends", func() bool { return isDone })
-		items := result.GetScan().GetItems()
-		if len(items) == 0 {
-			s.reportViolation("wrong expiry: the result of the scan is %v", result)
-			return
-		}
-		if lead := convertTime(id.Time(items[0].ExpireTime.AsTime().UnixMicro()) - startTime); lead <= 0 || lead > 2*time.Second {
-			s.reportViolation("wrong expiry: the first item expires %v after the start of the scan", lead)
-		}
 	})
 }

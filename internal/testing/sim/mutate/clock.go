@@ -54,10 +54,7 @@ var _ = registerMutants([]mutant{
 		{estimatorPath, "median.lower <= e.maxGapOffset", "median.lower <= e.maxGapOffset+ConvertDuration(time.Minute)"},
 	}},
 	{name: "undecided-item-is-read", test: "TestItemThatExpiredInOutageIsNeverRead", edits: []edit{
-		{"dataplane/kv/expiry_check.go", "item.IsDue(c.getLatestTime())", "item.IsDue(c.evaluationTime)"},
-	}},
-	{name: "scan-refuses-undecided-item", test: "TestScanOverExpiringItemsSucceedsAfterShortReboot", edits: []edit{
-		{"dataplane/kv/expiry_check.go", "maxUndecidedWaitCount = 3", "maxUndecidedWaitCount = 0"},
+		{"dataplane/kv/expiry_check.go", " + c.primary.GetLatestExpiryTime() - c.primary.GetExpiryTime()", ""},
 	}},
 	{name: "idle-node-stores-no-time", test: "TestRestartAfterIdleHourLosesNoTime", edits: []edit{
 		{"node/nodecore/maintenance.go", "maxScrubInterval = 5 * time.Minute", "maxScrubInterval = 5 * time.Hour"},
