@@ -12,7 +12,7 @@ next scheduled one took about 2 minutes and 22,000 reads, against 2 s on `2d6563
 ## Fix
 
 The minimum share also ends at 1,024 objects, or 16 for each partition if that is more. The manifest records the counts. For one
-of `2d6563a`, the sequence serves as an estimate.
+of `2d6563a`, the sequence serves as an estimate. In three runs on a busy machine, that backup then took 8 to 11 s and about 2,000 reads.
 
 ## Cost and limits
 
