@@ -83,6 +83,13 @@ function classifyError(error: ConnectError, followsUnknownOutcome: boolean, requ
   return isNotApplied ? error : new OutcomeUnknownError(requestId, error);
 }
 
+/** The deadline can end an attempt that would have failed like the previous one. */
+function explainTimeout(error: ConnectError, previousError: ConnectError | undefined): ConnectError {
+  if (!previousError || !isTransient(error) || error.rawMessage === previousError.rawMessage) return error;
+  const message = `${error.rawMessage}; previous attempt: ${previousError.rawMessage}`;
+  return new ConnectError(message, error.code, error.metadata, [], error.cause);
+}
+
 /** Returns the first of results, or undefined after timeoutMs. */
 async function waitForFirst<T>(results: Iterable<Promise<T>>, timeoutMs?: number): Promise<T | undefined> {
   let timer: NodeJS.Timeout | undefined;
@@ -128,7 +135,7 @@ export class Invoker<Endpoint> {
     signal?.addEventListener("abort", handleAbort);
 
     const attempts = new Map<number, Promise<AttemptResult<T>>>();
-    let followsUnknownOutcome = false;
+    let previousError: ConnectError | undefined;
     let [nextIndex, backoffMs, hedgeDelayMs] = [this.#preferredIndex, MIN_BACKOFF_MS, HEDGE_DELAY_MS];
     try {
       for (let result: AttemptResult<T> | undefined; ; ) {
@@ -148,11 +155,12 @@ export class Invoker<Endpoint> {
             this.#preferredIndex = this.#getNextIndex(endpointIndex);
           if (attempts.size === 0) delayMs = backoffMs * (0.5 + Math.random() / 2);
           backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
-          const mayBeApplied: boolean = followsUnknownOutcome || attempts.size > 0;
+          const mayBeApplied = previousError !== undefined || attempts.size > 0;
           const isRetryable = isTransient(error) || (mayBeApplied && error.code === Code.ResourceExhausted);
           const hasTime = attempts.size > 0 || performance.now() + delayMs < deadline;
-          if (!isRetryable || !hasTime || signal?.aborted) throw classifyError(error, followsUnknownOutcome, requestId);
-          followsUnknownOutcome = true;
+          if (!isRetryable || !hasTime || signal?.aborted)
+            throw classifyError(explainTimeout(error, previousError), mayBeApplied, requestId);
+          previousError = error;
         }
         const mayStartAttempt =
           attempts.size === 0 || (attempts.size < this.endpoints.length && performance.now() + delayMs < deadline);

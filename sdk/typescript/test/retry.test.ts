@@ -232,3 +232,8 @@ test("a large write with an expiry takes little CPU time", async (context) => {
   context.diagnostic(`${plainMs} ms without and ${expiringMs} ms with an expiry`);
   assert.ok(expiringMs < 4 * plainMs);
 });
+
+test("a timeout names the failure of the previous attempt", async (context) => {
+  const { client } = await startScriptedServer(context, [Code.Unavailable, { delayMs: 60_000 }]);
+  await assert.rejects(client.put("key", "", "value", { timeoutMs: 5000 }), /previous attempt: scripted/);
+});
