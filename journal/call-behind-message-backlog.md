@@ -14,3 +14,6 @@ message that was acknowledged before it. With 10,000 messages and handlers of an
 
 One wait was avoidable: those messages also queued for a budget behind other workflows' messages. message-budget-deadlock.md removes it, so a call now
 waits only for its own workflow. `TestCallFollowsEarlierMessages` has the order. The busy test was not repeated on 4 cores.
+
+`TestCallBehindMessageBacklogEndsWithin30Seconds` reproduces the wait at unit level with 525 handlers of 60 ms, and is expected to fail. Their durations
+alone exceed 30 s, so it can pass only if the promise of order changes.

@@ -9,7 +9,8 @@ in each of those exits, also in isolation, and is blamed.
 occupy the limit of 64 for a quarter of an hour. They therefore have a limit of their own, 32, and share only the limit of 1 with steps. The worker
 and the node each announce this, because a node must not blame a delivery that an SDK of 0.3.0 has not isolated.
 
-**Cost.** After three exits in a row, up to 32 hanging deliveries for each exit can delay an isolated step by 30 s each.
+**Cost.** After three exits in a row, up to 32 hanging deliveries for each exit could delay an isolated step by 30 s each.
+hanging-sink-blocks-isolated-steps.md removes that cost, and a part of this fix with it.
 
 **Open, for Run functions.** These were designed, and not built:
 

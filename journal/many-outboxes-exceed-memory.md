@@ -12,3 +12,6 @@ snapshot. `retry` ends their backoffs after its response. A limit on a workflow'
 refused; it needs a stored job. `TestPurgeReadsOutboxesInPages` is expected to fail.
 
 **Test.** `TestCommandsReadOutboxesInPages` fails without the fix.
+
+A later review considered a purge that reads only the first page, and did not build it: the undelivered effects in the response and in the partition's
+count would be wrong, and the remaining schedule entries contain the purged key.

@@ -28,3 +28,7 @@ that was itself undone and repeated, or a timer that is set again for another ti
 **Tests.** `TestPendingMessagesOfRecoveredLogArriveOnce`, `TestFirstMessageOfRecoveredLogArrives`,
 `TestRecoveredMessageBelowAllMarksBecomesDeadLetter` and `TestMessageOfRepeatedStepArrivesOnce` fail without the fix. The promise check is
 as strict as before `508060b`.
+
+A later review considered two more designs for the remainder, and built neither. Digests that leave the record could move to rows of their own, but
+every failover raises the configuration number, so each later message would need a read, and the rows a retention. A message that matches no
+kept digest could become a dead letter, but so would every new message after an ordinary failover.

@@ -13,3 +13,5 @@ on, the hash omits the table. Normalizing alone would have refused the retries o
 A record from before version 4 still has its table's name, which a restored table does not know unless it was "default".
 
 **Tests.** `TestRepeatedSendMayOmitZeroDelay` and `TestRepeatedCancelMayNameTableDifferently` fail without the fix.
+`TestRepeatedCancelOfVersion3MayNameRestoredTable` is expected to fail. A record has only the hash, so a restore cannot compute it anew; a fix needs
+every former name of the table.

@@ -8,13 +8,33 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// suspectDuration is the time for which a Run function or a delivery without HoldsLimit counts against its concurrency limit.
+// suspectDuration is the time for which a Run function or a delivery counts against the limit that it shares with steps.
 const suspectDuration = 2 * time.Second
 
 // concurrencyLimiter applies Task.concurrency_limit across all streams of a worker.
 type concurrencyLimiter struct {
-	// semaphores maps a limit to a channel of that capacity.
+	// semaphores maps a limitGroup to a channel whose capacity is its limit.
 	semaphores sync.Map
+}
+
+// limitGroup identifies the work that is counted together. sink is empty for the group of all tasks and deliveries.
+type limitGroup struct {
+	limit uint32
+	sink  string
+}
+
+// acquireSlot waits for capacity in group, and holds it until release is called or ctx ends.
+func (l *concurrencyLimiter) acquireSlot(ctx context.Context, group limitGroup) (release func(), _ error) {
+	stored, _ := l.semaphores.LoadOrStore(group, make(chan struct{}, group.limit))
+	semaphore := stored.(chan struct{})
+	release = sync.OnceFunc(func() { <-semaphore })
+	select {
+	case semaphore <- struct{}{}:
+		context.AfterFunc(ctx, release)
+		return release, nil
+	case <-ctx.Done():
+		return nil, ErrFenced
+	}
 }
 
 // waitForStart returns when the task may run and its node knows that. The task counts against its limit until its
@@ -23,24 +43,24 @@ func (l *concurrencyLimiter) waitForStart(current *execution, limit uint32) erro
 	if limit == 0 {
 		return nil
 	}
-	stored, _ := l.semaphores.LoadOrStore(limit, make(chan struct{}, limit))
-	semaphore := stored.(chan struct{})
 	ctx := current.getContext()
-	release := sync.OnceFunc(func() { <-semaphore })
-	select {
-	case semaphore <- struct{}{}:
-		context.AfterFunc(ctx, release)
-	case <-ctx.Done():
-		return ErrFenced
+	if current.task == nil && current.delivery.HoldsLimit {
+		if _, err := l.acquireSlot(ctx, limitGroup{limit, current.delivery.Sink}); err != nil {
+			return err
+		}
+	}
+	release, err := l.acquireSlot(ctx, limitGroup{limit: limit})
+	if err != nil {
+		return err
 	}
 	pending := &pendingRequest{}
-	err := current.session.exchangeRequest(current, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
+	err = current.session.exchangeRequest(current, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
 		return &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: requestID, RunTaskId: current.getID()}}}
 	})
 	if err == nil && pending.outcome.GetError() != "" {
 		return ErrFenced
 	}
-	if current.task == nil && !current.delivery.HoldsLimit || current.task.GetKind() == keelsonv1.TaskKind_TASK_KIND_RUN {
+	if current.task == nil || current.task.Kind == keelsonv1.TaskKind_TASK_KIND_RUN {
 		time.AfterFunc(suspectDuration, release)
 	}
 	return err

@@ -133,6 +133,34 @@ func TestDeliveryHoldsItsLimitUntilItEnds(t *testing.T) {
 	})
 }
 
+func TestHangingDeliveriesDelayNoOtherSink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		worker := NewWorker(Config{})
+		for _, sink := range []string{"hanging", "other"} {
+			worker.RegisterSink(sink, func(ctx context.Context, _ Effect) error {
+				wait.Sleep(ctx, 5*suspectDuration)
+				return nil
+			})
+		}
+		stream, start := startStream(t, worker), time.Now()
+		sendDelivery := func(deliveryID uint64, sink string) {
+			stream.toWorker <- &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{
+				{Id: deliveryID, Sink: sink, Effects: []*keelsonv1.SinkEffect{{}}, ConcurrencyLimit: 1, HoldsLimit: true},
+			}}
+			synctest.Wait()
+		}
+		sendDelivery(1, "hanging")
+		first := (<-stream.fromWorker).StepRequests[0]
+		stream.toWorker <- &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: first.Id}}}
+		sendDelivery(2, "hanging")
+		sendDelivery(3, "other")
+		next := <-stream.fromWorker
+		stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1, 2, 3}}
+		testutil.RequireValue(t, "the delay of the next batch", time.Since(start), suspectDuration)
+		testutil.RequireValue(t, "the next delivery", next.StepRequests[0].RunTaskId, 3)
+	})
+}
+
 func TestResultWithVeryManyEffectsStaysWithinFieldLimit(t *testing.T) {
 	definition := NewType[int]("type")
 	Handle(definition, NewMethod[struct{}, int]("type", "emit"), func(step *Step[int], _ struct{}) (int, error) {

@@ -13,8 +13,8 @@ import (
 // therefore counts against a step only if it ran in isolation. Each earlier loss narrows the group of steps that the
 // worker runs it with, among those of all nodes. The culprit is in every loss, so no other step is ever ahead of it.
 //
-// Run functions take part for their first suspectDuration only, because they never end. So do the deliveries on a worker
-// without Registration.supports_held_limits.
+// Run functions take part for their first suspectDuration only, because they never end. So do deliveries, but a worker
+// with Registration.supports_held_limits isolates those of one sink from each other until they end.
 
 // concurrencyLimits holds Task.concurrency_limit by the number of consecutive losses. The first loss slows nothing,
 // because it is usually a crash with another cause.

@@ -15,6 +15,20 @@ const (
 	callStallTimeout = 2 * time.Second
 )
 
+// makeBudgetRefusal answers a call of method that needs a budget which is at maxRunningCallBytes.
+func (s *Service) makeBudgetRefusal(exhausted *budget, method string) *wire.Response {
+	if exhausted != &exhausted.member.precedingMessages {
+		return s.makeCallRefusal(exhausted.member.pool, method)
+	}
+	code := wire.Code_CODE_OVERLOADED
+	if s.config.Now()-exhausted.progressTime >= callStallTimeout {
+		code = wire.Code_CODE_RESOURCE_EXHAUSTED
+	}
+	return kv.MakeError(code, fmt.Sprintf(
+		"the call follows a message, and the messages that precede calls are at their memory limit: %d bytes of tasks on the worker",
+		exhausted.taskBytes))
+}
+
 // makeCallRefusal answers a call whose method is at a memory limit. If the running calls make no progress, their handlers
 // may wait for this call, and its retries would only prolong that deadlock.
 func (s *Service) makeCallRefusal(target *pool, method string) *wire.Response {

@@ -75,3 +75,14 @@ func TestNewMethodWaitsForDiscoveryOfWorker(t *testing.T) {
 	f.advanceTime(sweepInterval)
 	testutil.RequireValue(t, "the method", f.takeTask().Method, "misspelled")
 }
+
+func TestResidentWithoutRunFunctionIsListedAsStuck(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "a"})
+	f.advanceTime(2 * MissingWorkerDelay)
+	request := &keelsonv1.ListRequest{Stuck: true}
+	testutil.RequireValue(t, "whether a workflow is stuck", f.formatList(request) != "", true)
+	f.addWorker(2, addRunFunction)
+	testutil.RequireValue(t, "the stuck workflows", f.formatList(request), "")
+}

@@ -160,7 +160,7 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 	workflow.waitLink.unlinkEntry()
 	workflow.runWaitLink.unlinkEntry()
 	// A message is loaded only when it can be sent.
-	if workflow.hasMessageFirst() && (!s.prepareActivation(workflow, "", false) || !s.reserveStep(workflow, workflow.selectBudget(false))) {
+	if workflow.hasMessageFirst() && (!s.prepareActivation(workflow, "", false) || !s.reserveStep(workflow, workflow.selectMessageBudget())) {
 		return
 	}
 	for {
@@ -186,9 +186,9 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 		}
 		// The only worker that has the method may lack the Run function.
 		needsRun = needsRun && workflow.member.definition.Resident
-		target := workflow.selectBudget(needsRun)
+		target := workflow.selectBudget(next, needsRun)
 		if target.isForCalls && target.taskBytes >= maxRunningCallBytes {
-			refusal := s.makeCallRefusal(workflow.pool, workflow.calls.first.value.method)
+			refusal := s.makeBudgetRefusal(target, workflow.calls.first.value.method)
 			s.popCall(workflow).respond(refusal)
 			continue
 		}

@@ -89,27 +89,42 @@ type poolMember struct {
 	messages, reads budget
 	// calls has a budget for Run tasks, their steps and unknown methods, and then one for each method of definition.
 	calls []budget
+	// precedingMessages is for the messages that a call waits for.
+	precedingMessages budget
 }
 
 func newPoolMember(owner *worker, target *pool, definition *keelsonv1.WorkflowType) *poolMember {
 	m := &poolMember{worker: owner, pool: target, definition: definition, calls: make([]budget, 1+len(definition.GetMethods()))}
 	m.messages, m.reads = budget{member: m, usage: target.usage}, budget{member: m, usage: target.usage}
+	m.precedingMessages = budget{member: m, usage: target.usage, isForCalls: true}
 	for index := range m.calls {
 		m.calls[index] = budget{member: m, usage: target.usage, isForCalls: index > 0}
 	}
 	return m
 }
 
-// selectBudget returns the budget of a Run task if isRun is set, and otherwise that of the next step. A message that
-// precedes a call takes the call's budget, because the handlers that hold that of the messages may wait for the call.
-func (w *instance) selectBudget(isRun bool) *budget {
-	switch first, hasCall := w.calls.getFirst(); {
+// selectBudget returns the budget of a Run task if isRun is set, and otherwise that of next.
+func (w *instance) selectBudget(next work, isRun bool) *budget {
+	switch {
 	case isRun:
 		return &w.member.calls[0]
-	case hasCall:
-		return w.member.getCallBudget(first.method)
+	case next.call != nil:
+		return w.member.getCallBudget(next.call.method)
 	default:
+		return w.selectMessageBudget()
+	}
+}
+
+// selectMessageBudget keeps a message that precedes a call out of poolMember.messages, because the handlers that hold
+// that budget may wait for the call.
+func (w *instance) selectMessageBudget() *budget {
+	switch first, hasCall := w.calls.getFirst(); {
+	case !hasCall:
 		return &w.member.messages
+	case w.member.getCallBudget(first.method).isForCalls:
+		return &w.member.precedingMessages
+	default:
+		return &w.member.calls[0]
 	}
 }
 

@@ -1,12 +1,14 @@
 package activation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -49,4 +51,21 @@ func TestRepeatedCancelMayNameTableDifferently(t *testing.T) {
 		request.Delete = true
 		f.expectCode(f.invokeMethod(MethodCancel, request), wire.Code_CODE_INVALID_ARGUMENT)
 	}
+}
+
+func TestRepeatedCancelOfVersion3MayNameRestoredTable(t *testing.T) {
+	f := newFixture(t)
+	f.primary.ClusterVersion = id.ClusterVersion3
+	f.submitRequest(makeSend("a", ""))
+	request := &keelsonv1.CancelRequest{Table: "orders", Type: testType, Id: "a", RequestId: "request"}
+	f.expectCode(f.invokeMethod(MethodCancel, request), wire.Code_CODE_OK)
+	f.primary.ClusterVersion = id.ClusterVersion4
+	request.Table = "restored"
+	response := f.invokeMethod(MethodCancel, request)
+	f.primary.Commit()
+	var violation error
+	if code := response.Code; code != wire.Code_CODE_OK {
+		violation = fmt.Errorf("the repeated Cancel returned %v, expected CODE_OK", code)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

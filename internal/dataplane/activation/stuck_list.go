@@ -140,6 +140,12 @@ func (s *Service) awaitsMissingWorker(primary *primaryState, entry scheduleEntry
 		return false
 	}
 	target := s.pools[poolID{primary.GetTable().GetName(), entry.pool}]
+	if entry.pool.kind == poolOfType && len(entry.rest) == 0 {
+		workflow := primary.instances[instanceKey{entry.pool.name, entry.workflowID}]
+		if workflow != nil && workflow.needsRun() && workflow.pool.lacksRunFunction() {
+			return true
+		}
+	}
 	return target != nil && target.lacksWorker()
 }
 

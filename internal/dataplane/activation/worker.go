@@ -81,6 +81,7 @@ func (s *Service) leavePools(leaving *worker, reason Reason) {
 	leaving.members = nil
 	leaving.link.unlinkEntry()
 	for _, left := range members {
+		s.resumeWaiters(&left.precedingMessages.waiters)
 		for index := range left.calls {
 			s.resumeWaiters(&left.calls[index].waiters)
 		}

@@ -94,6 +94,8 @@ func (p *problemTracker) describeProblems() map[problem.Kind][]string {
 			subject := fmt.Sprintf("workflow type %q", demand.workflowType)
 			if demand.sink != "" {
 				subject = fmt.Sprintf("sink %q", demand.sink)
+			} else if demand.needsRun {
+				subject = "Run function of the " + subject
 			}
 			messages[problem.NoWorker] = append(messages[problem.NoWorker],
 				fmt.Sprintf("Table %q has work for the %s, which has no worker.", demand.table, subject))

@@ -152,8 +152,11 @@ func (h *Hub) addDemand(added workerDemand) (isPending bool) {
 
 // DiscoverHandler is for activation.Config.
 func (h *Hub) DiscoverHandler(table, workflowType, method string) (isPending bool) {
-	return h.nodeCount.Load() > assignedNodeCount &&
-		h.addDemand(workerDemand{table: table, workflowType: workflowType, method: method, needsRun: method == ""})
+	demand := workerDemand{table: table, workflowType: workflowType, method: method, needsRun: method == ""}
+	if demand.needsRun {
+		h.problems.recordWorkerRequest(demand)
+	}
+	return h.nodeCount.Load() > assignedNodeCount && h.addDemand(demand)
 }
 
 func (h *Hub) readTopology() *topology {

@@ -1379,7 +1379,7 @@ type Delivery struct {
 	Table      string                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
 	// As Task.concurrency_limit of a Run task, and counted together with the tasks.
 	ConcurrencyLimit uint32 `protobuf:"varint,7,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
-	// The delivery counts against concurrency_limit until it ends or is cancelled, and not only for 2 s.
+	// Among the deliveries of its sink, the delivery counts against concurrency_limit until it ends or is cancelled.
 	HoldsLimit    bool `protobuf:"varint,8,opt,name=holds_limit,json=holdsLimit,proto3" json:"holds_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -21,7 +21,7 @@ const MAX_RESULT_BYTES = (8 << 20) - 1024;
 const MAX_RESULT_CHANGE_COUNT = 100_000;
 /** After this time a delivery starts no further effect. The node stores the progress and sends the rest again. */
 const DELIVERY_REPORT_INTERVAL_MS = 1000;
-/** The time for which a run function or a delivery without holdsLimit counts against its concurrency limit. */
+/** The time for which a run function or a delivery counts against the limit that it shares with steps. */
 const SUSPECT_DURATION_MS = 2000;
 
 /** The activation has ended. A step that was in progress may or may not have committed. */
@@ -173,7 +173,10 @@ export class Executor {
     try {
       const sink = this.registry.sinks.get(delivery.sink);
       if (!sink) throw new Error(`sink "${delivery.sink}" is not registered`);
-      if (delivery.concurrencyLimit > 0) await this.#waitForStart(delivery, !delivery.holdsLimit, signal);
+      if (delivery.concurrencyLimit > 0) {
+        if (delivery.holdsLimit) await this.registry.limiter.acquire(delivery.concurrencyLimit, signal, delivery.sink);
+        await this.#waitForStart(delivery, true, signal);
+      }
       const start = performance.now();
       for (const { idempotencyKey, payload } of delivery.effects) {
         signal.throwIfAborted();
