@@ -114,7 +114,12 @@ func (r *replica) handleFetched(message *wire.PeerMessage) {
 		r.quarantineForConflict(r.fetch.command.Lineage)
 		return
 	}
+	if r.host.environment.GetDiskState() == DiskBacklogged {
+		return // tickFetch repeats the request.
+	}
 	r.mergeEntries(message.Entries)
 	r.fetch.cursor = end
+	// The log matches the source's up to end. handleDurable applies the committed entries and evicts them from the cache.
+	r.commit = max(r.commit, min(id.Index(message.CommitIndex), end))
 	r.continueFetch()
 }
