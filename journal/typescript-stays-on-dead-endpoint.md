@@ -17,7 +17,8 @@ drains: 617 of 1,650 gets failed after one burst. A client now starts one such a
 an endpoint that answers nothing do all calls leave that endpoint.
 
 That still failed 7 of 220 slow calls with one client each, and 10 of those gets. A further attempt now also needs an endpoint
-that has completed no call for 2 s, and then fails a small read for 1 s.
+that has completed no call for 2 s, and then fails a small read for 1 s. With two adjacent endpoints cut off, each second's attempt
+went to the second of them, so the calls now share one cursor ("consecutive further attempts try different endpoints").
 
 **Cost.** One read every 2 s while only slow calls run. A node that reaches only some primaries can pass that read, and then
 keeps a call until its deadline.

@@ -103,6 +103,8 @@ async function waitForFirst<T>(results: Iterable<Promise<T>>, timeoutMs?: number
 export class Invoker<Endpoint> {
   #preferredIndex: number;
   #nextHedgeTime = 0;
+  /** The calls share this cursor, so that their few further attempts reach every endpoint. */
+  #hedgeIndex = 0;
   /** The time of each endpoint's latest success. */
   readonly #successTimes: number[] = [];
   /** The time of the probe of each endpoint that has had no success since. */
@@ -143,8 +145,11 @@ export class Invoker<Endpoint> {
         if (!result && !this.#admitAttempt([...attempts.keys()])) {
           delayMs = HEDGE_INTERVAL_MS / 2;
         } else if (!result) {
-          while (attempts.has(nextIndex)) nextIndex = this.#getNextIndex(nextIndex);
-          if (attempts.size > 0) delayMs = hedgeDelayMs *= 2;
+          if (attempts.size > 0) {
+            delayMs = hedgeDelayMs *= 2;
+            nextIndex = this.#preferredIndex;
+            while (attempts.has(nextIndex)) nextIndex = this.#hedgeIndex = this.#getNextIndex(this.#hedgeIndex);
+          }
           attempts.set(nextIndex, this.#runAttempt(nextIndex, sendRequest, cancellation.signal, deadline));
           nextIndex = this.#getNextIndex(nextIndex);
         } else if ("response" in result) {

@@ -237,3 +237,14 @@ test("a timeout names the failure of the previous attempt", async (context) => {
   const { client } = await startScriptedServer(context, [Code.Unavailable, { delayMs: 60_000 }]);
   await assert.rejects(client.put("key", "", "value", { timeoutMs: 5000 }), /previous attempt: scripted/);
 });
+
+test("consecutive further attempts try different endpoints", async (context) => {
+  const { client, serverIndexes } = await startScriptedServer(context, [{ delayMs: 60_000 }], 4);
+  const controller = new AbortController();
+  const options = { timeoutMs: 60_000, signal: controller.signal };
+  const puts = Promise.allSettled(Array.from({ length: 5 }, () => client.put("key", "", "value", options)));
+  await waitUntil("there are two further attempts", () => serverIndexes.length >= 7);
+  controller.abort();
+  await puts;
+  assert.equal(new Set(serverIndexes.slice(0, 7)).size, 3);
+});
