@@ -29,6 +29,9 @@ of partitions: [a backup without changes](backup.md) took 15 s with 40,000.
 one run of `LifecycleWithStorage` without the pause, all 4 backups and 4 restores ended. That run failed for another reason,
 an error code of the Go client that the check did not permit.
 
+`TestBackupFinishesWithCoordinatorTermsOfOneRound` shows the remaining limit, and is expected to fail. It ends the term of
+partition 0 during every upload of a manifest.
+
 ## Rejected options and wrong guesses
 
 Shorter slices and checkpoints within a round only move the threshold: a change of settings ends the coordinator's term too,

@@ -21,3 +21,5 @@ coordinator is down, the error names the unreachable member instead of the exist
 - **Each member lists only itself, and each node lists one member.** That is the valid configuration of several separate clusters.
 
 Both need the operator's `cluster init`, and neither changes the old data: a node refuses the manager of another cluster.
+
+`TestInitCreatesNoSecondClusterWhileNodesWithDataAreSilent` shows the first case, and is expected to fail.

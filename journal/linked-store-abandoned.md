@@ -26,3 +26,6 @@ looks like. That store is still replaced, and its data is quarantined when it re
 ## Test
 
 `TestLinkedStoreSurvivesStartWithoutItsVolume`. Its four cases fail without the fix.
+
+`TestStoreAtMountPointSurvivesStartWithoutItsVolume` shows the case that is not covered, and is expected to fail. It is a unit test: a rename
+replaces the mount, and the test itself applies the manager's order to quarantine the empty store.

@@ -22,3 +22,4 @@ same name and URL still deletes the backups of an original that has no schedule 
 ## Tests
 
 `TestRestoredCopyDeletesNoBackupOfOtherCluster` and `TestRetentionRespectsScheduleOfDroppedTable`.
+`TestRetentionDeletesBackupsOfLostOriginalCluster` shows that the backups of a lost cluster stay, and is expected to fail.

@@ -26,3 +26,4 @@ a second, and loses a write only if its other holders stay silent beyond the wai
 
 **Tests.** `TestDamageIsCorruptionUnlessInLastBatchWithoutBounds`, and for false alarms `TestRecoveryMatchesModelAfterCrashes` and
 `TestDamagedBoundsCostNoRecord`.
+`TestDamageToLastSyncedBatchAfterPowerLossIsCorruption` shows what remains, and is expected to fail.

@@ -1,0 +1,36 @@
+package wal_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+// The seed decides which unsynced writes of the bounds file survive the power loss.
+func TestDamageToLastSyncedBatchAfterPowerLossIsCorruption(t *testing.T) {
+	var violation error
+	for seed := range uint64(32) {
+		disk, _, records := writeSyncedRecords(t, 3)
+		disk.LosePower(rand.New(rand.NewPCG(seed, 0)))
+		_, replayed, err := openOnDisk(disk.Clone())
+		testutil.RequireNoError(t, err)
+		testutil.RequireValue(t, "the number of records without damage", len(replayed), len(records))
+
+		position := records[len(records)-1].end - 1
+		disk.GetContent(disk.ListPaths()[position/testSegmentSize])[position%testSegmentSize] ^= 0x10
+		if _, replayed, err = openOnDisk(disk); errors.Is(err, wal.ErrCorrupt) {
+			continue
+		}
+		testutil.RequireNoError(t, err)
+		if len(replayed) < len(records) {
+			violation = fmt.Errorf("seed %d: Open replayed %d of %d synced records, expected ErrCorrupt",
+				seed, len(replayed), len(records))
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}

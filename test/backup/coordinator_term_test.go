@@ -1,0 +1,67 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// The upload of a manifest follows a round or the cut. Each one succeeds, but only after its term has ended.
+func TestBackupFinishesWithCoordinatorTermsOfOneRound(t *testing.T) {
+	t.Parallel()
+	const termCount = 8
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	make(itemSet, 50).changeItems(t, c.client, 1, 64)
+	blocking, stopBlocking := context.WithCancel(t.Context())
+	defer stopBlocking()
+	blockedUploads := make(chan context.CancelFunc, termCount)
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodPut && strings.Contains(key, "/manifests/") {
+			upload, resumeUpload := context.WithCancel(blocking)
+			defer resumeUpload()
+			select {
+			case blockedUploads <- resumeUpload:
+				<-upload.Done()
+			case <-upload.Done():
+			}
+		}
+		return s3Error{}
+	})
+	c.requireSuccess("backup", "create", server.makeURL("repository"), "--wait=false")
+	violation := fmt.Errorf("the backup is incomplete after %d terms of partition 0", termCount)
+	for index := 0; index < termCount && violation != nil; index++ {
+		c.waitForJob("default", "uploads a manifest or succeeds", func(job *keelsonv1.BackupJob) bool {
+			return len(blockedUploads) > 0 || hasSucceeded(job)
+		})
+		select {
+		case resumeUpload := <-blockedUploads:
+			number := c.waitForConfigurationChange("")
+			c.requireSuccess("table", "set", "default", "--node-operations-per-second", fmt.Sprint(1_000_000+index))
+			c.waitForConfigurationChange(number)
+			resumeUpload()
+		default:
+			violation = nil
+		}
+	}
+	stopBlocking()
+	c.waitForJob("default", "succeeds in a long term", hasSucceeded)
+	knownbug.ExpectFailure(t, violation)
+}
+
+// waitForConfigurationChange returns the configuration number of partition 0, once that differs from previous and has
+// a primary.
+func (c *cluster) waitForConfigurationChange(previous string) (number string) {
+	c.t.Helper()
+	testutil.WaitUntil(c.t, timeout, "partition 0 has a new configuration", func() bool {
+		described := c.DescribePartition(0)
+		number = described.Number
+		return number != previous && described.Primary != "" && described.Reconfiguration == nil
+	})
+	return number
+}
