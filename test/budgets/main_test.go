@@ -106,7 +106,7 @@ func (f *fixture) startWorker(register func(*workflow.Worker)) {
 
 func (f *fixture) readMetric(name string) float64 {
 	f.t.Helper()
-	value, err := f.node.ReadMetric(name)
+	value, err := f.node.ReadMetricWithin(waitTimeout, name)
 	testutil.RequireNoError(f.t, err)
 	return value
 }

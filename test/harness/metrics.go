@@ -37,7 +37,12 @@ func (p *Process) FetchPageWithin(timeout time.Duration, path string) (string, e
 
 // ReadMetric returns the sum of the samples of a Prometheus metric. A name with labels selects those labels.
 func (p *Process) ReadMetric(name string) (float64, error) {
-	page, err := p.FetchPage("/metrics")
+	return p.ReadMetricWithin(adminAttemptTimeout, name)
+}
+
+// ReadMetricWithin is ReadMetric with another timeout.
+func (p *Process) ReadMetricWithin(timeout time.Duration, name string) (float64, error) {
+	page, err := p.FetchPageWithin(timeout, "/metrics")
 	if err != nil {
 		return 0, err
 	}
