@@ -1,4 +1,4 @@
-# A manager rebuild demanded `--allow-minority` although two of three nodes were intact
+# A manager rebuild demands `--allow-minority` although two of three nodes are intact (open)
 
 ## Symptom
 
@@ -14,21 +14,22 @@ test of that sequence gives the same refusal.
 
 The first guess was that the list still named a store that another node had quarantined 14 s earlier. The refusal needs no such store.
 
-## Fix
+## Failed attempt
 
-The answers with a list only have to intersect every majority that can have confirmed a later list. Two of four do. The rebuild now
-demands that, and answers from a majority. Nothing changes for an odd number of stores.
+The answers with a list only have to intersect every majority that can have confirmed a later list, and two of four do. One version
+demanded that, and answers from a majority. (The intersection alone accepts two of four nodes, whose silent half can have recorded a
+forced recovery or a drop.)
 
-The intersection alone was rejected: it accepts two of four nodes, whose silent half can have recorded a forced recovery or a drop.
+An independent test of that version got a wrong answer. Exactly half of the stores had recorded a forced recovery. One of them was lost,
+and one bit of the other's list flipped. `manager rebuild --missing` proceeded without a warning, and a read returned the abandoned
+value. A refusal is the smaller harm, so the change was reverted.
 
-## Cost and limit
+## What a fix needs
 
-If exactly half of the stores recorded such a change, one of them then lost its list, and the others are named as missing, the rebuild
-now misses the change without `--allow-minority`.
-
-Stores are counted, not nodes. The flag is still needed if the new store is silent too, or if two of five nodes are erased at that moment.
+It must tell a new store, which never had a list, from an old one that lost it: for example, the list names another store of the same
+node, and the answer has no replicas.
 
 ## Tests
 
-`TestRebuildNeedsNoListOnNewStoreOfErasedNode` fails without the fix, and on 2d6563a. Its second case and `TestRebuildRefusesHalfOfStores`
-require the refusals that remain.
+The first case of `TestRebuildNeedsNoListOnNewStoreOfErasedNode` is expected to fail. Its second case and
+`TestRebuildRefusesHalfOfStores` require the refusals that a fix must keep.

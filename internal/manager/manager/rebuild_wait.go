@@ -169,10 +169,8 @@ func (l *Leader) hasAnswerMajorities() bool {
 				}
 			}
 		}
-		// A store without a list may have lost it, so those stores and the silent ones must not form a majority.
-		storeCount := len(set.StoreIds)
-		majority := quorum.CountMajority(storeCount)
-		if answerCount < storeCount && (answerCount < majority || storeCount-listCount >= majority) {
+		// A store without a list may have lost it.
+		if answerCount < len(set.StoreIds) && listCount < quorum.CountMajority(len(set.StoreIds)) {
 			return false
 		}
 	}
