@@ -1,11 +1,13 @@
 package manager
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -169,6 +171,23 @@ func TestCopyAtAnotherAddressDoesNotDisplaceRunningNode(t *testing.T) {
 			testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_REFUSED)
 		})
 	}
+}
+
+func TestCopyDoesNotDisplaceRunningNodeDuringRestartOfVoter(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	c.holdsCopies = true
+	clone := c.cloneProcess(c.nodes[0])
+	clone.RecoveredPosition += 4096
+	c.unmountDirectory(c.nodes[0])
+	c.runFor(time.Minute)
+	c.startNodes(c.nodes[0])
+	c.runFor(5 * time.Second)
+	c.killNodes(c.nodes[1])
+	var violation error
+	if c.awaitVerdict(clone, time.Minute) == wire.Admission_ADMISSION_ADMITTED {
+		violation = errors.New("the copy was admitted in place of the running node")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestMovedVolumeWithStaleMarkReturnsForQuorum(t *testing.T) {
