@@ -20,3 +20,10 @@ record. Doing that in `Open` failed `TestTransientErrorChangesNothing`, which re
 segments, which release 0.3.0 would take for corruption after a rollback.
 
 **Test.** `TestRestartAfterFailedSyncLeavesNoHole`. `TestRecoveryMatchesModelAfterCrashes` interrupts the move.
+
+## Open: a rollback to 0.3.0
+
+An independent test of this fix killed a node between the rename of the new segment and the truncation of the old one. The batch is then
+in two segments until they are released. This release accepts that, but 0.3.0 quarantines the store. Finishing the truncation at the next
+start is not enough, because the rollback can follow the kill directly. A copy of the whole segment that is renamed over it would leave
+only states that 0.3.0 accepts. `TestInterruptedOpenLeavesNoBatchInTwoSegments` is expected to fail.

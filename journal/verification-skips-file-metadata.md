@@ -31,3 +31,9 @@ Each such read also reads the manifest and the partition's indexes once, unpaced
 `TestObsoleteReplicaOutlivesMissingManifests` deletes the manifests of real voters.
 `TestVerifiedFilesSurviveRestart` cuts the power as soon as the check passes. Its first version required that nothing is lost, which is wrong
 for a deleted file whose descriptor has been evicted. That loss is reported before the check passes, and so keeps the obsolete copy.
+
+## Open: a quadratic cost
+
+An independent test of this fix found that each partition's verification reads the manifest of all partitions, unpaced and under
+`syncMutex`. With 6,000 partitions and 30 MB of items, three nodes read 3.3 GB and used 45 s of CPU time. One result could serve all
+verifications that were requested before its read began. `TestVerificationOfAllPartitionsReadsManifestOnce` is expected to fail.

@@ -2,6 +2,7 @@ package runengine
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -70,4 +72,24 @@ func TestVerifiedFilesSurviveRestart(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The manifest grows with the number of partitions, so one read for each of them has a quadratic cost.
+func TestVerificationOfAllPartitionsReadsManifestOnce(t *testing.T) {
+	f := makeLayeredStore(t, 1)
+	f.openEngine()
+	f.finishMaintenance()
+	readCount := 0
+	f.disk.intercept = func(operation diskOperation) error {
+		if operation.kind == operationOpen && filepath.Base(operation.path) == manifestNames[0] {
+			readCount++
+		}
+		return nil
+	}
+	testutil.RequireValue(t, "the verification of intact files", f.verifyPartitions(), true)
+	var violation error
+	if readCount > 1 {
+		violation = fmt.Errorf("the verification of %d partitions has read the manifest %d times", len(f.engine.ListPartitions()), readCount)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -1,9 +1,11 @@
 package wal_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
@@ -30,6 +32,35 @@ func TestDamageToLastSyncedBatchAfterPowerLossIsCorruption(t *testing.T) {
 		if len(replayed) < len(records) {
 			violation = fmt.Errorf("seed %d: Open replayed %d of %d synced records, expected ErrCorrupt",
 				seed, len(replayed), len(records))
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+// Release 0.3.0 reports a batch that is in two segments as corruption, which matters after a rollback of the binary.
+func TestInterruptedOpenLeavesNoBatchInTwoSegments(t *testing.T) {
+	var violation error
+	for operationCount := 1; operationCount <= 32; operationCount++ {
+		disk, _, records := writeSyncedRecords(t, 2)
+		for _, path := range disk.ListPaths() {
+			if filepath.Ext(path) != ".wal" {
+				testutil.RequireNoError(t, disk.Remove(path))
+			}
+		}
+		disk.FailOperation(operationCount)
+		if _, _, err := openOnDisk(disk); err == nil {
+			continue
+		}
+		copyCount := 0
+		for _, path := range disk.ListPaths() {
+			if filepath.Ext(path) == ".wal" {
+				copyCount += bytes.Count(disk.GetContent(path), records[1].payload)
+			}
+		}
+		if copyCount == 0 {
+			t.Fatalf("the failure of operation %d has lost the last record", operationCount)
+		} else if copyCount > 1 {
+			violation = fmt.Errorf("after the failure of operation %d, the last record is in %d segments", operationCount, copyCount)
 		}
 	}
 	knownbug.ExpectFailure(t, violation)

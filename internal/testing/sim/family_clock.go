@@ -212,7 +212,7 @@ func (c *clockFaults) checkStatus(w *world, status *keelsonv1.GetStatusResponse)
 	lag := convertTime(w.getTrueTime()-id.Time(status.ClusterTime)) + expiryTolerance
 	isDowntime := (hasLostPower || w.outageDuration > 0) && 0 < status.PendingClockStepSeconds && status.PendingClockStepSeconds <= lag.Seconds()
 	if !c.hasWrongClock && !isDowntime {
-		w.reportViolation("false step: every clock is right, but the status has a pending step of %v s", status.PendingClockStepSeconds)
+		w.reportViolation("false step: every clock is right, but the status has a pending step of %v s at a lag of %v", status.PendingClockStepSeconds, lag)
 	}
 }
 
