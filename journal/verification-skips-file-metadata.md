@@ -32,8 +32,9 @@ Each such read also reads the manifest and the partition's indexes once, unpaced
 `TestVerifiedFilesSurviveRestart` cuts the power as soon as the check passes. Its first version required that nothing is lost, which is wrong
 for a deleted file whose descriptor has been evicted. That loss is reported before the check passes, and so keeps the obsolete copy.
 
-## Open: a quadratic cost
+## A quadratic cost in the first version
 
-An independent test of this fix found that each partition's verification reads the manifest of all partitions, unpaced and under
-`syncMutex`. With 6,000 partitions and 30 MB of items, three nodes read 3.3 GB and used 45 s of CPU time. One result could serve all
-verifications that were requested before its read began. `TestVerificationOfAllPartitionsReadsManifestOnce` is expected to fail.
+An independent test of this fix found that each partition's verification read the manifest of all partitions, unpaced and under
+`syncMutex`. With 6,000 partitions and 30 MB of items, three nodes read 3.3 GB and used 45 s of CPU time. A successful read now serves
+for 100 times its duration, at most 2 s. Damage to both copies within that time is missed, like damage just after the verification.
+`TestVerificationOfAllPartitionsReadsManifestOnce` counted three reads for three partitions without this.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,6 +37,8 @@ type manifest struct {
 	sequence uint64
 	// needsRewrite is true while a copy is missing, damaged or behind. Nothing can be appended then.
 	needsRewrite bool
+	// verifiedUntil is the time up to which verifyManifest reuses its last success.
+	verifiedUntil time.Duration
 	// isInherited is true while the copies are those of an earlier process. Its last sync may have failed, whose pages stay
 	// readable although no later sync writes them. A record is appended to such a copy only on a full disk.
 	isInherited bool

@@ -3,12 +3,20 @@ package runengine
 import (
 	"errors"
 	"path/filepath"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
+)
+
+// The manifest covers all partitions, so a read for each partition would have a quadratic cost. A successful read serves
+// later verifications for manifestReuseFactor times its duration, and at most for maxManifestReuse.
+const (
+	manifestReuseFactor = 100
+	maxManifestReuse    = 2 * time.Second
 )
 
 // fileVerifier is the cursor for partition.Query.VerifyFiles. It has no rows. Its one read checks what otherwise only Open
@@ -54,6 +62,10 @@ func (e *Engine) verifyManifest() error {
 	e.syncMutex.Lock()
 	defer e.syncMutex.Unlock()
 	m := &e.manifest
+	start := e.options.GetTime()
+	if start < m.verifiedUntil && !m.needsRewrite {
+		return nil
+	}
 	for _, name := range manifestNames {
 		cause, err := e.verifyPath(filepath.Join(m.directory, name), func(handle wal.File, sizeBytes int64) error {
 			data := wal.AllocateAligned(wal.AlignUp(max(int(sizeBytes), 1)))
@@ -66,6 +78,9 @@ func (e *Engine) verifyManifest() error {
 			return nil
 		})
 		if cause == nil {
+			if now := e.options.GetTime(); err == nil {
+				m.verifiedUntil = now + min(manifestReuseFactor*(now-start), maxManifestReuse)
+			}
 			return err
 		}
 	}

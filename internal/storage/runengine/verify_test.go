@@ -2,15 +2,14 @@ package runengine
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -83,13 +82,17 @@ func TestVerificationOfAllPartitionsReadsManifestOnce(t *testing.T) {
 	f.disk.intercept = func(operation diskOperation) error {
 		if operation.kind == operationOpen && filepath.Base(operation.path) == manifestNames[0] {
 			readCount++
+			f.now.Add(int64(time.Second))
 		}
 		return nil
 	}
 	testutil.RequireValue(t, "the verification of intact files", f.verifyPartitions(), true)
-	var violation error
-	if readCount > 1 {
-		violation = fmt.Errorf("the verification of %d partitions has read the manifest %d times", len(f.engine.ListPartitions()), readCount)
+	testutil.RequireValue(t, "the number of manifest reads", readCount, 1)
+
+	f.allowsDamage = true
+	for _, name := range manifestNames {
+		flipBit(f, filepath.Join(testDirectory, name), frameHeaderBytes)
 	}
-	knownbug.ExpectFailure(t, violation)
+	f.now.Add(int64(maxManifestReuse))
+	testutil.RequireValue(t, "a later verification of damaged manifests", f.verifyPartitions(), false)
 }
