@@ -43,28 +43,33 @@ func (r *Repository) ClaimVersionEpoch(
 		reachableCount := countReachableBlocks(id.ConfigurationNumber(backedUp.LastEntry.GetNumber()).GetGeneration())
 		first = max(first, backedUp.CutVersion>>partition.VersionIndexBits/blockSize+reachableCount)
 	}
-	names, err := r.listNames(ctx, claimDirectory, endOfNames)
-	if err != nil {
-		return 0, err
-	}
-	if first+countReachableBlocks(generation) > blockLimit {
-		return r.claimSingleEpoch(ctx, manifest, names)
-	}
-	for _, name := range names {
-		first = max(first, parseClaimedEpoch(name)/blockSize+1)
-	}
-	for block := first; block < first+countReachableBlocks(generation); block++ {
-		if block >= blockLimit {
+	blockCount := countReachableBlocks(generation)
+	needsSingleEpoch := first+blockCount > blockLimit
+	for ; ; first += blockCount {
+		names, err := r.listNames(ctx, claimDirectory, endOfNames)
+		if err != nil {
+			return 0, err
+		}
+		if needsSingleEpoch {
+			return r.claimSingleEpoch(ctx, manifest, names)
+		}
+		for _, name := range names {
+			first = max(first, parseClaimedEpoch(name)/blockSize+1)
+		}
+		if first+blockCount > blockLimit {
 			return 0, r.makeExhaustionError()
 		}
-		err := r.writeBytes(ctx, formatClaimName(block), []byte(manifest.BackupId), true)
-		if errors.Is(err, errExists) {
-			first = block + 1
-		} else if err != nil {
+		// The highest block is claimed first, so that concurrent restores start above the range instead of splitting it.
+		for end := first + blockCount; end > first && err == nil; end-- {
+			err = r.writeBytes(ctx, formatClaimName(end-1), []byte(manifest.BackupId), true)
+		}
+		if err == nil {
+			return uint32(first * blockSize), nil
+		}
+		if !errors.Is(err, errExists) {
 			return 0, err
 		}
 	}
-	return uint32(first * blockSize), nil
 }
 
 func (r *Repository) makeExhaustionError() error {
