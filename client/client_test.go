@@ -296,7 +296,9 @@ func TestClockOffsetIsLearnedOnce(t *testing.T) {
 
 // An earlier operation may have applied the request ID, and only the primary's lookup can tell.
 func TestRequestIDThatWasNotLookedUpHasUnknownOutcome(t *testing.T) {
-	for _, code := range []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED} {
+	for _, code := range []wire.Code{
+		wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED, wire.Code_CODE_RESOURCE_EXHAUSTED, wire.Code_CODE_DATA_LOSS,
+	} {
 		_, c := startCluster(t, func(int, *wire.Request) *wire.Response { return &wire.Response{Code: code} },
 			client.WithDefaultTimeout(300*time.Millisecond))
 		for _, requestID := range []string{"", "r1"} {

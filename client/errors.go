@@ -12,7 +12,8 @@ type Code string //nolint:errname // It is the type of a field first, and an err
 
 func (c Code) Error() string { return string(c) }
 
-// After these codes the operation has applied nothing.
+// After these codes the operation has applied nothing. With a request ID, ErrResourceExhausted and ErrDataLoss have
+// Error.OutcomeUnknown set, because an earlier operation may have applied that ID.
 const (
 	// ErrConditionFailed means that a condition did not hold, or that the state does not allow the operation.
 	ErrConditionFailed Code = "failed_precondition"
@@ -57,7 +58,7 @@ type Error struct {
 	Code    Code
 	Message string
 	// OutcomeUnknown is true if the operation may have been applied, or may still be. That includes an earlier
-	// operation with the same request ID, if an outage or an overload has prevented the lookup of that ID.
+	// operation with the same request ID, after an outage, ErrResourceExhausted or ErrDataLoss.
 	OutcomeUnknown bool
 	cause          error
 }

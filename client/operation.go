@@ -264,9 +264,10 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 	switch action {
 	case retry.Finish:
 		isReplyErased := o.response.Code == wire.Code_CODE_ALREADY_EXISTS && o.request.GetCallerRequestID() != ""
-		// A backlog of audit records refuses a workflow command before the lookup of its request ID.
-		lacksLookup := o.response.Code == wire.Code_CODE_RESOURCE_EXHAUSTED && o.request.Workflow != nil && o.destination.hasRequestID
-		return true, &Error{Code: codesByWireCode[o.response.Code], Message: o.response.Message, OutcomeUnknown: isReplyErased || lacksLookup}
+		// These two refusals can precede the lookup of the request ID, come from a deposed primary, or overtake a running call.
+		code := codesByWireCode[o.response.Code]
+		lacksLookup := (code == ErrResourceExhausted || code == ErrDataLoss) && o.destination.hasRequestID && !o.response.Logged
+		return true, &Error{Code: code, Message: o.response.Message, OutcomeUnknown: isReplyErased || lacksLookup}
 	case retry.FinishUnknown:
 		return true, o.makeError(ErrUnavailable, o.lastFailure.Error())
 	case retry.Relocate:

@@ -138,6 +138,8 @@ func TestHTTPRequests(t *testing.T) {
 		"braces in a string": {writePath, `{"partitionKey":"\"` + strings.Repeat("{", 5000) + `"}`, nil, 200, ""},
 		"malformed JSON":     {writePath, `{`, nil, 400, `<attempt-not-applied> {"code":"invalid_argument"`},
 		"resent by a proxy":  {writePath, `{"partitionKey":"CODE_NOT_FOUND","requestId":"r"}`, nil, 404, `<attempt-not-applied> {"code":"not_found"`},
+		"full disk":          {writePath, `{"partitionKey":"CODE_RESOURCE_EXHAUSTED","requestId":"r"}`, nil, 429, `<attempt-not-applied>`},
+		"lost range":         {writePath, `{"partitionKey":"CODE_DATA_LOSS","requestId":"r"}`, nil, 500, `<attempt-not-applied>`},
 		"proxy's attempt 1":  {writePath, `{"partitionKey":"CODE_NOT_FOUND"}`, headers{"X-Envoy-Attempt-Count": "1"}, 404, `<attempt-not-applied>`},
 		"unknown method":     {"/keelson.v1.StoreService/Put", `{}`, nil, 404, ""},
 		"form post":          {writePath, `{}`, headers{"Content-Type": "text/plain"}, 415, ""},

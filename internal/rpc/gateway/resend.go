@@ -59,9 +59,9 @@ func reportOutcome(ctx context.Context, request any, err error) {
 	}
 }
 
-// mayBeApplied reports whether this delivery may have been applied. After an overload, only an earlier one may.
+// mayBeApplied reports whether this delivery may have been applied. After a refusal, only an earlier one may.
 func mayBeApplied(failure *client.Error) bool {
-	return failure.OutcomeUnknown && failure.Code != client.ErrResourceExhausted
+	return failure.OutcomeUnknown && failure.Code != client.ErrResourceExhausted && failure.Code != client.ErrDataLoss
 }
 
 // coversEveryDelivery reports whether a failure with code shows that no other delivery of request was applied either.
