@@ -8,8 +8,7 @@
 Blocking was rejected, because a stalled reader must stop no server. Refusing at 1 MiB would let the lines of one
 failover block the operator's repairs.
 
-**What remains.** A record that is still queued when the process is killed is lost, like any line. An independent review of the documents showed that with a
-dropped table, and `TestAuditRecordSurvivesKillWhileLogIsStalled` is expected to fail. Waiting for the write, and refusing after a timeout, has not been tried. Denials beyond the
+**What remained.** A record that was still queued [was lost in a kill](audit-record-lost-in-kill.md). That fix replaces the cost below. Denials beyond the
 queue are counted in `omitted_denials`.
 
 **Cost.** After 3 MiB of unread audit records, admin changes, cancellations and purges fail on that node.

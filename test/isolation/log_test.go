@@ -1,38 +1,44 @@
 package isolation
 
 import (
-	"bufio"
-	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-// createFullPipe returns the path of a FIFO that accepts no byte, and the descriptor of its only reader.
-func createFullPipe(t *testing.T) (string, *os.File) {
-	path := filepath.Join(t.TempDir(), "log")
-	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
-	descriptor, err := syscall.Open(path, syscall.O_RDWR|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
+// fillPipe writes empty lines until the FIFO at path accepts no byte.
+func fillPipe(t *testing.T, path string) {
+	descriptor, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
 	testutil.RequireNoError(t, err)
-	for err == nil {
-		_, err = syscall.Write(descriptor, make([]byte, os.Getpagesize()))
+	for _, byteCount := range []int{os.Getpagesize(), 1} {
+		for err = nil; err == nil; {
+			_, err = syscall.Write(descriptor, []byte(strings.Repeat("\n", byteCount)))
+		}
 	}
-	reader := os.NewFile(uintptr(descriptor), path)
-	t.Cleanup(func() { _ = reader.Close() })
-	return path, reader
+	testutil.RequireNoError(t, syscall.Close(descriptor))
+}
+
+// drainPipe discards the contents of the pipe until the returned function is called.
+func drainPipe(t *testing.T, reader *os.File) (stopDraining func()) {
+	testutil.RequireNoError(t, reader.SetReadDeadline(time.Time{}))
+	var draining sync.WaitGroup
+	draining.Go(func() { _, _ = io.Copy(io.Discard, reader) }) // The deadline or Close ends it.
+	return func() {
+		testutil.RequireNoError(t, reader.SetReadDeadline(time.Now()))
+		draining.Wait()
+	}
 }
 
 // startWithFullLog starts a cluster whose processes log to a full pipe, and returns the pipe's reader.
@@ -40,14 +46,23 @@ func startWithFullLog(t *testing.T) (*harness.Cluster, *os.File) {
 	return startShapeWithFullLog(t, devcluster.Shape{ManagerCount: 1, NodeCount: 3, RackCount: 3})
 }
 
+// startShapeWithFullLog fills the pipe after the start, because InitCluster needs an audit record.
 func startShapeWithFullLog(t *testing.T, shape devcluster.Shape) (*harness.Cluster, *os.File) {
-	path, reader := createFullPipe(t)
-	return harness.Start(t, harness.Options{
+	path := filepath.Join(t.TempDir(), "log")
+	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
+	reader, err := os.OpenFile(path, os.O_RDWR|syscall.O_NONBLOCK, 0)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = reader.Close() })
+	stopDraining := drainPipe(t, reader)
+	cluster := harness.Start(t, harness.Options{
 		Shape: shape,
 		Configure: func(spec *devcluster.Spec) {
 			spec.Prefix = []string{"sh", "-c", `exec "$@" 2>"$0"`, path}
 		},
-	}), reader
+	})
+	stopDraining()
+	fillPipe(t, path)
+	return cluster, reader
 }
 
 func TestFatalErrorEndsProcessWithFullLogPipe(t *testing.T) {
@@ -68,72 +83,55 @@ func TestServerLeavesSharedLogPipeBlocking(t *testing.T) {
 	testutil.RequireValue(t, "the last line of the next program", string(output), "100000\n")
 }
 
-// escapedKey makes an audit record of 5 KiB.
-var escapedKey = strings.Repeat("\x01", 1024)
+var singleNodeShape = devcluster.Shape{ManagerCount: 1, NodeCount: 1, RackCount: 1, ReplicaCount: 1}
 
-// callUntilAuditRefusal repeats call until a backlog of audit records refuses it, and returns the number of successes.
-func callUntilAuditRefusal(t *testing.T, maxCallCount int, call func(index int) error) int {
-	for index := range maxCallCount {
-		err := call(index)
-		if errors.Is(err, client.ErrResourceExhausted) && strings.Contains(err.Error(), "audit") {
-			return index
-		}
-		testutil.RequireNoError(t, err)
-	}
-	t.Fatalf("%d calls succeeded while the log was stalled", maxCallCount)
-	return 0
+func createAuditedTable(t *testing.T, store *client.Client) error {
+	_, err := store.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "audited", PartitionCount: 1, ReplicaCount: 1})
+	return err
 }
 
-func purgeUntilAuditRefusal(t *testing.T, store *client.Client) int {
-	return callUntilAuditRefusal(t, 2000, func(int) error {
-		_, err := store.Purge(t.Context(), &keelsonv1.PurgeRequest{PartitionKey: escapedKey})
-		return err
+// requireAdminRefusal repeats the call, because the client tries other nodes until its deadline, which can precede the first answer.
+func requireAdminRefusal(t *testing.T, cluster *harness.Cluster) {
+	store := cluster.NewClient(client.WithDefaultTimeout(10 * time.Second))
+	testutil.WaitUntil(t, harness.RecoveryTimeout, "CreateTable is refused for its audit record", func() bool {
+		err := createAuditedTable(t, store)
+		if err == nil {
+			t.Fatal("CreateTable ran without an audit record")
+		}
+		return strings.Contains(err.Error(), "audit record")
 	})
-}
-
-func requireAuditRecords(t *testing.T, reader *os.File, method string, expectedCount int) {
-	testutil.RequireNoError(t, reader.SetReadDeadline(time.Now().Add(harness.RecoveryTimeout)))
-	lines := bufio.NewReader(reader)
-	for recordCount := 0; recordCount < expectedCount; {
-		line, err := lines.ReadString('\n')
-		if err != nil {
-			t.Fatalf("%d of %d calls of %s have an audit record: %v", recordCount, expectedCount, method, err)
-		}
-		recordCount += strings.Count(line, `"method":"`+method+`"`)
-	}
+	listed, err := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout)).GetAdmin().ListTables(t.Context(), &keelsonv1.ListTablesRequest{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the number of tables besides the default one", len(listed.Tables)-1, 0)
 }
 
 func TestNoAdminCallRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
-	// With one node, the purges fill the queue of the node that receives the admin calls.
-	cluster, reader := startShapeWithFullLog(t, devcluster.Shape{ManagerCount: 1, NodeCount: 1, RackCount: 1, ReplicaCount: 1})
-	store := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout))
-	createTable := func(index int) error {
-		_, err := store.GetAdmin().CreateTable(t.Context(),
-			&keelsonv1.CreateTableRequest{Name: fmt.Sprintf("table-%d", index), PartitionCount: 1, ReplicaCount: 1})
-		return err
-	}
-	testutil.RequireNoError(t, createTable(0))
-	purgeUntilAuditRefusal(t, store)
-	createdCount := 1 + callUntilAuditRefusal(t, 100, func(index int) error { return createTable(1 + index) })
-
-	listed, err := store.GetAdmin().ListTables(t.Context(), &keelsonv1.ListTablesRequest{})
-	testutil.RequireNoError(t, err)
-	testutil.RequireValue(t, "the number of tables besides the default one", len(listed.Tables)-1, createdCount)
-	requireAuditRecords(t, reader, "CreateTable", createdCount)
+	cluster, reader := startShapeWithFullLog(t, singleNodeShape)
+	requireAdminRefusal(t, cluster)
+	testutil.RequireNoError(t, reader.Close())
+	requireAdminRefusal(t, cluster)
 }
 
 func TestNoPurgeRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
 	cluster, reader := startWithFullLog(t)
 	store := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout))
-	request := &keelsonv1.PurgeRequest{PartitionKey: escapedKey}
-	purgeCount := purgeUntilAuditRefusal(t, store)
-	writeKeys(t, store, 32, 1)
-	_, refusal := store.Purge(t.Context(), &keelsonv1.PurgeRequest{PartitionKey: request.PartitionKey, RequestId: "r1"})
-	testutil.RequireValue(t, "whether a request ID that was not looked up is unknown", client.IsOutcomeUnknown(refusal), true)
-
-	requireAuditRecords(t, reader, "Purge", purgeCount)
-	_, err := store.Purge(t.Context(), request)
+	request := &keelsonv1.PurgeRequest{PartitionKey: "purged", RequestId: "r1"}
+	_, err := store.Put(t.Context(), request.PartitionKey, "", nil)
 	testutil.RequireNoError(t, err)
+	_, refusal := store.Purge(t.Context(), request)
+	if refusal == nil || !strings.Contains(refusal.Error(), "audit record") {
+		t.Fatalf("Purge returned %v, expected a refusal for its audit record", refusal)
+	}
+	testutil.RequireValue(t, "whether a request ID that was not looked up is unknown", client.IsOutcomeUnknown(refusal), true)
+	writeKeys(t, store, 32, 1)
+	_, err = store.Get(t.Context(), request.PartitionKey, "")
+	testutil.RequireNoError(t, err)
+
+	defer drainPipe(t, reader)()
+	testutil.WaitUntil(t, harness.RecoveryTimeout, "the purge succeeds", func() bool {
+		_, err := store.Purge(t.Context(), request)
+		return err == nil
+	})
 }
 
 func TestClusterFailsOverWithFullAndClosedLogPipes(t *testing.T) {
@@ -154,17 +152,18 @@ func TestClusterFailsOverWithFullAndClosedLogPipes(t *testing.T) {
 }
 
 func TestAuditRecordSurvivesKillWhileLogIsStalled(t *testing.T) {
-	cluster, reader := startShapeWithFullLog(t, devcluster.Shape{ManagerCount: 1, NodeCount: 1, RackCount: 1, ReplicaCount: 1})
-	store := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout))
-	_, err := store.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "audited", PartitionCount: 1, ReplicaCount: 1})
-	testutil.RequireNoError(t, err)
-	cluster.Kill(append(cluster.ListNodes(), cluster.ListManagers()...)...)
+	cluster, reader := startShapeWithFullLog(t, singleNodeShape)
+	creationError := createAuditedTable(t, cluster.NewClient(client.WithDefaultTimeout(3*time.Second)))
+	processes := append(cluster.ListNodes(), cluster.ListManagers()...)
+	cluster.Kill(processes...)
 
 	testutil.RequireNoError(t, reader.SetReadDeadline(time.Now().Add(time.Second)))
 	log, _ := io.ReadAll(reader) // The deadline ends it.
-	var violation error
-	if !strings.Contains(string(log), `"method":"CreateTable"`) {
-		violation = errors.New("the table was created, and the log has no audit record of that")
+	cluster.StartProcesses(processes...)
+	cluster.WaitUntilHealthy()
+	listed, err := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout)).GetAdmin().ListTables(t.Context(), &keelsonv1.ListTablesRequest{})
+	testutil.RequireNoError(t, err)
+	if len(listed.Tables) > 1 && !strings.Contains(string(log), `"method":"CreateTable"`) {
+		t.Fatalf("CreateTable returned %v and created the table, and the log has no audit record of that", creationError)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -10,6 +10,30 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+const (
+	// maxAuditedRequestBytes bounds the requests that wait for their audit records, each with auditStackBytes for its goroutine.
+	maxAuditedRequestBytes = 32 << 20
+	auditStackBytes        = 8 << 10
+)
+
+// startAuditedRequest routes r on a goroutine of its own, because the event loop must not wait for the log.
+func (c *clientConnection) startAuditedRequest(r *clientRequest) {
+	n, byteCount := c.node, r.byteCount+auditStackBytes
+	if n.auditedRequestBytes.Add(byteCount) > maxAuditedRequestBytes {
+		n.auditedRequestBytes.Add(-byteCount)
+		c.sendResponse(r.request, kv.MakeError(wire.Code_CODE_OVERLOADED, "too many calls wait for their audit records"))
+		r.releaseToPool()
+		return
+	}
+	go func() {
+		defer n.auditedRequestBytes.Add(-byteCount)
+		if c.routeRequest(r) {
+			r.arrivalTime = n.getMonotonicTime()
+			c.submitRequests([]*clientRequest{r})
+		}
+	}()
+}
+
 // authorizeAndAudit checks the request against the table of its partition, and returns the refusal or nil. It runs
 // before the request is charged to that table. It sets isAuthorized, unless this process has no primary of the table.
 func (r *clientRequest) authorizeAndAudit() *wire.Response {
@@ -27,7 +51,7 @@ func (r *clientRequest) authorizeAndAudit() *wire.Response {
 		err = n.auditor.AuditRequest(r.conn.GetCaller(), r.request, table.Name, err)
 	}
 	if err != nil {
-		return makeRefusal(err)
+		return makeRefusal(r.request, err)
 	}
 	r.isAuthorized = true
 	return nil
@@ -44,9 +68,14 @@ func (r *clientRequest) lacksAuthorization() bool {
 }
 
 // makeRefusal converts the error of an authorization or an audit.
-func makeRefusal(err error) *wire.Response {
-	if errors.Is(err, security.ErrAuditBacklog) {
+func makeRefusal(request *wire.Request, err error) *wire.Response {
+	switch {
+	case !errors.Is(err, security.ErrAuditBacklog):
+		return kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error())
+	case request.Admin != nil:
+		// The client then tries another node, whose log may work.
+		return kv.MakeError(wire.Code_CODE_UNAVAILABLE, err.Error())
+	default:
 		return kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error())
 	}
-	return kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error())
 }

@@ -46,29 +46,44 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 		if err := r.request.CheckListSize(); err != nil {
 			c.sendResponse(r.request, kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 			r.releaseToPool()
-		} else if backupserver.OwnsRequest(r.request) {
-			c.handleBackupRequest(r.request)
-			r.releaseToPool()
-		} else if r.request.Routing != nil || r.request.Admin != nil || r.request.ResolveTable != "" {
-			c.handleControlRequest(r.request)
-			r.releaseToPool()
-		} else {
-			r.conn = c.conn
-			r.runner = n.findShard(r.request.Partition)
+		} else if security.NeedsAuditRecord(r.request) {
+			c.startAuditedRequest(r)
+		} else if c.routeRequest(r) {
 			r.arrivalTime = now
-			if refusal := r.authorizeAndAudit(); refusal != nil {
-				c.sendResponse(r.request, refusal)
-				r.releaseToPool()
-				continue
-			}
 			requests = append(requests, r)
 		}
 	}
 	if len(requests) == 0 {
 		return
 	}
-	if shed := n.loop.submitRequests(requests); len(shed) > 0 {
-		n.metrics.shedRequests.Add(float64(len(shed)))
+	c.submitRequests(requests)
+	clear(requests)
+	c.decoded = requests
+}
+
+// routeRequest reports whether r must be submitted to a shard. Otherwise it has served or refused r, and released it.
+func (c *clientConnection) routeRequest(r *clientRequest) bool {
+	switch {
+	case backupserver.OwnsRequest(r.request):
+		c.handleBackupRequest(r.request)
+	case r.request.Routing != nil || r.request.Admin != nil || r.request.ResolveTable != "":
+		c.handleControlRequest(r.request)
+	default:
+		r.conn = c.conn
+		r.runner = c.node.findShard(r.request.Partition)
+		refusal := r.authorizeAndAudit()
+		if refusal == nil {
+			return true
+		}
+		c.sendResponse(r.request, refusal)
+	}
+	r.releaseToPool()
+	return false
+}
+
+func (c *clientConnection) submitRequests(requests []*clientRequest) {
+	if shed := c.node.loop.submitRequests(requests); len(shed) > 0 {
+		c.node.metrics.shedRequests.Add(float64(len(shed)))
 		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "")
 		for _, r := range shed {
 			response.Id, response.Message = r.request.Id, r.shedReason
@@ -77,8 +92,6 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 		}
 		c.conn.Flush()
 	}
-	clear(requests)
-	c.decoded = requests
 }
 
 // sendResponse answers a request that no shard serves.
@@ -96,7 +109,7 @@ func (c *clientConnection) handleControlRequest(request *wire.Request) {
 	} else if request.Admin == nil {
 		respond(n.control.ServeRouting(request.Routing))
 	} else if err := security.AuditAdmin(n.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin); err != nil {
-		respond(makeRefusal(err))
+		respond(makeRefusal(request, err))
 	} else {
 		n.control.ForwardAdmin(request, respond)
 	}

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -86,7 +87,8 @@ type node struct {
 	backups   *backupserver.Service
 	getClient func() (*client.Client, error)
 
-	auditor *security.CallAuditor
+	auditor             *security.CallAuditor
+	auditedRequestBytes atomic.Int64
 
 	queues     [nodecore.QueueCount]taskQueue
 	syncSignal *tuning.Parker

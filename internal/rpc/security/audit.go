@@ -24,7 +24,19 @@ const (
 )
 
 // ErrAuditBacklog refuses an allowed call, because it would run without its audit record.
-var ErrAuditBacklog = errors.New("the call needs an audit record, and the reader of the node's log has stalled")
+var ErrAuditBacklog = errors.New("the call needs an audit record, and the node cannot write to its standard error")
+
+// ConfirmingHandler is a slog.Handler whose Handle only queues a record.
+type ConfirmingHandler interface {
+	// HandleConfirmed blocks, and returns nil only if the record has left the process.
+	HandleConfirmed(record slog.Record) error
+}
+
+// NeedsAuditRecord reports whether AuditAdmin or AuditRequest can block for request.
+func NeedsAuditRecord(request *wire.Request) bool {
+	return request.Admin != nil && !wire.IsReadOnlyMethod(request.Admin.Method) ||
+		request.Workflow != nil && formatDestructiveArguments(request.Workflow) != ""
+}
 
 // AuditAdmin authorizes an AdminService invocation, and logs it if it changes state or is denied. The record is
 // written before the action, so an action whose outcome is unknown is logged too.
@@ -37,7 +49,7 @@ func AuditAdmin(logger *slog.Logger, identity *Identity, remoteAddress string, i
 	return err
 }
 
-// writeRecord returns ErrAuditBacklog if the log does not accept the record.
+// writeRecord returns ErrAuditBacklog if the log does not accept the record. For an allowed call it waits for the write.
 func writeRecord(logger *slog.Logger, message string, caller Caller, method string, isAllowed bool, attributes ...any) error {
 	if !logger.Enabled(context.Background(), slog.LevelInfo) {
 		return nil
@@ -46,7 +58,13 @@ func writeRecord(logger *slog.Logger, message string, caller Caller, method stri
 	record.Add("audit", true, "identity", caller.Identity.GetName(), "remote", caller.RemoteAddress, "allowed", isAllowed,
 		"method", truncateText(method))
 	record.Add(attributes...)
-	if logger.Handler().Handle(context.Background(), record) != nil {
+	var err error
+	if confirming, isQueued := logger.Handler().(ConfirmingHandler); isQueued && isAllowed {
+		err = confirming.HandleConfirmed(record)
+	} else {
+		err = logger.Handler().Handle(context.Background(), record)
+	}
+	if err != nil {
 		return ErrAuditBacklog
 	}
 	return nil

@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"sync"
 	"time"
 )
@@ -15,9 +17,14 @@ const (
 	maxQueuedAuditBytes = 4 << 20
 	// logFlushTimeout bounds the delay of an exit by a log that nobody reads.
 	logFlushTimeout = time.Second
+	// An audit record's write may take auditTickCount ticks. A pause of the process uses up only one.
+	auditTickInterval, auditTickCount = 500 * time.Millisecond, 10
 )
 
-var errLogBacklog = errors.New("the log's queue is full")
+var (
+	errLogBacklog = errors.New("the log's queue is full")
+	errLogWrite   = errors.New("a write to the log has failed or stalled")
+)
 
 // isAllowedCallRecord reports whether line is the audit record of an allowed call, in JSON or as text.
 func isAllowedCallRecord(line []byte) bool {
@@ -43,6 +50,18 @@ type logQueue struct {
 	droppedCount int
 	// drained is nil unless writeLines runs, which closes it.
 	drained chan struct{}
+	// queuedCount and finishedCount are the lines that have entered the queue, and those whose write has returned.
+	queuedCount, finishedCount int
+	// lastFailedNumber is the finishedCount after the latest failed write.
+	lastFailedNumber int
+	// lineFinished has the channels that are closed when finishedCount reaches their key.
+	lineFinished map[int]chan struct{}
+	// isStalled is true from the timeout of confirmWrite until a write returns.
+	isStalled bool
+}
+
+func newLogQueue(output io.Writer) *logQueue {
+	return &logQueue{output: output, lineFinished: map[int]chan struct{}{}}
 }
 
 func (q *logQueue) Write(line []byte) (int, error) {
@@ -57,6 +76,7 @@ func (q *logQueue) Write(line []byte) (int, error) {
 	}
 	q.lines = append(q.lines, bytes.Clone(line))
 	q.byteCount += len(line)
+	q.queuedCount++
 	if q.drained == nil {
 		q.drained = make(chan struct{})
 		go q.writeLines()
@@ -75,9 +95,81 @@ func (q *logQueue) writeLines() {
 			q.onDrop(droppedCount)
 		}
 		for _, line := range lines {
-			_, _ = q.output.Write(line) // There is no other channel for this error.
+			_, err := q.output.Write(line)
+			q.finishLine(err)
 		}
 	}
+}
+
+func (q *logQueue) finishLine(err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.finishedCount++
+	q.isStalled = false
+	if err != nil {
+		q.lastFailedNumber = q.finishedCount
+	}
+	if finished := q.lineFinished[q.finishedCount]; finished != nil {
+		close(finished)
+		delete(q.lineFinished, q.finishedCount)
+	}
+}
+
+// confirmWrite calls queueLine, and returns nil once output has accepted the line that it queued.
+func (q *logQueue) confirmWrite(queueLine func() error) error {
+	q.mutex.Lock()
+	earlierCount, isStalled := q.queuedCount, q.isStalled
+	q.mutex.Unlock()
+	if isStalled {
+		return errLogWrite
+	}
+	if err := queueLine(); err != nil {
+		return err
+	}
+	lastNumber := q.waitForQueuedLines()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.finishedCount < lastNumber {
+		q.isStalled = true
+		return errLogWrite
+	}
+	if q.lastFailedNumber > earlierCount {
+		return errLogWrite
+	}
+	return nil
+}
+
+// waitForQueuedLines returns the queuedCount of its start, when finishedCount has reached it or after the timeout.
+func (q *logQueue) waitForQueuedLines() (lastNumber int) {
+	q.mutex.Lock()
+	lastNumber = q.queuedCount
+	if q.finishedCount < lastNumber && q.lineFinished[lastNumber] == nil {
+		q.lineFinished[lastNumber] = make(chan struct{})
+	}
+	finished := q.lineFinished[lastNumber]
+	q.mutex.Unlock()
+	for tickCount := 0; finished != nil && tickCount < auditTickCount; tickCount++ {
+		select {
+		case <-finished:
+			return lastNumber
+		case <-time.After(auditTickInterval):
+		}
+	}
+	return lastNumber
+}
+
+// confirmingHandler is a security.ConfirmingHandler whose Handler writes to queue.
+type confirmingHandler struct {
+	slog.Handler
+	queue *logQueue
+}
+
+func (h confirmingHandler) HandleConfirmed(record slog.Record) error {
+	return h.queue.confirmWrite(func() error { return h.Handle(context.Background(), record) })
+}
+
+func (h confirmingHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return confirmingHandler{h.Handler.WithAttrs(attributes), h.queue}
 }
 
 func (q *logQueue) takeLines() (lines [][]byte, droppedCount int) {

@@ -32,8 +32,8 @@ func (f *processFlags) registerFlags(command *cobra.Command, nameUsage string) {
 	registerChoices(command, "log-level", "debug", "info", "warn", "error")
 }
 
-// startLogging returns a logger on standard error, which writes JSON except on a terminal. From then on, neither a
-// full nor a closed standard error affects the process.
+// startLogging returns a logger on standard error, which writes JSON except on a terminal. From then on, a
+// full or closed standard error affects only the calls that need an audit record.
 func (f *processFlags) startLogging(command *cobra.Command, json bool) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
@@ -46,11 +46,12 @@ func (f *processFlags) startLogging(command *cobra.Command, json bool) (*slog.Lo
 	if err != nil {
 		return nil, err
 	}
-	f.log = &logQueue{output: output}
-	logger := slog.New(slog.NewTextHandler(f.log, options))
+	f.log = newLogQueue(output)
+	var handler slog.Handler = slog.NewTextHandler(f.log, options)
 	if json || !isTerminal(command.ErrOrStderr()) {
-		logger = slog.New(slog.NewJSONHandler(jsonEscaper{f.log}, options))
+		handler = slog.NewJSONHandler(jsonEscaper{f.log}, options)
 	}
+	logger := slog.New(confirmingHandler{handler, f.log})
 	f.log.onDrop = func(lineCount int) { logger.Error("dropped log lines that were not read in time", "count", lineCount) }
 	command.Root().SetErr(f.log)
 	slog.SetDefault(logger)
