@@ -98,7 +98,7 @@ func (l *Leader) makeQuarantineEntry(n *node, kind, name string, replica *wire.R
 	info := &keelsonv1.QuarantineInfo{
 		Id: n.getName() + ":" + kind + "-" + name, Kind: kind, Node: n.getName(),
 		Table: replica.GetConfiguration().GetTable().GetName(), Partition: id.Partition(replica.GetPartition()).GetIndex(),
-		LastIndex: replica.GetLastIndex(), Consistent: replica.GetConsistent(), SizeBytes: replica.GetTotalBytes(),
+		LastIndex: cmp.Or(replica.GetRecoverableIndex(), replica.GetLastIndex()), Consistent: replica.GetConsistent(), SizeBytes: replica.GetTotalBytes(),
 	}
 	if p := l.findPartition(id.Partition(replica.GetPartition())); p != nil {
 		info.Table = p.table.info.Name

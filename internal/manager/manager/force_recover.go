@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -153,13 +155,15 @@ func (l *Leader) importReplica(call *adminCall, p *partitionState, entry quarant
 	n := entry.node
 	existing := n.listQuarantinedReplicas()[p.id]
 	isImport := existing.GetQuarantine().GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED &&
-		existing.ReplicaId == entry.replica.ReplicaId && compareLogs(existing, entry.replica) <= 0
+		existing.ReplicaId == entry.replica.ReplicaId && (compareLogs(existing, entry.replica) <= 0 || existing.LastIndex == entry.replica.RecoverableIndex)
 	isOnNode := func(m replicaMember) bool { return m.node == n.ID && n.holdsStore(m.store) }
 	switch {
 	case isImport && existing.Consistent:
 		return existing
 	case !isConfirmed:
-		return entry.replica
+		planned := proto.CloneOf(entry.replica)
+		planned.LastIndex = entry.LastIndex
+		return planned
 	case !isImport && (existing != nil || slices.ContainsFunc(p.listMembers(), isOnNode)):
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q holds another copy of partition %s, and has room for one only; "+
 			"drain the node, or delete that copy if it is quarantined", entry.Node, p.getName())

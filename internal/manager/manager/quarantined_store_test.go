@@ -64,6 +64,21 @@ func TestIncompleteStoreWaitsForEveryPartition(t *testing.T) {
 	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
 }
 
+func TestPlanFromStoreWithGapNamesRecoverableIndex(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	holder := c.nodes[0]
+	c.quarantineStore(holder)
+	store := holder.quarantinedStores[0]
+	store.Incomplete, store.Replicas[0].LastIndex, store.Replicas[0].RecoverableIndex = true, 90, 40
+	c.startNodes(holder)
+	c.runFor(10 * time.Second)
+	listed := c.leader.listQuarantineEntries(c.leader.getNode(holder.getID()))[0]
+	testutil.RequireValue(t, "the listed last index", listed.LastIndex, 40)
+	plan := &keelsonv1.ForceRecoverResponse{}
+	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Source: listed.Id}, plan)
+	testutil.RequireValue(t, "the planned last index", plan.LastIndex, 40)
+}
+
 func TestStoreOnFullDiskOutlivesRestartOfSpareNode(t *testing.T) {
 	c := startCluster(t, 4, 4, 1, Options{})
 	voters := c.listVoters(0)

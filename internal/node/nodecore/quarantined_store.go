@@ -8,6 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	"github.com/dilworth-freight/keelson/internal/node/quarantinedstore"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // StoreDirectory is the part of a Directory that concerns the history of its stores.
@@ -38,6 +39,9 @@ func (n *Node) makeLogScanner(store id.Store) quarantinedstore.LogScanner {
 func (n *Node) scheduleStoreScan(store id.Store) {
 	n.driver.ScheduleTask(QueueCleanup, 0, func() error {
 		summary, scanErr := quarantinedstore.Summarize(store, n.makeLogScanner(store))
+		if scanErr == nil && summary.Incomplete && len(summary.Replicas) > 0 {
+			scanErr = n.setRecoverableIndexes(summary)
+		}
 		incarnations, _, loadErr := n.directory.LoadIncarnations(store)
 		summary.ActivatedIncarnations = incarnations
 		if err := errors.Join(scanErr, loadErr); err != nil {
@@ -48,4 +52,13 @@ func (n *Node) scheduleStoreScan(store id.Store) {
 		n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { a.AddQuarantinedStore(summary) })
 		return nil
 	})
+}
+
+func (n *Node) setRecoverableIndexes(summary *wire.QuarantinedStore) error {
+	store := id.Store(summary.StoreId)
+	data, err := n.directory.OpenQuarantinedData(store)
+	if err != nil {
+		return err
+	}
+	return errors.Join(quarantinedstore.SetRecoverableIndexes(summary, data, n.makeLogScanner(store)), data.Close())
 }

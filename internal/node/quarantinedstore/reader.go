@@ -50,9 +50,28 @@ func NewReader(partitionID id.Partition, data Data, scan LogScanner) (*Reader, e
 			tail.addRecord(record)
 		}
 	}, tail.addGap)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	base, err := findLastEntry(tail, progress)
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{data: data, partition: partitionID, base: base, rows: map[string][]byte{}}
+	for _, entry := range tail.listEntries() {
+		if err := r.applyEntry(entry); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+	}
+	r.unread = keys.MakePartitionRange(partitionID, base.Configuration.Table.PartitionCount)
+	r.sortedKeys = slices.Sorted(maps.Keys(r.rows))
+	return r, nil
+}
+
+// findLastEntry advances tail.base over the entries that continue the applied data, and returns it. It fails unless
+// they form a complete replica.
+func findLastEntry(tail *logTail, progress *wire.Progress) (*wire.LogBase, error) {
+	switch {
 	case tail.state.GetTombstone():
 		return nil, errors.New("the replica was deleted")
 	case len(progress.GetCopyCursor()) > 0:
@@ -60,30 +79,24 @@ func NewReader(partitionID id.Partition, data Data, scan LogScanner) (*Reader, e
 	case tail.state != nil && (progress.GetCopyEpoch() != tail.state.CopyEpoch || tail.applied < tail.state.Base.GetIndex()):
 		return nil, fmt.Errorf("the data at index %d does not continue the log of copy epoch %d", tail.applied, tail.state.CopyEpoch)
 	}
-	r := &Reader{data: data, partition: partitionID, base: tail.base, rows: map[string][]byte{}}
-	r.base.Index = tail.applied
+	base := tail.base
+	base.Index = tail.applied
 	for _, entry := range tail.listEntries() {
-		if err := r.applyEntry(entry); err != nil {
-			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
-		}
+		advanceBase(base, entry)
 	}
-	if r.base.Index < progress.GetCopyIndex() {
-		return nil, fmt.Errorf("the log ends at index %d, but a part of the data was copied at index %d", r.base.Index, progress.CopyIndex)
+	if base.Index < progress.GetCopyIndex() {
+		return nil, fmt.Errorf("the log ends at index %d, but a part of the data was copied at index %d", base.Index, progress.CopyIndex)
 	}
-	table := r.base.Configuration.GetTable()
-	if table == nil {
+	if base.Configuration.GetTable() == nil {
 		return nil, errors.New("the WAL has no readable configuration of the partition")
 	}
-	r.unread = keys.MakePartitionRange(partitionID, table.PartitionCount)
-	r.sortedKeys = slices.Sorted(maps.Keys(r.rows))
-	return r, nil
+	return base, nil
 }
 
 func (r *Reader) applyEntry(entry *wire.Entry) error {
 	if _, isKnown := wire.EntryKind_name[int32(entry.Kind)]; !isKnown {
 		return fmt.Errorf("unknown entry kind %d", entry.Kind)
 	}
-	advanceBase(r.base, entry)
 	if entry.Kind == wire.EntryKind_ENTRY_KIND_EXPIRY {
 		if err := partition.ValidateExpiryEntry(entry.Payload); err != nil {
 			return err

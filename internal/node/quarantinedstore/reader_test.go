@@ -194,6 +194,31 @@ func TestLogWithGapsYieldsStateThatReplicaOnceHad(t *testing.T) {
 	}
 }
 
+func TestSummaryOfLogWithGapsNamesIndexThatReaderReaches(t *testing.T) {
+	overstatedCount := 0
+	for seed := range uint64(5000) {
+		r := newRandomReplica(seed)
+		scanWithSameGaps := func(visit func([]byte), visitGap func()) (id.Position, error) {
+			r.random = rand.New(rand.NewPCG(seed, 1))
+			return r.makeScanner(0.1)(visit, visitGap)
+		}
+		summary, err := Summarize(1, scanWithSameGaps)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, SetRecoverableIndexes(summary, r, scanWithSameGaps))
+		listed := summary.Replicas[0]
+		reader, err := NewReader(testPartition, r, scanWithSameGaps)
+		if listed.Consistent != (err == nil) || err == nil && listed.RecoverableIndex != reader.GetBase().Index {
+			t.Fatalf("seed %d: summary {%v}, but the reader is %v with error %v", seed, listed, reader, err)
+		}
+		if listed.Consistent && listed.LastIndex > listed.RecoverableIndex {
+			overstatedCount++
+		}
+	}
+	if t.Logf("%d of 5000 logs have entries that the reader does not reach", overstatedCount); overstatedCount < 500 {
+		t.Fatal("expected at least 500")
+	}
+}
+
 func TestIncompleteCopyIsRefused(t *testing.T) {
 	r := newRandomReplica(1)
 	for _, progress := range []*wire.Progress{{AppliedIndex: 1, CopyCursor: testRange.Start}, {AppliedIndex: 1, CopyIndex: 1000}, {AppliedIndex: 1, CopyEpoch: 1}} {

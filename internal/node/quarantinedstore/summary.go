@@ -4,6 +4,7 @@
 package quarantinedstore
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -61,6 +62,42 @@ func Summarize(store id.Store, scan LogScanner) (*wire.QuarantinedStore, error) 
 		}
 	}
 	return summary, err
+}
+
+// SetRecoverableIndexes completes a summary with the index at which NewReader would end for each replica, or marks the
+// replica as inconsistent. LastIndex stays, because an entry beyond a gap still shows that the store had later writes.
+func SetRecoverableIndexes(summary *wire.QuarantinedStore, data Data, scan LogScanner) error {
+	tails, progresses := map[uint64]*logTail{}, map[uint64]*wire.Progress{}
+	var loadError error
+	for _, replica := range summary.Replicas {
+		progress, err := data.LoadProgress(id.Partition(replica.Partition))
+		if loadError = cmp.Or(loadError, err); err == nil {
+			tails[replica.Partition], progresses[replica.Partition] = newLogTail(max(progress.GetAppliedIndex(), 1)), progress
+		}
+	}
+	_, err := scanRecords(scan, func(record *wire.LogRecord) {
+		if record.Entry != nil && decodeConfiguration(record.Entry) == nil {
+			record.Entry.Payload = nil // The payloads of all tails may exceed the memory.
+		}
+		if tail := tails[record.Partition]; tail != nil {
+			tail.addRecord(record)
+		}
+	}, func() {
+		for _, tail := range tails {
+			tail.addGap()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, replica := range summary.Replicas {
+		if tail := tails[replica.Partition]; tail != nil {
+			last, refusal := findLastEntry(tail, progresses[replica.Partition])
+			replica.RecoverableIndex = last.GetIndex()
+			replica.Consistent = replica.Consistent && refusal == nil
+		}
+	}
+	return loadError
 }
 
 // restoreReplicaID names a replica whose state records are all lost, or marks it as unusable.

@@ -412,8 +412,10 @@ type ReplicaResponse struct {
 	Damaged bool `protobuf:"varint,31,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The primary has not just read all its data. Releases before 0.4.0 never set it.
 	NeedsVerification bool `protobuf:"varint,40,opt,name=needs_verification,json=needsVerification,proto3" json:"needs_verification,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In an incomplete QuarantinedStore: the last index that an import reaches, or 0 if that is unknown.
+	RecoverableIndex uint64 `protobuf:"varint,45,opt,name=recoverable_index,json=recoverableIndex,proto3" json:"recoverable_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaResponse) Reset() {
@@ -605,6 +607,13 @@ func (x *ReplicaResponse) GetNeedsVerification() bool {
 		return x.NeedsVerification
 	}
 	return false
+}
+
+func (x *ReplicaResponse) GetRecoverableIndex() uint64 {
+	if x != nil {
+		return x.RecoverableIndex
+	}
+	return 0
 }
 
 type FollowerStatus struct {
@@ -1049,7 +1058,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"keep_items\x18\x1f \x01(\bR\tkeepItems\x12\x1f\n" +
 	"\vverify_data\x18( \x01(\bR\n" +
 	"verifyData\x12-\n" +
-	"\x12replaces_tombstone\x18) \x01(\bR\x11replacesTombstoneJ\x04\b \x10!\"\xfb\x06\n" +
+	"\x12replaces_tombstone\x18) \x01(\bR\x11replacesTombstoneJ\x04\b \x10!\"\xa8\a\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1085,7 +1094,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"quarantine\x12@\n" +
 	"\x0edamaged_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12\x18\n" +
 	"\adamaged\x18\x1f \x01(\bR\adamaged\x12-\n" +
-	"\x12needs_verification\x18( \x01(\bR\x11needsVerification\"\xb2\x02\n" +
+	"\x12needs_verification\x18( \x01(\bR\x11needsVerification\x12+\n" +
+	"\x11recoverable_index\x18- \x01(\x04R\x10recoverableIndex\"\xb2\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +

@@ -240,6 +240,13 @@ func (m *ReplicaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoverableIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoverableIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.NeedsVerification {
 		i--
 		if m.NeedsVerification {
@@ -1019,6 +1026,9 @@ func (m *ReplicaResponse) SizeVT() (n int) {
 	}
 	if m.NeedsVerification {
 		n += 3
+	}
+	if m.RecoverableIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoverableIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2143,6 +2153,25 @@ func (m *ReplicaResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsVerification = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoverableIndex", wireType)
+			}
+			m.RecoverableIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoverableIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4098,6 +4127,25 @@ func (m *ReplicaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsVerification = bool(v != 0)
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoverableIndex", wireType)
+			}
+			m.RecoverableIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoverableIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
