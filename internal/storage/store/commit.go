@@ -38,6 +38,8 @@ type commitJob struct {
 	snapshot  *snapshotRead
 	// isFetched is true for a chunk that HasChunkBacklog limits. Admission control limits all other jobs.
 	isFetched bool
+	// needsErasure is true if DB.erasingLayerCount includes the layer.
+	needsErasure bool
 	// sequence orders the jobs of all shards.
 	sequence uint64
 }
@@ -62,6 +64,7 @@ func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, data
 	if job.isFetched {
 		job.extent = submitted.extent
 	}
+	job.needsErasure, p.needsErasure = p.needsErasure, false
 	job.layer.Store(submitted)
 	p.jobs = append(p.jobs, job)
 	s.jobs = append(s.jobs, job)
@@ -159,6 +162,9 @@ func (db *DB) commitJobs(jobs []*commitJob) error {
 func (j *commitJob) releaseLayer() {
 	if j.layer.Swap(nil) != nil {
 		j.getBacklog().Add(-j.sizeBytes)
+		if j.needsErasure {
+			j.partition.shard.db.erasingLayerCount.Add(-1)
+		}
 	}
 }
 

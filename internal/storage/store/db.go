@@ -22,7 +22,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
@@ -65,6 +64,8 @@ type DB struct {
 	isShortOfMemory atomic.Bool
 	// chunkBytes is the size of the chunks that the engine does not have yet.
 	chunkBytes atomic.Int64
+	// erasingLayerCount is the number of memtables and chunks, not yet in the engine, whose deletions need an erasure.
+	erasingLayerCount atomic.Int64
 
 	mutex  sync.Mutex
 	shards []*Shard
@@ -121,12 +122,6 @@ func (db *DB) AreReadsStalled(timeout time.Duration) bool { return db.engine.Are
 func (db *DB) ListExpiringPartitions(expiryTime id.Time) []id.Partition {
 	return db.engine.ListExpiringPartitions(expiryTime)
 }
-
-// EraseFiles is the method of engine.Engine.
-func (db *DB) EraseFiles() { db.engine.EraseFiles() }
-
-// GetErasureStatus is the method of engine.Engine.
-func (db *DB) GetErasureStatus() partition.ErasureStatus { return db.engine.GetErasureStatus() }
 
 // NewShard adds a shard. All shards have an equal part of the memory.
 func (db *DB) NewShard() *Shard {

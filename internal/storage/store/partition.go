@@ -31,6 +31,8 @@ type partitionStore struct {
 	horizon partition.Horizon
 	// isShared is true if GetCache has returned the partition since its last drop.
 	isShared bool
+	// needsErasure is true if DB.erasingLayerCount includes the next layer.
+	needsErasure bool
 	// keyFilter is nil unless the partition is in Shard.filtered.
 	keyFilter engine.KeyFilter
 }

@@ -84,12 +84,12 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 			p.writeRow(mutation)
 		case mutation.GetRange().IsEmpty():
 		case isSessionRange(mutation.GetRange()):
-			table.deleteRange(mutation.GetRange())
+			p.deleteRange(mutation.GetRange())
 		default:
 			// Each range deletion visits all records, so only a small memtable gathers those of several purges.
 			needsFreeze = table.recordCount+len(table.deleted) > maxRangeDeletionRecords
 			table.deletesOlderRows = true
-			table.deleteRange(mutation.GetRange())
+			p.deleteRange(mutation.GetRange())
 			p.Clear()
 		}
 	}
@@ -123,6 +123,11 @@ func (p *partitionStore) writeRow(mutation partition.Mutation) {
 	}
 }
 
+func (p *partitionStore) deleteRange(keyRange keys.Range) {
+	p.recordErasure(keyRange)
+	p.active.deleteRange(keyRange)
+}
+
 // setProgress removes the progress if it is nil.
 func (p *partitionStore) setProgress(progress *wire.Progress) {
 	size := progress.SizeVT()
@@ -151,6 +156,9 @@ func (s *Shard) submitChunk(partitionID id.Partition, chunk *layer, progress *wi
 	p := s.getPartition(partitionID)
 	s.freezePartition(p)
 	p.Clear()
+	for _, keyRange := range chunk.deleted {
+		p.recordErasure(keyRange)
+	}
 	p.setProgress(progress)
 	size := int64(len(chunk.chunk) + len(chunk.extent))
 	s.submitLayer(p, chunk, size+memtableOverheadBytes, size)
