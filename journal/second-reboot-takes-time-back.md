@@ -19,8 +19,7 @@ corrected or the silent node is removed, and `keelson status` says so. If most c
 **The same mistake elsewhere.** The leader committed a change in the size of a pending step only within 10 s, so a restart in that time compared the median with
 the earlier size. A scripted simulation went back by 50 s. A change of over 1 s is now committed at once. Handlers do not wait for that commit.
 
-**Open.** The simulator reports that wait as a violation of liveness: seeds 9400003357 and 9400008153 of 14,000 at 18ec631, which pass without this fix. In both, the faults leave many clocks wrong and four nodes running.
-The fix stays, because the bug gave a wrong time, and the wait ends with the correction that the status asks for. `TestSecondRebootWithoutAgreeingMajorityStopsNoHandler` is expected to fail.
+That wait [now ends after 20 s](second-reboot-stops-workflows.md).
 
 **Tests.** `TestWrongClockAtSecondRebootTakesNoPresentTimeBack`, `TestSecondRebootWithNodeDownResumesPresentTime`,
 `TestWrongClockAtSecondRebootKeepsNoCorrectedPresentTime`, `TestStoredLowerBoundTakesNoPresentTimeBack` and `TestWrongClockTakesNoEnlargedStepBack`.

@@ -57,7 +57,7 @@ type Clock struct {
 	hasUnsettledOutage        bool
 	isGapDisputed             bool
 	isStepBeforeGap           bool
-	stepTotal                 id.Time
+	stepTotal, unconfirmedGap id.Time
 	// maxGap is valid only in a reading whose delay is known, so decodeClock omits it.
 	maxGap id.Time
 }
@@ -68,7 +68,7 @@ func decodeClock(now time.Duration, reading *wire.ClusterTime) *Clock {
 		stepTotal: id.Time(reading.StepTotal), isGapDisputed: reading.HasGap && reading.IsGapDisputed,
 		pendingStep: id.Time(reading.PendingStep), pendingDuration: time.Duration(reading.PendingDuration),
 		unsettledStep: id.Time(reading.UnsettledStep), settleTime: id.Time(reading.SettleTime),
-		hasUnsettledOutage: reading.HasUnsettledOutage,
+		hasUnsettledOutage: reading.HasUnsettledOutage, unconfirmedGap: id.Time(reading.UnconfirmedGap),
 	}
 	// A manager of release 0.3.0 or 0.2.0 sets only PresentTime and SuspectedLag.
 	if reading.PresentTime > reading.Time {
@@ -134,6 +134,9 @@ func (c *Clock) GetUnacceptedGap() id.Time {
 	return max(c.pendingStep, 0)
 }
 
+// GetUnconfirmedGap returns the part of GetUnacceptedGap that a majority of the wall clocks neither supports nor refutes.
+func (c *Clock) GetUnconfirmedGap() id.Time { return min(c.unconfirmedGap, c.GetUnacceptedGap()) }
+
 // GetUncertainty returns by how much GetTime may turn out to be behind, or 0 if nothing suggests that it is.
 func (c *Clock) GetUncertainty() id.Time {
 	switch {
@@ -185,7 +188,7 @@ func (c *Clock) EncodeReading(now time.Duration) *wire.ClusterTime {
 		Time: int64(c.GetTime(now)), Revision: c.revision, HasGap: c.gap != GapClosed, IsGapMeasured: c.gap == GapMeasured,
 		PendingStep: int64(c.pendingStep), PendingDuration: int64(c.pendingDuration), SuspectedLag: int64(max(c.pendingStep, 0)),
 		UnsettledStep: int64(c.unsettledStep), SettleTime: int64(c.settleTime), HasUnsettledOutage: c.hasUnsettledOutage,
-		StepTotal: int64(c.stepTotal), IsGapDisputed: c.isGapDisputed,
+		StepTotal: int64(c.stepTotal), IsGapDisputed: c.isGapDisputed, UnconfirmedGap: int64(c.GetUnconfirmedGap()),
 		IsStepBeforeGap: c.isStepBeforeGap && c.gap == GapUnknown, MaxGap: int64(c.getMaxGap()),
 	}
 	if c.gap == GapMeasured || c.gap == GapUnbounded {

@@ -11,6 +11,8 @@ import (
 const (
 	// handoverDuration is the time in which a new leader takes the cluster's time from the nodes that still have it.
 	handoverDuration = 10 * time.Second
+	// maxUndecidedDuration is the time for which handlers wait for further nodes to confirm or refute a resumed step.
+	maxUndecidedDuration = 20 * time.Second
 	// maxClosingLag is the lag with which a gap closes during the handover. Afterwards only the slew corrects it.
 	maxClosingLag = 20 * time.Millisecond
 	// legacyMaxGap is the longest gap that a leader of release 0.3.0 closes without a step.
@@ -49,8 +51,10 @@ type Estimator struct {
 	legacyGapAllowance id.Time
 	// hasMeasuredGap is true once a majority has measured the gap during this term.
 	hasMeasuredGap bool
-	samples        map[id.Node]sample
-	updateTime     time.Duration
+	// undecidedDuration is the time for which isResumedPresentUndecided has been true.
+	undecidedDuration time.Duration
+	samples           map[id.Node]sample
+	updateTime        time.Duration
 }
 
 // NewEstimator returns the Estimator of a leader's term. leaderID names the term and is not 0. committed is the
@@ -149,7 +153,7 @@ func (e *Estimator) adoptReading(now time.Duration, reading *wire.ClusterTime, i
 		if reported.gap != GapClosed {
 			e.limitResumedStep(reported.offset + reported.pendingStep)
 		}
-		clock.gap = reported.gap
+		clock.gap, clock.unconfirmedGap = reported.gap, max(clock.unconfirmedGap, reported.unconfirmedGap)
 		clock.raisePendingStep(reported)
 	}
 }
@@ -211,8 +215,9 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 	case e.clock.gap != GapClosed && slices.ContainsFunc(samples, func(s sample) bool { return s.isRunning }):
 		// The next heartbeat of that node closes the gap, unless its process has ended.
 		return
-	case e.isResumedPresentUndecided(median) && !e.hasUsableUpperBound(now, median):
+	case e.isResumedPresentUndecided(median) && !e.hasUsableUpperBound(now, median) && e.undecidedDuration < maxUndecidedDuration:
 		// Dropping the step could take the handlers' time back, and keeping it could undo a correction, so handlers wait.
+		e.undecidedDuration += elapsed
 		return
 	}
 	if e.clock.gap != GapClosed {
@@ -220,6 +225,17 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 	}
 	e.followMedian(now, elapsed, median)
 	e.hasMeasuredGap = e.clock.gap == GapMeasured && (e.hasMeasuredGap || median.isNarrow())
+	e.updateUnconfirmedGap(now, median)
+}
+
+func (e *Estimator) updateUnconfirmedGap(now time.Duration, median interval) {
+	switch lead := e.clock.offset + e.clock.GetUnacceptedGap() - median.lower; {
+	case lead <= stepThreshold:
+		e.clock.unconfirmedGap = 0
+	case !e.isInHandover(now):
+		// Until all nodes have reported to a new leader, one wrong clock can set median.lower.
+		e.clock.unconfirmedGap = lead
+	}
 }
 
 // mayStartFromWallClocks keeps a few empty nodes from setting the time of a rebuilt manager before the others answer.

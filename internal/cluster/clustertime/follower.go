@@ -91,7 +91,7 @@ func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatRes
 			if next.gap == GapUnknown {
 				moved := *own
 				moved.raiseOffset(next.offset)
-				next.pendingStep = moved.pendingStep
+				next.pendingStep, next.unconfirmedGap = moved.pendingStep, moved.unconfirmedGap
 			}
 			next.gap = max(own.gap, minGap)
 			next.raisePendingStep(own)
@@ -122,6 +122,7 @@ func (f *Follower) HandleReading(now time.Duration, reading *wire.ClusterTime) {
 		raised.raiseOffset(next.offset)
 		raised.raisePendingStep(next)
 		raised.isGapDisputed = raised.isGapDisputed || next.isGapDisputed
+		raised.unconfirmedGap = max(raised.unconfirmedGap, next.unconfirmedGap)
 		f.setClock(&raised)
 	}
 }

@@ -1,12 +1,10 @@
 package clustertime
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -182,9 +180,52 @@ func TestSecondRebootWithoutAgreeingMajorityStopsNoHandler(t *testing.T) {
 	c.restartProcesses(5*time.Second, 3)
 	c.nodes, c.clockErrors[1] = []id.Node{0, 1}, -time.Hour
 	c.runFor(30 * time.Second)
-	var violation error
-	if c.followers[0].GetClock().GetGap() == GapUnknown {
-		violation = errors.New("handlers still wait 30 s after the start")
+	c.requirePresentOffset(-5 * time.Second)
+	c.requireConfirmedOffset(-time.Hour)
+	c.runFor(2 * StepDelay)
+	c.requireOffset(-outageDuration - 5*time.Second)
+	c.nodes = registeredNodes
+	c.runFor(3 * time.Second)
+	c.requireConfirmedOffset(0)
+}
+
+// requireConfirmedOffset compares the time by which the first node's dates are due with the true time.
+func (c *testCluster) requireConfirmedOffset(expected time.Duration) {
+	c.Helper()
+	clock := c.followers[0].GetClock()
+	testutil.RequireValue(c, "the offset of the confirmed time",
+		clock.GetTime(c.now)+clock.GetUnacceptedGap()-clock.GetUnconfirmedGap()-c.getTrueTime(), ConvertDuration(expected))
+}
+
+// Two clocks are corrected, but one of their nodes is down, so no majority refutes the step.
+func TestUnreportedCorrectionMakesNoDateDue(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newTestCluster(t)
+		c.startCold([3]time.Duration{outageDuration, outageDuration, outageDuration})
+		c.runFor(3 * time.Second)
+		c.nodes, c.clockErrors = []id.Node{0, 1}, [3]time.Duration{0, outageDuration, 0}
+		if restarts {
+			c.startCold(c.clockErrors)
+		}
+		c.runFor(30 * time.Second)
+		c.replaceLeader()
+		for range 30 {
+			c.requirePresentOffset(outageDuration)
+			c.requireConfirmedOffset(0)
+			c.runFor(time.Second)
+		}
+		c.nodes = registeredNodes
+		c.runFor(3 * time.Second)
+		c.requirePresentOffset(0)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestWrongClockInFirstMajorityOfNewLeaderDelaysNoDate(t *testing.T) {
+	c := newRebootedCluster(t)
+	c.clockErrors[1] = -time.Hour
+	c.replaceLeader()
+	for _, c.nodes = range [][]id.Node{{0, 1}, {0, 1}, {0, 1}, registeredNodes, registeredNodes} {
+		c.runFor(time.Second)
+		c.requireConfirmedOffset(0)
+	}
 }

@@ -71,6 +71,14 @@ func TestCorrectedClocksKeepDelayAndDateOfNewTimer(t *testing.T) {
 	f.expectTimerAfter("new", outage-9*time.Hour)
 }
 
+func TestUnconfirmedGapDelaysOnlyDates(t *testing.T) {
+	for isRelative, expected := range map[bool]time.Duration{true: 59 * time.Minute, false: 119 * time.Minute} {
+		f := startAfterOutage(t, isRelative)
+		f.primary.UnconfirmedGap = convertDuration(time.Hour)
+		f.expectTimerAfter("new", expected)
+	}
+}
+
 func TestStepWithoutOutageShortensNoDelay(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)

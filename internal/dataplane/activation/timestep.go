@@ -94,7 +94,7 @@ func findDate(timer *wire.StoredMessage) (date id.Time, isDate bool) {
 // omits the downtime of a cold start, so findLatestTime bounds the postponement of a delay.
 func computeRemainingDelay(primary *primaryState, timer *wire.StoredMessage) id.Time {
 	if date, isDate := findDate(timer); isDate {
-		return date - primary.GetPresentTime()
+		return date - (primary.GetPresentTime() - primary.GetUnconfirmedGap())
 	}
 	return min(id.Time(timer.MinAge)-primary.GetAge(), findLatestTime(primary, timer)-primary.GetTime())
 }

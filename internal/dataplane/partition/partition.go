@@ -90,6 +90,8 @@ type Primary interface {
 	// GetPresentTime returns the time that handlers see. It exceeds GetTime after a cold start, until the manager accepts
 	// the gap.
 	GetPresentTime() id.Time
+	// GetUnconfirmedGap returns by how much GetPresentTime exceeds the time that a majority of the wall clocks supports.
+	GetUnconfirmedGap() id.Time
 	// GetTimeUncertainty returns by how much GetTime may turn out to be behind, or 0 if nothing suggests that it is.
 	GetTimeUncertainty() id.Time
 	// GetTimeGap tells what is known about the time that GetTime has missed in an outage.

@@ -78,6 +78,14 @@ func (p *Primary) GetPresentTime() id.Time {
 	return advanceTime(&p.clock.latestPresentTime, now)
 }
 
+// GetUnconfirmedGap implements partition.Primary.
+func (p *Primary) GetUnconfirmedGap() id.Time {
+	if clock := p.host.environment.GetClusterClock(); clock != nil {
+		return clock.GetUnconfirmedGap()
+	}
+	return 0
+}
+
 // advanceTime updates and returns latest. It stands still during a small correction, and moves back only with a step.
 func advanceTime(latest *id.Time, now id.Time) id.Time {
 	if now > *latest || *latest-now > clustertime.ConvertDuration(clustertime.StepThreshold) {

@@ -21,9 +21,10 @@ type Primary struct {
 	// Time is the cluster's time, and Time minus TimeStep is the age.
 	Time, TimeStep, TimeUncertainty id.Time
 	// UnacceptedGap is the present time minus Time.
-	UnacceptedGap id.Time
-	TimeGap       clustertime.Gap
-	StepTotal     id.Time
+	UnacceptedGap  id.Time
+	UnconfirmedGap id.Time
+	TimeGap        clustertime.Gap
+	StepTotal      id.Time
 	// Capacity is the result of CheckCapacity.
 	Capacity wire.Code
 	// ClusterVersion is the result of GetClusterVersion. 0 selects the newest.
@@ -96,7 +97,7 @@ func (p *Primary) Stop(keepUncommitted bool) *Primary {
 		p.host.DiscardUnsyncedRecords()
 	}
 	next := &Primary{Time: p.Time, TimeStep: p.TimeStep, UnacceptedGap: p.UnacceptedGap, ClusterVersion: p.ClusterVersion, disk: p.disk}
-	next.TimeGap, next.StepTotal = p.TimeGap, p.StepTotal
+	next.TimeGap, next.StepTotal, next.UnconfirmedGap = p.TimeGap, p.StepTotal, p.UnconfirmedGap
 	next.startTerm(number + 1)
 	return next
 }
@@ -134,6 +135,9 @@ func (p *Primary) GetTime() id.Time { return p.Time }
 
 // GetPresentTime implements partition.Primary.
 func (p *Primary) GetPresentTime() id.Time { return p.Time + p.UnacceptedGap }
+
+// GetUnconfirmedGap implements partition.Primary.
+func (p *Primary) GetUnconfirmedGap() id.Time { return p.UnconfirmedGap }
 
 // GetExpiryTime implements partition.Primary.
 func (p *Primary) GetExpiryTime() id.Time { return p.Time }

@@ -104,6 +104,12 @@ var _ = registerMutants([]mutant{
 	{name: "timer-not-postponed", test: "TestAcceptedGapFiresNoLaterTimer", edits: []edit{
 		{timeStepPath, "latest := id.Time(timer.LatestTime)", "latest := id.Time(0)"},
 	}},
+	{name: "unconfirmed-gap-fires-date", test: "TestUnconfirmedGapDelaysOnlyDates", testPackage: "dataplane/activation", edits: []edit{
+		{timeStepPath, " - primary.GetUnconfirmedGap()", ""},
+	}},
+	{name: "wide-median-confirms-gap", test: "TestUnreportedCorrectionMakesNoDateDue", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "e.clock.unconfirmedGap = lead", ""},
+	}},
 	{name: "date-not-stored", test: "TestAcceptedGapFiresOnlyEarlierTimer", testPackage: "dataplane/activation", edits: []edit{
 		{timeStepPath, "if id.Time(timer.Time) != date {", "if false {"},
 	}},

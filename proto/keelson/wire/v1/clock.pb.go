@@ -55,9 +55,11 @@ type ClusterTime struct {
 	// pending_step began before the gap, so it is no outage, and step_total does not include it yet.
 	IsStepBeforeGap bool `protobuf:"varint,16,opt,name=is_step_before_gap,json=isStepBeforeGap,proto3" json:"is_step_before_gap,omitempty"`
 	// During a gap that is not measured, an upper bound of the missed time in microseconds, or 0 if there is none.
-	MaxGap        int64 `protobuf:"varint,17,opt,name=max_gap,json=maxGap,proto3" json:"max_gap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxGap int64 `protobuf:"varint,17,opt,name=max_gap,json=maxGap,proto3" json:"max_gap,omitempty"`
+	// The microseconds by which present_time exceeds the lower bound of the latest median, or 0 if that is at most 1 s.
+	UnconfirmedGap int64 `protobuf:"varint,18,opt,name=unconfirmed_gap,json=unconfirmedGap,proto3" json:"unconfirmed_gap,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterTime) Reset() {
@@ -209,6 +211,13 @@ func (x *ClusterTime) GetMaxGap() int64 {
 	return 0
 }
 
+func (x *ClusterTime) GetUnconfirmedGap() int64 {
+	if x != nil {
+		return x.UnconfirmedGap
+	}
+	return 0
+}
+
 // ClockSample holds simultaneous readings of a node's clocks.
 type ClockSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -342,7 +351,7 @@ var File_keelson_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\xd1\x04\n" +
+	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\xfa\x04\n" +
 	"\vClusterTime\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
@@ -363,7 +372,8 @@ const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\aboot_id\x18\x0e \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tboot_time\x18\x0f \x01(\x03R\bbootTime\x12+\n" +
 	"\x12is_step_before_gap\x18\x10 \x01(\bR\x0fisStepBeforeGap\x12\x17\n" +
-	"\amax_gap\x18\x11 \x01(\x03R\x06maxGap\"\xd3\x01\n" +
+	"\amax_gap\x18\x11 \x01(\x03R\x06maxGap\x12'\n" +
+	"\x0funconfirmed_gap\x18\x12 \x01(\x03R\x0eunconfirmedGap\"\xd3\x01\n" +
 	"\vClockSample\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x10R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x12?\n" +

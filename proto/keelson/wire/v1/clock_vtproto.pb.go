@@ -49,6 +49,13 @@ func (m *ClusterTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnconfirmedGap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedGap))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.MaxGap != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxGap))
 		i--
@@ -334,6 +341,9 @@ func (m *ClusterTime) SizeVT() (n int) {
 	}
 	if m.MaxGap != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxGap))
+	}
+	if m.UnconfirmedGap != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedGap))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -700,6 +710,25 @@ func (m *ClusterTime) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxGap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedGap", wireType)
+			}
+			m.UnconfirmedGap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedGap |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1279,6 +1308,25 @@ func (m *ClusterTime) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxGap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedGap", wireType)
+			}
+			m.UnconfirmedGap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedGap |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
