@@ -28,16 +28,12 @@ func (f *fixture) discardDuringDelivery() sentDelivery {
 	sent := f.deliveries[0]
 	f.deliveries = nil
 	state := f.service.primaries[f.primary.GetID()]
-	var batch partition.Batch
 	var discarded keys.RangeSet
 	for _, kind := range []keys.Kind{min(kindEffect, kindOutbox), max(kindEffect, kindOutbox)} {
 		prefix := append([]byte(nil), f.service.makeOutboxKey(state, testOutboxKey, kind)...)
 		discarded = append(discarded, keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)})
-		batch.DeleteRange(prefix, keys.MakePrefixEnd(prefix))
 	}
-	done := f.service.PrepareDiscard(f.primary, discarded, &batch)
-	f.primary.Propose(batch, done)
-	f.primary.Commit()
+	f.discardRanges(discarded...)
 	return sent
 }
 
@@ -114,11 +110,7 @@ func TestPrimaryContinuesAfterDiscardOfAnyRange(t *testing.T) {
 			t.Run(fmt.Sprintf("rows_%d_to_%d", first, last), func(t *testing.T) {
 				f, rowKeys := newBusyFixture(t)
 				discarded := keys.Range{Start: rowKeys[first], End: keys.MakeSuccessor(rowKeys[last])}
-				var batch partition.Batch
-				batch.DeleteRange(discarded.Start, discarded.End)
-				done := f.service.PrepareDiscard(f.primary, keys.RangeSet{discarded}, &batch)
-				f.primary.Propose(batch, done)
-				f.primary.Commit()
+				f.discardRanges(discarded)
 				f.finishAllWork()
 				f.expectCode(f.runCall("a", makeSinkResult("new")), wire.Code_CODE_OK)
 				f.expectDeliveredPayload("new")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -17,6 +18,8 @@ type itemRead struct {
 	request     *keelsonv1.ItemRead
 	reservation reservation
 	waitLink    link[waiter]
+	// loadError is set after a failed load for a client's call.
+	loadError *partition.LoadError
 }
 
 func (r *itemRead) resumeWork(s *Service) { s.handleRead(r) }
@@ -28,11 +31,12 @@ func (s *Service) handleRead(read *itemRead) {
 	step := s.tasks[read.request.TaskId]
 	if step == nil || step.worker != read.sender || step.instance == nil || step.instance.step != step {
 		result.Error = fencedMessage
+	} else if read.loadError != nil {
+		step.readError, result.Error = read.loadError, read.loadError.Message
 	} else if !s.reserveBudget(&read.reservation, &step.instance.member.reads, &read.waitLink, read) {
 		return
 	} else if err := s.executeRead(step, read.request, result); errors.Is(err, errNotLoaded) {
-		// A failed load is retried. An error would count as a failure of the handler.
-		s.loadWithReservation(step.instance.primary, &read.reservation, func() { s.handleRead(read) })
+		s.loadForRead(step, read)
 		return
 	} else if err != nil {
 		result.Error = truncateError(err.Error())
@@ -45,6 +49,21 @@ func (s *Service) handleRead(read *itemRead) {
 	read.sender.unmeasuredBytes += size
 	s.sendToWorker(read.sender, &keelsonv1.NodeBatch{ReadResults: []*keelsonv1.ItemReadResult{result}})
 	s.config.Items.ReleasePage()
+}
+
+// loadForRead handles read again when the primary's misses are loaded. A failed load ends a client's call, and is retried
+// for any other step.
+func (s *Service) loadForRead(step *task, read *itemRead) {
+	primary := step.instance.primary
+	if !step.isClientCall() {
+		s.loadWithReservation(primary, &read.reservation, func() { s.handleRead(read) })
+		return
+	}
+	primary.LoadMisses(func(err *partition.LoadError) {
+		if read.loadError = err; err == nil || isDamage(err) {
+			s.handleRead(read)
+		}
+	})
 }
 
 func (s *Service) executeRead(step *task, request *keelsonv1.ItemRead, result *keelsonv1.ItemReadResult) (err error) {

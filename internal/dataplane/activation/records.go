@@ -68,6 +68,7 @@ type control struct {
 	timerCount           uint32
 	resident, runFailed  bool
 	hasState             bool
+	mayBeResident        bool
 	inboxHead, inboxTail uint64
 	wakeTime             id.Time
 	lastError            string
@@ -209,19 +210,27 @@ func (s *Service) deleteState(workflow *instance, batch *partition.Batch) {
 	workflow.isStateCached = false
 }
 
+// decodeControl takes a kindControl record, which is empty only if it is absent. It leaves hasState unset.
+func decodeControl(data []byte) control {
+	if len(data) == 0 {
+		return initialControl
+	}
+	stored := &wire.WorkflowControl{}
+	decodeRecord(data, stored)
+	return control{
+		status: stored.Status, resident: stored.Resident, inboxHead: stored.InboxHead, inboxTail: stored.InboxTail,
+		timerCount: stored.TimerCount, wakeTime: id.Time(stored.WakeTime),
+		failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
+		failedCause: string(stored.FailedCause), mayBeResident: stored.MayBeResident,
+		savedMessageFailureCount: stored.SavedMessageFailureCount, savedRunFailureCount: stored.SavedRunFailureCount,
+		deadLetterState: deadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
+	}
+}
+
 func (s *Service) readControl(workflow *instance) control {
 	result := initialControl
 	if data, found := workflow.primary.Get(s.makeKey(workflow.primary, workflow.key, kindControl)); found {
-		stored := &wire.WorkflowControl{}
-		decodeRecord(data, stored)
-		result = control{
-			status: stored.Status, resident: stored.Resident, inboxHead: stored.InboxHead, inboxTail: stored.InboxTail,
-			timerCount: stored.TimerCount, wakeTime: id.Time(stored.WakeTime),
-			failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
-			failedCause:              string(stored.FailedCause),
-			savedMessageFailureCount: stored.SavedMessageFailureCount, savedRunFailureCount: stored.SavedRunFailureCount,
-			deadLetterState: deadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
-		}
+		result = decodeControl(data)
 	}
 	_, hasState, isLoaded := workflow.primary.TryGet(s.makeKey(workflow.primary, workflow.key, kindState), summarizeState)
 	partition.AssertLoaded(isLoaded)
@@ -246,7 +255,8 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 	}
 	// No batch both adds and removes inbox messages.
 	workflow.removedMessageCount += previous.countMessages() - min(previous.countMessages(), next.countMessages())
-	switch needsWake := next.inboxTail != 0 || next.resident || next.failureCount > 0; {
+	next.mayBeResident = next.mayBeResident && next.hasState && !next.resident && !next.hasEnded()
+	switch needsWake := next.inboxTail != 0 || next.resident || next.mayBeResident || next.failureCount > 0; {
 	case !needsWake || next.status != statusRunning:
 		next.wakeTime = 0
 	case next.wakeTime == 0:
@@ -270,16 +280,22 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 	} else if next.isStored() && (!previous.isStored() || changesListing) {
 		s.putListing(primary, batch, workflow.key, next)
 	}
+	s.writeControl(workflow, batch, previous)
+}
+
+// writeControl appends the change of the control record from previous to workflow.control.
+func (s *Service) writeControl(workflow *instance, batch *partition.Batch, previous control) {
+	next := workflow.control
 	next.hasState = false
 	previous.hasState = false
-	if key := s.makeKey(primary, workflow.key, kindControl); !next.isStored() && previous.isStored() {
+	if key := s.makeKey(workflow.primary, workflow.key, kindControl); !next.isStored() && previous.isStored() {
 		batch.Delete(key)
 	} else if next != previous {
 		batch.Put(key, s.encodeRecord(&wire.WorkflowControl{
 			Status: next.status, Resident: next.resident, InboxHead: next.inboxHead, InboxTail: next.inboxTail,
 			TimerCount: next.timerCount, WakeTime: int64(next.wakeTime),
 			FailureCount: next.failureCount, LastError: next.lastError, RunFailed: next.runFailed,
-			FailedCause:              []byte(next.failedCause),
+			FailedCause: []byte(next.failedCause), MayBeResident: next.mayBeResident,
 			SavedMessageFailureCount: next.savedMessageFailureCount, SavedRunFailureCount: next.savedRunFailureCount,
 			InboxBase: next.inboxBase, DeadLetterVersion: next.deadLetterVersion, DeadLetterCount: next.deadLetterCount,
 		}))

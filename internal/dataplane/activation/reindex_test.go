@@ -18,11 +18,7 @@ import (
 func (f *fixture) discardOwnRecords() {
 	discarded := keys.MakeOwnRecordRange(f.primary.GetRange())
 	discarded.Start = keys.AppendPartitionPrefix(nil, f.primary.GetRange(), 'a')
-	var batch partition.Batch
-	batch.DeleteRange(discarded.Start, discarded.End)
-	done := f.service.PrepareDiscard(f.primary, keys.RangeSet{discarded}, &batch)
-	f.primary.Propose(batch, done)
-	f.primary.Commit()
+	f.discardRanges(discarded)
 }
 
 // listIndexRows returns the keys and values of the schedule and the listing.

@@ -165,6 +165,7 @@ func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount
 		}
 		if poolKind(first[len(prefix)]) == reindexPoolKind {
 			s.startReindex(primary)
+			s.startPruning(primary)
 			return
 		}
 		if poolKind(first[len(prefix)]) == stuckPoolKind {

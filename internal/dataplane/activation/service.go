@@ -179,8 +179,8 @@ type primaryState struct {
 	committedVersion uint64
 	// uncommittedBytes is the size of the uncommitted steps, except for small ones of calls, which the call limits bound.
 	uncommittedBytes int
-	// isReindexing is true while the scan of reindex.go runs.
-	isReindexing bool
+	// isReindexing is true while the scan of reindex.go runs, and isPruning while that of prune.go does.
+	isReindexing, isPruning bool
 	// isSearchingEffects is true while the scan of outbox_search.go runs.
 	isSearchingEffects bool
 	purgeScans         list[*purgeScan]

@@ -74,6 +74,10 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 	} else if s.answerDuplicate(workflow, step.call) {
 		return
 	}
+	if step.readError != nil {
+		s.refuseStep(step, step.readError)
+		return
+	}
 	if step.reads != nil && step.reads.GetRefusal() != nil {
 		s.refuseStep(step, step.reads.GetRefusal())
 		return
@@ -135,7 +139,7 @@ func hasValidReads(step *task, result *keelsonv1.TaskResult, evaluationTime id.T
 // and runs again after sweepInterval.
 func (s *Service) refuseStep(step *task, refusal *partition.LoadError) {
 	workflow := step.instance
-	if step.call != nil && step.call.stepRequestID == 0 {
+	if step.isClientCall() {
 		s.popCall(workflow).respond(kv.MakeError(refusal.Code, refusal.Message))
 		return
 	}

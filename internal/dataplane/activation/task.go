@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -55,6 +56,8 @@ type task struct {
 	timer dueTimer
 	// reads is nil until the step reads an item.
 	reads *kv.ReadSet
+	// readError is that of a load for one of those reads. It replaces the step's result.
+	readError *partition.LoadError
 	// readDuration is the time from firstReadTime to the result, and 0 until then.
 	firstReadTime, readDuration time.Duration
 	// cause and messageTime are the stored values of the message or timer.
@@ -63,6 +66,9 @@ type task struct {
 	// clocks holds the time that the handler received.
 	clocks timeReading
 }
+
+// isClientCall reports whether the task is a step whose caller can receive a refusal.
+func (t *task) isClientCall() bool { return t.call != nil && t.call.stepRequestID == 0 }
 
 // startTask registers a task that has its worker, size and timeout set. A timeout of 0 means none.
 func (s *Service) startTask(started *task) {

@@ -57,7 +57,7 @@ func (s *Service) loadForResult(finished *task, result *keelsonv1.TaskResult) {
 		s.discardResult(finished, errResultLimit)
 		return
 	}
-	if byteCount == 0 {
+	if byteCount == 0 && !finished.isClientCall() {
 		s.loadAndRetry(primary, func() { s.handleResult(sender, result) })
 		return
 	}
@@ -66,7 +66,7 @@ func (s *Service) loadForResult(finished *task, result *keelsonv1.TaskResult) {
 		if err == nil {
 			s.handleResult(sender, result)
 		} else if step := s.tasks[result.Id]; step != nil && !errors.Is(err, partition.ErrPrimaryStopped) {
-			// A result that waited for a repair would keep the limit from the table's intact workflows.
+			// A result that waited for a repair would keep the limit from the table's intact workflows, or block later calls.
 			s.discardResult(step, err)
 		}
 	})

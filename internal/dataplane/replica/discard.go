@@ -68,12 +68,16 @@ func (p *Primary) proposeDiscard(command *wire.ReplicaCommand, discarded keys.Ra
 	var done partition.Completion
 	isLoaded := true
 	if prepareDiscard := p.host.config.PrepareDiscard; prepareDiscard != nil {
-		done, isLoaded = prepareDiscard(p, discarded, &batch)
+		lost := p.replica.damage.ranges.Intersect(wire.DecodeKeyRanges(command.KeyRanges))
+		done, isLoaded = prepareDiscard(p, discarded, lost, &batch)
 	}
 	if !isLoaded {
+		p.isLoadingDiscard = true
 		p.LoadMisses(func(err *partition.LoadError) {
-			if err == nil {
-				p.discardRanges(command)
+			p.isLoadingDiscard = false
+			// A repair may have ended during the load. The manager repeats its command.
+			if err == nil && p.isServing() && len(discarded.Subtract(p.replica.damage.ranges)) == 0 {
+				p.proposeDiscard(command, discarded, kept)
 			}
 		})
 		return

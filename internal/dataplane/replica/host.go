@@ -87,7 +87,8 @@ type Config struct {
 	Observer    partition.Observer
 	// PrepareDiscard extends the batch that deletes discarded, so that the services stay correct without those rows, and
 	// returns its completion. After a miss it has changed nothing. It is nil if no service runs on the primaries.
-	PrepareDiscard func(primary partition.Primary, discarded keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool)
+	// lost holds discarded, and the ranges that later batches of the same command delete.
+	PrepareDiscard func(primary partition.Primary, discarded, lost keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool)
 	// DamageLog belongs to Store. It is nil if Store never loses data.
 	DamageLog partition.DamageLog
 	// ChunkBytes is the size of the rows of a chunk. The chunks of a copy grow from it up to MaxChunkBytes.

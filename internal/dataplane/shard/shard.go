@@ -74,12 +74,14 @@ func (s *Shard) StopPrimary(primary partition.Primary) {
 	}
 }
 
-func (s *Shard) prepareDiscard(primary partition.Primary, discarded keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool) {
+func (s *Shard) prepareDiscard(primary partition.Primary, discarded, lost keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool) {
 	if !s.items.RequireDiscard(primary, discarded) {
 		return nil, false
 	}
-	s.items.PrepareDiscard(primary, discarded, batch)
-	return s.Workflows.PrepareDiscard(primary, discarded, batch), true
+	if done, isLoaded = s.Workflows.PrepareDiscard(primary, discarded, lost, batch); isLoaded {
+		s.items.PrepareDiscard(primary, discarded, batch)
+	}
+	return done, isLoaded
 }
 
 // SetTime is replica.Host.SetTime for the whole shard.

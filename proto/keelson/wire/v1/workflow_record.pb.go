@@ -47,8 +47,10 @@ type WorkflowControl struct {
 	// The failures of that message, and those of the Run function, while failure_count does not count them.
 	SavedMessageFailureCount uint32 `protobuf:"varint,14,opt,name=saved_message_failure_count,json=savedMessageFailureCount,proto3" json:"saved_message_failure_count,omitempty"`
 	SavedRunFailureCount     uint32 `protobuf:"varint,15,opt,name=saved_run_failure_count,json=savedRunFailureCount,proto3" json:"saved_run_failure_count,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// A discard has lost the field resident. It is set again if a worker of the type has a Run function.
+	MayBeResident bool `protobuf:"varint,16,opt,name=may_be_resident,json=mayBeResident,proto3" json:"may_be_resident,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkflowControl) Reset() {
@@ -184,6 +186,13 @@ func (x *WorkflowControl) GetSavedRunFailureCount() uint32 {
 		return x.SavedRunFailureCount
 	}
 	return 0
+}
+
+func (x *WorkflowControl) GetMayBeResident() bool {
+	if x != nil {
+		return x.MayBeResident
+	}
+	return false
 }
 
 // StoredMessage is an inbox message, a timer or an outbox entry.
@@ -804,7 +813,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xd4\x04\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xfc\x04\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -827,7 +836,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\x12!\n" +
 	"\ffailed_cause\x18\r \x01(\fR\vfailedCause\x12=\n" +
 	"\x1bsaved_message_failure_count\x18\x0e \x01(\rR\x18savedMessageFailureCount\x125\n" +
-	"\x17saved_run_failure_count\x18\x0f \x01(\rR\x14savedRunFailureCount\"\xf6\x03\n" +
+	"\x17saved_run_failure_count\x18\x0f \x01(\rR\x14savedRunFailureCount\x12&\n" +
+	"\x0fmay_be_resident\x18\x10 \x01(\bR\rmayBeResident\"\xf6\x03\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +
