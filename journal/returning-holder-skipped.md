@@ -11,7 +11,7 @@ only a holder that is silent beyond the wait. The simulator had once shown this 
 from the first SEAL, so that accepts the loss too.
 
 **Fix.** The first holder that becomes reachable during a wait gets 3 s from then to answer. Later returns move nothing, or a crash loop
-would block the partition. A holder that has used the 3 s without an answer, or a second one that returns in the last moment, can still be skipped.
+would block the partition. [A later fix](starting-holder-skipped.md) covers further returns.
 
 **Cost.** At most 3 s more, so 23 s in all, and only if a holder returns late and then does not answer.
 

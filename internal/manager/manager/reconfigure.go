@@ -64,6 +64,8 @@ type attempt struct {
 	quorumTime time.Duration
 	// awaitedVoters lists the voters for which the attempt waits because other replicas are in doubt.
 	awaitedVoters []replicaMember
+	// clearedWaits are the sealed waits that the attempt has removed from the record. They hold until its promotion.
+	clearedWaits []sealedWait
 
 	// The fields below are set by the promotion.
 	primary     replicaMember
@@ -241,11 +243,6 @@ func (l *Leader) promotePair(p *partitionState, a *attempt, choice pairChoice) {
 	}
 	a.incarnation = l.getNode(primary.node).condition.incarnation
 	a.slots = nil
-	// The replicas acknowledge entries again after the PROMOTE, so it waits for the commit of this change.
-	if l.writeSealedWaits(p, nil) {
-		l.commands.runAfterCommit(func() { a.promoteTime = l.now })
-		return
-	}
 	l.awaitReady(p, a)
 }
 

@@ -20,8 +20,16 @@ type sealedWait struct {
 	endContactDuration int64
 }
 
-func (r *partitionRecord) findSealedWait(m replicaMember) int {
-	return slices.IndexFunc(r.sealedWaits, func(wait sealedWait) bool { return wait.replicaMember == m })
+// listSealedWaits returns the waits that hold for the attempt of p, which has not promoted a replica.
+func (p *partitionState) listSealedWaits() []sealedWait {
+	if len(p.sealedWaits) > 0 {
+		return p.sealedWaits
+	}
+	return p.task.attempt.clearedWaits
+}
+
+func (p *partitionState) findSealedWait(m replicaMember) int {
+	return slices.IndexFunc(p.listSealedWaits(), func(wait sealedWait) bool { return wait.replicaMember == m })
 }
 
 // recordSealedWaits commits the waits of the replicas that have answered the SEAL of a, which waits for holders.
@@ -30,7 +38,7 @@ func (l *Leader) recordSealedWaits(p *partitionState, a *attempt) {
 		l.wakeAt(p, deadline)
 		return
 	}
-	waits := slices.Clip(p.sealedWaits)
+	waits := slices.Clip(p.listSealedWaits())
 	for index := range a.slots {
 		s := &a.slots[index]
 		if n := l.getNode(s.node); s.isSealed() && n.holdsStore(s.store) && p.findSealedWait(s.replicaMember) < 0 {
@@ -42,15 +50,14 @@ func (l *Leader) recordSealedWaits(p *partitionState, a *attempt) {
 	l.writeSealedWaits(p, waits)
 }
 
-// writeSealedWaits reports whether it has changed the record. waits is nil, or extends those of p.
-func (l *Leader) writeSealedWaits(p *partitionState, waits []sealedWait) bool {
+// writeSealedWaits commits waits, which is nil or extends those of p.
+func (l *Leader) writeSealedWaits(p *partitionState, waits []sealedWait) {
 	if len(waits) == len(p.sealedWaits) {
-		return false
+		return
 	}
 	next := p.partitionRecord
 	next.editChange().sealedWaits = waits
 	l.writeRecord(p, next)
-	return true
 }
 
 // getRemainingWait returns the part of the restart wait of n that p requires for its replica m, in nanoseconds.
@@ -58,7 +65,7 @@ func (p *partitionState) getRemainingWait(n *node, m replicaMember) int64 {
 	wait := n.record.RestartWait
 	remaining := getRemainingDuration(wait)
 	if index := p.findSealedWait(m); index >= 0 && n.holdsStore(m.store) {
-		remaining = min(remaining, max(0, p.sealedWaits[index].endContactDuration-getTotalContactDuration(wait)))
+		remaining = min(remaining, max(0, p.listSealedWaits()[index].endContactDuration-getTotalContactDuration(wait)))
 	}
 	return remaining
 }

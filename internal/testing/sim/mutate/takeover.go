@@ -28,7 +28,7 @@ var _ = registerMutants([]mutant{
 		"manager/manager/restart_wait.go", " && l.isEndObserved(n):", " && (l.isEndObserved(n) || remaining > 0):",
 	}}},
 	{name: "sealed-wait-survives-promotion", test: "TestUnfinalizedPromotionContinuesNoWait", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/reconfigure.go", "if l.writeSealedWaits(p, nil) {", "if false {",
+		"manager/manager/promotion.go", "if len(p.sealedWaits) > 0 {", "if false {",
 	}}},
 	{name: "sealed-wait-without-mark", test: "TestSealedWaitIsCommittedWithHighWaterMark", testPackage: "manager/manager", edits: []edit{{
 		"manager/manager/sealed_wait.go", "l.commitHighWaterMark(n)", "",

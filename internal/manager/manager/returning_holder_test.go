@@ -1,0 +1,88 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// sendStartingHeartbeat registers the next process of the killed node n, which does not become active yet.
+func (c *fakeCluster) sendStartingHeartbeat(n *fakeNode) {
+	c.leader.HandleHeartbeat(c.now, proto.CloneOf(n.heartbeat), func(*wire.HeartbeatResponse) {})
+	c.leader.SetAlive(c.now, n.getID(), true)
+}
+
+// requirePromotionAwaitsHolders requires that no PROMOTE is sent for delay, and a verified one once holders have started.
+func (c *fakeCluster) requirePromotionAwaitsHolders(delay time.Duration, holders ...*fakeNode) {
+	c.t.Helper()
+	c.replicaCommands = nil
+	c.runFor(delay)
+	if c.findLastCommand(wire.CommandType_COMMAND_TYPE_PROMOTE) != nil {
+		c.t.Fatalf("PROMOTE was sent within %v of the return of a holder that had not answered", delay)
+	}
+	c.dropsCommand = nil
+	c.startNodes(holders...)
+	c.runUntilAvailable()
+	testutil.RequireValue(c.t, "unverified of the PROMOTE", c.findLastCommand(wire.CommandType_COMMAND_TYPE_PROMOTE).Unverified, false)
+}
+
+func TestFailoverWaitsForHolderThatIsStartingAtDeadline(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.restartUnobserved(voters[0], voters[1])
+	c.runFor(unobservedRestartTimeout - 500*time.Millisecond)
+	c.sendStartingHeartbeat(voters[0])
+	c.requirePromotionAwaitsHolders(2*time.Second, voters[0])
+}
+
+func TestFailoverWaitsForSecondHolderThatReturnsBeforeDeadline(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, Options{BootstrapReplicaCount: 5})
+	voters := c.listVoters(0)
+	c.killNodes(voters[1])
+	c.restartUnobserved(voters[0], voters[2:]...)
+	c.dropsCommand = func(n *fakeNode, _ *wire.ReplicaCommand) bool { return n == voters[0] || n == voters[1] }
+	c.runFor(10 * time.Second)
+	c.startNodes(voters[1])
+	c.runFor(unobservedRestartTimeout - 10500*time.Millisecond)
+	c.startNodes(voters[0])
+	c.runFor(1300 * time.Millisecond)
+	testutil.RequireValue(t, "the count of partitions without a primary before the second holder answers",
+		c.getStatus().PartitionsWithoutPrimary, 1)
+	c.requireWaitEnd(1700 * time.Millisecond)
+}
+
+// runUntilSealedWaitsEnd stops before the commit that a PROMOTE waits for.
+func (c *fakeCluster) runUntilSealedWaitsEnd() {
+	c.t.Helper()
+	c.runUntil(time.Minute, "the waits are recorded", func() bool { return len(c.getPartition(0).sealedWaits) > 0 })
+	c.runUntil(time.Minute, "the waits are cleared", func() bool { return len(c.getPartition(0).sealedWaits) == 0 })
+}
+
+func TestFailoverWaitsForHolderThatReturnsDuringCommitBeforePromotion(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.restartUnobserved(voters[0], voters[1])
+	c.runUntilSealedWaitsEnd()
+	c.sendStartingHeartbeat(voters[0])
+	c.requirePromotionAwaitsHolders(2*time.Second, voters[0])
+}
+
+// The node's own restart wait lasts 15 s longer than the partition's.
+func TestHolderThatNeverBecomesActiveDelaysPromotionByOneTimeout(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.killNodes(voters[0])
+	c.restartWithStaleMark(voters[1])
+	c.runFor(15 * time.Second)
+	c.restartWithStaleMark(voters[1])
+	c.runUntilSealedWaitsEnd()
+	c.sendStartingHeartbeat(voters[0])
+	c.runUntil(holderTimeout+time.Second, "the partition has a primary", func() bool {
+		c.sendStartingHeartbeat(voters[0])
+		return c.getStatus().PartitionsWithoutPrimary == 0
+	})
+}
