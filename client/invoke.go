@@ -50,6 +50,10 @@ func invokeMethod[Response any, Pointer interface {
 }
 
 func (c *Client) invokeMessage(ctx context.Context, target destination, method string, request, response proto.Message) error {
+	request, err := c.pinTableID(ctx, method, request)
+	if err != nil {
+		return err
+	}
 	body, err := proto.Marshal(request)
 	if err != nil {
 		return &Error{Code: ErrInvalidArgument, Message: fmt.Sprintf("encode the request of %s: %v", method, err)}

@@ -54,8 +54,8 @@ type operation struct {
 	throttleTime  time.Time
 	// lastFailure explains the latest failed attempt in a timeout error.
 	lastFailure error
-	// managerFailure takes its place if a node has said why the manager is unavailable. Later attempts may only have met
-	// a dead node, or the deadline.
+	// managerFailure takes its place if a node has said why the manager is unavailable, or what the call waits for. Later
+	// attempts may only have met a dead node, or the deadline.
 	managerFailure error
 
 	get           keelsonv1.GetRequest
@@ -254,7 +254,7 @@ func (o *operation) selectServer() *peer {
 // handleFailure acts on a response with a code other than CODE_OK.
 func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 	o.lastFailure = describeResponse(target, &o.response)
-	if o.request.Admin != nil && o.response.Code == wire.Code_CODE_UNAVAILABLE {
+	if o.request.Admin != nil && (o.response.Code == wire.Code_CODE_UNAVAILABLE || o.response.Code == wire.Code_CODE_INTERRUPTED) {
 		o.managerFailure = o.lastFailure
 	}
 	action := o.retry.HandleResponse(&o.response, o.cluster.getLocalTime(time.Now()))

@@ -39,7 +39,7 @@ func TestSucceededRestoreServesAfterLossOfManager(t *testing.T) {
 	changers.Go(func() {
 		for rate := int64(1_000_000); wait.Sleep(changing, 20*time.Millisecond); rate++ {
 			request := &keelsonv1.UpdateTableRequest{
-				Table: "other", Fields: []string{"node_bytes_per_second"}, Settings: &keelsonv1.TableSettings{NodeBytesPerSecond: rate},
+				Table: "other", Fields: []string{"node_bytes_per_second"}, Settings: &keelsonv1.TableSettings{NodeBytesPerSecond: rate}, SkipWait: true,
 			}
 			changers.Go(func() { _, _ = c.client.GetAdmin().UpdateTable(changing, request) }) // A failure only lowers the load.
 		}

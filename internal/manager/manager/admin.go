@@ -56,13 +56,7 @@ func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, res
 func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation) {
 	l.reconcileDirty()
 	if record := l.adminCalls.findRecord(call.session); record.GetComplete() {
-		if invocation.Method == "ForceRecover" {
-			invokeHandler(call, invocation.Body, func(call *adminCall, request *keelsonv1.ForceRecoverRequest) {
-				call.repeatForceRecover(request, record.Body)
-			})
-		} else {
-			call.finishCall(&wire.Response{Body: record.Body})
-		}
+		l.repeatCall(call, invocation, record)
 		return
 	}
 	body := invocation.Body
@@ -124,6 +118,20 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 	}
 }
 
+// repeatCall answers a further attempt of a complete call.
+func (l *Leader) repeatCall(call *adminCall, invocation *wire.Invocation, record *wire.AdminCallRecord) {
+	switch invocation.Method {
+	case "ForceRecover":
+		invokeHandler(call, invocation.Body, func(call *adminCall, request *keelsonv1.ForceRecoverRequest) {
+			call.repeatForceRecover(request, record.Body)
+		})
+	case "UpdateTable":
+		l.awaitSettings(call, record)
+	default:
+		call.finishCall(&wire.Response{Body: record.Body})
+	}
+}
+
 func invokeHandler[Request any, Pointer interface {
 	*Request
 	UnmarshalVT([]byte) error
@@ -142,11 +150,16 @@ func (c *adminCall) respondWithResult(result encodable) {
 
 // recordResult returns the encoding of result, which further attempts of the call get too.
 func (c *adminCall) recordResult(result encodable) []byte {
+	body := encodeResult(result)
+	c.leader.recordCall(c, &wire.AdminCallRecord{Complete: true, Body: body})
+	return body
+}
+
+func encodeResult(result encodable) []byte {
 	body, err := result.MarshalVT()
 	if err != nil {
 		panic("encode admin response: " + err.Error())
 	}
-	c.leader.recordCall(c, &wire.AdminCallRecord{Complete: true, Body: body})
 	return body
 }
 
@@ -197,6 +210,15 @@ func (c *adminCall) requireTable(name string) *table {
 		c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q does not exist", routing.ResolveTableName(name))
 	}
 	return t
+}
+
+// requireTableID reports whether expectedID is empty or the ID of t. Otherwise it fails the call.
+func (c *adminCall) requireTableID(t *table, expectedID string) bool {
+	if actualID := t.describeTable().Id; expectedID != "" && expectedID != actualID {
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q with ID %.32q does not exist; the name belongs to ID %q", t.info.Name, expectedID, actualID)
+		return false
+	}
+	return true
 }
 
 // requirePartition returns a partition of a table, or fails the call and returns nil.

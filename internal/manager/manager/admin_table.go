@@ -114,7 +114,7 @@ func (l *Leader) listTables() *keelsonv1.ListTablesResponse {
 
 func (l *Leader) handleSetReplicas(call *adminCall, request *keelsonv1.SetReplicasRequest) {
 	t := call.requireCurrentTable(request.Table)
-	if t == nil {
+	if t == nil || !call.requireTableID(t, request.TableId) {
 		return
 	}
 	if err := ValidateTableShape(len(t.partitions), int(request.ReplicaCount)); err != nil {

@@ -97,11 +97,7 @@ func (l *Leader) resolveDropTarget(call *adminCall, request *keelsonv1.DropTable
 	} else {
 		t = call.requireTable(request.Table)
 	}
-	if t == nil {
-		return nil
-	}
-	if actualID := t.describeTable().Id; request.TableId != "" && request.TableId != actualID {
-		call.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q with ID %.32q does not exist; the name belongs to ID %q", t.info.Name, request.TableId, actualID)
+	if t == nil || !call.requireTableID(t, request.TableId) {
 		return nil
 	}
 	if t.isDropped || request.Force {

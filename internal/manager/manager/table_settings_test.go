@@ -1,12 +1,10 @@
 package manager
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -51,7 +49,9 @@ func TestSettingsReachEveryPrimary(t *testing.T) {
 	c.runUntilIdle()
 	c.requireSettings(true)
 
-	c.invokeMethod("UpdateTable", makePauseRequest(false), &keelsonv1.UpdateTableResponse{})
+	resumption := makePauseRequest(false)
+	resumption.SkipWait = true
+	c.invokeMethod("UpdateTable", resumption, &keelsonv1.UpdateTableResponse{})
 	c.replaceLeader()
 	c.killNodes(c.nodes[0])
 	c.requireSettings(false)
@@ -117,9 +117,63 @@ func TestUpdateTableReturnsOnceEveryPrimaryHasSettings(t *testing.T) {
 	c.runUntilIdle()
 	response := &keelsonv1.UpdateTableResponse{}
 	c.invokeMethod("UpdateTable", makePauseRequest(true), response)
-	var violation error
-	if count := response.Table.PartitionsUpdating; count > 0 {
-		violation = fmt.Errorf("UpdateTable returned while %d partitions had the earlier settings", count)
+	testutil.RequireValue(t, "partitions_updating of the response", response.Table.PartitionsUpdating, 0)
+	testutil.RequireValue(t, "partitions_updating of the table", c.leader.listTables().Tables[0].PartitionsUpdating, 0)
+	c.requireSettings(true)
+}
+
+// invokeUpdateAttempt runs one attempt of the UpdateTable call with sequence.
+func (c *fakeCluster) invokeUpdateAttempt(sequence uint64, request *keelsonv1.UpdateTableRequest) (response *wire.Response) {
+	c.t.Helper()
+	body, err := request.MarshalVT()
+	testutil.RequireNoError(c.t, err)
+	invocation := &wire.Invocation{Method: "UpdateTable", Body: body, Session: &wire.Session{Id: 1, Sequence: sequence}}
+	c.leader.HandleAdmin(c.now, invocation, func(r *wire.Response) { response = r })
+	c.runUntil(10*time.Second, "UpdateTable is answered", func() bool { return response != nil })
+	return response
+}
+
+func TestRepeatedUpdateTableWaitsUnderNewLeaderAndChangesNothing(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.killNodes(c.nodes[1:]...)
+	for range 2 {
+		response := c.invokeUpdateAttempt(1, makePauseRequest(true))
+		testutil.RequireValue(t, "the code without a quorum", response.Code, wire.Code_CODE_INTERRUPTED)
+		requireText(t, response.Message, "default/0")
+		c.replaceLeader()
 	}
-	knownbug.ExpectFailure(t, violation)
+	testutil.RequireValue(t, "the code of a second call with the same settings",
+		c.invokeUpdateAttempt(2, makePauseRequest(true)).Code, wire.Code_CODE_INTERRUPTED)
+	resumption := makePauseRequest(false)
+	resumption.SkipWait = true
+	testutil.RequireValue(t, "the code with skip_wait", c.invokeUpdateAttempt(3, resumption).Code, wire.Code_CODE_OK)
+	c.startNodes(c.nodes[1:]...)
+	testutil.RequireValue(t, "the code with a quorum", c.invokeUpdateAttempt(1, makePauseRequest(true)).Code, wire.Code_CODE_OK)
+	c.requireSettings(false)
+}
+
+func TestWaitingUpdatesLeaveRoomForOtherAdminCalls(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.killNodes(c.nodes[1:]...)
+	body, err := makePauseRequest(true).MarshalVT()
+	testutil.RequireNoError(t, err)
+	for range maxCallCount {
+		c.leader.HandleAdmin(c.now, &wire.Invocation{Method: "UpdateTable", Body: body}, func(*wire.Response) {})
+	}
+	c.runFor(time.Second)
+	c.invokeMethod("ListNodes", &keelsonv1.ListNodesRequest{}, &keelsonv1.ListNodesResponse{})
+}
+
+func TestDelayedChangeSparesLaterTableWithItsName(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	tableID := c.leader.listTables().Tables[0].Id
+	c.invokeMethod("DropTable", &keelsonv1.DropTableRequest{Table: "default"}, &keelsonv1.DropTableResponse{})
+	c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{Name: "default", PartitionCount: 1}, &keelsonv1.CreateTableResponse{})
+	update := makePauseRequest(true)
+	update.TableId = tableID
+	testutil.RequireValue(t, "the code of UpdateTable", c.invokeMethod("UpdateTable", update, nil).Code, wire.Code_CODE_NOT_FOUND)
+	resize := &keelsonv1.SetReplicasRequest{TableId: tableID, ReplicaCount: 1}
+	testutil.RequireValue(t, "the code of SetReplicas", c.invokeMethod("SetReplicas", resize, nil).Code, wire.Code_CODE_NOT_FOUND)
+	testutil.RequireValue(t, "the replica count", c.leader.listTables().Tables[0].ReplicaCount, 3)
+	c.requireSettings(false)
 }

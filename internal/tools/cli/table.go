@@ -134,7 +134,7 @@ func newTableSetReplicasCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		response, err := invokeMethod(s, s.admin.SetReplicas, &keelsonv1.SetReplicasRequest{Table: table.Name, ReplicaCount: replicaCount})
+		response, err := invokeMethod(s, s.admin.SetReplicas, &keelsonv1.SetReplicasRequest{Table: table.Name, TableId: table.Id, ReplicaCount: replicaCount})
 		if err == nil && *wait {
 			response.Table, err = s.waitForTable(response.Table, "Resized partitions", (*keelsonv1.TableInfo).GetPartitionsResizing)
 			if err == nil && response.Table.ReplicaCount != replicaCount {

@@ -62,6 +62,8 @@ func newTableSetCommand(connection *connectionFlags) *cobra.Command {
 
 // updateTable changes settings. With mustWait, it returns once no primary with the earlier ones can commit.
 func (s *commandSession) updateTable(request *keelsonv1.UpdateTableRequest, mustWait bool) (*keelsonv1.UpdateTableResponse, error) {
+	// The command's own wait shows its progress, and --timeout does not limit it.
+	request.SkipWait = true
 	response, err := invokeMethod(s, s.admin.UpdateTable, request)
 	if err != nil || !mustWait {
 		return response, err

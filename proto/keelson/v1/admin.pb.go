@@ -1161,9 +1161,11 @@ func (x *ListTablesResponse) GetTables() []*TableInfo {
 }
 
 type SetReplicasRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	ReplicaCount  uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Table        string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	ReplicaCount uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// As in DropTableRequest.
+	TableId       string `protobuf:"bytes,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1210,6 +1212,13 @@ func (x *SetReplicasRequest) GetReplicaCount() uint32 {
 		return x.ReplicaCount
 	}
 	return 0
+}
+
+func (x *SetReplicasRequest) GetTableId() string {
+	if x != nil {
+		return x.TableId
+	}
+	return ""
 }
 
 type SetReplicasResponse struct {
@@ -1261,7 +1270,11 @@ type UpdateTableRequest struct {
 	Table    string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Settings *TableSettings         `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The fields of settings to change, such as "workflows_paused". The others keep their values.
-	Fields        []string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	Fields []string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	// As in DropTableRequest.
+	TableId string `protobuf:"bytes,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// The call returns once the settings are committed. ListTables shows when every partition has them.
+	SkipWait      bool `protobuf:"varint,5,opt,name=skip_wait,json=skipWait,proto3" json:"skip_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1330,20 @@ func (x *UpdateTableRequest) GetFields() []string {
 	return nil
 }
 
+func (x *UpdateTableRequest) GetTableId() string {
+	if x != nil {
+		return x.TableId
+	}
+	return ""
+}
+
+func (x *UpdateTableRequest) GetSkipWait() bool {
+	if x != nil {
+		return x.SkipWait
+	}
+	return false
+}
+
 type UpdateTableResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         *TableInfo             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1365,7 +1392,8 @@ type DropTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
 	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	// If set, the call drops the table only if it has this TableInfo.id. A caller that repeats the call sets it.
+	// The call acts only on the table with this TableInfo.id. The default is the table that has the name when the Go client
+	// or the HTTP port starts the call. Set it if you or a proxy may repeat the call.
 	TableId string `protobuf:"bytes,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// Skips partitions that have lost their quorum. If their nodes are only cut off, they serve until they reconnect.
 	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
@@ -4604,16 +4632,19 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"\x13\n" +
 	"\x11ListTablesRequest\"C\n" +
 	"\x12ListTablesResponse\x12-\n" +
-	"\x06tables\x18\x01 \x03(\v2\x15.keelson.v1.TableInfoR\x06tables\"O\n" +
+	"\x06tables\x18\x01 \x03(\v2\x15.keelson.v1.TableInfoR\x06tables\"j\n" +
 	"\x12SetReplicasRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"B\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12\x19\n" +
+	"\btable_id\x18\x03 \x01(\tR\atableId\"B\n" +
 	"\x13SetReplicasResponse\x12+\n" +
-	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"y\n" +
+	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"\xb1\x01\n" +
 	"\x12UpdateTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12\x16\n" +
-	"\x06fields\x18\x03 \x03(\tR\x06fields\"B\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x19\n" +
+	"\btable_id\x18\x04 \x01(\tR\atableId\x12\x1b\n" +
+	"\tskip_wait\x18\x05 \x01(\bR\bskipWait\"B\n" +
 	"\x13UpdateTableResponse\x12+\n" +
 	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"Y\n" +
 	"\x10DropTableRequest\x12\x14\n" +

@@ -152,7 +152,7 @@ type AdminServiceClient interface {
 	CreateTable(context.Context, *v1.CreateTableRequest) (*v1.CreateTableResponse, error)
 	ListTables(context.Context, *v1.ListTablesRequest) (*v1.ListTablesResponse, error)
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
-	// UpdateTable returns once the settings are committed. ListTables shows when every partition has them.
+	// UpdateTable returns once every partition has the settings. After a timeout the change continues.
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
@@ -851,7 +851,7 @@ type AdminServiceHandler interface {
 	CreateTable(context.Context, *v1.CreateTableRequest) (*v1.CreateTableResponse, error)
 	ListTables(context.Context, *v1.ListTablesRequest) (*v1.ListTablesResponse, error)
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
-	// UpdateTable returns once the settings are committed. ListTables shows when every partition has them.
+	// UpdateTable returns once every partition has the settings. After a timeout the change continues.
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
