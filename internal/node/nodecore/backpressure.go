@@ -14,6 +14,8 @@ const (
 	DiskStallTimeout   = time.Second
 	spaceCheckInterval = time.Second
 	minSpaceCheckBytes = 256 << 10
+	// The reserve file follows the data whenever that has grown by one part in reserveGrowthDivisor.
+	reserveGrowthDivisor = 32
 	// maxBacklogDelay bounds the expected duration of the syncs that wait behind the running one.
 	maxBacklogDelay = 200 * time.Millisecond
 )
@@ -91,18 +93,19 @@ func (n *Node) getSpareBytes() uint64 {
 func (n *Node) checkSpace() error {
 	n.space.mutex.Lock()
 	defer n.space.mutex.Unlock()
-	// The reserve is for flushes and merges, so entries that are flushed count only once.
+	// A merge can rewrite all data, and a flush first writes the memtables.
 	measuredPosition := id.Position(n.space.measuredPosition.Load())
 	dataBytes := n.space.storeBytes.Load()
 	if n.log != nil {
 		start := max(measuredPosition, n.log.GetFirst())
-		dataBytes += uint64(n.log.GetEnd() - start)
+		dataBytes += uint64(n.log.GetEnd()-start) + n.database.GetUnflushedBytes()
 	}
 	space, err := n.directory.CheckSpace(dataBytes)
 	if err != nil {
 		return err
 	}
-	n.space.nextCheckPosition.Store(n.commit.durable.Load() + min(space.ReserveBytes/8, max(space.AvailableBytes/4, minSpaceCheckBytes)))
+	checkBytes := max(min(space.AvailableBytes/4, dataBytes/reserveGrowthDivisor), minSpaceCheckBytes)
+	n.space.nextCheckPosition.Store(n.commit.durable.Load() + min(space.ReserveBytes/8, checkBytes))
 	n.space.acceptsDeletes.Store(space.AcceptsDeletes)
 	// An entry takes space in the WAL and in a run.
 	n.space.exhaustedPosition.Store(n.commit.durable.Load() + space.UsableBytes/2)

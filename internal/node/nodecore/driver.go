@@ -102,7 +102,7 @@ type Directory interface {
 	QuarantineStore() error
 	ListQuarantinedStores() ([]id.Store, error)
 	DeleteQuarantinedStore(store id.Store) error
-	// CheckSpace measures the free space, and holds a reserve for usedBytes of data. Calls do not overlap.
+	// CheckSpace measures the free space, and holds a reserve for usedBytes of flushes and merges. Calls do not overlap.
 	CheckSpace(usedBytes uint64) (datadir.Space, error)
 	// OpenDatabase opens the applied data of the current store.
 	OpenDatabase() (Database, error)
@@ -131,6 +131,7 @@ type Database interface {
 	Flush() error
 	// RebalanceMemory adapts the caches to the data, and returns its size on disk.
 	RebalanceMemory() (diskBytes uint64)
+	GetUnflushedBytes() uint64
 	ListExpiringPartitions(expiryTime id.Time) []id.Partition
 	EraseFiles()
 	GetErasureStatus() partition.ErasureStatus

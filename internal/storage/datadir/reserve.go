@@ -23,7 +23,7 @@ func (m *SpaceMonitor) measureReserveFile() uint64 {
 }
 
 // computeHeldBytes returns the size that the reserve file, which has heldBytes, should have. A flush needs at most half
-// of the reserve and a merge a quarter, and both together no more than the node's data.
+// of the reserve and a merge a quarter, and both together no more than usedBytes.
 func (m *SpaceMonitor) computeHeldBytes(heldBytes, availableBytes, reserveBytes, usedBytes uint64) uint64 {
 	neededBytes := min(usedBytes, reserveBytes/4*3) / reserveStepBytes * reserveStepBytes
 	switch {

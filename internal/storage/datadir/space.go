@@ -47,7 +47,7 @@ func (d *Directory) NewSpaceMonitor() *SpaceMonitor {
 	return &SpaceMonitor{fs: vfs.Default, directory: d.path}
 }
 
-// Check measures the available space and creates or removes ballast. usedBytes is the size of the node's data.
+// Check measures the available space and creates or removes ballast. usedBytes bounds the output of a flush and a merge.
 func (m *SpaceMonitor) Check(usedBytes uint64) (Space, error) {
 	usage, err := m.fs.GetDiskUsage(m.directory)
 	if err != nil {
