@@ -25,7 +25,8 @@ not help, because each side can resolve one name to its own machine. A lease fro
 clocks, and stop every partition whenever the manager is down.
 
 If only B is cut off and the copy advertises B's address, the peers could still tell the two apart by their incarnations. Neither the handshake nor the routing table
-carries one, and that was not attempted.
+carries one. Adding it was rejected on paper: every restart changes the incarnation, so a peer without the routing update would either ignore a voter that has only restarted, or, like today,
+count the original.
 
 ## Tests
 

@@ -205,7 +205,8 @@ func (l *Leader) handlePlanUpgrade(call *adminCall, request *keelsonv1.PlanUpgra
 		}
 		if broken := findBroken(-1); broken >= 0 {
 			p := n.partitions[broken]
-			response.Blockers = append(response.Blockers, fmt.Sprintf("partition %s needs %s for its quorum: %s", p.getName(), n.getName(), l.describeVoters(p)))
+			response.Blockers = append(response.Blockers, fmt.Sprintf("partition %s needs %s for its quorum: %s.%s",
+				p.getName(), n.getName(), l.describeVoters(p), l.describeDrainedNodes()))
 			continue
 		}
 		index := 0

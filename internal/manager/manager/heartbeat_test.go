@@ -174,3 +174,22 @@ func TestNewStoreIsNotComparedWithMarkOfItsPredecessor(t *testing.T) {
 	c.runFor(5 * time.Second)
 	testutil.RequireValue(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
 }
+
+func TestStoppingNodeWaitsForVoterThatIsCutOffFromItsPeers(t *testing.T) {
+	for stoppingIndex, role := range []string{"primary", "secondary"} {
+		t.Run(role, func(t *testing.T) {
+			c := startCluster(t, 3, 3, 1, Options{})
+			voters := c.listVoters(0)
+			n := voters[stoppingIndex]
+			voters[2].isCutOff = true
+			c.requireWrite(0)
+			c.runFor(10 * time.Second)
+			n.heartbeat.Stopping, n.heartbeat.AwaitsDownVoters = true, true
+			c.runFor(time.Minute)
+			testutil.RequireValue(t, "the permission to exit during the cut", c.leader.getNode(n.getID()).mayExit, false)
+			c.requireWrite(0)
+			voters[2].isCutOff = false
+			c.runUntil(30*time.Second, "the handover is complete", func() bool { return n.response.HandoverComplete })
+		})
+	}
+}

@@ -283,7 +283,7 @@ func (l *Leader) sendDeleteCommand(p *partitionState, m replicaMember) {
 		Lineage: &wire.Lineage{RecoveryCount: p.recoveryCount, Forks: p.redundancy.forks},
 		Configuration: &wire.Configuration{
 			Number: uint64(p.number), NewVoters: encodeMembers(p.voters), PrimaryNodeId: uint64(p.primary),
-			Table: p.table.info, RecoveryCount: p.recoveryCount,
+			Table: p.table.getCommittedInfo(), RecoveryCount: p.recoveryCount,
 		},
 	})
 }

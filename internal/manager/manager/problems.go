@@ -40,8 +40,8 @@ func (l *Leader) addClusterProblems(problems *problem.List, status *keelsonv1.Ge
 			"At most %d are replaced at a time.", maxWidespreadStallCount)
 	}
 	if status.CopiesQueued > 0 && status.CopiesActive == 0 {
-		problems.Addf(problem.RepairBlocked, "%d partitions need a copy, and none is in progress. They may lack a quorum or a node to copy to.",
-			status.CopiesQueued)
+		problems.Addf(problem.RepairBlocked, "%d partitions need a copy, and none is in progress. They may lack a quorum or a node to copy to.%s",
+			status.CopiesQueued, l.describeDrainedNodes())
 	}
 	var tableNames []string
 	for _, t := range l.tables {
@@ -53,6 +53,21 @@ func (l *Leader) addClusterProblems(problems *problem.List, status *keelsonv1.Ge
 		problems.Addf(problem.RackSpread, "%d partitions would lose their quorum with one rack. Tables with such partitions: %s.",
 			status.PartitionsOnTooFewRacks, formatSample(tableNames))
 	}
+}
+
+// describeDrainedNodes returns a sentence, after a space, that names the nodes that only a drain keeps from taking replicas; or "".
+func (l *Leader) describeDrainedNodes() string {
+	var names []string
+	for _, n := range l.nodes {
+		if c := &n.condition; c.isReachable && c.isDraining && !c.isFull {
+			names = append(names, n.getName())
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	slices.Sort(names)
+	return fmt.Sprintf(" These nodes take no replica until `keelson node undrain`: %s.", formatNames(names))
 }
 
 // formatSample sorts names, and gives their number and the first few.

@@ -46,3 +46,17 @@ func TestManyProblemsOfOneKindHideNoOther(t *testing.T) {
 	c.waitForProblem(problem.LostRange, true)
 	requireText(t, c.joinWarnings(), "4 further problems")
 }
+
+func TestBlockedRepairAndUpgradeNameDrainedSpare(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, Options{ReplaceDelay: time.Second})
+	voters := c.listVoters(0)
+	spare := c.listOthers(voters...)[0]
+	c.drainNode(spare, true)
+	c.killNodes(voters[2])
+	c.waitForProblem(problem.RepairBlocked, true)
+	expected := "`keelson node undrain`: " + spare.heartbeat.Name
+	requireText(t, c.joinWarnings(), expected)
+	plan := &keelsonv1.PlanUpgradeResponse{}
+	c.invokeMethod("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{}, plan)
+	requireText(t, plan.Blockers[0], expected)
+}

@@ -41,6 +41,9 @@ func (l *Leader) completeHandovers() {
 		if slices.ContainsFunc(n.partitions, func(p *partitionState) bool { return l.delaysHandover(p, n) }) || l.findStopBlocker(n) != nil {
 			return false
 		}
+		if n.awaitsDownVoters && !n.mayExit && slices.ContainsFunc(n.partitions, l.lacksFollowerStatus) {
+			return false
+		}
 		respond := n.respondToHandover
 		response := l.makeHeartbeatResponse(n.record.Incarnation)
 		response.HandoverComplete = true
@@ -68,13 +71,36 @@ func (l *Leader) findStopBlocker(n *node) *partitionState {
 		isRunning := other.isRegistered() && !other.record.Down && !other.isStopping
 		return other != n && (isStaying(m) || isRunning || n.awaitsDownVoters)
 	}
-	isServing := func(m replicaMember) bool { return l.isReachable(m) && !l.getNode(m.node).isStopping }
 	for _, p := range n.partitions {
-		if p.hasQuorum(l.isReachable) && !p.hasQuorum(isStaying) && p.hasQuorum(isExpected) && slices.ContainsFunc(p.voters, isServing) {
+		// A voter that is cut off from its primary counts like one that is down.
+		isConnected := func(m replicaMember) bool { return l.isReachable(m) && (!n.awaitsDownVoters || !p.isUnresponsive(m)) }
+		keepsQuorum := p.hasQuorum(func(m replicaMember) bool { return isStaying(m) && isConnected(m) })
+		losesQuorum := p.hasQuorum(l.isReachable) && !p.hasQuorum(isStaying) || p.hasQuorum(isConnected) && !keepsQuorum
+		if losesQuorum && p.hasQuorum(isExpected) && l.hasServingVoter(p) {
 			return p
 		}
 	}
 	return nil
+}
+
+func (l *Leader) hasServingVoter(p *partitionState) bool {
+	return slices.ContainsFunc(p.voters, func(m replicaMember) bool { return l.isReachable(m) && !l.getNode(m.node).isStopping })
+}
+
+// lacksFollowerStatus reports whether findStopBlocker needs a newer status from the primary of p, and can get one.
+func (l *Leader) lacksFollowerStatus(p *partitionState) bool {
+	return l.now >= p.redundancy.expiry && !l.isOutdated && p.pendingNumber == 0 && l.hasPrimary(p) &&
+		p.hasQuorum(l.isReachable) && l.hasServingVoter(p)
+}
+
+// requestFollowerStatuses asks the primaries of the partitions of the stopping node n which voters answer them.
+func (l *Leader) requestFollowerStatuses(n *node) {
+	for _, p := range n.partitions {
+		if statusTime := p.redundancy.expiry - redundancyLifetime; l.now >= statusTime+pollInterval {
+			l.getTask(p).needsStatus = true
+			l.markDirty(p)
+		}
+	}
 }
 
 // describeProgress adds to response what a starting or stopping node waits for.
@@ -85,7 +111,15 @@ func (l *Leader) describeProgress(n *node, heartbeat *wire.Heartbeat, response *
 	if !n.isStopping {
 		return
 	}
+	if n.awaitsDownVoters && !n.mayExit {
+		l.requestFollowerStatuses(n)
+	}
 	if p := l.findStopBlocker(n); p != nil {
 		response.StopBlocker = fmt.Sprintf("partition %s needs %s for its quorum: %s", p.getName(), n.getName(), l.describeVoters(p))
+		for _, m := range p.voters {
+			if l.isReachable(m) && p.isUnresponsive(m) {
+				response.StopBlocker += fmt.Sprintf("; %s does not answer the primary", l.getNode(m.node).getName())
+			}
+		}
 	}
 }

@@ -66,6 +66,11 @@ func (l *Leader) adoptTableRevision(t *table, reported *wire.Table) {
 		info := proto.CloneOf(reported)
 		info.Name = t.info.Name
 		l.replaceTableInfo(t, info)
+		// Replicas already have this revision, so no command may carry the committed one.
+		sequence := l.commands.getOpen().sequence
+		for index := range t.partitions {
+			t.partitions[index].sequence = sequence
+		}
 	}
 }
 

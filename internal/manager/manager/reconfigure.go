@@ -199,7 +199,8 @@ func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVo
 			if m.replica.IsInitial() && creationVoters != nil {
 				command.ReplacesTombstone = p.isRestartingEmpty
 				command.Configuration = &wire.Configuration{
-					Number: uint64(id.InitialNumber), NewVoters: encodeMembers(creationVoters), Table: p.table.info, RecoveryCount: p.recoveryCount,
+					Number: uint64(id.InitialNumber), NewVoters: encodeMembers(creationVoters), Table: p.table.getCommittedInfo(),
+					RecoveryCount: p.recoveryCount,
 				}
 			}
 			return command
@@ -232,7 +233,7 @@ func (l *Leader) promotePair(p *partitionState, a *attempt, choice pairChoice) {
 			"silent_nodes", l.listNames(l.listPossibleHolders(a, source, p.voters)))
 	}
 	a.source = *source
-	a.table = p.table.info
+	a.table = p.table.getCommittedInfo()
 	a.primary = primary.replicaMember
 	a.promoteTime = l.now
 	// The failures of other pairs say little about this one, and no timeout may outlast the wait that permits another source.

@@ -21,6 +21,8 @@ type redundancy struct {
 	// intactCount is the number of voters that were caught up with all their data.
 	intactCount uint8
 	hasDamage   bool
+	// unresponsiveMask has the bit of each index in the voters whose replica did not answer the primary.
+	unresponsiveMask uint16
 	// isDataVerified is true if the primary had just read all its data, so that it has no undetected damage either.
 	isDataVerified bool
 	// forks tell which other copies hold writes that the partition has lost.
@@ -34,10 +36,23 @@ func (l *Leader) recordRedundancy(p *partitionState, status *wire.ReplicaRespons
 			return decodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
 		}))
 	})
+	// The first status of a configuration precedes the timeout after which its primary reports a voter as unresponsive.
+	isFirst := p.redundancy.expiry == 0
 	p.redundancy = redundancy{
 		expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount), hasDamage: l.hasRepairableDamage(status),
 		isDataVerified: !status.NeedsVerification, forks: status.Configuration.GetForks(),
 	}
+	for _, f := range status.Followers {
+		if index := slices.Index(p.voters, decodeMember(f.Member)); index >= 0 && (f.Unresponsive || isFirst && f.MatchIndex == 0) {
+			p.redundancy.unresponsiveMask |= 1 << index
+		}
+	}
+}
+
+// isUnresponsive reports whether the latest status showed that the voter m does not answer the primary.
+func (p *partitionState) isUnresponsive(m replicaMember) bool {
+	index := slices.Index(p.voters, m)
+	return index >= 0 && p.redundancy.unresponsiveMask&(1<<index) != 0
 }
 
 // hasRepairableDamage ignores a voter whose store is lost. The primary's last knowledge of it never changes, and it does

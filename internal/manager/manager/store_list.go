@@ -44,7 +44,7 @@ type storeListState struct {
 	comparedInputs storeListInputs
 	compareTime    time.Duration
 	// progressTime is when published was last sent to a node for the first time, or else when it was published. Superseding
-	// a list that is still being sent would keep a large cluster from ever confirming one.
+	// a list that is still being committed or sent would keep a large cluster from ever confirming one.
 	progressTime time.Duration
 	// unconfirmedSince is when the first list after confirmed was published.
 	unconfirmedSince time.Duration
@@ -182,7 +182,7 @@ func (l *Leader) advanceStoreList(isTick bool) {
 		if isTick {
 			l.maybeEndRebuildWait()
 		}
-	} else if s.published == s.confirmed || l.now >= s.progressTime+storeListInterval {
+	} else if s.published == s.confirmed || s.committed == s.published.getList().GetVersion() && l.now >= s.progressTime+storeListInterval {
 		l.maybePublishStoreList()
 	}
 }

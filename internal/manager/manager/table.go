@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,6 +23,8 @@ type table struct {
 	isDiscovered bool
 	isDropped    bool
 	partitions   []partitionState
+	// earlierInfo is the latest revision before those that replaceTableInfo has in flight, or nil if it has none.
+	earlierInfo *wire.Table
 	// uncreatedIndexes is as in wire.TableRecord.
 	uncreatedIndexes []uint32
 
@@ -160,16 +163,23 @@ func (l *Leader) createPartition(p *partitionState, nodes []*placement.Node) {
 
 // replaceTableInfo commits a later revision of a table.
 func (l *Leader) replaceTableInfo(t *table, info *wire.Table) {
+	t.earlierInfo = t.getCommittedInfo()
 	t.info = info
 	l.writeTable(t)
-	sequence := l.commands.getOpen().sequence
 	for index := range t.partitions {
-		// No command may carry the new value before it is committed.
-		t.partitions[index].sequence = sequence
 		l.updateHealth(&t.partitions[index])
 	}
-	l.commands.runAfterCommit(func() { l.markTableDirty(t) })
+	l.commands.runAfterCommit(func() {
+		t.earlierInfo = nil
+		if info.Revision != t.info.Revision {
+			t.earlierInfo = info
+		}
+		l.markTableDirty(t)
+	})
 }
+
+// getCommittedInfo returns the revision for replica commands.
+func (t *table) getCommittedInfo() *wire.Table { return cmp.Or(t.earlierInfo, t.info) }
 
 func (l *Leader) markTableDirty(t *table) {
 	for index := range t.partitions {

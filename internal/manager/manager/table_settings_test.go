@@ -177,3 +177,49 @@ func TestDelayedChangeSparesLaterTableWithItsName(t *testing.T) {
 	testutil.RequireValue(t, "the replica count", c.leader.listTables().Tables[0].ReplicaCount, 3)
 	c.requireSettings(false)
 }
+
+// runWithPendingUpdates runs until isDone. Each command takes a second to commit, and every commit leaves a later change
+// of the default table in flight.
+func (c *fakeCluster) runWithPendingUpdates(description string, isDone func() bool) {
+	c.t.Helper()
+	const timeout = 30 * time.Second
+	start := c.now
+	var commitTimes []time.Duration
+	c.holdsCommands = true
+	for count := uint32(1); !isDone(); count++ {
+		if c.now > start+timeout {
+			c.t.Fatalf("waited %v until %s", timeout, description)
+		}
+		body, err := (&keelsonv1.UpdateTableRequest{
+			Settings: &keelsonv1.TableSettings{NodeOperationsPerSecond: count}, Fields: []string{"node_operations_per_second"}, SkipWait: true,
+		}).MarshalVT()
+		testutil.RequireNoError(c.t, err)
+		c.leader.HandleAdmin(c.now, &wire.Invocation{Method: "UpdateTable", Body: body}, func(*wire.Response) {})
+		c.runFor(tickInterval)
+		for len(commitTimes) < len(c.proposals) {
+			commitTimes = append(commitTimes, c.now+time.Second)
+		}
+		for _, command := range c.replicaCommands {
+			if sent := command.Configuration.GetTable(); sent != nil && sent.Revision > c.state.tables[id.Table(sent.Id)].Table.Revision {
+				c.t.Fatalf("a %v command has the uncommitted table {%v}", command.Type, sent)
+			}
+		}
+		for ; len(commitTimes) > 0 && commitTimes[0] <= c.now; commitTimes, c.proposals = commitTimes[1:], c.proposals[1:] {
+			testutil.RequireNoError(c.t, c.state.Apply(c.proposals[0]))
+		}
+	}
+	c.holdsCommands = false
+}
+
+func TestFrequentUpdatesDelayNoFailover(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	primary := c.listVoters(0)[0]
+	c.killNodes(primary)
+	c.runWithPendingUpdates("another voter is the primary", func() bool { return c.listVoters(0)[0] != primary })
+}
+
+func TestFrequentUpdatesDelayNoTableCreation(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	created := c.leader.createTable("orders", 1, 3, nil)
+	c.runWithPendingUpdates("the new table has a primary", func() bool { return created.unavailableCount == 0 })
+}
