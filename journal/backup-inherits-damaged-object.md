@@ -14,7 +14,7 @@ A backup only checked that the names of its inherited objects were listed. Nothi
 - Every upload is read back.
 - `backup create` reads every inherited object, and uploads a partition again if one is damaged. A request that joins a
   scheduled job makes it do so too.
-- Scheduled backups divide such a pass among them: at least 64 MiB or [a number of objects](small-table-backup-time-grows.md) each, and all of it in a quarter of `--keep` or 2 days.
+- Scheduled backups divided such a pass among them, until [a later fix](scheduled-backup-inherits-decay.md).
 - Every backup reads the objects whose size or modification time in the listing has changed. That finds a truncation or an
   overwrite at any table size. It costs one `stat` for each object in a directory, and one read of everything after a repository was copied.
 - Retention counts from the start of the latest complete pass. A backup is thus deleted only after a later one has been read
@@ -32,12 +32,7 @@ the page cache; three alternating runs:
 | `backup create` after one put | 0.06, 0.10, 0.11 s | 1.68, 1.68, 1.68 s |
 
 The pacing of transfers sets these times. A requested backup now takes time in proportion to the table, and delays the
-schedule meanwhile. A default schedule downloads a large table once in 42 hours, and can keep its backups 3.5 days longer.
-
-**A scheduled backup of a table above 64 MiB can still inherit decay of the medium, until the pass reaches it. No fix is possible.** Only a read finds a
-flipped bit, and reading 800 TB every 4 minutes takes 3 TB/s. A schedule that waited for each whole pass would lose days of writes in
-a disaster instead of minutes, and an object could still decay right after its read. Retention pauses while a primary runs `2d6563a`, which verifies
-nothing.
+schedule meanwhile. Retention pauses while a primary runs `2d6563a`, which verifies nothing.
 
 ## Tests
 
@@ -45,7 +40,6 @@ nothing.
 `TestScheduledBackupsOfLargeTableShareOnePass` checks the division. `TestBackupsOfFormat3AreRestoredAndContinued` takes and
 restores a backup at each step of an upgrade from `2d6563a`.
 `TestScheduledBackupOfLargeTableReplacesModifiedObjects` fails without the comparison of sizes and times.
-`TestScheduledBackupOfLargeTableInheritsNoDamage` is expected to fail.
 
 ## Rejected options and wrong guesses
 

@@ -21,4 +21,5 @@ the pass.
 
 ## Tests
 
-`TestScheduledBackupReadsShareOfManySmallObjects`.
+The minimum share and its test [were removed again](scheduled-backup-inherits-decay.md). A job reads every object, and intermediate backups keep the
+schedule on time (`TestScheduleStoresBackupsDuringLongVerification`).

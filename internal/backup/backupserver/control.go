@@ -19,6 +19,9 @@ import (
 const (
 	maxJobCount          = 8
 	cleanupFailurePrefix = "the job is complete, but its cleanup has failed: "
+	// preemptionDelay is the time after which a scheduled job yields to a request that cannot join it. The jobs of a large
+	// table follow each other without a pause.
+	preemptionDelay = 5 * time.Second
 )
 
 // updateControl atomically changes the control record of partition 0, and returns the result. change runs in the shard.
@@ -90,13 +93,19 @@ func endJob(record *wire.BackupJobRecord, failure string) {
 	}
 }
 
+// startNextBackup continues a job after its intermediate backup, which becomes the parent.
+func startNextBackup(record *wire.BackupJobRecord) {
+	record.Checkpoint, record.PrecedingSequence, record.Summary, record.IsIntermediate = nil, nil, nil, false
+	record.Job.BackupId, record.Job.TransferredBytes = "", 0
+}
+
 func convertSeconds(seconds uint64) time.Duration { return time.Duration(seconds) * time.Second }
 
 // startScheduledJob returns the time until the schedule is due again.
 func (t *term) startScheduledJob(control *wire.BackupControl, age int64) time.Duration {
 	if schedule := control.Schedule; schedule != nil && age >= control.DueAge && findRunningJob(control) == nil {
 		record := t.addJob(control, schedule.Location, control.ScheduleRepositoryId)
-		record.KeepSeconds, record.IntervalSeconds = schedule.KeepSeconds, schedule.IntervalSeconds
+		record.KeepSeconds, record.IntervalSeconds, record.StartAge = schedule.KeepSeconds, schedule.IntervalSeconds, age
 		control.DueAge = age + convertSeconds(schedule.IntervalSeconds).Microseconds()
 	}
 	return time.Duration(control.DueAge-age) * time.Microsecond
@@ -145,12 +154,19 @@ func (c controlCall) startBackup(request *keelsonv1.CreateBackupRequest) (*keels
 	record := findRunningJob(c.control)
 	switch {
 	case record == nil:
-		record = c.addJob(c.control, request.Location, c.repositoryID)
-		record.Full = request.Full
 	case record.Summary != nil || record.Job.Restore:
 		return nil, fmt.Errorf("job %d of table %q is ending", record.Job.Number, c.table.Name)
 	case !usesRepository(record, request.Location, c.repositoryID) || request.Full && !record.Full:
-		return nil, fmt.Errorf("another backup of table %q is running, to %s", c.table.Name, record.Job.Url)
+		age := int64(c.primary.GetAge())
+		if record.IntervalSeconds == 0 || age < record.StartAge+preemptionDelay.Microseconds() {
+			return nil, fmt.Errorf("another backup of table %q is running, to %s", c.table.Name, record.Job.Url)
+		}
+		endJob(record, "a requested backup has preempted it; the schedule's next job resumes it")
+		record, c.control.DueAge = nil, age
+	}
+	if record == nil {
+		record = c.addJob(c.control, request.Location, c.repositoryID)
+		record.Full = request.Full
 	}
 	record.NeedsCut, record.IntervalSeconds, record.KeepSeconds = true, 0, max(record.KeepSeconds, request.KeepSeconds)
 	return &keelsonv1.CreateBackupResponse{Job: record.Job}, nil

@@ -171,13 +171,21 @@ func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) 
 		if record.Summary != nil && usesRepository(record, control.Schedule.GetLocation(), control.ScheduleRepositoryId) {
 			control.ProtectedAge = record.Summary.Age
 		}
+		if record.IsIntermediate {
+			startNextBackup(record)
+			return
+		}
 		if endJob(record, ""); j.cleanupErr != nil {
 			record.Job.Error = cleanupFailurePrefix + classifyError(j.cleanupErr).Message
 		}
 	})
-	if err == nil && j.record.Job.Error != "" {
+	switch {
+	case err != nil:
+	case j.record.Job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING:
+		logger.Info("backup job stored an intermediate backup", "cleanup_error", j.cleanupErr)
+	case j.record.Job.Error != "":
 		logger.Warn("backup job failed", "error", j.record.Job.Error)
-	} else if err == nil {
+	default:
 		logger.Info("backup job succeeded", "backup", j.record.Job.BackupId, "transferred_bytes", j.record.Job.TransferredBytes)
 	}
 }

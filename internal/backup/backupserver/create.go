@@ -28,6 +28,8 @@ type backupJob struct {
 	manifest  *wire.BackupManifest
 	// hasExpiredBackups is set once the job has begun to delete summaries.
 	hasExpiredBackups bool
+	// isIntermediate is set if uploadBases has returned before the end of the verification.
+	isIntermediate bool
 }
 
 func (j *job) createBackup(ctx context.Context) error {
@@ -126,8 +128,8 @@ func (b *backupJob) writeManifest(ctx context.Context) (reference *wire.ObjectRe
 	return reference, err
 }
 
-// uploadBases runs rounds of tasks until every partition has a complete base, and has verified its share of the
-// inherited objects. It saves a checkpoint after each round.
+// uploadBases runs rounds of tasks until every partition has a complete base, and has verified the inherited
+// objects. An intermediate backup needs only the bases. It saves a checkpoint after each round.
 func (b *backupJob) uploadBases(ctx context.Context) error {
 	const baseShare = 0.95
 	if !isVerificationPlanned(b.manifest, b.record) {
@@ -137,9 +139,10 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 		}
 		planVerification(b.manifest, b.record, age)
 	}
-	isComplete := make([]bool, b.table.PartitionCount)
+	b.isIntermediate = false
+	isComplete, isReadyForCut := make([]bool, b.table.PartitionCount), make([]bool, b.table.PartitionCount)
 	logInterval := min(time.Duration(b.table.PartitionCount)*logIntervalPerPartition, maxLogInterval)
-	for round, logTime := 0, time.Now(); slices.Contains(isComplete, false); round++ {
+	for round, logTime := 0, time.Now(); slices.Contains(isComplete, false) && !b.isIntermediate; round++ {
 		isLogDue := time.Since(logTime) >= logInterval
 		if isLogDue {
 			logTime = time.Now()
@@ -150,20 +153,18 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 				return nil
 			}
 			previous := b.manifest.Partitions[index]
-			request := &wire.BackupTask{
-				Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0,
-				TargetFraction: b.manifest.Verification.TargetFraction,
-			}
+			request := &wire.BackupTask{Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0, TargetFraction: 1}
 			result, err := b.runTask(ctx, index, request)
 			if err == nil {
 				b.manifest.Partitions[index], isComplete[index] = result.Partition, result.Progress == 1
+				isReadyForCut[index] = isComplete[index] || result.IsReadyForCut
 				b.setProgress(index, baseShare*result.Progress)
 				hasChanged.CompareAndSwap(false, round > 0 || !isComplete[index] || !proto.Equal(result.Partition, previous))
 			}
 			return err
 		})
 		if err == nil && hasChanged.Load() {
-			err = b.saveCheckpoint(ctx)
+			err = b.saveCheckpoint(ctx, slices.Contains(isComplete, false) && !slices.Contains(isReadyForCut, false))
 		}
 		if err != nil {
 			return err
@@ -172,12 +173,16 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 	return nil
 }
 
-func (b *backupJob) saveCheckpoint(ctx context.Context) error {
+// saveCheckpoint also sets isIntermediate.
+func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool) error {
 	checkpoint, err := b.writeManifest(ctx)
 	if err != nil {
 		return err
 	}
-	return b.updateJob(func(_ *wire.BackupControl, record *wire.BackupJobRecord) { record.Checkpoint = checkpoint })
+	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
+		record.Checkpoint = checkpoint
+		b.isIntermediate = isOnlyVerifying && isIntermediateBackupDue(control, record, int64(b.primary.GetAge()))
+	})
 }
 
 // takeCut commits the job's summary, unless a partition has lost its log or a further request has joined meanwhile.
@@ -220,7 +225,9 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 		result, err := b.runTask(ctx, index, request)
 		if err == nil {
 			b.manifest.Partitions[index], epochs[index] = result.Partition, result.CutEpoch
-			b.setProgress(index, result.Progress)
+			if !b.isIntermediate {
+				b.setProgress(index, result.Progress)
+			}
 			needsCut.CompareAndSwap(false, result.Progress != 1)
 		}
 		return err
@@ -246,7 +253,7 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
 		control.CutEpoch, record.Checkpoint = highestEpoch, summary.Manifest
 		if !record.NeedsCut && !needsCut.Load() && isVerificationPlanned(b.manifest, record) {
-			record.Summary = summary
+			record.Summary, record.IsIntermediate = summary, b.isIntermediate
 		}
 	})
 }

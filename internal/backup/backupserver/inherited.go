@@ -11,20 +11,9 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A backup reads the objects that it inherits, and uploads a partition again if one of them is damaged. A requested
-// backup reads all of them. Scheduled backups divide one such pass among them, so that none is late. Each object has a
+// A job reads all objects that it inherits before it succeeds, and uploads a partition again if one of them is damaged.
+// If that pass outlasts the interval of its schedule, the job stores intermediate backups meanwhile. Each object has a
 // fixed position in [0, 1), so the state of a pass stays valid while backups add and remove objects.
-
-const (
-	// A scheduled backup reads at least minVerifiedBytes or a number of objects, whichever is the smaller share. That
-	// number is minVerifiedObjectsPerPartition for each partition, and at least minVerifiedObjectCount.
-	minVerifiedBytes               = 64 << 20
-	minVerifiedObjectCount         = 1024
-	minVerifiedObjectsPerPartition = 16
-	// A scheduled pass takes 1/passesPerKeep of the schedule's keep_seconds, and at most maxPassDuration.
-	passesPerKeep   = 4
-	maxPassDuration = 48 * time.Hour
-)
 
 // isVerificationPlanned reports whether the pass of manifest meets the needs of the job with record.
 func isVerificationPlanned(manifest *wire.BackupManifest, record *wire.BackupJobRecord) bool {
@@ -32,39 +21,22 @@ func isVerificationPlanned(manifest *wire.BackupManifest, record *wire.BackupJob
 	return pass.GetBackupId() == record.Job.BackupId && (pass.GetIsWhole() || record.IntervalSeconds != 0)
 }
 
-// planVerification sets the share of the inherited objects that the job with record reads. age is that of partition 0.
+// planVerification starts a pass, unless the job with record is scheduled and one is incomplete. age is that of partition 0.
 func planVerification(manifest *wire.BackupManifest, record *wire.BackupJobRecord, age int64) {
-	pass, verifiedFraction := manifest.Verification, findVerifiedFraction(manifest)
-	isNewPass := pass == nil || verifiedFraction == 1 || record.IntervalSeconds == 0
+	isNewPass := manifest.Verification == nil || findVerifiedFraction(manifest) == 1 || record.IntervalSeconds == 0
 	if isNewPass {
-		pass, verifiedFraction = &wire.VerificationPass{StartAge: age, VerifiedAge: getVerifiedAge(manifest)}, 0
-		manifest.Verification = pass
-	}
-	var totalBytes, objectCount uint64
-	for _, inherited := range manifest.Partitions {
-		totalBytes += inherited.TotalBytes
-		objectCount += estimateObjectCount(inherited)
-		if isNewPass {
+		manifest.Verification = &wire.VerificationPass{StartAge: age, VerifiedAge: getVerifiedAge(manifest)}
+		for _, inherited := range manifest.Partitions {
 			inherited.VerifiedFraction = 0
 		}
 	}
-	pass.BackupId, pass.TargetFraction = record.Job.BackupId, 1
-	if record.IntervalSeconds != 0 {
-		elapsed := time.Duration(age-pass.StartAge)*time.Microsecond + convertSeconds(record.IntervalSeconds)
-		dueFraction := float64(elapsed) / float64(min(convertSeconds(record.KeepSeconds)/passesPerKeep, maxPassDuration))
-		minObjectCount := max(minVerifiedObjectCount, minVerifiedObjectsPerPartition*len(manifest.Partitions))
-		minShare := min(minVerifiedBytes/float64(max(totalBytes, 1)), float64(minObjectCount)/float64(max(objectCount, 1)))
-		pass.TargetFraction = min(max(dueFraction, verifiedFraction+minShare), 1)
-	}
-	pass.IsWhole = isNewPass && pass.TargetFraction == 1
+	manifest.Verification.BackupId, manifest.Verification.IsWhole = record.Job.BackupId, isNewPass
 }
 
-// estimateObjectCount assumes one object for each backup if release 0.3.0 wrote backedUp.
-func estimateObjectCount(backedUp *wire.PartitionBackup) uint64 {
-	if backedUp.ObjectCount == 0 && backedUp.TotalBytes > 0 {
-		return min(backedUp.Objects.GetSequence(), maxLogObjectCount)
-	}
-	return backedUp.ObjectCount
+// isIntermediateBackupDue reports whether the job with record belongs to the schedule, whose latest cut is an interval old.
+func isIntermediateBackupDue(control *wire.BackupControl, record *wire.BackupJobRecord, age int64) bool {
+	return record.IntervalSeconds != 0 && usesRepository(record, control.Schedule.GetLocation(), control.ScheduleRepositoryId) &&
+		age >= control.ProtectedAge+convertSeconds(control.Schedule.IntervalSeconds).Microseconds()
 }
 
 func findVerifiedFraction(manifest *wire.BackupManifest) float64 {

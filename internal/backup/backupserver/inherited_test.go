@@ -11,10 +11,10 @@ import (
 )
 
 func TestScheduledBackupsOfLargeTableShareOnePass(t *testing.T) {
-	const keepHours, passHours = 40, 40 / passesPerKeep
+	const passHours = 10
 	backedUp := &wire.PartitionBackup{TotalBytes: 1 << 40}
 	manifest := &wire.BackupManifest{Partitions: []*wire.PartitionBackup{backedUp}}
-	record := &wire.BackupJobRecord{Job: &keelsonv1.BackupJob{}, IntervalSeconds: 3600, KeepSeconds: keepHours * 3600}
+	record := &wire.BackupJobRecord{Job: &keelsonv1.BackupJob{}, IntervalSeconds: 3600}
 	getAge := func(hour int) int64 { return int64(1+hour) * time.Hour.Microseconds() }
 	var expectedAge int64
 	for hour := range 25 {
@@ -23,7 +23,7 @@ func TestScheduledBackupsOfLargeTableShareOnePass(t *testing.T) {
 		planVerification(manifest, record, getAge(hour))
 		testutil.RequireEqual(t, isVerificationPlanned(manifest, record), true)
 		testutil.RequireValue(t, "the start of the share", backedUp.VerifiedFraction, float64(hour%passHours)/passHours)
-		backedUp.VerifiedFraction = manifest.Verification.TargetFraction
+		backedUp.VerifiedFraction = float64(hour%passHours+1) / passHours
 		if hour%passHours == passHours-1 {
 			expectedAge = getAge(hour + 1 - passHours)
 		}
@@ -33,17 +33,6 @@ func TestScheduledBackupsOfLargeTableShareOnePass(t *testing.T) {
 	record.IntervalSeconds = 0 // A request joins the job.
 	testutil.RequireEqual(t, isVerificationPlanned(manifest, record), false)
 	planVerification(manifest, record, getAge(25))
-	testutil.RequireValue(t, "the share of a request", manifest.Verification.TargetFraction-backedUp.VerifiedFraction, 1)
+	testutil.RequireValue(t, "the start of a request's pass", backedUp.VerifiedFraction, 0)
 	testutil.RequireValue(t, "the verified age", getVerifiedAge(manifest), expectedAge)
-}
-
-func TestScheduledBackupReadsShareOfManySmallObjects(t *testing.T) {
-	for objectCount, expectedFraction := range map[uint64]float64{0: 0.25, 1024: 1, 2048: 0.5} {
-		manifest := &wire.BackupManifest{Partitions: []*wire.PartitionBackup{
-			{TotalBytes: 1 << 20, ObjectCount: objectCount, Objects: &wire.ObjectReference{Sequence: 5000}},
-		}}
-		planVerification(manifest, &wire.BackupJobRecord{Job: &keelsonv1.BackupJob{}, IntervalSeconds: 240, KeepSeconds: 86400}, 1)
-		testutil.RequireValue(t, fmt.Sprint("the share with object_count ", objectCount),
-			manifest.Verification.TargetFraction, expectedFraction)
-	}
 }

@@ -18,6 +18,8 @@ const (
 	// A base is replaced once its changes have half its size or maxLogObjectCount objects, and after maxBaseAge.
 	// That bounds the time of a restore, and the time for which deleted and expired rows stay in new backups.
 	maxLogObjectCount = 4096
+	// maxPassDuration is the time in which a node verifies 1.3 TiB at the lowest transfer rate.
+	maxPassDuration = 48 * time.Hour
 	// Retention waits for up to two verification passes.
 	maxBaseAge = 30*24*time.Hour - 2*maxPassDuration
 	// replacementDuration is the time over which backups spread that upload, so that none of them is late.
@@ -64,7 +66,7 @@ func (t *task) uploadPartition(ctx context.Context) error {
 		return sliceErr
 	}
 	next.LastEntry, next.TotalBytes = u.lastEntry, sumObjectBytes(listRestoredObjects(u.list))
-	next.VerifiedFraction, next.ObjectCount = u.verifiedFraction, uint64(len(listRestoredObjects(u.list)))
+	next.VerifiedFraction = u.verifiedFraction
 	next.ClusterVersion = uint32(t.service.config.GetClusterVersion())
 	if !bytes.Equal(mustMarshal(u.list), previousList) {
 		next.Objects, err = t.directory.WriteMessage(ctx, t.backupID.Sequence, u.list)
@@ -138,11 +140,12 @@ func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error)
 	for isDue := true; err == nil && u.list.Base == nil && isDue; isDue = time.Now().Before(u.deadline) {
 		err = u.uploadChunk(ctx)
 	}
-	u.result.Progress = 1
+	hasModifiedObject := slices.ContainsFunc(listKeptObjects(u.list), (*wire.ObjectReference).GetNeedsVerification)
+	u.result.Progress, u.result.IsReadyForCut = 1, u.list.Base != nil && !hasModifiedObject
 	if u.verifiedFraction < u.request.TargetFraction {
 		u.result.Progress = min(u.verifiedFraction/u.request.TargetFraction, maxIncompleteProgress)
 	}
-	if slices.ContainsFunc(listKeptObjects(u.list), (*wire.ObjectReference).GetNeedsVerification) {
+	if hasModifiedObject {
 		u.result.Progress = min(u.result.Progress, maxIncompleteProgress)
 	}
 	if err == nil && u.list.Base == nil {

@@ -533,10 +533,9 @@ type VerificationPass struct {
 	StartAge int64                  `protobuf:"varint,1,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
 	// The start_age of the latest earlier pass that was completed, or 0.
 	VerifiedAge int64 `protobuf:"varint,2,opt,name=verified_age,json=verifiedAge,proto3" json:"verified_age,omitempty"`
-	// This backup reads the objects whose position is below target_fraction.
-	BackupId       string  `protobuf:"bytes,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	TargetFraction float64 `protobuf:"fixed64,4,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
-	// That backup makes the whole pass.
+	// The latest backup that has taken part in the pass.
+	BackupId string `protobuf:"bytes,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// That backup has started the pass.
 	IsWhole       bool `protobuf:"varint,5,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -593,13 +592,6 @@ func (x *VerificationPass) GetBackupId() string {
 	return ""
 }
 
-func (x *VerificationPass) GetTargetFraction() float64 {
-	if x != nil {
-		return x.TargetFraction
-	}
-	return 0
-}
-
 func (x *VerificationPass) GetIsWhole() bool {
 	if x != nil {
 		return x.IsWhole
@@ -620,8 +612,6 @@ type PartitionBackup struct {
 	VerifiedFraction float64 `protobuf:"fixed64,5,opt,name=verified_fraction,json=verifiedFraction,proto3" json:"verified_fraction,omitempty"`
 	// A partition.Horizon. It covers the items in the objects that had expired at the cut.
 	ExpiryHorizon []byte `protobuf:"bytes,6,opt,name=expiry_horizon,json=expiryHorizon,proto3" json:"expiry_horizon,omitempty"`
-	// The number of objects that total_bytes counts. Release 0.3.0 does not set it.
-	ObjectCount uint64 `protobuf:"varint,7,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	// The primary's cluster version after it has read the rows. Release 0.3.0 does not set it.
 	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -698,13 +688,6 @@ func (x *PartitionBackup) GetExpiryHorizon() []byte {
 		return x.ExpiryHorizon
 	}
 	return nil
-}
-
-func (x *PartitionBackup) GetObjectCount() uint64 {
-	if x != nil {
-		return x.ObjectCount
-	}
-	return 0
 }
 
 func (x *PartitionBackup) GetClusterVersion() uint32 {
@@ -1209,8 +1192,12 @@ type BackupJobRecord struct {
 	// The table's newest backup in the repository when the job got its sequence, or 0. Every object that the job or its
 	// checkpoint has uploaded has a higher one. Release 0.3.0 does not set it.
 	PrecedingSequence *uint64 `protobuf:"varint,11,opt,name=preceding_sequence,json=precedingSequence,proto3,oneof" json:"preceding_sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The verification was incomplete at the cut of summary, so the job continues with another backup.
+	IsIntermediate bool `protobuf:"varint,12,opt,name=is_intermediate,json=isIntermediate,proto3" json:"is_intermediate,omitempty"`
+	// The age at which the schedule started the job.
+	StartAge      int64 `protobuf:"varint,13,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupJobRecord) Reset() {
@@ -1320,6 +1307,20 @@ func (x *BackupJobRecord) GetPrecedingSequence() uint64 {
 	return 0
 }
 
+func (x *BackupJobRecord) GetIsIntermediate() bool {
+	if x != nil {
+		return x.IsIntermediate
+	}
+	return false
+}
+
+func (x *BackupJobRecord) GetStartAge() int64 {
+	if x != nil {
+		return x.StartAge
+	}
+	return 0
+}
+
 // BackupTask is the body of the invocation "Backup" on the primary of a partition.
 type BackupTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1337,7 +1338,7 @@ type BackupTask struct {
 	OldestSequence uint64           `protobuf:"varint,10,opt,name=oldest_sequence,json=oldestSequence,proto3" json:"oldest_sequence,omitempty"`
 	AdminMethod    string           `protobuf:"bytes,11,opt,name=admin_method,json=adminMethod,proto3" json:"admin_method,omitempty"`
 	AdminBody      []byte           `protobuf:"bytes,12,opt,name=admin_body,json=adminBody,proto3" json:"admin_body,omitempty"`
-	// PREPARE: VerificationPass.target_fraction.
+	// The task verifies the inherited objects whose position is below this.
 	TargetFraction float64 `protobuf:"fixed64,13,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
 	// RELEASE: the tables whose objects are to be deleted.
 	ExpiredPredecessors []*BackupPredecessor `protobuf:"bytes,14,rep,name=expired_predecessors,json=expiredPredecessors,proto3" json:"expired_predecessors,omitempty"`
@@ -1483,8 +1484,10 @@ type BackupTaskResult struct {
 	Progress         float64 `protobuf:"fixed64,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	TransferredBytes uint64  `protobuf:"varint,5,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// CUT: the partition's epoch.
-	CutEpoch      uint64 `protobuf:"varint,6,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
-	AdminBody     []byte `protobuf:"bytes,7,opt,name=admin_body,json=adminBody,proto3" json:"admin_body,omitempty"`
+	CutEpoch  uint64 `protobuf:"varint,6,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
+	AdminBody []byte `protobuf:"bytes,7,opt,name=admin_body,json=adminBody,proto3" json:"admin_body,omitempty"`
+	// PREPARE: only the verification pass keeps progress below 1.
+	IsReadyForCut bool `protobuf:"varint,8,opt,name=is_ready_for_cut,json=isReadyForCut,proto3" json:"is_ready_for_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1569,13 @@ func (x *BackupTaskResult) GetAdminBody() []byte {
 		return x.AdminBody
 	}
 	return nil
+}
+
+func (x *BackupTaskResult) GetIsReadyForCut() bool {
+	if x != nil {
+		return x.IsReadyForCut
+	}
+	return false
 }
 
 // VerificationPage is a page token of VerifyBackup.
@@ -1694,13 +1704,12 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2 .keelson.wire.v1.PartitionBackupR\n" +
 	"partitions\x12E\n" +
-	"\fverification\x18\x04 \x01(\v2!.keelson.wire.v1.VerificationPassR\fverification\"\xb3\x01\n" +
+	"\fverification\x18\x04 \x01(\v2!.keelson.wire.v1.VerificationPassR\fverification\"\x90\x01\n" +
 	"\x10VerificationPass\x12\x1b\n" +
 	"\tstart_age\x18\x01 \x01(\x03R\bstartAge\x12!\n" +
 	"\fverified_age\x18\x02 \x01(\x03R\vverifiedAge\x12\x1b\n" +
-	"\tbackup_id\x18\x03 \x01(\tR\bbackupId\x12'\n" +
-	"\x0ftarget_fraction\x18\x04 \x01(\x01R\x0etargetFraction\x12\x19\n" +
-	"\bis_whole\x18\x05 \x01(\bR\aisWhole\"\xee\x02\n" +
+	"\tbackup_id\x18\x03 \x01(\tR\bbackupId\x12\x19\n" +
+	"\bis_whole\x18\x05 \x01(\bR\aisWholeJ\x04\b\x04\x10\x05\"\xd1\x02\n" +
 	"\x0fPartitionBackup\x12:\n" +
 	"\aobjects\x18\x01 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\aobjects\x12=\n" +
 	"\n" +
@@ -1710,9 +1719,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\vcut_version\x18\x04 \x01(\x04R\n" +
 	"cutVersion\x12+\n" +
 	"\x11verified_fraction\x18\x05 \x01(\x01R\x10verifiedFraction\x12%\n" +
-	"\x0eexpiry_horizon\x18\x06 \x01(\fR\rexpiryHorizon\x12!\n" +
-	"\fobject_count\x18\a \x01(\x04R\vobjectCount\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"u\n" +
+	"\x0eexpiry_horizon\x18\x06 \x01(\fR\rexpiryHorizon\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersionJ\x04\b\a\x10\b\"u\n" +
 	"\x12BackupTaskProgress\x12%\n" +
 	"\x0einput_checksum\x18\x01 \x01(\fR\rinputChecksum\x128\n" +
 	"\x06result\x18\x02 \x01(\v2 .keelson.wire.v1.PartitionBackupR\x06result\"O\n" +
@@ -1753,7 +1761,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\"G\n" +
 	"\tBackupRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12#\n" +
-	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\x86\x04\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\xcc\x04\n" +
 	"\x0fBackupJobRecord\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\x126\n" +
 	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12#\n" +
@@ -1768,7 +1776,9 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x04full\x18\t \x01(\bR\x04full\x12)\n" +
 	"\x10interval_seconds\x18\n" +
 	" \x01(\x04R\x0fintervalSeconds\x122\n" +
-	"\x12preceding_sequence\x18\v \x01(\x04H\x00R\x11precedingSequence\x88\x01\x01B\x15\n" +
+	"\x12preceding_sequence\x18\v \x01(\x04H\x00R\x11precedingSequence\x88\x01\x01\x12'\n" +
+	"\x0fis_intermediate\x18\f \x01(\bR\x0eisIntermediate\x12\x1b\n" +
+	"\tstart_age\x18\r \x01(\x03R\bstartAgeB\x15\n" +
 	"\x13_preceding_sequence\"\xee\x05\n" +
 	"\n" +
 	"BackupTask\x124\n" +
@@ -1795,7 +1805,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\bTYPE_CUT\x10\x02\x12\x10\n" +
 	"\fTYPE_RELEASE\x10\x03\x12\x10\n" +
 	"\fTYPE_RESTORE\x10\x04\x12\x10\n" +
-	"\fTYPE_CONTROL\x10\x05\"\x8c\x02\n" +
+	"\fTYPE_CONTROL\x10\x05\"\xb5\x02\n" +
 	"\x10BackupTaskResult\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12\x14\n" +
@@ -1805,7 +1815,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x11transferred_bytes\x18\x05 \x01(\x04R\x10transferredBytes\x12\x1b\n" +
 	"\tcut_epoch\x18\x06 \x01(\x04R\bcutEpoch\x12\x1d\n" +
 	"\n" +
-	"admin_body\x18\a \x01(\fR\tadminBody\"\xf9\x01\n" +
+	"admin_body\x18\a \x01(\fR\tadminBody\x12'\n" +
+	"\x10is_ready_for_cut\x18\b \x01(\bR\risReadyForCut\"\xf9\x01\n" +
 	"\x10VerificationPage\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12<\n" +

@@ -461,12 +461,6 @@ func (m *VerificationPass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.TargetFraction != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.TargetFraction))))
-		i--
-		dAtA[i] = 0x21
-	}
 	if len(m.BackupId) > 0 {
 		i -= len(m.BackupId)
 		copy(dAtA[i:], m.BackupId)
@@ -521,11 +515,6 @@ func (m *PartitionBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
 		dAtA[i] = 0x40
-	}
-	if m.ObjectCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectCount))
-		i--
-		dAtA[i] = 0x38
 	}
 	if len(m.ExpiryHorizon) > 0 {
 		i -= len(m.ExpiryHorizon)
@@ -1037,6 +1026,21 @@ func (m *BackupJobRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartAge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartAge))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.IsIntermediate {
+		i--
+		if m.IsIntermediate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.PrecedingSequence != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.PrecedingSequence))
 		i--
@@ -1329,6 +1333,16 @@ func (m *BackupTaskResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReadyForCut {
+		i--
+		if m.IsReadyForCut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.AdminBody) > 0 {
 		i -= len(m.AdminBody)
@@ -1631,9 +1645,6 @@ func (m *VerificationPass) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.TargetFraction != 0 {
-		n += 9
-	}
 	if m.IsWhole {
 		n += 2
 	}
@@ -1667,9 +1678,6 @@ func (m *PartitionBackup) SizeVT() (n int) {
 	l = len(m.ExpiryHorizon)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ObjectCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObjectCount))
 	}
 	if m.ClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
@@ -1912,6 +1920,12 @@ func (m *BackupJobRecord) SizeVT() (n int) {
 	if m.PrecedingSequence != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.PrecedingSequence))
 	}
+	if m.IsIntermediate {
+		n += 2
+	}
+	if m.StartAge != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartAge))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2013,6 +2027,9 @@ func (m *BackupTaskResult) SizeVT() (n int) {
 	l = len(m.AdminBody)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsReadyForCut {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3094,17 +3111,6 @@ func (m *VerificationPass) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BackupId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TargetFraction", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.TargetFraction = float64(math.Float64frombits(v))
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsWhole", wireType)
@@ -3331,25 +3337,6 @@ func (m *PartitionBackup) UnmarshalVT(dAtA []byte) error {
 				m.ExpiryHorizon = []byte{}
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ObjectCount", wireType)
-			}
-			m.ObjectCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ObjectCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -4770,6 +4757,45 @@ func (m *BackupJobRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrecedingSequence = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIntermediate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIntermediate = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartAge", wireType)
+			}
+			m.StartAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5420,6 +5446,26 @@ func (m *BackupTaskResult) UnmarshalVT(dAtA []byte) error {
 				m.AdminBody = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadyForCut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadyForCut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6685,17 +6731,6 @@ func (m *VerificationPass) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BackupId = stringValue
 			iNdEx = postIndex
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TargetFraction", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			m.TargetFraction = float64(math.Float64frombits(v))
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsWhole", wireType)
@@ -6919,25 +6954,6 @@ func (m *PartitionBackup) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExpiryHorizon = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ObjectCount", wireType)
-			}
-			m.ObjectCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ObjectCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -8349,6 +8365,45 @@ func (m *BackupJobRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PrecedingSequence = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIntermediate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIntermediate = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartAge", wireType)
+			}
+			m.StartAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9009,6 +9064,26 @@ func (m *BackupTaskResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AdminBody = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadyForCut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadyForCut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
