@@ -12,7 +12,8 @@ takes a cut, stores an intermediate backup and continues. The jobs of a large ta
 
 **Cost.** A schedule downloads the whole backup in each interval, up to 360 times a day by default, instead of once in 42 hours. A table that takes
 longer than the interval is read continuously, at the adaptive transfer rate. [Many small objects](small-table-backup-time-grows.md) make a job long again.
-MEASURED
+A scheduled job of 512 MiB without changes took 0.73, 1.03 and 1.55 s instead of 0.26, 0.30 and 0.43 s (`keelson dev` with `GOMAXPROCS=2`, a directory in
+the page cache, 32 cores with a load average of 67).
 
 **Limit.** An intermediate backup is listed before its job has read every inherited object. Each of those also belongs to the last successful backup, so
 withholding the intermediate one would leave no more to restore. An object can always decay after its last read.
