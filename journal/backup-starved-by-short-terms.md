@@ -20,8 +20,7 @@ again.
 ## Cost and limits
 
 One more read for each task, a small write for each one that has transferred something, and usually one more manifest for
-each backup. **One term of partition 0 must still last for a round without chunks, and the cut.** That grows with the number
-of partitions: [a backup without changes](backup.md) took 15 s with 40,000.
+each backup. One term of partition 0 still had to last for a round and the cut, until [a second fix](backup-job-ends-with-term.md).
 
 ## Tests
 
@@ -29,14 +28,7 @@ of partitions: [a backup without changes](backup.md) took 15 s with 40,000.
 one run of `LifecycleWithStorage` without the pause, all 4 backups and 4 restores ended. That run failed for another reason,
 an error code of the Go client that the check did not permit.
 
-`TestBackupFinishesWithCoordinatorTermsOfOneRound` shows the remaining limit, and is expected to fail. It ends the term of
-partition 0 during every upload of a manifest.
-
 ## Rejected options and wrong guesses
 
 Shorter slices and checkpoints within a round only move the threshold: a change of settings ends the coordinator's term too,
 and then nothing can commit.
-
-Storing the coordinator's manifest like a task's result would pass that test, but would shorten the needed term only by one upload: the rounds and the
-cut would still have to fit. A full fix lets a job outlast its term and commit through the present primary, and needs a fence between two runners
-of one job. Neither was implemented.

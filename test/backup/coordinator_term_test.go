@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -15,9 +15,21 @@ import (
 // The upload of a manifest follows a round or the cut. Each one succeeds, but only after its term has ended.
 func TestBackupFinishesWithCoordinatorTermsOfOneRound(t *testing.T) {
 	t.Parallel()
+	checkBackupOutlastsTerms(t, func(c *cluster, index int) {
+		c.requireSuccess("table", "set", "default", "--node-operations-per-second", fmt.Sprint(1_000_000+index))
+	})
+}
+
+func TestBackupFinishesWhileCoordinatorMovesAfterEachRound(t *testing.T) {
+	t.Parallel()
+	checkBackupOutlastsTerms(t, func(c *cluster, _ int) { c.pinCoordinator() })
+}
+
+func checkBackupOutlastsTerms(t *testing.T, endTerm func(c *cluster, index int)) {
 	const termCount = 8
 	server, c := startS3Mock(t), startCluster(t, 1, 3)
-	make(itemSet, 50).changeItems(t, c.client, 1, 64)
+	items := make(itemSet, 50)
+	items.changeItems(t, c.client, 1, 64)
 	blocking, stopBlocking := context.WithCancel(t.Context())
 	defer stopBlocking()
 	blockedUploads := make(chan context.CancelFunc, termCount)
@@ -42,7 +54,7 @@ func TestBackupFinishesWithCoordinatorTermsOfOneRound(t *testing.T) {
 		select {
 		case resumeUpload := <-blockedUploads:
 			number := c.waitForConfigurationChange("")
-			c.requireSuccess("table", "set", "default", "--node-operations-per-second", fmt.Sprint(1_000_000+index))
+			endTerm(c, index)
 			c.waitForConfigurationChange(number)
 			resumeUpload()
 		default:
@@ -51,7 +63,36 @@ func TestBackupFinishesWithCoordinatorTermsOfOneRound(t *testing.T) {
 	}
 	stopBlocking()
 	c.waitForJob("default", "succeeds in a long term", hasSucceeded)
-	knownbug.ExpectFailure(t, violation)
+	testutil.RequireNoError(t, violation)
+	c.requireRestoredItems(server.makeURL("repository"), "restored", items)
+}
+
+// The runner's own term has the earlier settings, and a request that joins its job expects the later ones.
+func TestBackupHasSettingsFromAfterTermOfItsRunner(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	blocking, stopBlocking := context.WithCancel(t.Context())
+	defer stopBlocking()
+	var isBlocked atomic.Bool
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodPut && strings.Contains(key, "/manifests/") {
+			isBlocked.Store(true)
+			<-blocking.Done()
+		}
+		return s3Error{}
+	})
+	c.requireSuccess("backup", "create", url, "--wait=false")
+	testutil.WaitUntil(t, timeout, "the job uploads a checkpoint", isBlocked.Load)
+	c.requireSuccess("table", "pause-workflows", "default")
+	stopBlocking()
+	c.waitForJob("default", "succeeds", hasSucceeded)
+	opened := openRepository(t, url)
+	backupID, err := opened.SelectBackup(t.Context(), "", "")
+	testutil.RequireNoError(t, err)
+	_, manifest, err := opened.ReadBackup(t.Context(), backupID)
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "workflows_paused", manifest.Settings.GetWorkflowsPaused(), true)
 }
 
 // waitForConfigurationChange returns the configuration number of partition 0, once that differs from previous and has

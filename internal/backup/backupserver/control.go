@@ -118,12 +118,15 @@ type controlCall struct {
 	repositoryID uint64
 }
 
-func (t *term) serveControlCall(request *wire.BackupTask) (body []byte, _ error) {
+func (t *term) findCoordinator() (*coordinator, error) {
 	stored, found := t.service.coordinators.Load(t.partitionID.GetTable())
 	if !found {
 		return nil, partition.ErrPrimaryStopped
 	}
-	c := stored.(*coordinator) // The map holds no other type.
+	return stored.(*coordinator), nil // The map holds no other type.
+}
+
+func (c *coordinator) serveControlCall(request *wire.BackupTask) (body []byte, _ error) {
 	control, err := c.updateControl(func(control *wire.BackupControl) (err error) {
 		call := controlCall{c, control, request.RepositoryId}
 		switch method := request.AdminMethod; {

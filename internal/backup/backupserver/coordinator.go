@@ -3,9 +3,9 @@ package backupserver
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,10 +34,11 @@ const (
 // coordinator runs the jobs of one table, during one term of its partition 0.
 type coordinator struct {
 	*term
-	stop       context.CancelFunc
-	signal     wait.Signal
-	runningJob atomic.Pointer[job]
-	warning    atomic.Pointer[overdueWarning]
+	termContext context.Context
+	stop        context.CancelFunc
+	signal      wait.Signal
+	runningJob  atomic.Pointer[job]
+	warning     atomic.Pointer[overdueWarning]
 }
 
 type overdueWarning struct {
@@ -49,7 +50,7 @@ type overdueWarning struct {
 func (s *Service) StartPrimary(primary *replica.Primary) {
 	if primary.GetID().GetIndex() == 0 {
 		ctx, stop := context.WithCancel(context.Background())
-		c := &coordinator{term: s.newTerm(primary), stop: stop, signal: wait.NewSignal()}
+		c := &coordinator{term: s.newTerm(primary), termContext: ctx, stop: stop, signal: wait.NewSignal()}
 		s.coordinators.Store(primary.GetID().GetTable(), c)
 		go c.runJobs(ctx)
 	}
@@ -76,9 +77,13 @@ func (s *Service) ListWarnings() (warnings []string) {
 
 func (c *coordinator) runJobs(ctx context.Context) {
 	for ctx.Err() == nil {
-		var delay time.Duration
+		var delay, claimDelay time.Duration
 		control, err := c.updateControl(func(control *wire.BackupControl) error {
-			delay = c.startScheduledJob(control, int64(c.primary.GetAge()))
+			age := int64(c.primary.GetAge())
+			delay = c.startScheduledJob(control, age)
+			if record := findRunningJob(control); record != nil {
+				claimDelay = claimJob(record, age, c.service.config.GetClusterVersion())
+			}
 			c.updateWarning(control)
 			return nil
 		})
@@ -86,6 +91,8 @@ func (c *coordinator) runJobs(ctx context.Context) {
 		switch record := findRunningJob(control); {
 		case err != nil:
 			due = time.After(retryDelay)
+		case claimDelay > 0:
+			due = time.After(claimDelay)
 		case record != nil:
 			c.runJob(ctx, record)
 			continue
@@ -130,7 +137,7 @@ func (c *coordinator) handleControlChange(control *wire.BackupControl) {
 	c.signal.Notify()
 }
 
-// job is the run of a wire.BackupJobRecord by one coordinator.
+// job is the run of a wire.BackupJobRecord by one runner.
 type job struct {
 	*coordinator
 	number uint64
@@ -140,6 +147,10 @@ type job struct {
 	repository *repository.Repository
 	// cleanupErr is an error after which the job is still complete.
 	cleanupErr error
+
+	// commitMutex guards runnerToken.
+	commitMutex sync.Mutex
+	runnerToken uint64
 
 	// progressSum is the sum of partitionProgress. Both are in units of 1/progressScale.
 	partitionProgress []int64
@@ -151,10 +162,11 @@ type job struct {
 const progressScale = 1 << 20
 
 func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	j := &job{
 		coordinator: c, number: record.Job.Number, cancel: cancel, record: record, partitionProgress: make([]int64, c.table.PartitionCount),
+		runnerToken: record.RunnerToken,
 	}
 	j.transferredBytes.Store(record.Job.TransferredBytes)
 	c.runningJob.Store(j)
@@ -162,8 +174,17 @@ func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) 
 	logger := c.service.config.Logger.With("table", c.table.Name, "job", j.number,
 		"restore", record.Job.Restore, "url", record.Job.Url)
 	logger.Info("backup job running")
+	var renewal sync.WaitGroup
+	renewal.Go(func() { j.renewClaim(ctx) })
 	jobErr := j.executeRecord(ctx)
-	err := j.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
+	cancel()
+	renewal.Wait()
+	err := j.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
+		control := state.Control
+		if cmp.Or(jobErr, j.cleanupErr) != nil && c.hasTermEnded() {
+			releaseJob(state, record) // The cause may be this node.
+			return
+		}
 		if jobErr != nil {
 			endJob(record, classifyError(jobErr).Message)
 			return
@@ -173,6 +194,7 @@ func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) 
 		}
 		if record.IsIntermediate {
 			startNextBackup(record)
+			releaseJob(state, record)
 			return
 		}
 		if endJob(record, ""); j.cleanupErr != nil {
@@ -182,7 +204,7 @@ func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) 
 	switch {
 	case err != nil:
 	case j.record.Job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING:
-		logger.Info("backup job stored an intermediate backup", "cleanup_error", j.cleanupErr)
+		logger.Info("backup job continues with its next runner", "error", cmp.Or(jobErr, j.cleanupErr))
 	case j.record.Job.Error != "":
 		logger.Warn("backup job failed", "error", j.record.Job.Error)
 	default:
@@ -205,25 +227,6 @@ func (j *job) executeRecord(ctx context.Context) error {
 	}
 }
 
-var errJobEnded = errors.New("the job has ended")
-
-// updateJob commits a change of the job's record, with its progress, unless the job has ended.
-func (j *job) updateJob(change func(control *wire.BackupControl, record *wire.BackupJobRecord)) error {
-	control, err := j.updateControl(func(control *wire.BackupControl) error {
-		record := findRunningJob(control)
-		if record.GetJob().GetNumber() != j.number {
-			return errJobEnded
-		}
-		j.describeProgress(record.Job)
-		change(control, record)
-		return nil
-	})
-	if err == nil {
-		j.record = control.Jobs[len(control.Jobs)-1]
-	}
-	return err
-}
-
 func (j *job) describeProgress(described *keelsonv1.BackupJob) {
 	described.Progress = max(described.Progress, float64(j.progressSum.Load())/progressScale/float64(j.table.PartitionCount))
 	described.TransferredBytes = j.transferredBytes.Load()
@@ -234,6 +237,7 @@ func (j *job) describeProgress(described *keelsonv1.BackupJob) {
 func (j *job) retryOperation(ctx context.Context, operation func(context.Context) error) error {
 	var deadline time.Time
 	var message *string
+	startTime := time.Now()
 	defer func() { j.retriedError.CompareAndSwap(message, nil) }()
 	for {
 		attempt, cancel := context.WithTimeout(ctx, taskTimeout)
@@ -245,7 +249,8 @@ func (j *job) retryOperation(ctx context.Context, operation func(context.Context
 			deadline = time.Now().Add(retryTimeout)
 		}
 		failure := classifyError(err)
-		if failure.Code != client.ErrUnavailable || time.Now().After(deadline) || ctx.Err() != nil {
+		mustRelease := j.hasTermEnded() && time.Since(startTime) > runnerTimeout
+		if failure.Code != client.ErrUnavailable || time.Now().After(deadline) || mustRelease || ctx.Err() != nil {
 			return err
 		}
 		message = &failure.Message

@@ -65,9 +65,9 @@ func (b *backupJob) assignSequence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
-		control.LastSequence = max(control.LastSequence, newestSequence) + 1
-		record.Job.BackupId = repository.BackupID{Table: id.Table(b.table.Id), Sequence: control.LastSequence}.String()
+	return b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
+		state.Control.LastSequence = max(state.Control.LastSequence, newestSequence) + 1
+		record.Job.BackupId = repository.BackupID{Table: id.Table(b.table.Id), Sequence: state.Control.LastSequence}.String()
 		// Retention does not spare the objects of a checkpoint that another backup has followed.
 		if record.ParentSequence != parentSequence || getPrecedingSequence(record) != newestSequence {
 			record.Checkpoint = nil
@@ -133,11 +133,11 @@ func (b *backupJob) writeManifest(ctx context.Context) (reference *wire.ObjectRe
 func (b *backupJob) uploadBases(ctx context.Context) error {
 	const baseShare = 0.95
 	if !isVerificationPlanned(b.manifest, b.record) {
-		age, err := b.readAge()
+		state, err := b.readControlState()
 		if err != nil {
 			return err
 		}
-		planVerification(b.manifest, b.record, age)
+		planVerification(b.manifest, b.record, state.Age)
 	}
 	b.isIntermediate = false
 	isComplete, isReadyForCut := make([]bool, b.table.PartitionCount), make([]bool, b.table.PartitionCount)
@@ -179,9 +179,9 @@ func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool) er
 	if err != nil {
 		return err
 	}
-	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
+	return b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
 		record.Checkpoint = checkpoint
-		b.isIntermediate = isOnlyVerifying && isIntermediateBackupDue(control, record, int64(b.primary.GetAge()))
+		b.isIntermediate = isOnlyVerifying && isIntermediateBackupDue(state.Control, record, state.Age)
 	})
 }
 
@@ -189,7 +189,7 @@ func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool) er
 func (b *backupJob) takeCut(ctx context.Context) error {
 	var epoch uint64
 	summary := &wire.BackupSummary{ParentSequence: b.record.ParentSequence, Backup: &keelsonv1.Backup{
-		Id: b.backupID.String(), Table: b.table.Name, PartitionCount: b.table.PartitionCount, ReplicaCount: b.table.ReplicaCount,
+		Id: b.backupID.String(), Table: b.table.Name, PartitionCount: b.table.PartitionCount,
 		Encrypted: len(b.record.Location.EncryptionKey) > 0,
 	}}
 	var previous *wire.BackupSummary
@@ -205,14 +205,15 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
+	err = b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
 		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
-		control.CutEpoch += 1 + uint64(rand.Uint32())
-		epoch, record.NeedsCut = control.CutEpoch, false
-		summary.ProtectedSeconds = max(control.Schedule.GetKeepSeconds(), 2*control.Schedule.GetIntervalSeconds())
-		b.recordRun(control, summary)
-		summary.Age, summary.StepTotal = int64(b.primary.GetAge()), b.estimateStepTotal()
-		summary.Backup.Time = timestamppb.New(time.UnixMicro(int64(b.primary.GetPresentTime())))
+		state.Control.CutEpoch += 1 + uint64(rand.Uint32())
+		epoch, record.NeedsCut = state.Control.CutEpoch, false
+		summary.ProtectedSeconds = max(state.Control.Schedule.GetKeepSeconds(), 2*state.Control.Schedule.GetIntervalSeconds())
+		b.recordRun(state, summary)
+		summary.Age, summary.StepTotal = state.Age, state.StepTotal
+		summary.Backup.Time = timestamppb.New(time.UnixMicro(state.PresentTime))
+		b.manifest.Settings, summary.Backup.ReplicaCount = state.Settings, state.ReplicaCount
 	})
 	if err != nil {
 		return err
@@ -250,8 +251,8 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	}
 	summary.Backup.UploadedBytes = b.transferredBytes.Load()
 	highestEpoch := max(epoch, slices.Max(epochs))
-	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
-		control.CutEpoch, record.Checkpoint = highestEpoch, summary.Manifest
+	return b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
+		state.Control.CutEpoch, record.Checkpoint = highestEpoch, summary.Manifest
 		if !record.NeedsCut && !needsCut.Load() && isVerificationPlanned(b.manifest, record) {
 			record.Summary, record.IsIntermediate = summary, b.isIntermediate
 		}

@@ -18,13 +18,13 @@ import (
 // maxRunCount bounds wire.BackupControl.Runs.
 const maxRunCount = 256
 
-// recordRun records the cut of summary in both messages. It runs in the shard.
-func (b *backupJob) recordRun(control *wire.BackupControl, summary *wire.BackupSummary) {
-	runID := b.service.config.GetRunID()
+// recordRun records the cut of summary in it and in state.Control.
+func (b *backupJob) recordRun(state *wire.BackupControlState, summary *wire.BackupSummary) {
+	control, runID := state.Control, b.service.config.GetRunID()
 	if runID == 0 || b.service.config.GetClusterVersion() < id.ClusterVersion4 {
 		return
 	}
-	summary.RunId, summary.ConfigurationNumber = runID, uint64(b.primary.GetNumber())
+	summary.RunId, summary.ConfigurationNumber = runID, state.ConfigurationNumber
 	runs := slices.DeleteFunc(control.Runs, func(run *wire.BackupRun) bool { return run.RunId == runID })
 	control.Runs = append(runs[max(len(runs)+1-maxRunCount, 0):], &wire.BackupRun{RunId: runID, LastSequence: b.backupID.Sequence})
 }
@@ -53,17 +53,13 @@ func (b *backupJob) selectParent(ctx context.Context, newest repository.BackupID
 	if err != nil && !repository.IsObjectError(err) {
 		return 0, err
 	}
-	var number uint64
-	control, err := b.updateControl(func(*wire.BackupControl) error {
-		number = uint64(b.primary.GetNumber())
-		return nil
-	})
+	state, err := b.readControlState()
 	switch {
 	case err != nil:
 		return 0, err
-	case summary.GetConfigurationNumber() > number:
+	case summary.GetConfigurationNumber() > state.ConfigurationNumber:
 		// A quorum that a forced recovery has abandoned can still serve, and shares the run.
-	case isCutRecorded(control, newest.Sequence, summary):
+	case isCutRecorded(state.Control, newest.Sequence, summary):
 		return newest.Sequence, nil
 	case b.isOfPresentRun(summary):
 		return 0, nil // Partition 0 has lost entries.
@@ -87,7 +83,7 @@ func (b *backupJob) describeOwnedRepository(ctx context.Context) ([]*repository.
 	if err != nil {
 		return nil, err
 	}
-	control, err := b.updateControl(func(*wire.BackupControl) error { return nil })
+	state, err := b.readControlState()
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +91,7 @@ func (b *backupJob) describeOwnedRepository(ctx context.Context) ([]*repository.
 	for _, table := range tables {
 		switch {
 		case table.Newest.Table != id.Table(b.table.Id):
-			if !b.record.Full && b.mayBelongToCopy(table, tables, time.UnixMicro(control.RestoreTime)) {
+			if !b.record.Full && b.mayBelongToCopy(table, tables, time.UnixMicro(state.Control.RestoreTime)) {
 				return nil, repository.NewError(client.ErrConditionFailed, "%s has backup %s of another table with this name: a copy of "+
 					"this cluster has that table, or this one had it before a cold start or a manager rebuild. Use another URL, "+
 					"or take this one over with `keelson backup create --full`", b.record.Job.Url, table.Newest)

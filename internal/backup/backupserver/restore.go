@@ -21,6 +21,8 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+const pollInterval = 20 * time.Millisecond
+
 // requestRestore creates the table unless an earlier request has, and starts or resumes its job.
 func (s *Service) requestRestore(
 	ctx context.Context, request *keelsonv1.RestoreBackupRequest,
@@ -192,8 +194,8 @@ func (j *job) makePin(backupID repository.BackupID, version id.ClusterVersion) r
 	return repository.MakeEpochPin(backupID, j.table.Settings.GetOrigin().GetVersionEpoch())
 }
 
-// fillPartitions applies a backup, and then lets the table serve. That ends the coordinator's term, so it always returns an
-// error. Only the next term completes the job: until a partition has the new settings, a manager rebuild can lose them.
+// fillPartitions applies a backup, and then lets the table serve. It waits for a term of partition 0 with the new settings:
+// until a partition has them, a manager rebuild can lose them.
 func (j *job) fillPartitions(ctx context.Context, backupID repository.BackupID) error {
 	connected, err := j.service.config.GetClient()
 	if err != nil {
@@ -211,17 +213,27 @@ func (j *job) fillPartitions(ctx context.Context, backupID repository.BackupID) 
 		hasApplied, err = j.applyMissingObjects(ctx, manifest)
 	}
 	if err == nil {
-		err = j.updateJob(func(*wire.BackupControl, *wire.BackupJobRecord) {}) // The next term reports the transferred bytes.
+		err = j.updateJob(nil) // The next runner reports the transferred bytes.
 	}
-	for err == nil {
+	for isRestoring := true; err == nil && isRestoring; {
 		err = j.retryOperation(ctx, func(ctx context.Context) error {
 			return connected.InvokeAdmin(ctx, "FinishRestore", j.table, &keelsonv1.UpdateTableResponse{})
 		})
-		if err == nil && !wait.Sleep(ctx, retryDelay) {
-			err = ctx.Err()
+		if err == nil {
+			isRestoring, err = j.waitForServingTerm(ctx)
 		}
 	}
 	return err
+}
+
+// waitForServingTerm polls the settings of partition 0 for retryDelay.
+func (j *job) waitForServingTerm(ctx context.Context) (isRestoring bool, _ error) {
+	for deadline := time.Now().Add(retryDelay); time.Now().Before(deadline) && wait.Sleep(ctx, pollInterval); {
+		if state, err := j.readControlState(); err != nil || !state.Settings.GetRestoring() {
+			return false, err
+		}
+	}
+	return true, ctx.Err()
 }
 
 // readRestoredManifest refuses a backup that shares only its ID with the one that an earlier job began to apply.
@@ -266,7 +278,6 @@ func (j *job) applyMissingObjects(ctx context.Context, manifest *wire.BackupMani
 
 // waitForPlacement waits until the routing has the last partition, which the manager places after all others.
 func (j *job) waitForPlacement(ctx context.Context) {
-	const pollInterval = 20 * time.Millisecond
 	for isPlaced := false; !isPlaced && ctx.Err() == nil; {
 		j.service.config.ReadRouting(func(table *routing.Table) {
 			route, _ := table.GetRoute(id.MakePartition(id.Table(j.table.Id), j.table.PartitionCount-1))

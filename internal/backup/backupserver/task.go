@@ -81,8 +81,13 @@ func (t *task) executeRequest(ctx context.Context) (err error) {
 	if request.TableId != 0 && request.TableId != t.table.Id {
 		return fmt.Errorf("table %q has the ID %010x, expected %010x", t.table.Name, t.table.Id, request.TableId)
 	}
-	if request.Type == wire.BackupTask_TYPE_CONTROL {
-		t.result.AdminBody, err = t.serveControlCall(request)
+	if request.Type == wire.BackupTask_TYPE_CONTROL || request.Type == wire.BackupTask_TYPE_SWAP_CONTROL {
+		c, err := t.findCoordinator()
+		if err == nil && request.Type == wire.BackupTask_TYPE_CONTROL {
+			t.result.AdminBody, err = c.serveControlCall(request)
+		} else if err == nil {
+			t.result.ControlState, err = c.swapControl(request)
+		}
 		return err
 	}
 	if t.backupID, err = repository.ParseBackupID(request.BackupId); err != nil {

@@ -36,6 +36,8 @@ const (
 	BackupTask_TYPE_RESTORE BackupTask_Type = 4
 	// Runs admin_method on partition 0.
 	BackupTask_TYPE_CONTROL BackupTask_Type = 5
+	// Stores new_control, if that is set and partition 0 has expected_control. It needs cluster version 4.
+	BackupTask_TYPE_SWAP_CONTROL BackupTask_Type = 6
 )
 
 // Enum value maps for BackupTask_Type.
@@ -47,14 +49,16 @@ var (
 		3: "TYPE_RELEASE",
 		4: "TYPE_RESTORE",
 		5: "TYPE_CONTROL",
+		6: "TYPE_SWAP_CONTROL",
 	}
 	BackupTask_Type_value = map[string]int32{
-		"TYPE_UNSPECIFIED": 0,
-		"TYPE_PREPARE":     1,
-		"TYPE_CUT":         2,
-		"TYPE_RELEASE":     3,
-		"TYPE_RESTORE":     4,
-		"TYPE_CONTROL":     5,
+		"TYPE_UNSPECIFIED":  0,
+		"TYPE_PREPARE":      1,
+		"TYPE_CUT":          2,
+		"TYPE_RELEASE":      3,
+		"TYPE_RESTORE":      4,
+		"TYPE_CONTROL":      5,
+		"TYPE_SWAP_CONTROL": 6,
 	}
 )
 
@@ -82,7 +86,7 @@ func (x BackupTask_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupTask_Type.Descriptor instead.
 func (BackupTask_Type) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{14, 0}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // RepositoryHeader marks a URL as a repository.
@@ -1195,7 +1199,11 @@ type BackupJobRecord struct {
 	// The verification was incomplete at the cut of summary, so the job continues with another backup.
 	IsIntermediate bool `protobuf:"varint,12,opt,name=is_intermediate,json=isIntermediate,proto3" json:"is_intermediate,omitempty"`
 	// The age at which the schedule started the job.
-	StartAge      int64 `protobuf:"varint,13,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
+	StartAge int64 `protobuf:"varint,13,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
+	// Random. Only the runner that knows it may change the record, and each of its changes replaces it.
+	RunnerToken uint64 `protobuf:"fixed64,14,opt,name=runner_token,json=runnerToken,proto3" json:"runner_token,omitempty"`
+	// The age from which a coordinator may replace the runner. It is unset during the runner's own term.
+	TakeoverAge   *int64 `protobuf:"varint,15,opt,name=takeover_age,json=takeoverAge,proto3,oneof" json:"takeover_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1329,114 @@ func (x *BackupJobRecord) GetStartAge() int64 {
 	return 0
 }
 
+func (x *BackupJobRecord) GetRunnerToken() uint64 {
+	if x != nil {
+		return x.RunnerToken
+	}
+	return 0
+}
+
+func (x *BackupJobRecord) GetTakeoverAge() int64 {
+	if x != nil && x.TakeoverAge != nil {
+		return *x.TakeoverAge
+	}
+	return 0
+}
+
+// BackupControlState is a reading of the primary of partition 0.
+type BackupControlState struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Control             *BackupControl         `protobuf:"bytes,1,opt,name=control,proto3" json:"control,omitempty"`
+	Settings            *v1.TableSettings      `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	ReplicaCount        uint32                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ConfigurationNumber uint64                 `protobuf:"fixed64,4,opt,name=configuration_number,json=configurationNumber,proto3" json:"configuration_number,omitempty"`
+	Age                 int64                  `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	PresentTime         int64                  `protobuf:"varint,6,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
+	// BackupSummary.step_total.
+	StepTotal     int64 `protobuf:"varint,7,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupControlState) Reset() {
+	*x = BackupControlState{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupControlState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupControlState) ProtoMessage() {}
+
+func (x *BackupControlState) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupControlState.ProtoReflect.Descriptor instead.
+func (*BackupControlState) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *BackupControlState) GetControl() *BackupControl {
+	if x != nil {
+		return x.Control
+	}
+	return nil
+}
+
+func (x *BackupControlState) GetSettings() *v1.TableSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *BackupControlState) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *BackupControlState) GetConfigurationNumber() uint64 {
+	if x != nil {
+		return x.ConfigurationNumber
+	}
+	return 0
+}
+
+func (x *BackupControlState) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *BackupControlState) GetPresentTime() int64 {
+	if x != nil {
+		return x.PresentTime
+	}
+	return 0
+}
+
+func (x *BackupControlState) GetStepTotal() int64 {
+	if x != nil {
+		return x.StepTotal
+	}
+	return 0
+}
+
 // BackupTask is the body of the invocation "Backup" on the primary of a partition.
 type BackupTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1342,13 +1458,15 @@ type BackupTask struct {
 	TargetFraction float64 `protobuf:"fixed64,13,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
 	// RELEASE: the tables whose objects are to be deleted.
 	ExpiredPredecessors []*BackupPredecessor `protobuf:"bytes,14,rep,name=expired_predecessors,json=expiredPredecessors,proto3" json:"expired_predecessors,omitempty"`
+	ExpectedControl     *BackupControl       `protobuf:"bytes,15,opt,name=expected_control,json=expectedControl,proto3" json:"expected_control,omitempty"`
+	NewControl          *BackupControl       `protobuf:"bytes,16,opt,name=new_control,json=newControl,proto3" json:"new_control,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BackupTask) Reset() {
 	*x = BackupTask{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1478,7 @@ func (x *BackupTask) String() string {
 func (*BackupTask) ProtoMessage() {}
 
 func (x *BackupTask) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1491,7 @@ func (x *BackupTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTask.ProtoReflect.Descriptor instead.
 func (*BackupTask) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupTask) GetType() BackupTask_Type {
@@ -1474,6 +1592,20 @@ func (x *BackupTask) GetExpiredPredecessors() []*BackupPredecessor {
 	return nil
 }
 
+func (x *BackupTask) GetExpectedControl() *BackupControl {
+	if x != nil {
+		return x.ExpectedControl
+	}
+	return nil
+}
+
+func (x *BackupTask) GetNewControl() *BackupControl {
+	if x != nil {
+		return x.NewControl
+	}
+	return nil
+}
+
 type BackupTaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A client.Code, or empty after a success.
@@ -1488,13 +1620,15 @@ type BackupTaskResult struct {
 	AdminBody []byte `protobuf:"bytes,7,opt,name=admin_body,json=adminBody,proto3" json:"admin_body,omitempty"`
 	// PREPARE: only the verification pass keeps progress below 1.
 	IsReadyForCut bool `protobuf:"varint,8,opt,name=is_ready_for_cut,json=isReadyForCut,proto3" json:"is_ready_for_cut,omitempty"`
+	// SWAP_CONTROL: the state afterwards.
+	ControlState  *BackupControlState `protobuf:"bytes,9,opt,name=control_state,json=controlState,proto3" json:"control_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupTaskResult) Reset() {
 	*x = BackupTaskResult{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1640,7 @@ func (x *BackupTaskResult) String() string {
 func (*BackupTaskResult) ProtoMessage() {}
 
 func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1653,7 @@ func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskResult.ProtoReflect.Descriptor instead.
 func (*BackupTaskResult) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupTaskResult) GetErrorCode() string {
@@ -1578,6 +1712,13 @@ func (x *BackupTaskResult) GetIsReadyForCut() bool {
 	return false
 }
 
+func (x *BackupTaskResult) GetControlState() *BackupControlState {
+	if x != nil {
+		return x.ControlState
+	}
+	return nil
+}
+
 // VerificationPage is a page token of VerifyBackup.
 type VerificationPage struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1594,7 +1735,7 @@ type VerificationPage struct {
 
 func (x *VerificationPage) Reset() {
 	*x = VerificationPage{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1747,7 @@ func (x *VerificationPage) String() string {
 func (*VerificationPage) ProtoMessage() {}
 
 func (x *VerificationPage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1760,7 @@ func (x *VerificationPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPage.ProtoReflect.Descriptor instead.
 func (*VerificationPage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VerificationPage) GetBackupId() string {
@@ -1761,7 +1902,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\"G\n" +
 	"\tBackupRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12#\n" +
-	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\xcc\x04\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\xa8\x05\n" +
 	"\x0fBackupJobRecord\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\x126\n" +
 	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12#\n" +
@@ -1778,8 +1919,20 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	" \x01(\x04R\x0fintervalSeconds\x122\n" +
 	"\x12preceding_sequence\x18\v \x01(\x04H\x00R\x11precedingSequence\x88\x01\x01\x12'\n" +
 	"\x0fis_intermediate\x18\f \x01(\bR\x0eisIntermediate\x12\x1b\n" +
-	"\tstart_age\x18\r \x01(\x03R\bstartAgeB\x15\n" +
-	"\x13_preceding_sequence\"\xee\x05\n" +
+	"\tstart_age\x18\r \x01(\x03R\bstartAge\x12!\n" +
+	"\frunner_token\x18\x0e \x01(\x06R\vrunnerToken\x12&\n" +
+	"\ftakeover_age\x18\x0f \x01(\x03H\x01R\vtakeoverAge\x88\x01\x01B\x15\n" +
+	"\x13_preceding_sequenceB\x0f\n" +
+	"\r_takeover_age\"\xb1\x02\n" +
+	"\x12BackupControlState\x128\n" +
+	"\acontrol\x18\x01 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\acontrol\x125\n" +
+	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12#\n" +
+	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x121\n" +
+	"\x14configuration_number\x18\x04 \x01(\x06R\x13configurationNumber\x12\x10\n" +
+	"\x03age\x18\x05 \x01(\x03R\x03age\x12!\n" +
+	"\fpresent_time\x18\x06 \x01(\x03R\vpresentTime\x12\x1d\n" +
+	"\n" +
+	"step_total\x18\a \x01(\x03R\tstepTotal\"\x92\a\n" +
 	"\n" +
 	"BackupTask\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.BackupTask.TypeR\x04type\x12\x19\n" +
@@ -1798,14 +1951,18 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"admin_body\x18\f \x01(\fR\tadminBody\x12'\n" +
 	"\x0ftarget_fraction\x18\r \x01(\x01R\x0etargetFraction\x12U\n" +
-	"\x14expired_predecessors\x18\x0e \x03(\v2\".keelson.wire.v1.BackupPredecessorR\x13expiredPredecessors\"r\n" +
+	"\x14expired_predecessors\x18\x0e \x03(\v2\".keelson.wire.v1.BackupPredecessorR\x13expiredPredecessors\x12I\n" +
+	"\x10expected_control\x18\x0f \x01(\v2\x1e.keelson.wire.v1.BackupControlR\x0fexpectedControl\x12?\n" +
+	"\vnew_control\x18\x10 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\n" +
+	"newControl\"\x89\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_PREPARE\x10\x01\x12\f\n" +
 	"\bTYPE_CUT\x10\x02\x12\x10\n" +
 	"\fTYPE_RELEASE\x10\x03\x12\x10\n" +
 	"\fTYPE_RESTORE\x10\x04\x12\x10\n" +
-	"\fTYPE_CONTROL\x10\x05\"\xb5\x02\n" +
+	"\fTYPE_CONTROL\x10\x05\x12\x15\n" +
+	"\x11TYPE_SWAP_CONTROL\x10\x06\"\xff\x02\n" +
 	"\x10BackupTaskResult\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12\x14\n" +
@@ -1816,7 +1973,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\tcut_epoch\x18\x06 \x01(\x04R\bcutEpoch\x12\x1d\n" +
 	"\n" +
 	"admin_body\x18\a \x01(\fR\tadminBody\x12'\n" +
-	"\x10is_ready_for_cut\x18\b \x01(\bR\risReadyForCut\"\xf9\x01\n" +
+	"\x10is_ready_for_cut\x18\b \x01(\bR\risReadyForCut\x12H\n" +
+	"\rcontrol_state\x18\t \x01(\v2#.keelson.wire.v1.BackupControlStateR\fcontrolState\"\xf9\x01\n" +
 	"\x10VerificationPage\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12<\n" +
@@ -1837,7 +1995,7 @@ func file_keelson_wire_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(BackupTask_Type)(0),                // 0: keelson.wire.v1.BackupTask.Type
 	(*RepositoryHeader)(nil),            // 1: keelson.wire.v1.RepositoryHeader
@@ -1854,20 +2012,21 @@ var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(*BackupControl)(nil),               // 12: keelson.wire.v1.BackupControl
 	(*BackupRun)(nil),                   // 13: keelson.wire.v1.BackupRun
 	(*BackupJobRecord)(nil),             // 14: keelson.wire.v1.BackupJobRecord
-	(*BackupTask)(nil),                  // 15: keelson.wire.v1.BackupTask
-	(*BackupTaskResult)(nil),            // 16: keelson.wire.v1.BackupTaskResult
-	(*VerificationPage)(nil),            // 17: keelson.wire.v1.VerificationPage
-	(*v1.Backup)(nil),                   // 18: keelson.v1.Backup
-	(*v1.TableSettings)(nil),            // 19: keelson.v1.TableSettings
-	(*v1.SetBackupScheduleRequest)(nil), // 20: keelson.v1.SetBackupScheduleRequest
-	(*v1.BackupJob)(nil),                // 21: keelson.v1.BackupJob
-	(*v1.BackupLocation)(nil),           // 22: keelson.v1.BackupLocation
+	(*BackupControlState)(nil),          // 15: keelson.wire.v1.BackupControlState
+	(*BackupTask)(nil),                  // 16: keelson.wire.v1.BackupTask
+	(*BackupTaskResult)(nil),            // 17: keelson.wire.v1.BackupTaskResult
+	(*VerificationPage)(nil),            // 18: keelson.wire.v1.VerificationPage
+	(*v1.Backup)(nil),                   // 19: keelson.v1.Backup
+	(*v1.TableSettings)(nil),            // 20: keelson.v1.TableSettings
+	(*v1.SetBackupScheduleRequest)(nil), // 21: keelson.v1.SetBackupScheduleRequest
+	(*v1.BackupJob)(nil),                // 22: keelson.v1.BackupJob
+	(*v1.BackupLocation)(nil),           // 23: keelson.v1.BackupLocation
 }
 var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
-	18, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
+	19, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
 	2,  // 1: keelson.wire.v1.BackupSummary.manifest:type_name -> keelson.wire.v1.ObjectReference
 	4,  // 2: keelson.wire.v1.BackupSummary.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	19, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
+	20, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
 	7,  // 4: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
 	6,  // 5: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
 	2,  // 6: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
@@ -1879,26 +2038,31 @@ var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
 	2,  // 12: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
 	2,  // 13: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
 	9,  // 14: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
-	20, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
+	21, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
 	14, // 16: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
 	13, // 17: keelson.wire.v1.BackupControl.runs:type_name -> keelson.wire.v1.BackupRun
-	21, // 18: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
-	22, // 19: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
+	22, // 18: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
+	23, // 19: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
 	2,  // 20: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
 	3,  // 21: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
-	0,  // 22: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
-	22, // 23: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
-	7,  // 24: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
-	7,  // 25: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
-	4,  // 26: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	7,  // 27: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
-	2,  // 28: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 29: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	12, // 22: keelson.wire.v1.BackupControlState.control:type_name -> keelson.wire.v1.BackupControl
+	20, // 23: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
+	0,  // 24: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
+	23, // 25: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
+	7,  // 26: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
+	7,  // 27: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
+	4,  // 28: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
+	12, // 29: keelson.wire.v1.BackupTask.expected_control:type_name -> keelson.wire.v1.BackupControl
+	12, // 30: keelson.wire.v1.BackupTask.new_control:type_name -> keelson.wire.v1.BackupControl
+	7,  // 31: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
+	15, // 32: keelson.wire.v1.BackupTaskResult.control_state:type_name -> keelson.wire.v1.BackupControlState
+	2,  // 33: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 34: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_backup_proto_init() }
@@ -1913,7 +2077,7 @@ func file_keelson_wire_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_backup_proto_rawDesc), len(file_keelson_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
