@@ -9,10 +9,17 @@ With most clocks stepped forward and that one not, the backup lacked the pending
 
 **Fix of the early delay.** The sum includes the larger of that lead and the manager's pending step (`TestBackupHasPendingStepThatCoordinatorClockLacks`).
 
-**The late delay is open** (`TestFastClockOfCoordinatorPostponesNoRestoredDelay`, expected to fail). It is late by at most the clock's error, the time
-between the backup and the restore, and the delay that remained at the cut. Neither of these options was implemented, since each can end a delay early:
+**Fix of the late delay.** A lead that the pending step does not explain is checked with the manager. That returns the median of the samples that were
+certainly taken after the lead was read, if a majority agrees within 1 s. `TestFastClockOfCoordinatorPostponesNoRestoredDelay` failed before, and
+`TestMedianTimeIgnoresEarlierSamples` checks the selection of the samples.
 
-- The manager's step alone reaches a node up to two heartbeats after the clocks have stepped. The first fix of restored delays failed on such a lag.
-- A wait of 5 s, the lifetime of a clock sample, and then the manager's status: that also shows no step if the leader has no majority of samples.
+**Cost.** Only such a backup waits: for the next heartbeats, or for 20 s without a median.
 
-A safe fix needs the manager to report that a majority has confirmed the cluster's time after a given moment.
+**Still open without a median** (`TestFastClockOfCoordinatorWithoutManagerPostponesNoRestoredDelay`, expected to fail), and below cluster version 4. With one of three nodes
+down, and one of the others ahead, nothing tells which clock is right. The lead then counts, so a delay is late by at most the clock's error, the time
+between the backup and the restore, and the delay that remained at the cut.
+
+**Rejected.**
+
+- The manager's step alone reaches a node up to two heartbeats after the clocks have stepped, so a delay could end early.
+- Failing the backup without a median would stop backups while most machines are down, and risk data to avoid a late timer.

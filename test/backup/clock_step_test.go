@@ -51,6 +51,19 @@ func TestFastClockOfCoordinatorPostponesNoRestoredDelay(t *testing.T) {
 	const clockError = 2 * time.Hour
 	url, c := openDirectory(t).url, startCluster(t, 1, 3)
 	c.SetClockOffset(c.pinCoordinator(), clockError)
+	if total := c.measureStepTotal(url); total > clockError/2 {
+		t.Fatalf("the backup has clock steps of %v, expected none", total)
+	}
+}
+
+func TestFastClockOfCoordinatorWithoutManagerPostponesNoRestoredDelay(t *testing.T) {
+	t.Parallel()
+	const clockError = 2 * time.Hour
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	coordinator := c.pinCoordinator()
+	c.WaitUntilHealthy()
+	c.Kill(c.ListManagers()...)
+	c.SetClockOffset(coordinator, clockError)
 	var violation error
 	if total := c.measureStepTotal(url); total > clockError/2 {
 		violation = fmt.Errorf("the backup has clock steps of %v, expected none", total)

@@ -205,19 +205,22 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var cutState *wire.BackupControlState
+	var readTime time.Time
 	err = b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
 		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
 		state.Control.CutEpoch += 1 + uint64(rand.Uint32())
 		epoch, record.NeedsCut = state.Control.CutEpoch, false
 		summary.ProtectedSeconds = max(state.Control.Schedule.GetKeepSeconds(), 2*state.Control.Schedule.GetIntervalSeconds())
 		b.recordRun(state, summary)
-		summary.Age, summary.StepTotal = state.Age, state.StepTotal
+		summary.Age, cutState, readTime = state.Age, state, time.Now()
 		summary.Backup.Time = timestamppb.New(time.UnixMicro(state.PresentTime))
 		b.manifest.Settings, summary.Backup.ReplicaCount = state.Settings, state.ReplicaCount
 	})
 	if err != nil {
 		return err
 	}
+	summary.StepTotal = b.service.estimateStepTotal(ctx, cutState, readTime)
 	setPredecessorAges(summary, previous)
 	var needsCut atomic.Bool
 	epochs := make([]uint64, b.table.PartitionCount)

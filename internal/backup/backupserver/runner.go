@@ -60,8 +60,10 @@ func (c *coordinator) swapControl(request *wire.BackupTask) (state *wire.BackupC
 		state = &wire.BackupControlState{
 			Control: control, Settings: c.table.Settings, ReplicaCount: c.table.ReplicaCount,
 			ConfigurationNumber: uint64(c.primary.GetNumber()), Age: int64(c.primary.GetAge()),
-			PresentTime: int64(c.primary.GetPresentTime()), StepTotal: c.estimateStepTotal(),
+			PresentTime: int64(c.primary.GetPresentTime()), StepTotal: int64(c.primary.GetStepTotal()),
+			UnacceptedStep: int64(c.service.config.GetClusterClock().GetUnacceptedStep()),
 		}
+		state.WallClockLead = time.Now().UnixMicro() - state.PresentTime
 		return nil
 	})
 	return state, err

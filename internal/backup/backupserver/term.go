@@ -5,13 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
@@ -201,15 +199,4 @@ func (t *term) markCut(epoch uint64) (mark activation.CutMark, _ error) {
 		})
 	})
 	return mark, err
-}
-
-// estimateStepTotal returns wire.BackupSummary.StepTotal. It includes a step forward that the cluster's time has not followed
-// yet, because the cluster of a restore has. This node's wall clock can show that step before the manager does. If that clock
-// is wrong, a delay still ends at its age. It runs in the shard.
-func (t *term) estimateStepTotal() int64 {
-	step := int64(t.service.config.GetClusterClock().GetUnacceptedStep())
-	if lead := time.Since(time.UnixMicro(int64(t.primary.GetPresentTime()))); lead > clustertime.StepThreshold {
-		step = max(step, lead.Microseconds())
-	}
-	return int64(t.primary.GetStepTotal()) + step
 }

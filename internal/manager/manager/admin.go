@@ -91,6 +91,8 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 		invokeHandler(call, body, l.handleRemoveNode)
 	case "AcceptTime":
 		invokeHandler(call, body, l.handleAcceptTime)
+	case "GetMedianTime":
+		invokeHandler(call, body, l.handleGetMedianTime)
 	case "PlanUpgrade":
 		invokeHandler(call, body, l.handlePlanUpgrade)
 	case "DescribePartition":

@@ -86,7 +86,7 @@ func (x BackupTask_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupTask_Type.Descriptor instead.
 func (BackupTask_Type) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15, 0}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // RepositoryHeader marks a URL as a repository.
@@ -1352,8 +1352,12 @@ type BackupControlState struct {
 	ConfigurationNumber uint64                 `protobuf:"fixed64,4,opt,name=configuration_number,json=configurationNumber,proto3" json:"configuration_number,omitempty"`
 	Age                 int64                  `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
 	PresentTime         int64                  `protobuf:"varint,6,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
-	// BackupSummary.step_total.
-	StepTotal     int64 `protobuf:"varint,7,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
+	// ClusterTime.step_total, plus the table's TableOrigin.clock_step_offset.
+	StepTotal int64 `protobuf:"varint,7,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
+	// The pending step forward that the manager has reported.
+	UnacceptedStep int64 `protobuf:"varint,8,opt,name=unaccepted_step,json=unacceptedStep,proto3" json:"unaccepted_step,omitempty"`
+	// The node's wall clock minus present_time.
+	WallClockLead int64 `protobuf:"varint,9,opt,name=wall_clock_lead,json=wallClockLead,proto3" json:"wall_clock_lead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1441,111 @@ func (x *BackupControlState) GetStepTotal() int64 {
 	return 0
 }
 
+func (x *BackupControlState) GetUnacceptedStep() int64 {
+	if x != nil {
+		return x.UnacceptedStep
+	}
+	return 0
+}
+
+func (x *BackupControlState) GetWallClockLead() int64 {
+	if x != nil {
+		return x.WallClockLead
+	}
+	return 0
+}
+
+// GetMedianTimeRequest is the body of the manager's internal method "GetMedianTime".
+type GetMedianTimeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In microseconds. Wall clocks that may have been read earlier do not count.
+	MaxSampleAge  int64 `protobuf:"varint,1,opt,name=max_sample_age,json=maxSampleAge,proto3" json:"max_sample_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMedianTimeRequest) Reset() {
+	*x = GetMedianTimeRequest{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMedianTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMedianTimeRequest) ProtoMessage() {}
+
+func (x *GetMedianTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMedianTimeRequest.ProtoReflect.Descriptor instead.
+func (*GetMedianTimeRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetMedianTimeRequest) GetMaxSampleAge() int64 {
+	if x != nil {
+		return x.MaxSampleAge
+	}
+	return 0
+}
+
+type GetMedianTimeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An upper bound of the median of the nodes' wall clocks, or 0 unless a majority agrees within 1 s.
+	Time          int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMedianTimeResponse) Reset() {
+	*x = GetMedianTimeResponse{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMedianTimeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMedianTimeResponse) ProtoMessage() {}
+
+func (x *GetMedianTimeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMedianTimeResponse.ProtoReflect.Descriptor instead.
+func (*GetMedianTimeResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetMedianTimeResponse) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // BackupTask is the body of the invocation "Backup" on the primary of a partition.
 type BackupTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1466,7 +1575,7 @@ type BackupTask struct {
 
 func (x *BackupTask) Reset() {
 	*x = BackupTask{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1587,7 @@ func (x *BackupTask) String() string {
 func (*BackupTask) ProtoMessage() {}
 
 func (x *BackupTask) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1600,7 @@ func (x *BackupTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTask.ProtoReflect.Descriptor instead.
 func (*BackupTask) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupTask) GetType() BackupTask_Type {
@@ -1628,7 +1737,7 @@ type BackupTaskResult struct {
 
 func (x *BackupTaskResult) Reset() {
 	*x = BackupTaskResult{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1749,7 @@ func (x *BackupTaskResult) String() string {
 func (*BackupTaskResult) ProtoMessage() {}
 
 func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1762,7 @@ func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskResult.ProtoReflect.Descriptor instead.
 func (*BackupTaskResult) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupTaskResult) GetErrorCode() string {
@@ -1735,7 +1844,7 @@ type VerificationPage struct {
 
 func (x *VerificationPage) Reset() {
 	*x = VerificationPage{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1856,7 @@ func (x *VerificationPage) String() string {
 func (*VerificationPage) ProtoMessage() {}
 
 func (x *VerificationPage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1869,7 @@ func (x *VerificationPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPage.ProtoReflect.Descriptor instead.
 func (*VerificationPage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerificationPage) GetBackupId() string {
@@ -1923,7 +2032,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\frunner_token\x18\x0e \x01(\x06R\vrunnerToken\x12&\n" +
 	"\ftakeover_age\x18\x0f \x01(\x03H\x01R\vtakeoverAge\x88\x01\x01B\x15\n" +
 	"\x13_preceding_sequenceB\x0f\n" +
-	"\r_takeover_age\"\xb1\x02\n" +
+	"\r_takeover_age\"\x82\x03\n" +
 	"\x12BackupControlState\x128\n" +
 	"\acontrol\x18\x01 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\acontrol\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12#\n" +
@@ -1932,7 +2041,13 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x03age\x18\x05 \x01(\x03R\x03age\x12!\n" +
 	"\fpresent_time\x18\x06 \x01(\x03R\vpresentTime\x12\x1d\n" +
 	"\n" +
-	"step_total\x18\a \x01(\x03R\tstepTotal\"\x92\a\n" +
+	"step_total\x18\a \x01(\x03R\tstepTotal\x12'\n" +
+	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStep\x12&\n" +
+	"\x0fwall_clock_lead\x18\t \x01(\x03R\rwallClockLead\"<\n" +
+	"\x14GetMedianTimeRequest\x12$\n" +
+	"\x0emax_sample_age\x18\x01 \x01(\x03R\fmaxSampleAge\"+\n" +
+	"\x15GetMedianTimeResponse\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\"\x92\a\n" +
 	"\n" +
 	"BackupTask\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.BackupTask.TypeR\x04type\x12\x19\n" +
@@ -1995,7 +2110,7 @@ func file_keelson_wire_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(BackupTask_Type)(0),                // 0: keelson.wire.v1.BackupTask.Type
 	(*RepositoryHeader)(nil),            // 1: keelson.wire.v1.RepositoryHeader
@@ -2013,20 +2128,22 @@ var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(*BackupRun)(nil),                   // 13: keelson.wire.v1.BackupRun
 	(*BackupJobRecord)(nil),             // 14: keelson.wire.v1.BackupJobRecord
 	(*BackupControlState)(nil),          // 15: keelson.wire.v1.BackupControlState
-	(*BackupTask)(nil),                  // 16: keelson.wire.v1.BackupTask
-	(*BackupTaskResult)(nil),            // 17: keelson.wire.v1.BackupTaskResult
-	(*VerificationPage)(nil),            // 18: keelson.wire.v1.VerificationPage
-	(*v1.Backup)(nil),                   // 19: keelson.v1.Backup
-	(*v1.TableSettings)(nil),            // 20: keelson.v1.TableSettings
-	(*v1.SetBackupScheduleRequest)(nil), // 21: keelson.v1.SetBackupScheduleRequest
-	(*v1.BackupJob)(nil),                // 22: keelson.v1.BackupJob
-	(*v1.BackupLocation)(nil),           // 23: keelson.v1.BackupLocation
+	(*GetMedianTimeRequest)(nil),        // 16: keelson.wire.v1.GetMedianTimeRequest
+	(*GetMedianTimeResponse)(nil),       // 17: keelson.wire.v1.GetMedianTimeResponse
+	(*BackupTask)(nil),                  // 18: keelson.wire.v1.BackupTask
+	(*BackupTaskResult)(nil),            // 19: keelson.wire.v1.BackupTaskResult
+	(*VerificationPage)(nil),            // 20: keelson.wire.v1.VerificationPage
+	(*v1.Backup)(nil),                   // 21: keelson.v1.Backup
+	(*v1.TableSettings)(nil),            // 22: keelson.v1.TableSettings
+	(*v1.SetBackupScheduleRequest)(nil), // 23: keelson.v1.SetBackupScheduleRequest
+	(*v1.BackupJob)(nil),                // 24: keelson.v1.BackupJob
+	(*v1.BackupLocation)(nil),           // 25: keelson.v1.BackupLocation
 }
 var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
-	19, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
+	21, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
 	2,  // 1: keelson.wire.v1.BackupSummary.manifest:type_name -> keelson.wire.v1.ObjectReference
 	4,  // 2: keelson.wire.v1.BackupSummary.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	20, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
+	22, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
 	7,  // 4: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
 	6,  // 5: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
 	2,  // 6: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
@@ -2038,17 +2155,17 @@ var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
 	2,  // 12: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
 	2,  // 13: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
 	9,  // 14: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
-	21, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
+	23, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
 	14, // 16: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
 	13, // 17: keelson.wire.v1.BackupControl.runs:type_name -> keelson.wire.v1.BackupRun
-	22, // 18: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
-	23, // 19: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
+	24, // 18: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
+	25, // 19: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
 	2,  // 20: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
 	3,  // 21: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
 	12, // 22: keelson.wire.v1.BackupControlState.control:type_name -> keelson.wire.v1.BackupControl
-	20, // 23: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
+	22, // 23: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
 	0,  // 24: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
-	23, // 25: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
+	25, // 25: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
 	7,  // 26: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
 	7,  // 27: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
 	4,  // 28: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
@@ -2077,7 +2194,7 @@ func file_keelson_wire_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_backup_proto_rawDesc), len(file_keelson_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
