@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
@@ -56,9 +57,9 @@ func TestCopyDeletesNoBackupOfTableThatOriginalHasCreatedSince(t *testing.T) {
 	c.requireSuccess("backup", "verify", url, "--backup", originalID)
 }
 
-func TestCopyOfDroppedTableDoesNotContinue(t *testing.T) {
-	t.Parallel()
-	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+// addBackupOfLaterTable backs the table up, and stores a summary from another run that has dropped it. It returns that one's ID.
+func (c *cluster) addBackupOfLaterTable(url string) string {
+	t := c.t
 	successor := readSummary(t, url, c.createBackup(url).BackupID)
 	droppedID, err := repository.ParseBackupID(successor.Backup.Id)
 	testutil.RequireNoError(t, err)
@@ -66,6 +67,28 @@ func TestCopyOfDroppedTableDoesNotContinue(t *testing.T) {
 	successor.RunId++
 	successor.Predecessors = []*wire.BackupPredecessor{{TableId: uint64(droppedID.Table), Sequence: droppedID.Sequence, IsDropped: true}}
 	testutil.RequireNoError(t, openRepository(t, url).WriteSummary(t.Context(), successor))
+	return successor.Backup.Id
+}
+
+func TestFailedReadOfSummaryLetsNoCopyContinue(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	summaryKey := "repository/backups/" + c.addBackupOfLaterTable(url)
+	var readCount atomic.Int64
+	server.setHook(func(_, key string) s3Error {
+		if key == summaryKey && readCount.Add(1) <= 2 {
+			return accessDenied
+		}
+		return s3Error{}
+	})
+	c.requireFailure("another table with this name", "backup", "create", url)
+}
+
+func TestCopyOfDroppedTableDoesNotContinue(t *testing.T) {
+	t.Parallel()
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	c.addBackupOfLaterTable(url)
 	c.requireFailure("another table with this name", "backup", "create", url)
 	c.createBackup(url, "--full")
 	c.createBackup(url)

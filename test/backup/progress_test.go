@@ -27,7 +27,9 @@ func TestBackupKeepsUploadsOfEndedTerms(t *testing.T) {
 			}
 		}
 	}
-	c.createBackup(url, "--table", "orders")
+	if job, valueBytes := c.createBackup(url, "--table", "orders"), len(items)*len(items[0].Value); job.TransferredBytes < valueBytes {
+		t.Fatalf("the job reports %d transferred bytes, expected at least %d", job.TransferredBytes, valueBytes)
+	}
 	if count := termCount.Load(); count < 4 || count > maxTermCount {
 		t.Fatalf("a backup of about 5 chunks has uploaded %d, expected 4 to %d", count, maxTermCount)
 	}

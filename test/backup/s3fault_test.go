@@ -81,6 +81,21 @@ func TestCompleteRestoreSucceedsDespiteFailedCleanup(t *testing.T) {
 	c.requireRestoredItems(url, "cancelled", items)
 }
 
+func TestRestoreSucceedsIfRepositoryIsLostOnceTableServes(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 20)
+	items.changeItems(t, c.client, 1, 64)
+	c.createBackup(server.makeURL("repository"))
+	server.setHook(func(method, _ string) s3Error {
+		if method != http.MethodDelete {
+			return s3Error{}
+		}
+		server.deleteObject("repository/keelson-repository")
+		return accessDenied
+	})
+	c.requireRestoredItems(server.makeURL("repository"), "restored", items)
+}
+
 func TestListOmitsBackupThatExpiresMeanwhile(t *testing.T) {
 	t.Parallel()
 	server, c := startS3Mock(t), startCluster(t, 1, 3)

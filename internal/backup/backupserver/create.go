@@ -30,6 +30,8 @@ type backupJob struct {
 	hasExpiredBackups bool
 	// isIntermediate is set if uploadBases has returned before the end of the verification.
 	isIntermediate bool
+	// summaryRetryCount counts the consecutive repetitions of describeOwnedRepository for a summary of another table.
+	summaryRetryCount int
 }
 
 func (j *job) createBackup(ctx context.Context) error {

@@ -18,6 +18,10 @@ import (
 // maxRunCount bounds wire.BackupControl.Runs.
 const maxRunCount = 256
 
+// maxSummaryRetryCount bounds the repeated reads of another table's summary, which may expose a copy. Each follows a successful
+// listing, so an outage of the repository does not use them up. A lasting error of that one object stops no other table.
+const maxSummaryRetryCount = 3
+
 // recordRun records the cut of summary in it and in state.Control.
 func (b *backupJob) recordRun(state *wire.BackupControlState, summary *wire.BackupSummary) {
 	control, runID := state.Control, b.service.config.GetRunID()
@@ -91,6 +95,10 @@ func (b *backupJob) describeOwnedRepository(ctx context.Context) ([]*repository.
 	for _, table := range tables {
 		switch {
 		case table.Newest.Table != id.Table(b.table.Id):
+			if table.ReadError != nil && b.summaryRetryCount < maxSummaryRetryCount {
+				b.summaryRetryCount++
+				return nil, table.ReadError
+			}
 			if !b.record.Full && b.mayBelongToCopy(table, tables, time.UnixMicro(state.Control.RestoreTime)) {
 				return nil, repository.NewError(client.ErrConditionFailed, "%s has backup %s of another table with this name: a copy of "+
 					"this cluster has that table, or this one had it before a cold start or a manager rebuild. Use another URL, "+
@@ -103,6 +111,7 @@ func (b *backupJob) describeOwnedRepository(ctx context.Context) ([]*repository.
 				"backup %s was added to %s while this job ran", table.Newest, b.record.Job.Url)
 		}
 	}
+	b.summaryRetryCount = 0
 	return tables, nil
 }
 

@@ -44,7 +44,8 @@ type upload struct {
 func (t *task) uploadPartition(ctx context.Context) error {
 	input := append(mustMarshal(t.request.Partition), t.request.BackupId...)
 	saved := t.repository.ReadProgress(ctx, t.partitionID, input)
-	previous := cmp.Or(saved, t.request.Partition)
+	previous := cmp.Or(saved.GetResult(), t.request.Partition)
+	t.result.TransferredBytes = saved.GetTransferredBytes()
 	list, err := readObjectList(ctx, t.directory, previous.GetObjects())
 	previousList := mustMarshal(list)
 	if err == nil && previous.GetObjects() != nil && t.request.Type == wire.BackupTask_TYPE_PREPARE && !t.request.UploadsLog {
@@ -73,7 +74,7 @@ func (t *task) uploadPartition(ctx context.Context) error {
 		t.result.TransferredBytes += next.Objects.GetSizeBytes()
 	}
 	if err == nil && (t.result.TransferredBytes > 0 || u.hasVerifiedObject) {
-		err = t.repository.SaveProgress(ctx, t.partitionID, input, next)
+		err = t.repository.SaveProgress(ctx, t.partitionID, input, t.result)
 	}
 	return cmp.Or(sliceErr, err)
 }

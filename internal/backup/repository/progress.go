@@ -17,19 +17,21 @@ func formatProgressName(partitionID id.Partition) string {
 }
 
 // SaveProgress stores the result of the task with input.
-func (r *Repository) SaveProgress(ctx context.Context, partitionID id.Partition, input []byte, result *wire.PartitionBackup) error {
-	progress := &wire.BackupTaskProgress{InputChecksum: computeChecksum(input), Result: result}
+func (r *Repository) SaveProgress(ctx context.Context, partitionID id.Partition, input []byte, result *wire.BackupTaskResult) error {
+	progress := &wire.BackupTaskProgress{
+		InputChecksum: computeChecksum(input), Result: result.Partition, TransferredBytes: result.TransferredBytes,
+	}
 	return r.writePlainMessage(ctx, formatProgressName(partitionID), progress, false)
 }
 
 // ReadProgress returns nil unless the latest SaveProgress had the same input, and its object can be read.
-func (r *Repository) ReadProgress(ctx context.Context, partitionID id.Partition, input []byte) *wire.PartitionBackup {
+func (r *Repository) ReadProgress(ctx context.Context, partitionID id.Partition, input []byte) *wire.BackupTaskProgress {
 	progress := &wire.BackupTaskProgress{}
 	err := r.readPlainMessage(ctx, formatProgressName(partitionID), progress)
 	if err != nil || !bytes.Equal(progress.InputChecksum, computeChecksum(input)) {
 		return nil
 	}
-	return progress.Result
+	return progress
 }
 
 // DeletePartition deletes every object of a partition of last's table, up to the sequence of last.

@@ -706,8 +706,10 @@ type BackupTaskProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	InputChecksum []byte                 `protobuf:"bytes,1,opt,name=input_checksum,json=inputChecksum,proto3" json:"input_checksum,omitempty"`
 	Result        *PartitionBackup       `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sum over the tasks with this input.
+	TransferredBytes uint64 `protobuf:"varint,3,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupTaskProgress) Reset() {
@@ -752,6 +754,13 @@ func (x *BackupTaskProgress) GetResult() *PartitionBackup {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *BackupTaskProgress) GetTransferredBytes() uint64 {
+	if x != nil {
+		return x.TransferredBytes
+	}
+	return 0
 }
 
 // EntryIdentity names a log entry. The age differs if the number and the index are reused after a rollback of all disks.
@@ -1970,10 +1979,11 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"cutVersion\x12+\n" +
 	"\x11verified_fraction\x18\x05 \x01(\x01R\x10verifiedFraction\x12%\n" +
 	"\x0eexpiry_horizon\x18\x06 \x01(\fR\rexpiryHorizon\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersionJ\x04\b\a\x10\b\"u\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersionJ\x04\b\a\x10\b\"\xa2\x01\n" +
 	"\x12BackupTaskProgress\x12%\n" +
 	"\x0einput_checksum\x18\x01 \x01(\fR\rinputChecksum\x128\n" +
-	"\x06result\x18\x02 \x01(\v2 .keelson.wire.v1.PartitionBackupR\x06result\"O\n" +
+	"\x06result\x18\x02 \x01(\v2 .keelson.wire.v1.PartitionBackupR\x06result\x12+\n" +
+	"\x11transferred_bytes\x18\x03 \x01(\x04R\x10transferredBytes\"O\n" +
 	"\rEntryIdentity\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x10\n" +
