@@ -45,3 +45,5 @@ A coordinator that crashes between deleting a summary and writing it back still 
 - A wait for the other copy to write proves nothing, since it may have no schedule.
 - With a chain for each copy, a restore would have to guess which is the newest. If it refused instead, each test clone with an
   inherited schedule would upload the whole table, keep its purged data at the URL, and block the plain restore of production.
+- An attempt continued with a full upload after any backup with the cluster's ID. `TestBackupsContinueAfterRollbackOfAllDisks` then showed no bug, but a clone took the URL over in
+  `TestCopyWithHigherSequenceDoesNotTakeOverURL` and `TestRecoveredCopyDoesNotTakeOverURL`. It was withdrawn: the refusal names its remedy, and a superseded backup is silent.

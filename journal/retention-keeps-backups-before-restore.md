@@ -40,3 +40,7 @@ is also called `default` (`TestRetentionDeletesBackupsOfDroppedTableButNotOfOthe
 
 Comparing the backups' times would let one wrong clock delete a backup early. Ages are comparable only if the new table was
 restored from the newest backup.
+
+An attempt let every predecessor expire once its own schedule's `--keep` had passed without a new backup. That deleted the lost cluster's backups, and also those of a
+live original in `TestRestoredCopyDeletesNoBackupOfOtherCluster`, `TestCopyThatReusesTableNameDeletesNoBackupOfOriginal` and
+`TestCopyDeletesNoBackupOfTableThatOriginalHasCreatedSince`. It was withdrawn.
