@@ -22,3 +22,4 @@ The command waits for the retries.
 ## Tests
 
 `TestCompleteRestoreSucceedsDespiteFailedCleanup` fails on `2d6563a`.
+`TestRestoreSucceedsIfRepositoryIsLostOnceTableServes` checks the loss of the repository.
