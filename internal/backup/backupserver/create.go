@@ -187,9 +187,28 @@ func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool) er
 	})
 }
 
+// startCut commits a new epoch, and describes the table at that moment in summary and the manifest.
+func (b *backupJob) startCut(ctx context.Context, summary *wire.BackupSummary) (epoch uint64, err error) {
+	var cutState *wire.BackupControlState
+	var readTime time.Time
+	err = b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
+		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
+		state.Control.CutEpoch += 1 + uint64(rand.Uint32())
+		epoch, record.NeedsCut = state.Control.CutEpoch, false
+		summary.ProtectedSeconds = max(state.Control.Schedule.GetKeepSeconds(), 2*state.Control.Schedule.GetIntervalSeconds())
+		b.recordRun(state, summary)
+		summary.Age, cutState, readTime = state.Age, state, time.Now()
+		summary.Backup.Time = timestamppb.New(time.UnixMicro(state.PresentTime))
+		b.manifest.Settings, summary.Backup.ReplicaCount = state.Settings, state.ReplicaCount
+	})
+	if err == nil {
+		summary.StepTotal = b.service.estimateStepTotal(ctx, cutState, readTime)
+	}
+	return epoch, err
+}
+
 // takeCut commits the job's summary, unless a partition has lost its log or a further request has joined meanwhile.
 func (b *backupJob) takeCut(ctx context.Context) error {
-	var epoch uint64
 	summary := &wire.BackupSummary{ParentSequence: b.record.ParentSequence, Backup: &keelsonv1.Backup{
 		Id: b.backupID.String(), Table: b.table.Name, PartitionCount: b.table.PartitionCount,
 		Encrypted: len(b.record.Location.EncryptionKey) > 0,
@@ -207,22 +226,10 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var cutState *wire.BackupControlState
-	var readTime time.Time
-	err = b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
-		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
-		state.Control.CutEpoch += 1 + uint64(rand.Uint32())
-		epoch, record.NeedsCut = state.Control.CutEpoch, false
-		summary.ProtectedSeconds = max(state.Control.Schedule.GetKeepSeconds(), 2*state.Control.Schedule.GetIntervalSeconds())
-		b.recordRun(state, summary)
-		summary.Age, cutState, readTime = state.Age, state, time.Now()
-		summary.Backup.Time = timestamppb.New(time.UnixMicro(state.PresentTime))
-		b.manifest.Settings, summary.Backup.ReplicaCount = state.Settings, state.ReplicaCount
-	})
+	epoch, err := b.startCut(ctx, summary)
 	if err != nil {
 		return err
 	}
-	summary.StepTotal = b.service.estimateStepTotal(ctx, cutState, readTime)
 	setPredecessorAges(summary, previous)
 	var needsCut atomic.Bool
 	epochs := make([]uint64, b.table.PartitionCount)
