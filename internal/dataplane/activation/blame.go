@@ -93,6 +93,36 @@ func (s *Service) blameLostRun(workflow *instance) bool {
 	return run.mayHaveEndedWorker() && !run.isOverlapped && lossCount >= len(concurrencyLimits)
 }
 
+// resetRunLossCounts precedes each end of a Run task. A series of losses ends with a task that has outlasted them.
+func (s *Service) resetRunLossCounts(workflow *instance) {
+	age := s.config.Now() - workflow.run.since
+	if workflow.run.isWaitingToStart || age < suspectDuration {
+		return
+	}
+	if workflow.runLossCount = 0; age >= lateSuspectDuration {
+		workflow.runLateLossCount = 0
+	}
+}
+
+// scheduleFailureReset clears the stored losses of a Run function once started has lasted for lateSuspectDuration.
+func (s *Service) scheduleFailureReset(started *task) {
+	workflow := started.instance
+	hasStoredLoss := func() bool {
+		return workflow != nil && workflow.run == started && workflow.control.hasIsolatedLoss(true)
+	}
+	if !hasStoredLoss() {
+		return
+	}
+	s.waitForAge(workflow.primary, workflow.primary.GetAge()+convertDuration(lateSuspectDuration), func() {
+		if hasStoredLoss() {
+			next, batch := workflow.control, s.beginBatch()
+			next.clearFailuresOfKind(true)
+			s.saveControl(workflow, batch, next)
+			proposeBatch(workflow.primary, batch, nil)
+		}
+	})
+}
+
 // recordDeliveryLoss follows every delivery that ends without a result.
 func (s *Service) recordDeliveryLoss(aborted *task, reason Reason) {
 	source := aborted.outbox
@@ -151,6 +181,7 @@ func (s *Service) startLimitedTask(sender *worker, request *keelsonv1.StepReques
 	}
 	limited.isWaitingToStart = false
 	s.startTimeout(limited)
+	s.scheduleFailureReset(limited)
 	s.sendToWorker(sender, &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: request.Id}}})
 	return true
 }

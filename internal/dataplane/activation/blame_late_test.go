@@ -191,3 +191,34 @@ func TestHangingDeliveryGetsNoLimitAfterRestartsOfItsWorker(t *testing.T) {
 		}
 	}
 }
+
+func TestStableRunFunctionLosesItsLossCounts(t *testing.T) {
+	for name, test := range map[string]struct {
+		lossCount   WorkerID
+		runDuration time.Duration
+	}{"early": {3, time.Second}, "isolated": {4, time.Second}, "late": {3, lateExitDelay}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "a"})
+			startRun := func(workerID WorkerID) sentTask {
+				f.addWorker(workerID, addRunFunction, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true })
+				f.advanceTime(time.Second / 2)
+				sent := f.takeTask()
+				(&lateExitWorker{fixture: f, id: workerID, startTimes: map[uint64]time.Duration{}}).startWork(sent, false)
+				return sent
+			}
+			for workerID := range test.lossCount {
+				startRun(workerID)
+				f.advanceTime(test.runDuration)
+				f.service.RemoveWorker(workerID)
+			}
+			startRun(10)
+			f.advanceTime(lateSuspectDuration + 5*time.Second)
+			f.service.DrainWorker(10)
+			sent := startRun(11)
+			testutil.RequireValue(t, "the concurrency limit", sent.ConcurrencyLimit, 0)
+			testutil.RequireValue(t, "whether the task is a suspect", sent.IsSuspect, false)
+			testutil.RequireValue(t, "the failure count", sent.FailureCount, 0)
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -65,4 +66,25 @@ func TestCallBehindMessageBacklogEndsWithin30Seconds(t *testing.T) {
 		violation = fmt.Errorf("the call took %v, expected at most %v", latency, maxLatency)
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+func TestOverdueTimerPrecedesLaterWork(t *testing.T) {
+	for name, makeRequest := range map[string]func(workflowID, input string) *wire.Request{"call": makeCall, "message": makeSend} {
+		for _, isInMemory := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "_", isInMemory), func(t *testing.T) {
+				f := newFixture(t)
+				f.addWorker(1)
+				f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("distant", time.Hour)}})
+				f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("overdue", time.Second)}})
+				if f.service.RemoveWorker(1); !isInMemory {
+					f.failOver(true)
+				}
+				// No Tick runs, as when the schedule lags.
+				f.primary.Time += convertDuration(4 * time.Second)
+				f.addWorker(2)
+				f.submitRequest(makeRequest("a", "later"))
+				testutil.RequireValue(t, "the steps", f.runTasks(3*time.Second), "overdue later")
+			})
+		}
+	}
 }

@@ -44,7 +44,7 @@ func (s *Service) awaitOverdueConfirmation(source *outbox) bool {
 	source.isLoading = true
 	source.primary.Confirm(func(succeeded bool) {
 		if succeeded {
-			source.isLoading = false
+			source.isLoading, source.primary.isConfirmationOverdue = false, false
 			s.deliverOutbox(source)
 		}
 	})

@@ -76,3 +76,35 @@ func TestCutOffPrimaryDelaysNoDeliveryOfOtherPartition(t *testing.T) {
 	testutil.RequireValue(t, "the delivery count", len(f.deliveries), 1)
 	testutil.RequireValue(t, "the workflow ID", f.deliveries[0].WorkflowId, "healthy")
 }
+
+func TestSlowConfirmationsStarveNoOutbox(t *testing.T) {
+	const roundCount, roundDuration = 12, confirmationTimeout + 2*sweepInterval
+	f := newFixture(t)
+	f.addWorker(1)
+	for range roundCount {
+		f.runCall("a", makeSinkResult(strings.Repeat("x", maxDeliveryBytes)))
+	}
+	f.runCall("b", makeSinkResult("first"))
+	f.runCall("b", makeSinkResult("second"))
+	slow := &unconfirmedPrimary{Primary: f.primary}
+	f.service.primaries[f.primary.GetID()].Primary = slow
+	delayedDelivery := f.deliveries[1]
+	f.deliveries = f.deliveries[:1]
+	var roundCompletions []partition.Completion
+	for round := range roundCount {
+		for ; len(f.deliveries) > 0; f.deliveries = f.deliveries[1:] {
+			f.finishDelivery(f.deliveries[0], 1)
+		}
+		if f.advanceTime(roundDuration); round == 1 {
+			f.finishDelivery(delayedDelivery, 1)
+		}
+		// The next round begins before the completions of this one run.
+		finished := roundCompletions
+		roundCompletions, slow.completions = slow.completions, nil
+		for _, done := range finished {
+			done(true)
+			f.finishLoads()
+		}
+	}
+	testutil.RequireValue(t, "the undelivered effects of b", f.describeWorkflow("b").UndeliveredEffectCount, 0)
+}

@@ -45,6 +45,8 @@ type instance struct {
 	// dueTimers is sorted. If timersSkipped is true, the schedule has passed due timers that it lacks.
 	dueTimers     []dueTimer
 	timersSkipped bool
+	// nextTimerTime is at most the time of every timer that dueTimers lacks. It is 0 until the timers have been read.
+	nextTimerTime id.Time
 	// slot is in pool.slots while the instance runs messages or timers.
 	slot link[*primaryState]
 
@@ -148,6 +150,7 @@ func (s *Service) fenceActivation(workflow *instance, reason Reason) {
 		s.cancelTask(workflow.step)
 	}
 	if workflow.run != nil {
+		s.resetRunLossCounts(workflow)
 		s.cancelTask(workflow.run)
 		s.dropResidentSteps(workflow)
 	}

@@ -118,6 +118,7 @@ func (s *Service) finishRun(run *task, failure string) {
 	workflow := run.instance
 	maxAttempts := getMaxAttempts(workflow.member)
 	s.dropResidentSteps(workflow)
+	s.resetRunLossCounts(workflow)
 	workflow.run = nil
 	s.fenceActivation(workflow, ReasonEnded)
 	if failure == "" {
