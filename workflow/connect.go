@@ -63,11 +63,16 @@ func (w *Worker) Run(ctx context.Context) error {
 		}
 		wait.Sleep(running, reconnectInterval)
 	}
+	drainDeadline := time.Now().Add(w.config.DrainTimeout)
 	c.children.Wait()
-	if ctx.Err() != nil {
-		return nil
+	if ctx.Err() == nil {
+		return context.Cause(running)
 	}
-	return context.Cause(running)
+	// The end of a stream cancels its Run functions, and the process must let them clean up.
+	for w.runCount.Load() > 0 && time.Now().Before(drainDeadline) {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
 }
 
 func (w *Worker) makeTransportConfig() (transport.Config, error) {

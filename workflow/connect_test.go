@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -52,4 +53,37 @@ func TestWorkerStopsOnlyIfNoEndpointAcceptsItsCredential(t *testing.T) {
 		}
 	})
 	testutil.RequireNoError(t, runWorker(ctx, refusing, accepting))
+}
+
+func TestDrainWaitsForRunFunctionOfLostStream(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	config := transport.Config{Hello: func() *wire.Hello { return &wire.Hello{Role: wire.Role_ROLE_NODE} }}
+	ctx, startDrain := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer startDrain()
+	running.Go(func() {
+		// Each call below returns the error of the drain's start, which closes the connections without an answer.
+		_ = transport.Serve(ctx, listener, config, func(conn *transport.Conn) {
+			conn.Send(wire.FrameType_FRAME_TYPE_WORKER, &keelsonv1.NodeBatch{
+				Assignment: &keelsonv1.Assignment{Nodes: []*keelsonv1.NodeAddress{{Address: listener.Addr().String()}}},
+				Tasks:      []*keelsonv1.Task{{Id: 1, Type: "type", Kind: keelsonv1.TaskKind_TASK_KIND_RUN}},
+			})
+			_ = conn.ReadFrames(func([]transport.Frame) {})
+		})
+	})
+	var isCleanedUp atomic.Bool
+	resident := NewType[int]("type")
+	resident.SetRun(func(ctx context.Context, _ *Resident[int]) error {
+		startDrain()
+		<-ctx.Done()
+		time.Sleep(200 * time.Millisecond)
+		isCleanedUp.Store(true)
+		return ctx.Err()
+	})
+	worker := NewWorker(Config{Endpoints: []string{listener.Addr().String()}, DrainTimeout: time.Minute})
+	worker.Register(resident)
+	testutil.RequireNoError(t, worker.Run(ctx))
+	testutil.RequireValue(t, "whether the Run function has cleaned up", isCleanedUp.Load(), true)
 }

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -62,6 +63,8 @@ type Worker struct {
 	sinks   map[string]Sink
 	runners runnerPool
 	limiter concurrencyLimiter
+	// runCount counts the Run functions that have not returned, including those of closed streams.
+	runCount atomic.Int64
 }
 
 // NewWorker returns a worker without types or sinks.
@@ -126,6 +129,10 @@ func (w *Worker) executeTask(current *execution) error {
 	}
 	if err := w.limiter.waitForStart(current, current.task.ConcurrencyLimit); err != nil {
 		return err
+	}
+	if current.task.Kind == keelsonv1.TaskKind_TASK_KIND_RUN {
+		w.runCount.Add(1)
+		defer w.runCount.Add(-1)
 	}
 	return definition.executeTask(current)
 }

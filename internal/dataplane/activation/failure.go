@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -22,6 +23,34 @@ func (c *control) getFailureCount(isRun bool) uint32 {
 		return c.failureCount
 	}
 	return *c.selectSavedFailureCount(isRun)
+}
+
+func (c *control) hasFailures() bool {
+	return c.failureCount > 0 || c.savedMessageFailureCount > 0 || c.savedRunFailureCount > 0
+}
+
+// getBackoffEnd returns the age before which the Run function, if isRun is set, or else the next message must not start.
+func (c *control) getBackoffEnd(isRun bool) id.Time {
+	switch {
+	case c.getFailureCount(isRun) == 0:
+		return 0
+	case isRun:
+		return cmp.Or(c.runWakeTime, c.wakeTime)
+	default:
+		return c.wakeTime
+	}
+}
+
+// setBackoffEnd leaves the backoff of the other kind unchanged, from cluster version 4 on.
+func (c *control) setBackoffEnd(isRun bool, endAge id.Time, clusterVersion id.ClusterVersion) {
+	switch {
+	case !c.resident || clusterVersion < id.ClusterVersion4:
+		c.wakeTime, c.runWakeTime = endAge, 0
+	case isRun:
+		c.runWakeTime = endAge
+	default:
+		c.wakeTime, c.runWakeTime = endAge, cmp.Or(c.runWakeTime, c.wakeTime)
+	}
 }
 
 // clearFailuresOfKind clears the failures of the Run function if isRun is set, and otherwise those of the message.
@@ -66,13 +95,14 @@ func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32
 	next.failureCount++
 	next.lastError = truncateError(message)
 	next.runFailed = runFailed
-	next.wakeTime = primary.GetAge() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
+	endAge := primary.GetAge() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
+	next.setBackoffEnd(runFailed, endAge, primary.GetClusterVersion())
 	if next.failureCount >= maxAttempts {
 		next.status = statusParked
 		s.stats.ParkedWorkflows++
 		s.fenceActivation(workflow, ReasonEnded)
 	} else {
-		s.scheduleEntry(primary, workflow.pool.key, makeWorkflowEntry(workflow, next.wakeTime, ""))
+		s.scheduleEntry(primary, workflow.pool.key, makeWorkflowEntry(workflow, endAge, ""))
 	}
 	s.saveControl(workflow, batch, next)
 	proposeBatch(primary, batch, nil)

@@ -114,3 +114,58 @@ func TestAlternatingFailuresOfRunAndMessageParkWorkflow(t *testing.T) {
 	}
 	testutil.RequireValue(t, "the status", f.describeWorkflow("a").Status, statusParked)
 }
+
+// failResidentTasks makes the tasks of kind fail until the resident "a" has a backoff of 6.4 s. It returns at its start.
+func (f *fixture) failResidentTasks(kind keelsonv1.TaskKind) {
+	for failureCount := 0; failureCount < 7; {
+		f.advanceTime(initialBackoff)
+		for _, sent := range f.takeTasks() {
+			if sent.Kind == kind {
+				f.finishTask(sent, &keelsonv1.TaskResult{Error: "the cause"})
+				failureCount++
+			}
+		}
+	}
+}
+
+func newResidentFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.addWorker(1, addRunFunction, func(registration *keelsonv1.Registration) { registration.Types[0].MaxAttempts = 0 })
+	f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "a"})
+	return f
+}
+
+// expectTaskKindAfter requires that the next task has kind, and starts within a second after delay.
+func (f *fixture) expectTaskKindAfter(delay time.Duration, kind keelsonv1.TaskKind) {
+	f.Helper()
+	f.advanceTime(delay)
+	testutil.RequireValue(f, "the task count during the backoff", len(f.tasks), 0)
+	f.advanceTime(time.Second)
+	testutil.RequireValue(f, "the kind of the task", f.takeTask().Kind, kind)
+}
+
+func TestBackoffOfRunFunctionDelaysNoMessage(t *testing.T) {
+	f := newResidentFixture(t)
+	f.failResidentTasks(keelsonv1.TaskKind_TASK_KIND_RUN)
+	f.expectCode(f.submitRequest(makeSend("a", "charge")), wire.Code_CODE_OK)
+	f.submitRequest(makeCall("a", "call"))
+	testutil.RequireValue(t, "the input", string(f.takeTask().Input), "charge")
+	f.failOver(true)
+	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Error: "the cause"})
+	f.advanceTime(time.Second)
+	f.finishTask(f.takeTask(), makeState("1"))
+	f.failOver(true)
+	f.expectTaskKindAfter(5*time.Second, keelsonv1.TaskKind_TASK_KIND_RUN)
+	f.expectCode(f.invokeMethod(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a", Delete: true}), wire.Code_CODE_OK)
+	testutil.RequireValue(t, "the stored kinds", f.listKinds(), "a")
+}
+
+func TestBackoffOfMessageDelaysNoRunFunction(t *testing.T) {
+	f := newResidentFixture(t)
+	f.submitRequest(makeSend("a", "charge"))
+	f.failResidentTasks(keelsonv1.TaskKind_TASK_KIND_HANDLER)
+	f.failOver(true)
+	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Error: "the cause"})
+	f.expectTaskKindAfter(0, keelsonv1.TaskKind_TASK_KIND_RUN)
+	f.expectTaskKindAfter(5*time.Second, keelsonv1.TaskKind_TASK_KIND_HANDLER)
+}

@@ -90,7 +90,7 @@ func (s *Service) commitMessages(workflow *instance, batch *partition.Batch, nex
 	s.saveControl(workflow, batch, next)
 	commitBatch(workflow.primary, batch, done)
 	switch {
-	case workflow.control.inboxTail == 0 || workflow.isBlocked():
+	case workflow.control.inboxTail == 0 || workflow.isBlocked(false):
 		s.retainInstance(workflow)
 	case workflow.run != nil || workflow.pool.acceptsNewWork(s.config.Now()):
 		workflow.acquireSlot()
@@ -181,7 +181,7 @@ func (s *Service) selectMessage(workflow *instance) (next work, isLoaded bool) {
 		workflow.dueTimers = nil
 		return work{}, true
 	}
-	if workflow.isBlocked() {
+	if workflow.isBlocked(false) {
 		workflow.dueTimers = nil
 		workflow.timersSkipped = true
 		return work{}, true

@@ -68,10 +68,9 @@ func (w *instance) prefetchFields() uint64 {
 		w.cachedState.stepCount + uint64(w.stateBuffer[0]) + w.number + w.removedMessageCount + uint64(cap(w.dueTimers)) + uint64(w.idleSince)
 }
 
-// isBlocked reports whether messages, timers and a new Run must not start. Calls are never blocked.
-func (w *instance) isBlocked() bool {
-	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.GetAge() ||
-		w.primary.isPaused
+// isBlocked reports whether a new Run, if isRun is set, or else messages and timers must not start. Calls are never blocked.
+func (w *instance) isBlocked(isRun bool) bool {
+	return w.control.status != statusRunning || w.control.getBackoffEnd(isRun) > w.primary.GetAge() || w.primary.isPaused
 }
 
 // loadInstance returns the workflow's instance, after requireInstance. The caller must pass it to advanceWorkflow or
@@ -86,7 +85,7 @@ func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance
 	workflow.cachedState.data = workflow.stateBuffer[:0]
 	workflow.pool.referenceCount++
 	workflow.control = s.readControl(workflow)
-	workflow.timersSkipped = workflow.control.failureCount > 0
+	workflow.timersSkipped = workflow.control.hasFailures()
 	if primary.instances == nil {
 		primary.instances = map[instanceKey]*instance{}
 	}
@@ -214,13 +213,13 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 	}
 }
 
-func (w *instance) needsRun() bool { return w.control.resident && w.run == nil && !w.isBlocked() }
+func (w *instance) needsRun() bool { return w.control.resident && w.run == nil && !w.isBlocked(true) }
 
 func (w *instance) canStartRun() bool { return w.needsRun() && !w.pool.lacksRunFunction() }
 
 // hasMessageFirst reports, without a read, whether the next step is probably that of a message or a timer.
 func (w *instance) hasMessageFirst() bool {
-	if w.control.inboxTail == 0 && len(w.dueTimers) == 0 || w.isBlocked() || w.canStartRun() {
+	if w.control.inboxTail == 0 && len(w.dueTimers) == 0 || w.isBlocked(false) || w.canStartRun() {
 		return false
 	}
 	first, hasCall := w.calls.getFirst()

@@ -161,7 +161,7 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 		}
 	}
 	next.clearFailures()
-	if workflow.control.failureCount > 0 {
+	if workflow.control.hasFailures() {
 		next.status = statusRunning
 		next.wakeTime = 0
 		workflow.timersSkipped = true

@@ -99,7 +99,7 @@ func (s *Service) isScheduleEntryObsolete(primary *primaryState, entry []byte) (
 		return false, false
 	}
 	if timerName == "" {
-		return stored.control.wakeTime != decoded.dueTime, true
+		return stored.control.wakeTime != decoded.dueTime && stored.control.runWakeTime != decoded.dueTime, true
 	}
 	_, found, isLoaded := primary.TryGet(s.makeTimerKey(stored, timerName), summarizeMessage)
 	return !found || timerName < stored.control.getFirstTimerName(), isLoaded

@@ -63,16 +63,16 @@ type instanceKey struct{ workflowType, workflowID string }
 
 // control is a comparable wire.WorkflowControl, together with the existence of the state record.
 type control struct {
-	status               keelsonv1.WorkflowStatus
-	failureCount         uint32
-	timerCount           uint32
-	resident, runFailed  bool
-	hasState             bool
-	mayBeResident        bool
-	inboxHead, inboxTail uint64
-	wakeTime             id.Time
-	lastError            string
-	failedCause          string
+	status                keelsonv1.WorkflowStatus
+	failureCount          uint32
+	timerCount            uint32
+	resident, runFailed   bool
+	hasState              bool
+	mayBeResident         bool
+	inboxHead, inboxTail  uint64
+	wakeTime, runWakeTime id.Time
+	lastError             string
+	failedCause           string
 	deadLetterState
 	// The saved counts hold the failures of the kind that failureCount does not count.
 	savedMessageFailureCount, savedRunFailureCount uint32
@@ -84,6 +84,9 @@ var initialControl = control{status: statusRunning}
 func (c *control) isStored() bool { return *c != initialControl }
 
 func (c *control) hasEnded() bool { return c.status == statusCompleted || c.status == statusCancelled }
+
+// getWakeTimes returns the due time of each wake entry, or 0 in its place.
+func (c *control) getWakeTimes() [2]id.Time { return [...]id.Time{c.wakeTime, c.runWakeTime} }
 
 func (c *control) countMessages() uint64 { return c.inboxTail - c.inboxHead }
 
@@ -219,7 +222,7 @@ func decodeControl(data []byte) control {
 	decodeRecord(data, stored)
 	return control{
 		status: stored.Status, resident: stored.Resident, inboxHead: stored.InboxHead, inboxTail: stored.InboxTail,
-		timerCount: stored.TimerCount, wakeTime: id.Time(stored.WakeTime),
+		timerCount: stored.TimerCount, wakeTime: id.Time(stored.WakeTime), runWakeTime: id.Time(stored.RunWakeTime),
 		failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
 		failedCause: string(stored.FailedCause), mayBeResident: stored.MayBeResident,
 		savedMessageFailureCount: stored.SavedMessageFailureCount, savedRunFailureCount: stored.SavedRunFailureCount,
@@ -262,15 +265,11 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 	case next.wakeTime == 0:
 		next.wakeTime = max(primary.GetAge(), 1)
 	}
-	workflow.control = next
-	if next.wakeTime != previous.wakeTime {
-		if previous.wakeTime != 0 {
-			batch.Delete(makeWorkflowEntry(workflow, previous.wakeTime, ""))
-		}
-		if next.wakeTime != 0 {
-			batch.Put(makeWorkflowEntry(workflow, next.wakeTime, ""))
-		}
+	if !next.resident || next.status != statusRunning || !next.hasFailures() {
+		next.runWakeTime = 0
 	}
+	workflow.control = next
+	replaceWakeEntries(workflow, batch, previous.getWakeTimes(), next.getWakeTimes())
 	if previous.status == statusParked && next.status != statusParked {
 		s.requestStuckScan(primary, StuckParked)
 	}
@@ -293,11 +292,24 @@ func (s *Service) writeControl(workflow *instance, batch *partition.Batch, previ
 	} else if next != previous {
 		batch.Put(key, s.encodeRecord(&wire.WorkflowControl{
 			Status: next.status, Resident: next.resident, InboxHead: next.inboxHead, InboxTail: next.inboxTail,
-			TimerCount: next.timerCount, WakeTime: int64(next.wakeTime),
+			TimerCount: next.timerCount, WakeTime: int64(next.wakeTime), RunWakeTime: int64(next.runWakeTime),
 			FailureCount: next.failureCount, LastError: next.lastError, RunFailed: next.runFailed,
 			FailedCause: []byte(next.failedCause), MayBeResident: next.mayBeResident,
 			SavedMessageFailureCount: next.savedMessageFailureCount, SavedRunFailureCount: next.savedRunFailureCount,
 			InboxBase: next.inboxBase, DeadLetterVersion: next.deadLetterVersion, DeadLetterCount: next.deadLetterCount,
 		}))
+	}
+}
+
+func replaceWakeEntries(workflow *instance, batch *partition.Batch, previousTimes, nextTimes [2]id.Time) {
+	for _, wakeTime := range previousTimes {
+		if wakeTime != 0 && !slices.Contains(nextTimes[:], wakeTime) {
+			batch.Delete(makeWorkflowEntry(workflow, wakeTime, ""))
+		}
+	}
+	for _, wakeTime := range nextTimes {
+		if wakeTime != 0 && !slices.Contains(previousTimes[:], wakeTime) {
+			batch.Put(makeWorkflowEntry(workflow, wakeTime, ""))
+		}
 	}
 }

@@ -41,6 +41,8 @@ export class Executor {
   readonly #running = new Map<bigint, AbortController>();
   readonly #awaitedAnswers = new Map<bigint, (answer: ItemReadResult | StepOutcome) => void>();
   readonly #residentSteps = new Map<bigint, (step: Step<unknown>) => unknown>();
+  /** The run functions that have not returned. */
+  readonly #runs = new Set<Promise<unknown>>();
   #lastRequestId = 0n;
 
   constructor(
@@ -60,6 +62,10 @@ export class Executor {
   cancelAll(): number {
     for (const controller of this.#running.values()) controller.abort(new FencedError("the stream to the node ended"));
     return this.#running.size;
+  }
+
+  async waitForRunFunctions(): Promise<void> {
+    await Promise.allSettled(this.#runs);
   }
 
   async #trackWork(id: bigint, work: (signal: AbortSignal) => Promise<void>): Promise<void> {
@@ -101,7 +107,9 @@ export class Executor {
       );
     if (task.kind === TaskKind.RUN) {
       if (!workflow.run) throw new Error(`workflow type "${task.type}" has no run function`);
-      await workflow.run(this.#createResident(task, signal));
+      const run = Promise.resolve(workflow.run(this.#createResident(task, signal)));
+      this.#runs.add(run);
+      await run.finally(() => this.#runs.delete(run));
       // A run function that returns because it was cancelled has not completed its workflow.
       signal.throwIfAborted();
       return create(TaskResultSchema, { id: task.id });

@@ -1,4 +1,5 @@
 import { randomInt, randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { hostname } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
@@ -23,7 +24,7 @@ export interface WorkerOptions extends ConnectionOptions {
   tables?: string[];
   workflows?: AnyWorkflow[];
   sinks?: Record<string, Sink>;
-  /** Aborting it drains the worker: running handlers finish, and `runWorker` returns. */
+  /** Aborting it drains the worker: running handlers and cancelled run functions finish, and `runWorker` returns. */
   signal?: AbortSignal;
   /** Handlers that still run this long after the drain began are fenced. The default is 10,000. */
   drainTimeoutMs?: number;
@@ -61,6 +62,8 @@ class Worker {
   readonly #attachments = new Map<string, Promise<void>>();
   /** Every stream, by node address. `isOpen` is set once the node has answered. */
   readonly #streams = new Map<Stream, { address: string; isOpen: boolean }>();
+  /** Each promise resolves when the cancelled run functions of a closed stream have returned. */
+  readonly #cleanups = new Set<Promise<void>>();
   readonly #lastWarnings = new Map<string, string>();
 
   constructor(private readonly options: WorkerOptions) {
@@ -105,13 +108,17 @@ class Worker {
       await this.#waitBeforeReconnect();
     }
     for (const stream of this.#streams.keys()) stream.send({ drain: true });
+    const timedOut = new AbortController();
+    const deadline = once(timedOut.signal, "abort");
     const timeout = setTimeout(
       () => {
+        timedOut.abort();
         for (const stream of this.#streams.keys()) stream.close();
       },
       this.#refused.signal.aborted ? 0 : (this.options.drainTimeoutMs ?? DEFAULT_DRAIN_TIMEOUT_MS),
     );
     await Promise.all(this.#attachments.values());
+    await Promise.race([Promise.all(this.#cleanups), deadline]);
     clearTimeout(timeout);
     this.#refused.signal.throwIfAborted();
   }
@@ -180,6 +187,8 @@ class Worker {
       this.#handleFailure(address, error);
     }
     this.#streams.delete(stream);
+    const cleanup: Promise<void> = executor.waitForRunFunctions().finally(() => this.#cleanups.delete(cleanup));
+    this.#cleanups.add(cleanup);
     return executor.cancelAll() + (status.isOpen ? 0 : retiredTaskCount);
   }
 

@@ -3,17 +3,19 @@ import { once } from "node:events";
 import { createServer } from "node:http2";
 import type { AddressInfo } from "node:net";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
-import { WorkerService } from "../src/gen/keelson/v1/worker_pb.js";
-import { Code, ConnectError, runWorker } from "../src/index.js";
+import { type Task, TaskKind, TaskSchema, WorkerService } from "../src/gen/keelson/v1/worker_pb.js";
+import { Code, ConnectError, defineWorkflow, runWorker } from "../src/index.js";
 
-/** Starts a node that answers each stream with the assignment that getAddresses returns, or with its error. */
-async function startNode(context: TestContext, getAddresses: () => string[]): Promise<string> {
+/** Starts a node that answers each stream with tasks and the assignment that getAddresses returns, or with its error. */
+async function startNode(context: TestContext, getAddresses: () => string[], tasks: Task[] = []): Promise<string> {
   const server = createServer(
     connectNodeAdapter({
       routes: (router) =>
         router.rpc(WorkerService.method.attach, async function* () {
-          yield { assignment: { nodes: getAddresses().map((httpAddress) => ({ httpAddress })) } };
+          yield { tasks, assignment: { nodes: getAddresses().map((httpAddress) => ({ httpAddress })) } };
         }),
     }),
   );
@@ -35,3 +37,31 @@ test("a worker stops only if no endpoint accepts its credential", async (context
   const accepting = await startNode(context, () => [refusing]);
   await runWorker({ ...options, endpoints: [refusing, accepting], signal: controller.signal });
 });
+
+for (const isHanging of [false, true]) {
+  test(`a drain ${isHanging ? "times out on" : "waits for"} the cleanup of a run function`, async (context) => {
+    const controller = new AbortController();
+    const address: string = await startNode(context, () => [address], [
+      create(TaskSchema, { id: 1n, type: "feed", kind: TaskKind.RUN }),
+    ]);
+    let isCleanedUp = false;
+    const feed = defineWorkflow({
+      name: "feed",
+      createState: () => ({}),
+      methods: {},
+      async run({ signal }) {
+        controller.abort();
+        await once(signal, "abort");
+        await (isHanging ? new Promise(() => {}) : sleep(200));
+        isCleanedUp = true;
+      },
+    });
+    await runWorker({
+      endpoints: [address],
+      workflows: [feed],
+      signal: controller.signal,
+      drainTimeoutMs: isHanging ? 100 : 60_000,
+    });
+    assert.equal(isCleanedUp, !isHanging);
+  });
+}

@@ -49,6 +49,8 @@ type WorkflowControl struct {
 	SavedRunFailureCount     uint32 `protobuf:"varint,15,opt,name=saved_run_failure_count,json=savedRunFailureCount,proto3" json:"saved_run_failure_count,omitempty"`
 	// A discard has lost the field resident. It is set again if a worker of the type has a Run function.
 	MayBeResident bool `protobuf:"varint,16,opt,name=may_be_resident,json=mayBeResident,proto3" json:"may_be_resident,omitempty"`
+	// From cluster version 4 on, a resident with failures has a second entry, for its Run function. 0 means wake_time.
+	RunWakeTime   int64 `protobuf:"varint,17,opt,name=run_wake_time,json=runWakeTime,proto3" json:"run_wake_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,13 @@ func (x *WorkflowControl) GetMayBeResident() bool {
 		return x.MayBeResident
 	}
 	return false
+}
+
+func (x *WorkflowControl) GetRunWakeTime() int64 {
+	if x != nil {
+		return x.RunWakeTime
+	}
+	return 0
 }
 
 // StoredMessage is an inbox message, a timer or an outbox entry.
@@ -813,7 +822,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xfc\x04\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xa0\x05\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -837,7 +846,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\ffailed_cause\x18\r \x01(\fR\vfailedCause\x12=\n" +
 	"\x1bsaved_message_failure_count\x18\x0e \x01(\rR\x18savedMessageFailureCount\x125\n" +
 	"\x17saved_run_failure_count\x18\x0f \x01(\rR\x14savedRunFailureCount\x12&\n" +
-	"\x0fmay_be_resident\x18\x10 \x01(\bR\rmayBeResident\"\xf6\x03\n" +
+	"\x0fmay_be_resident\x18\x10 \x01(\bR\rmayBeResident\x12\"\n" +
+	"\rrun_wake_time\x18\x11 \x01(\x03R\vrunWakeTime\"\xf6\x03\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +

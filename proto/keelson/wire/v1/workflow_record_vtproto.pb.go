@@ -51,6 +51,13 @@ func (m *WorkflowControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunWakeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunWakeTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.MayBeResident {
 		i--
 		if m.MayBeResident {
@@ -705,6 +712,9 @@ func (m *WorkflowControl) SizeVT() (n int) {
 	if m.MayBeResident {
 		n += 3
 	}
+	if m.RunWakeTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunWakeTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1287,6 +1297,25 @@ func (m *WorkflowControl) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeResident = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunWakeTime", wireType)
+			}
+			m.RunWakeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunWakeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3042,6 +3071,25 @@ func (m *WorkflowControl) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayBeResident = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunWakeTime", wireType)
+			}
+			m.RunWakeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunWakeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
