@@ -17,7 +17,7 @@ corrected. Handlers would return to a time that is wrong without limit. Waiting 
 corrected or the silent node is removed, and `keelson status` says so. If most clocks were up to a minute ahead at the first start, handlers keep that time until a majority refutes it.
 
 **The same mistake elsewhere.** The leader committed a change in the size of a pending step only within 10 s, so a restart in that time compared the median with
-the earlier size. A scripted simulation went back by 50 s. A change of over 1 s is now committed at once. Handlers do not wait for that commit.
+the earlier size. A scripted simulation went back by 50 s. A change of over 1 s is now committed at once. Handlers [wait for that commit](uncommitted-step-takes-time-back.md).
 
 That wait [now ends after 20 s](second-reboot-stops-workflows.md).
 

@@ -152,6 +152,9 @@ func (e *Estimator) adoptReading(now time.Duration, reading *wire.ClusterTime, i
 	if isFromThisTerm && reported.gap < clock.gap {
 		if reported.gap != GapClosed {
 			e.limitResumedStep(reported.offset + reported.pendingStep)
+		} else if clock.gap == GapUnknown && clock.pendingStep > 0 && !clock.isStepBeforeGap {
+			// The node's clock covers the outage that the resumed step stands for.
+			clock.pendingStep, clock.pendingDuration = 0, 0
 		}
 		clock.gap, clock.unconfirmedGap = reported.gap, max(clock.unconfirmedGap, reported.unconfirmedGap)
 		clock.raisePendingStep(reported)
@@ -208,7 +211,8 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 		return
 	case e.clock == nil:
 		e.startClock(now, median)
-	case !hasTables && e.origin == OriginWallClocks && !(interval{median.lower, median.lower}).isNear(e.clock.offset):
+	case !hasTables && e.origin == OriginWallClocks && !(interval{median.lower, median.lower}).isNear(e.clock.offset) &&
+		!isSupportedByMajority(e.clock.offset, samples, len(nodes)):
 		// The first table can precede the upper bounds of the nodes that have just registered.
 		e.clock.revision++
 		e.restartAtMedian(median)

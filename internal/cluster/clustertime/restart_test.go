@@ -191,3 +191,20 @@ func TestSuspendOfOneMachineWithWrongClockRefusesNothing(t *testing.T) {
 		testutil.RequireValue(t, "the start of a time to live", c.followers[0].GetClock().GetLifetimeStart(c.now, wallTime), c.getTrueTime())
 	}
 }
+
+// Node 0 keeps running behind a network partition while the other servers reboot. It returns under a later leader,
+// which reaches no majority.
+func TestRunningNodeEndsResumedStepOfOutage(t *testing.T) {
+	c := newTestCluster(t)
+	running := c.followers[0]
+	c.restartProcesses(outageDuration, 2)
+	c.followers[0], c.nodes = running, []id.Node{1, 2}
+	c.runFor(3 * time.Second)
+	c.replaceLeader()
+	c.nodes = []id.Node{0}
+	for range 4 {
+		c.runFor(time.Second)
+		c.requireExpiryOffsets(0, 0)
+		testutil.RequireValue(t, "the leader's pending step", c.leader.GetPendingStep(), 0)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
 )
 
 const (
@@ -41,6 +42,18 @@ func (e *Estimator) listRecentSamples(now time.Duration, nodes []id.Node) []samp
 		}
 	}
 	return recent
+}
+
+// isSupportedByMajority reports whether a majority of nodeCount nodes has a bounded sample that differs from offset only
+// by the delay of its heartbeat.
+func isSupportedByMajority(offset id.Time, samples []sample, nodeCount int) bool {
+	supportCount := 0
+	for _, current := range samples {
+		if current.upper != unbounded && current.isNear(offset) {
+			supportCount++
+		}
+	}
+	return supportCount >= quorum.CountMajority(nodeCount)
 }
 
 // findMedian returns the bounds that a majority of nodeCount nodes supports. found is false if samples are no majority.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -33,4 +34,23 @@ func TestCorrectionOfFirstMedianAcceptsNoPendingStep(t *testing.T) {
 	c.nodes = []id.Node{0, 1}
 	c.runFor(2 * sampleLifetime)
 	c.requireOffset(0)
+}
+
+// The first table is created right after the leader has received delayed heartbeats.
+func TestDelayedSamplesBeforeFirstTableAreNoStep(t *testing.T) {
+	for _, delay := range []time.Duration{1200 * time.Millisecond, 2 * sampleLifetime} {
+		c := newTestCluster(t)
+		var reports []*wire.ClockSample
+		for _, node := range registeredNodes {
+			reports = append(reports, c.makeSample(node))
+		}
+		c.now += delay
+		for _, node := range registeredNodes {
+			c.leader.AddSample(c.now, node, reports[node])
+		}
+		c.leader.UpdateClock(c.now, registeredNodes, false)
+		testutil.RequireValue(t, "the lag of the leader's time", c.getTrueTime()-id.Time(c.leader.EncodeReading(c.now).Time), 0)
+		c.runFor(3 * time.Second)
+		c.requireUndecidedRange(0, 0)
+	}
 }

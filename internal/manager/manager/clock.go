@@ -106,6 +106,7 @@ func (l *Leader) commitTime() {
 	}
 	isChanged := previous == nil || reading.Revision != previous.Revision || reading.HasGap != previous.HasGap ||
 		(reading.PendingStep == 0) != (previous.PendingStep == 0) || reading.SettleTime != previous.SettleTime ||
+		reading.IsStepBeforeGap != previous.IsStepBeforeGap ||
 		convertTime(id.Time(reading.PendingStep-previous.PendingStep)).Abs() > clustertime.StepThreshold
 	if !isChanged && l.now < l.clock.proposalTime+timeCommitInterval {
 		return
@@ -132,10 +133,20 @@ func (l *Leader) describeTime(heartbeat *wire.Heartbeat, response *wire.Heartbea
 // encodeCommittedReading returns the cluster's time for a node, or nil while a step or its settling is not committed.
 func (l *Leader) encodeCommittedReading() *wire.ClusterTime {
 	reading, committed := l.clock.EncodeReading(l.now), l.state.time.reading
-	if committed != nil && (reading.GetRevision() != committed.Revision || reading.GetSettleTime() != committed.SettleTime) {
+	if committed != nil && (reading.GetRevision() != committed.Revision || reading.GetSettleTime() != committed.SettleTime ||
+		!isPresentTimeCommitted(reading, committed)) {
 		return nil
 	}
 	return reading
+}
+
+// isPresentTimeCommitted reports whether a leader that resumes from committed knows the step that handlers see in reading.
+func isPresentTimeCommitted(reading, committed *wire.ClusterTime) bool {
+	step := reading.GetPresentTime() - reading.GetTime()
+	if committed.HasGap && !committed.IsStepBeforeGap {
+		step -= max(committed.PendingStep, 0)
+	}
+	return id.Time(step) <= clustertime.ConvertDuration(clustertime.StepThreshold)
 }
 
 func (l *Leader) handleAcceptTime(call *adminCall, request *keelsonv1.AcceptTimeRequest) {
