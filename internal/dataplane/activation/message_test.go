@@ -223,6 +223,14 @@ func (otherPrimary) GetID() id.Partition    { return id.MakePartition(2, 0) }
 func (p otherPrimary) GetRange() keys.Range { return keys.MakePartitionRange(p.GetID(), 1) }
 
 func TestPartitionWithoutQuorumBlocksNoOther(t *testing.T) {
+	requireProgressBesidePartition(t, wire.Code_CODE_UNAVAILABLE)
+}
+
+func TestPartitionWithFullDisksBlocksNoOther(t *testing.T) {
+	requireProgressBesidePartition(t, wire.Code_CODE_RESOURCE_EXHAUSTED)
+}
+
+func requireProgressBesidePartition(t *testing.T, capacity wire.Code) {
 	f := newFixture(t)
 	f.addWorker(1)
 	stalled := otherPrimary{memprimary.New(f.primary.Time)}
@@ -232,7 +240,7 @@ func TestPartitionWithoutQuorumBlocksNoOther(t *testing.T) {
 		request.Send.RequestId = "request"
 		f.service.HandleRequest(stalled, request, func(*wire.Response) {})
 	}
-	stalled.Capacity = wire.Code_CODE_UNAVAILABLE
+	stalled.Capacity = capacity
 	f.submitRequest(makeSend("a", "healthy"))
 	f.advanceTime(time.Second)
 	testutil.RequireValue(f, "the input", string(f.takeTask().Input), "healthy")

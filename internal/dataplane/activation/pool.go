@@ -227,12 +227,13 @@ func (s *Service) releaseSlot(target *pool, slot *link[*primaryState]) {
 	}
 }
 
-// reclaimSlots keeps a partition without a quorum from blocking the schedules of the others. That partition starts no
-// more work, so its memory stays bounded.
+// reclaimSlots keeps a partition without a quorum or without space from blocking the schedules of the others. That
+// partition starts no more work, so its memory stays bounded.
 func reclaimSlots(target *pool) {
 	for slot := target.slots.first; slot != nil; {
 		next := slot.next
-		if code, _ := slot.value.CheckCapacity(); code == wire.Code_CODE_UNAVAILABLE || slot.value.isConfirmationOverdue {
+		code, _ := slot.value.CheckCapacity()
+		if code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_RESOURCE_EXHAUSTED || slot.value.isConfirmationOverdue {
 			slot.unlinkEntry()
 		}
 		slot = next

@@ -136,15 +136,25 @@ func hasValidReads(step *task, result *keelsonv1.TaskResult, evaluationTime id.T
 }
 
 // refuseStep discards a result without a failure of the workflow. A client's call gets refusal. Other work stays queued,
-// and runs again after sweepInterval.
+// and runs again after sweepInterval, once the disk has space.
 func (s *Service) refuseStep(step *task, refusal *partition.LoadError) {
 	workflow := step.instance
 	if step.isClientCall() {
 		s.popCall(workflow).respond(kv.MakeError(refusal.Code, refusal.Message))
 		return
 	}
-	resume := s.suspendInstance(workflow)
-	s.deferWork(workflow.primary, sweepInterval, func() { resume(true) })
+	s.releaseReservation(&workflow.reservation)
+	s.waitForDiskSpace(workflow.primary, s.suspendInstance(workflow))
+}
+
+func (s *Service) waitForDiskSpace(primary *primaryState, resume partition.Completion) {
+	s.deferWork(primary, sweepInterval, func() {
+		if code, _ := primary.CheckCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
+			s.waitForDiskSpace(primary, resume)
+		} else {
+			resume(true)
+		}
+	})
 }
 
 func hasChanges(result *keelsonv1.TaskResult) bool {
@@ -179,6 +189,10 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult, evaluatio
 		s.stats.Steps++
 		s.answerUnchanged(workflow, makeCallResponse(result.Output, step.number))
 		return nil
+	}
+	// The work was admitted earlier, and its steps can be far larger than its inputs.
+	if code, message := primary.CheckCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
+		return &partition.LoadError{Code: code, Message: message}
 	}
 	cause := s.findStepCause(step, result)
 	if err := s.applyChanges(step, cause, result, batch, &next); err != nil {
