@@ -34,3 +34,7 @@ process was down, so an item from before that restart is undecided for as long.
 After a short outage with most clocks D ahead, it must return it. Every process has the same inputs in both histories, so any answer is wrong in one, until the item is due in both, up to D later.
 A scan over continuously expiring items always meets such an item. Holding its page for D would be right only if nothing in its range is written meanwhile, and D exceeds a call's timeout after a real reboot.
 So only outside knowledge can end the refusals: `cluster accept-time --settle`, or 70 minutes without a correction. `TestScanOverItemsFromBeforeOutageSucceeds` is expected to fail.
+
+**Narrowed for `ScanTable`.** Its pages may be short, so a page now ends before an undecided item, and only a page that starts at one is refused. A caller that repeats its token waits at most D for each
+such item, where it could fail on one page for 70 minutes (`TestTableScanPassesItemsFromBeforeOutage`, `TestTableScanReturnsUndecidedItemAfterCorrection`). An export still fails if one wait exceeds its timeout,
+and a scan in the order of the expiry times advances only as fast as they pass. `Scan` has no short pages: a caller relies on one snapshot for a range below its limit.

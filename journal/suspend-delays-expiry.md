@@ -22,3 +22,7 @@ suspended, then refused every time to live. A suspend that becomes no step withi
 inputs of a wrong step forward, in which the items are live. Only the first option covers that, and only after the step. A node that reboots or joins before the step has settled has no suspended time either,
 and no step appears while half of the nodes are down.
 `TestUnreportedPauseOfAllMachinesDelaysNoExpiry` is expected to fail.
+
+The first option was then built: `GetLatestExpiryTime` returned the median during every step forward. That test's reads were refused, but `TestAcceptedWrongTimeExpiresNothing` and
+`TestItemsAndWorkflowsExpireAndWrongClocksDeleteNothing` failed, since they require the item under the same inputs. One wrong time server would make a table with a default time to live
+unreadable, and a correction of 2 s would stop its scans for 70 minutes. That is worse than the late expiry, which it would not remove before the step either, so it was undone.

@@ -9,6 +9,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -115,6 +116,50 @@ func TestScanOverItemsFromBeforeOutageSucceeds(t *testing.T) {
 		violation = fmt.Errorf("the result of the scan is %q", summary)
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+// One item expires each second, in descending order of the keys, so the table always has an undecided one.
+func TestTableScanPassesItemsFromBeforeOutage(t *testing.T) {
+	const itemCount, outageSeconds = 100, 5
+	p := newTestPrimary()
+	var sortKeys, scannedKeys []string
+	for index := range itemCount {
+		sortKeys = append(sortKeys, fmt.Sprintf("%03d", index))
+		p.sendWrite(p.makeRequest(addTTL(makePut(sortKeys[index], ""), time.Duration(itemCount-index)*time.Second)), false)
+	}
+	p.UnacceptedGap = clustertime.ConvertDuration(outageSeconds * time.Second)
+	request, refusalCount := &keelsonv1.ScanTableRequest{}, 0
+	for range itemCount {
+		response := p.scanTablePage(request)
+		if response.Code == wire.Code_CODE_UNAVAILABLE {
+			refusalCount++
+			p.advanceTime(time.Second)
+			continue
+		}
+		testutil.RequireEqual(t, response.Code, wire.Code_CODE_OK)
+		for _, group := range response.ScanTable.Groups {
+			for _, item := range group.Items {
+				scannedKeys = append(scannedKeys, item.SortKey)
+			}
+		}
+		if request.PageToken = response.ScanTable.NextPageToken; request.PageToken == "" {
+			break
+		}
+	}
+	testutil.RequireValue(t, "the number of refusals", refusalCount, outageSeconds)
+	testutil.RequireValue(t, "the last page token", request.PageToken, "")
+	testutil.RequireValue(t, "the sort keys", fmt.Sprint(scannedKeys), fmt.Sprint(sortKeys[:itemCount-outageSeconds]))
+}
+
+func TestTableScanReturnsUndecidedItemAfterCorrection(t *testing.T) {
+	p := newTestPrimary()
+	p.sendWrite(p.makeRequest(makePut("a", ""), addTTL(makePut("b", ""), time.Minute)), false)
+	p.UnacceptedGap = clustertime.ConvertDuration(time.Hour)
+	pageToken := p.scanTablePage(&keelsonv1.ScanTableRequest{}).ScanTable.GetNextPageToken()
+	p.UnacceptedGap = 0
+	groups := p.scanTablePage(&keelsonv1.ScanTableRequest{PageToken: pageToken}).ScanTable.GetGroups()
+	testutil.RequireValue(t, "the number of groups", len(groups), 1)
+	testutil.RequireValue(t, "the first sort key", groups[0].Items[0].SortKey, "b")
 }
 
 func TestBoundOfCorrectedClocksMakesNoLaterReadStale(t *testing.T) {
