@@ -90,7 +90,7 @@ func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32
 	if restartCount {
 		next.failureCount = 0
 	}
-	workflow.lossCount, workflow.hasOverlappedLoss = 0, false
+	workflow.lossCount, workflow.conflictCount, workflow.hasOverlappedLoss = 0, 0, false
 	s.stats.FailedSteps++
 	next.failureCount++
 	next.lastError = truncateError(message)

@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -168,4 +169,34 @@ func TestBackoffOfMessageDelaysNoRunFunction(t *testing.T) {
 	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Error: "the cause"})
 	f.expectTaskKindAfter(0, keelsonv1.TaskKind_TASK_KIND_RUN)
 	f.expectTaskKindAfter(5*time.Second, keelsonv1.TaskKind_TASK_KIND_HANDLER)
+}
+
+func TestMessageThatAlwaysConflictsFailsAndBlocksNoCall(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	runConflictingSteps := func(stepCount int, stepDuration time.Duration) {
+		for range stepCount {
+			sent := f.takeTask()
+			f.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{Reads: []*keelsonv1.ItemRead{{TaskId: sent.Id, Scan: &keelsonv1.ScanRequest{}}}})
+			f.finishLoads()
+			put := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: &keelsonv1.Put{SortKey: "position"}}}
+			write := &keelsonv1.WriteRequest{PartitionKey: "a", RequestId: fmt.Sprint(sent.Id), Mutations: []*keelsonv1.Mutation{put}}
+			f.items.HandleWrite(f.primary, &wire.Request{Write: write}, func(*wire.Response) {})
+			f.advanceTime(stepDuration)
+			f.finishTask(sent, makeState("stale"))
+		}
+	}
+	f.submitRequest(makeSend("a", "first"))
+	runConflictingSteps(2*maxConflicts, time.Millisecond)
+	f.finishTask(f.takeTask(), makeState("1"))
+	f.submitRequest(makeSend("a", "second"))
+	for range 3 {
+		f.submitRequest(makeCall("a", "call"))
+		runConflictingSteps(maxConflicts, time.Second)
+		sent := f.takeTask()
+		testutil.RequireValue(t, "the input", string(sent.Input), "call")
+		f.finishTask(sent, &keelsonv1.TaskResult{})
+		f.advanceTime(time.Second)
+	}
+	testutil.RequireValue(t, "the stuck workflows", f.formatList(&keelsonv1.ListRequest{Stuck: true}), "a PARKED PARKED")
 }

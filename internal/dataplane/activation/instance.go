@@ -57,6 +57,9 @@ type instance struct {
 	runWaitLink link[waiter]
 
 	expiryReruns expiryReruns
+	// conflictCount counts the consecutive runs of a message or a timer, since firstConflictTime, whose reads were invalid.
+	conflictCount     int
+	firstConflictTime time.Duration
 }
 
 func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }

@@ -20,6 +20,8 @@ const (
 	maxMessageBackoff = time.Minute
 	// maxConflicts bounds the runs of one call whose item reads were overwritten.
 	maxConflicts = 16
+	// As many conflicts of a message or a timer are a failure once they have lasted for maxConflictDuration.
+	maxConflictDuration = 10 * time.Second
 	// maxUncommittedBytes is the size of a partition's uncommitted steps above which no step starts.
 	maxUncommittedBytes = 8 << 20
 	smallStepBytes      = 1 << 10
@@ -88,16 +90,10 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 		// The work stays queued, so the step runs again.
 		s.stats.Conflicts++
 		workflow.expiryReruns.addInvalidRun(step, evaluationTime)
-		if step.call != nil {
-			step.call.conflictCount++
-			if step.call.conflictCount == maxConflicts {
-				s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_OVERLOADED,
-					fmt.Sprintf("other writes or expiry changed the items that the step read, in each of %d attempts", maxConflicts)))
-			}
-		}
+		s.countConflict(step)
 		return
 	}
-	workflow.expiryReruns = expiryReruns{}
+	workflow.expiryReruns, workflow.conflictCount = expiryReruns{}, 0
 	if result.Error != "" {
 		failure = makeHandlerError(result.Error)
 	} else if err := validateResult(workflow, result); err != nil {
@@ -117,12 +113,35 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 	case step.call != nil:
 		s.failCall(workflow, failure)
 	default:
-		maxAttempts := getMaxAttempts(workflow.member)
-		if workflow.run == nil {
-			// The next attempt may choose a worker that has newer code.
-			s.fenceActivation(workflow, ReasonEnded)
+		s.failMessage(step, failure.Message)
+	}
+}
+
+func (s *Service) failMessage(step *task, message string) {
+	workflow := step.instance
+	maxAttempts := getMaxAttempts(workflow.member)
+	if workflow.run == nil {
+		// The next attempt may choose a worker that has newer code.
+		s.fenceActivation(workflow, ReasonEnded)
+	}
+	s.recordFailure(step, fmt.Sprintf("%s: %s", step.method, message), maxAttempts, false, false)
+}
+
+// countConflict ends the reruns of a step at their limit.
+func (s *Service) countConflict(step *task) {
+	const format = "other writes or expiry changed the items that the step read, in each of %d attempts"
+	workflow := step.instance
+	if step.call != nil {
+		if step.call.conflictCount++; step.call.conflictCount == maxConflicts {
+			s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf(format, maxConflicts)))
 		}
-		s.recordFailure(step, fmt.Sprintf("%s: %s", step.method, failure.Message), maxAttempts, false, false)
+		return
+	}
+	if workflow.conflictCount++; workflow.conflictCount == 1 {
+		workflow.firstConflictTime = s.config.Now()
+	}
+	if workflow.conflictCount >= maxConflicts && s.config.Now()-workflow.firstConflictTime >= maxConflictDuration {
+		s.failMessage(step, fmt.Sprintf(format, workflow.conflictCount))
 	}
 }
 
