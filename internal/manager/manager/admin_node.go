@@ -58,6 +58,10 @@ func (l *Leader) handleDrainNode(call *adminCall, request *keelsonv1.DrainNodeRe
 	if request.KeepReplicas {
 		mode = wire.DrainMode_DRAIN_MODE_PRIMARIES
 	}
+	if request.PollOnly && n.isRegistered() && n.record.Drain != mode {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "another command or a manager rebuild has ended or changed the drain of node %q", request.Node)
+		return
+	}
 	l.setDrainMode(n, mode)
 	response := &keelsonv1.DrainNodeResponse{ReplicaCount: uint32(len(n.partitions)), PrimaryCount: uint32(l.countPrimaries(n))}
 	for _, p := range n.partitions {
@@ -82,10 +86,17 @@ func (l *Leader) isDrainComplete(n *node, mode wire.DrainMode) bool {
 }
 
 func (l *Leader) setDrainMode(n *node, mode wire.DrainMode) {
-	if n.record.Drain != mode && n.isRegistered() {
-		n.record.Drain = mode
-		l.writeNode(n)
+	switch {
+	case n.record.Drain == mode || !n.isRegistered():
+		return
+	case mode == wire.DrainMode_DRAIN_MODE_NONE:
+		n.record.DrainRank = 0
+	case n.record.Drain == wire.DrainMode_DRAIN_MODE_NONE:
+		latest := slices.MaxFunc(l.nodes, func(a, b *node) int { return cmp.Compare(a.record.DrainRank, b.record.DrainRank) })
+		n.record.DrainRank = latest.record.DrainRank + 1
 	}
+	n.record.Drain = mode
+	l.writeNode(n)
 }
 
 // explainDrainBlocker returns why p keeps the drain of n from completing, or "" if only time is needed.
@@ -94,7 +105,8 @@ func (l *Leader) explainDrainBlocker(p *partitionState, n *node) string {
 		// A node whose drain began earlier may stop at any time. One whose drain began later waits for this one.
 		isStaying := func(m replicaMember) bool {
 			other := l.getNode(m.node)
-			return other != n && l.isComplete(p, m) && (!other.condition.isLeaving || other.leavingRank > n.leavingRank)
+			isLater := n.record.DrainRank != 0 && other.record.DrainRank > n.record.DrainRank
+			return other != n && l.isComplete(p, m) && !other.isStopping && (!other.condition.isDraining || isLater)
 		}
 		if !n.condition.isReachable || p.hasQuorum(isStaying) {
 			return ""

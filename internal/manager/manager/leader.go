@@ -88,8 +88,6 @@ type Leader struct {
 	stopping        []*node
 	// downStores is HeartbeatResponse.RequestedMarks.
 	downStores []*wire.PeerMark
-	// leavingCount is the highest leavingRank of any node.
-	leavingCount int
 
 	storeList         storeListState
 	rebuildWait       rebuildWait

@@ -62,9 +62,7 @@ type node struct {
 	condition        condition
 	reachableSince   time.Duration
 	unreachableSince time.Duration
-	// leavingRank orders the leaving nodes by when they began to leave.
-	leavingRank   int
-	flaps, stalls flapBackoff
+	flaps, stalls    flapBackoff
 	// readyTime is the time of the node's latest READY or SEALED response.
 	readyTime time.Duration
 	// stallTime is the time of its latest STALLED response. hasStalledPrimary is true while stallLimiter lists it.
@@ -240,10 +238,6 @@ func (l *Leader) refreshNode(n *node) {
 	}
 	if previous.isFull && !next.isFull {
 		l.penalizeNode(n)
-	}
-	if next.isLeaving && !previous.isLeaving {
-		l.leavingCount++
-		n.leavingRank = l.leavingCount
 	}
 	next.isExpired = !next.isReachable && l.now-n.unreachableSince >= l.options.ReplaceDelay
 	n.Eligible = next.acceptsReplicas() && l.isStoreListed(next.store)

@@ -89,6 +89,7 @@ func (s *commandSession) drainNode(request *keelsonv1.DrainNodeRequest, wait boo
 		if err != nil {
 			return waitState{}, err
 		}
+		request.PollOnly = true
 		pendingCount := int(response.ReplicaCount)
 		if request.KeepReplicas {
 			pendingCount = int(response.PrimaryCount)

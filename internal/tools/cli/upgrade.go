@@ -23,6 +23,9 @@ const nodeStateUp = "up"
 // may inherit the pipe.
 const restartOutputTimeout = 100 * time.Millisecond
 
+// skipDelay is the time for which a node must be down before an upgrade in progress skips it.
+const skipDelay = 30 * time.Second
+
 // rollingUpgrade restarts every node once, in batches that the manager considers safe.
 type rollingUpgrade struct {
 	*commandSession
@@ -38,8 +41,8 @@ func newNodeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 		Long: `Restart all nodes in batches that keep every quorum. Without --restart-command, only print the batches.
 
 For each batch it moves the primaries away, runs the restart command with "sh -c" for each node, waits until each node is
-up in a new process, and undrains it. It plans again before each batch, and stops at the first failure. The restart
-command gets the variables NODE_NAME, NODE_RACK and NODE_ADDRESS.`,
+up in a new process, and undrains it. It plans again before each batch, and stops at the first failure. It skips
+nodes that are down or removed. The restart command gets the variables NODE_NAME, NODE_RACK and NODE_ADDRESS.`,
 		Example: `  keelson node upgrade
   keelson node upgrade --target-version v1.1.0 --restart-command 'ssh "$NODE_NAME" sudo systemctl restart keelson-node'`,
 		Args: requireArguments,
@@ -73,7 +76,11 @@ command gets the variables NODE_NAME, NODE_RACK and NODE_ADDRESS.`,
 		if err != nil {
 			return err
 		}
-		return s.printResult(executed, "Restarted %d nodes in %d batches", len(nodes), len(executed.Batches))
+		restartedCount := 0
+		for _, batch := range executed.Batches {
+			restartedCount += len(batch.Nodes)
+		}
+		return s.printResult(executed, "Restarted %d nodes in %d batches", restartedCount, len(executed.Batches))
 	})
 	return command
 }
@@ -109,6 +116,12 @@ func (u rollingUpgrade) restartNodes(nodes map[string]*keelsonv1.NodeInfo) (*kee
 		if err != nil {
 			return nil, err
 		}
+		if len(batch) == 0 {
+			for _, name := range slices.Sorted(maps.Keys(pending)) {
+				fmt.Fprintf(u.command.ErrOrStderr(), "Skipped %s, which is down or removed\n", escapeText(name))
+			}
+			break
+		}
 		fmt.Fprintf(u.command.ErrOrStderr(), "Batch %d, %d of %d nodes done: %s\n",
 			len(executed.Batches)+1, len(nodes)-len(pending), len(nodes), escapeText(strings.Join(batch, " ")))
 		if err := u.restartBatch(batch); err != nil {
@@ -123,7 +136,7 @@ func (u rollingUpgrade) restartNodes(nodes map[string]*keelsonv1.NodeInfo) (*kee
 }
 
 // waitForSafeBatch returns the largest set of pending nodes that can restart together now. A subset of a safe batch is
-// safe.
+// safe. The result is empty if every pending node is removed, or has been down for skipDelay.
 func (u rollingUpgrade) waitForSafeBatch(pending map[string]*keelsonv1.NodeInfo) ([]string, error) {
 	var largest []string
 	err := u.waitUntil(func() (waitState, error) {
@@ -131,14 +144,22 @@ func (u rollingUpgrade) waitForSafeBatch(pending map[string]*keelsonv1.NodeInfo)
 		if err != nil {
 			return waitState{}, err
 		}
+		nodes, err := u.getNodesByName()
+		if err != nil {
+			return waitState{}, err
+		}
+		hasRemainingNode := slices.ContainsFunc(slices.Collect(maps.Keys(pending)), func(name string) bool {
+			node := nodes[name]
+			return node != nil && node.State != "removed" && (node.State != "down" || node.DownSeconds < skipDelay.Seconds())
+		})
 		for _, batch := range plan.Batches {
-			names := slices.DeleteFunc(batch.Nodes, func(name string) bool { return pending[name] == nil })
+			names := slices.DeleteFunc(batch.Nodes, func(name string) bool { return pending[name] == nil || nodes[name].GetState() == "down" })
 			if len(names) > len(largest) {
 				largest = names
 			}
 		}
 		description := "Waiting until one of " + strings.Join(slices.Sorted(maps.Keys(pending))[:min(len(pending), 5)], ", ") + " can restart"
-		return waitState{done: len(largest) > 0, description: description, totalCount: len(pending), blockers: plan.Blockers}, nil
+		return waitState{done: len(largest) > 0 || !hasRemainingNode, description: description, totalCount: len(pending), blockers: plan.Blockers}, nil
 	})
 	return largest, err
 }
@@ -152,7 +173,7 @@ func (u rollingUpgrade) restartBatch(names []string) error {
 	undrained := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return before[name].GetDraining() })
 	for _, wait := range []bool{false, true} {
 		for _, name := range undrained {
-			if _, err := u.drainNode(&keelsonv1.DrainNodeRequest{Node: name, KeepReplicas: true}, wait); err != nil {
+			if _, err := u.drainNode(&keelsonv1.DrainNodeRequest{Node: name, KeepReplicas: true, PollOnly: wait}, wait); err != nil {
 				return err
 			}
 		}

@@ -1743,7 +1743,9 @@ type DrainNodeRequest struct {
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Moves only the primaries, and the replicas of tables with one replica, for a restart. The drain is complete when
 	// the node can stop without the loss of a quorum.
-	KeepReplicas  bool `protobuf:"varint,2,opt,name=keep_replicas,json=keepReplicas,proto3" json:"keep_replicas,omitempty"`
+	KeepReplicas bool `protobuf:"varint,2,opt,name=keep_replicas,json=keepReplicas,proto3" json:"keep_replicas,omitempty"`
+	// Changes nothing, and fails with failed_precondition if the node no longer has this drain.
+	PollOnly      bool `protobuf:"varint,3,opt,name=poll_only,json=pollOnly,proto3" json:"poll_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1788,6 +1790,13 @@ func (x *DrainNodeRequest) GetNode() string {
 func (x *DrainNodeRequest) GetKeepReplicas() bool {
 	if x != nil {
 		return x.KeepReplicas
+	}
+	return false
+}
+
+func (x *DrainNodeRequest) GetPollOnly() bool {
+	if x != nil {
+		return x.PollOnly
 	}
 	return false
 }
@@ -4674,10 +4683,11 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\adrained\x18\x10 \x01(\bR\adrained\"\x12\n" +
 	"\x10ListNodesRequest\"?\n" +
 	"\x11ListNodesResponse\x12*\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x14.keelson.v1.NodeInfoR\x05nodes\"K\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x14.keelson.v1.NodeInfoR\x05nodes\"h\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12#\n" +
-	"\rkeep_replicas\x18\x02 \x01(\bR\fkeepReplicas\"\x95\x01\n" +
+	"\rkeep_replicas\x18\x02 \x01(\bR\fkeepReplicas\x12\x1b\n" +
+	"\tpoll_only\x18\x03 \x01(\bR\bpollOnly\"\x95\x01\n" +
 	"\x11DrainNodeResponse\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12#\n" +

@@ -264,8 +264,10 @@ type NodeRecord struct {
 	// history cannot be compared with its high-water mark, and is never admitted again.
 	StoreHistories []*StoreHistory `protobuf:"bytes,40,rep,name=store_histories,json=storeHistories,proto3" json:"store_histories,omitempty"`
 	// The latest clean stop of the store.
-	CleanStop     *CleanStop   `protobuf:"bytes,41,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
-	RestartWait   *RestartWait `protobuf:"bytes,71,opt,name=restart_wait,json=restartWait,proto3" json:"restart_wait,omitempty"`
+	CleanStop   *CleanStop   `protobuf:"bytes,41,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
+	RestartWait *RestartWait `protobuf:"bytes,71,opt,name=restart_wait,json=restartWait,proto3" json:"restart_wait,omitempty"`
+	// Orders the drains by their start. It is 0 without a drain, and for one that an earlier release has started.
+	DrainRank     uint64 `protobuf:"varint,72,opt,name=drain_rank,json=drainRank,proto3" json:"drain_rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *NodeRecord) GetRestartWait() *RestartWait {
 		return x.RestartWait
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetDrainRank() uint64 {
+	if x != nil {
+		return x.DrainRank
+	}
+	return 0
 }
 
 // RestartWait is the time for which a process must be in contact with the manager before a failover may rest on its
@@ -1129,7 +1138,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
 	"adminCalls\x12?\n" +
 	"\n" +
-	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xec\x04\n" +
+	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\x8b\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1149,7 +1158,9 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x0fstore_histories\x18( \x03(\v2\x1d.keelson.wire.v1.StoreHistoryR\x0estoreHistories\x129\n" +
 	"\n" +
 	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12?\n" +
-	"\frestart_wait\x18G \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWaitJ\x04\bF\x10G\"\xe0\x01\n" +
+	"\frestart_wait\x18G \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\x12\x1d\n" +
+	"\n" +
+	"drain_rank\x18H \x01(\x04R\tdrainRankJ\x04\bF\x10G\"\xe0\x01\n" +
 	"\vRestartWait\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\x11required_duration\x18\x02 \x01(\x03R\x10requiredDuration\x12)\n" +

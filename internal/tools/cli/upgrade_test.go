@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/testing/fakecluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestUpgradeSkipsNodesThatFailAfterItsStart(t *testing.T) {
+	const maxCallCount = 40
+	var callCount, listingCount atomic.Int64
+	var hasStarted atomic.Bool
+	cluster := fakecluster.Start(t, func(_ int, request *wire.Request) *wire.Response {
+		var response proto.Message = &keelsonv1.UndrainNodeResponse{}
+		switch request.Admin.GetMethod() {
+		case "PlanUpgrade":
+			response = &keelsonv1.PlanUpgradeResponse{Batches: []*keelsonv1.UpgradeBatch{{Nodes: []string{"healthy"}}, {Nodes: []string{"dead"}}}}
+		case "DrainNode":
+			var drain keelsonv1.DrainNodeRequest
+			hasStarted.Store(true)
+			response = &keelsonv1.DrainNodeResponse{Complete: proto.Unmarshal(request.Admin.Body, &drain) == nil && drain.PollOnly}
+		case "ListNodes":
+			count := listingCount.Add(1)
+			nodes := []*keelsonv1.NodeInfo{{Name: "dead", State: "down", DownSeconds: 60}}
+			if !hasStarted.Load() {
+				nodes = []*keelsonv1.NodeInfo{{Name: "dead", State: nodeStateUp}, {Name: "removed", State: nodeStateUp}}
+			}
+			healthy := &keelsonv1.NodeInfo{Name: "healthy", State: nodeStateUp, Incarnation: strings.Repeat("1", int(count))}
+			response = &keelsonv1.ListNodesResponse{Nodes: append(nodes, healthy)}
+		}
+		body, err := proto.Marshal(response)
+		if err != nil || callCount.Add(1) > maxCallCount {
+			return &wire.Response{Code: wire.Code_CODE_INVALID_ARGUMENT, Message: "the upgrade has exceeded maxCallCount"}
+		}
+		return &wire.Response{Body: body}
+	})
+	exitCode, stdout, stderr := runCommand(t, "node", "upgrade", "--yes", "--restart-command", `test "$NODE_NAME" = healthy`,
+		"--endpoints", strings.Join(cluster.ListEndpoints(), ","), "--timeout", "5m")
+	if exitCode != 0 || !strings.Contains(stdout, "Restarted 1 nodes") || strings.Count(stderr, "Skipped") != 2 {
+		t.Fatalf("exit code %d, stdout %q, stderr %q; expected one restarted and two skipped nodes", exitCode, stdout, stderr)
+	}
+}
