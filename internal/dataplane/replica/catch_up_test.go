@@ -328,3 +328,40 @@ func TestSecondFullVoterDoesNotExhaustDiskOfFirst(t *testing.T) {
 	c.advanceTime(5 * time.Second)
 	c.requireSameData(0, 2)
 }
+
+func TestReplicasOfShardDivideAllowanceOfFullVoter(t *testing.T) {
+	for replicaCount, expectedCopyCount := range map[uint32]int{1: 0, 64: 1} {
+		c := newClusterWithLaggingVoter(t, 4)
+		primaryHost, full := c.nodes[1].host, c.nodes[2]
+		primaryHost.config.ChunkBytes = 32 * maxAppendBytes
+		for index := range replicaCount - 1 {
+			primaryHost.addReplica(id.MakePartition(9, index))
+		}
+		full.diskState = DiskFull
+		c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+		c.advanceTime(5 * time.Second)
+		testutil.RequireNoError(t, c.nodes[1].checkServing())
+		testutil.RequireValue(t, "the count of started copies", int(full.host.GetStatistics().CopiesStarted), expectedCopyCount)
+	}
+}
+
+func TestRepeatedFailoversWithFullVoter(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[2].fillDisk()
+	var violation error
+	for count := 1; count <= reserveRecordCount && violation == nil; count++ {
+		survivor := count % 2
+		c.nodes[survivor].isCutOff, c.nodes[1-survivor].isCutOff = false, true
+		c.sealReplicas(initialVoters)
+		if c.nodes[2].findResponse(wire.ResponseType_RESPONSE_TYPE_SEALED, c.number) == nil {
+			violation = errors.New("the full voter cannot sync its seal")
+			break
+		}
+		c.promoteReplica(survivor, 2, initialVoters, initialVoters)
+		c.advanceTime(30 * time.Second)
+		if violation = c.nodes[survivor].checkServing(); count == 1 {
+			testutil.RequireNoError(t, violation)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
+}

@@ -18,8 +18,11 @@ func (h *Host) getSpareBytes() uint64 {
 }
 
 // getExcessLimit returns the size of the missed entries that a replica takes in one term beyond its spare bytes, so that
-// the lag of a few messages costs no copy.
-func (h *Host) getExcessLimit() uint64 { return uint64(h.config.ChunkBytes / 4) }
+// the lag of a few messages costs no copy. A shard's replicas divide the allowance, because one failover needs them all at
+// once. A primary takes its own shard's count for that of the voter.
+func (h *Host) getExcessLimit() uint64 {
+	return uint64(h.config.ChunkBytes / 4 / max(len(h.replicas), 1))
+}
 
 // needsSpaceReport reports whether the primary has sent entries because the last acknowledgement overstated the disk's space.
 func (r *replica) needsSpaceReport(entries []*wire.Entry) bool {

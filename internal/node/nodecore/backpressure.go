@@ -30,6 +30,8 @@ type spaceState struct {
 	isFull, acceptsDeletes atomic.Bool
 	// exhaustedPosition is the WAL position at which no usable space is expected to be left.
 	exhaustedPosition atomic.Uint64
+	// fullPosition is the WAL position at which this process found the disk full. It belongs to mutex.
+	fullPosition uint64
 	// usedBytes is storeBytes plus the size of the WAL at that measurement.
 	usedBytes, storeBytes atomic.Uint64
 	// measuredPosition is the WAL position before which storeBytes includes every applied entry.
@@ -107,8 +109,14 @@ func (n *Node) checkSpace() error {
 	checkBytes := max(min(space.AvailableBytes/4, dataBytes/reserveGrowthDivisor), minSpaceCheckBytes)
 	n.space.nextCheckPosition.Store(n.commit.durable.Load() + min(space.ReserveBytes/8, checkBytes))
 	n.space.acceptsDeletes.Store(space.AcceptsDeletes)
-	// An entry takes space in the WAL and in a run.
-	n.space.exhaustedPosition.Store(n.commit.durable.Load() + space.UsableBytes/2)
+	durable := n.commit.durable.Load()
+	if !n.IsDiskFull() || n.space.fullPosition == 0 {
+		n.space.fullPosition = durable
+	}
+	// An entry takes space in the WAL and in a run. As much as the entries on the full disk have taken is kept for the
+	// records that later failovers cannot omit.
+	keptBytes := min(2*(durable-n.space.fullPosition), space.ReserveBytes/4, space.UsableBytes)
+	n.space.exhaustedPosition.Store(durable + (space.UsableBytes-keptBytes)/2)
 	wasFull := n.space.isFull.Swap(space.Full)
 	if wasFull != space.Full {
 		n.logger.Warn("disk space changed", "full", space.Full, "available_bytes", space.AvailableBytes)

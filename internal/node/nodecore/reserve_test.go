@@ -1,6 +1,7 @@
 package nodecore
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -62,5 +63,29 @@ func TestReserveCoversFlushAndMergeAndFollowsGrowth(t *testing.T) {
 	requireReserve("no memtable", 1)
 	if growthBytes := node.space.nextCheckPosition.Load(); growthBytes >= dataBytes {
 		t.Errorf("the next check follows %d bytes of WAL, expected fewer than the %d bytes of data", growthBytes, dataBytes)
+	}
+}
+
+type fullDirectory struct {
+	Directory
+	usableBytes uint64
+}
+
+func (d *fullDirectory) CheckSpace(uint64) (datadir.Space, error) {
+	return datadir.Space{Full: true, UsableBytes: d.usableBytes, ReserveBytes: 1 << 30}, nil
+}
+
+func TestMissedEntriesLeavePartOfReserve(t *testing.T) {
+	for usableMiB, expectedMiB := range map[uint64]uint64{24: 12, 1000: 256} {
+		directory := &fullDirectory{usableBytes: usableMiB << 20}
+		node := &Node{directory: directory, logger: slog.New(slog.DiscardHandler)}
+		node.commit.durable.Store(1 << 40)
+		testutil.RequireNoError(t, node.checkSpace())
+		for node.commit.durable.Load() < node.space.exhaustedPosition.Load() {
+			node.commit.durable.Add(minSpaceCheckBytes)
+			directory.usableBytes -= 2 * minSpaceCheckBytes
+			testutil.RequireNoError(t, node.checkSpace())
+		}
+		testutil.RequireValue(t, "the usable MiB after the catch-up", directory.usableBytes>>20, expectedMiB)
 	}
 }
