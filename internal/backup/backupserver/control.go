@@ -196,6 +196,13 @@ func (c controlCall) setSchedule(request *keelsonv1.SetBackupScheduleRequest) (*
 	if request.Location == nil {
 		c.control.Schedule = nil
 	}
+	// A job of the earlier schedule deletes only what both schedules allow.
+	if record := findRunningJob(c.control); record.GetIntervalSeconds() != 0 || record.GetStartAge() != 0 {
+		record.KeepSeconds = max(record.KeepSeconds, request.KeepSeconds)
+		if !usesRepository(record, request.Location, c.repositoryID) {
+			record.KeepSeconds = 0
+		}
+	}
 	return &keelsonv1.SetBackupScheduleResponse{Schedule: describeSchedule(c.control.Schedule)}, nil
 }
 

@@ -3,6 +3,7 @@ package backupserver
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -63,7 +64,9 @@ func (b *backupJob) deleteSummaries(
 	backups = backups[:count]
 	summaries, _, err := b.repository.ReadSummaries(ctx, backups)
 	for index := 0; err == nil && index < count; index++ {
-		err = b.repository.DeleteSummary(ctx, backups[index])
+		if err = b.confirmKeepSeconds(); err == nil {
+			err = b.repository.DeleteSummary(ctx, backups[index])
+		}
 	}
 	undoErr := b.retryOperation(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
 		count, err = countUnpinned(ctx)
@@ -75,6 +78,16 @@ func (b *backupJob) deleteSummaries(
 		return err
 	})
 	return count, cmp.Or(err, undoErr)
+}
+
+// confirmKeepSeconds fails if the job has ended, or if a change of the schedule requires a new selection of the expired backups.
+func (b *backupJob) confirmKeepSeconds() error {
+	previous := b.record.KeepSeconds
+	if err := b.updateJob(nil); err != nil || b.record.KeepSeconds == previous {
+		return err
+	}
+	b.hasExpiredBackups = false
+	return fmt.Errorf("keep_seconds has changed from %d to %d", previous, b.record.KeepSeconds)
 }
 
 // deleteExpiredSummaries returns the oldest kept backup, or nil if none has expired.
