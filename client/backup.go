@@ -14,6 +14,12 @@ func (c *Client) InvokePartition(ctx context.Context, table string, index uint32
 	return c.invokeSerialized(ctx, target, &wire.Invocation{Method: method, Body: body})
 }
 
+// InvokeAdminInSession runs a manager's method on behalf of another client's call, whose attempts all get the result of the
+// first one that has succeeded. session may be nil. It is for nodes.
+func (c *Client) InvokeAdminInSession(ctx context.Context, session *wire.Session, method string, body []byte) ([]byte, error) {
+	return c.invokeSerialized(ctx, destination{}, &wire.Invocation{Method: method, Body: body, Session: session})
+}
+
 // CreateBackup calls AdminService.CreateBackup.
 func (a Admin) CreateBackup(ctx context.Context, request *keelsonv1.CreateBackupRequest) (*keelsonv1.CreateBackupResponse, error) {
 	return invokeMethod[keelsonv1.CreateBackupResponse](ctx, a.client, destination{}, "CreateBackup", request)

@@ -61,6 +61,7 @@ func TestFastClockOfCoordinatorWithoutManagerPostponesNoRestoredDelay(t *testing
 	const clockError = 2 * time.Hour
 	url, c := openDirectory(t).url, startCluster(t, 1, 3)
 	coordinator := c.pinCoordinator()
+	c.getBackupStatus()
 	c.WaitUntilHealthy()
 	c.Kill(c.ListManagers()...)
 	c.SetClockOffset(coordinator, clockError)

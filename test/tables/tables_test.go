@@ -13,7 +13,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/examples/freight"
-	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -120,25 +119,6 @@ func TestCutOffNodeDoesNotDenyNewTable(t *testing.T) {
 	}
 }
 
-// sendAttempt sends one attempt of an admin call to node, as a client library does.
-func sendAttempt(ctx context.Context, node *harness.Process, request *wire.Request) error {
-	conn, err := transport.Dial(ctx, node.Address, transport.Config{Hello: func() *wire.Hello { return &wire.Hello{Role: wire.Role_ROLE_CLIENT} }})
-	if err != nil {
-		return err
-	}
-	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(wire.FrameType_FRAME_TYPE_REQUEST, request)
-	result := fmt.Errorf("%s did not answer", node)
-	_ = conn.ReadFrames(func(frames []transport.Frame) { // It always ends with the reason of Close.
-		defer conn.Close()
-		var response wire.Response
-		if result = response.UnmarshalVT(frames[0].Payload); result == nil && response.Code != wire.Code_CODE_OK {
-			result = fmt.Errorf("%s answered %v: %s", node, response.Code, response.Message)
-		}
-	})
-	return result
-}
-
 // A paused node forwards an attempt long after the client has repeated it elsewhere and gone on.
 func TestDelayedAttemptOfDropSparesTheNextTable(t *testing.T) {
 	t.Parallel()
@@ -147,11 +127,11 @@ func TestDelayedAttemptOfDropSparesTheNextTable(t *testing.T) {
 	body, err := (&keelsonv1.DropTableRequest{Table: "default"}).MarshalVT()
 	testutil.RequireNoError(t, err)
 	request := &wire.Request{Id: 1, Session: &wire.Session{Id: 7, Sequence: 1}, Admin: &wire.Invocation{Method: "DropTable", Body: body}}
-	cluster.WaitUntil(timeout, "the drop succeeds", func() error { return sendAttempt(t.Context(), cluster.ListNodes()[0], request) })
+	cluster.WaitUntil(timeout, "the drop succeeds", func() error { return harness.SendAttempt(t.Context(), cluster.ListNodes()[0], request) })
 	createTable(t, store, "default", 2)
 	cluster.Restart(cluster.FindManagerLeader())
 
-	cluster.WaitUntil(timeout, "the delayed attempt succeeds", func() error { return sendAttempt(t.Context(), cluster.ListNodes()[1], request) })
+	cluster.WaitUntil(timeout, "the delayed attempt succeeds", func() error { return harness.SendAttempt(t.Context(), cluster.ListNodes()[1], request) })
 	testutil.RequireValue(t, "the table count", len(harness.CallAdmin(cluster, admin.ListTables, &keelsonv1.ListTablesRequest{}).Tables), 1)
 }
 

@@ -53,7 +53,9 @@ func (s *Service) dispatchAdminCall(ctx context.Context, invocation *wire.Invoca
 	case "VerifyBackup":
 		return invokeHandler(invocation.Body, bindContext(ctx, s.verifyPage))
 	case "RestoreBackup":
-		return invokeHandler(invocation.Body, bindContext(ctx, s.requestRestore))
+		return invokeHandler(invocation.Body, func(request *keelsonv1.RestoreBackupRequest) (*keelsonv1.RestoreBackupResponse, error) {
+			return s.requestRestore(ctx, invocation.Session, request)
+		})
 	case "CreateBackup":
 		request = &keelsonv1.CreateBackupRequest{}
 	case "SetBackupSchedule":
@@ -72,9 +74,16 @@ func (s *Service) dispatchAdminCall(ctx context.Context, invocation *wire.Invoca
 	if err != nil {
 		return nil, markFinal(err)
 	}
+	deadline, _ := ctx.Deadline() // HandleRequest has set one.
+	binding, cancel := context.WithTimeout(ctx, min(time.Until(deadline)/bindTimeoutDivisor, maxBindTimeout))
+	defer cancel()
+	tableID, err := parseTableID(s.bindTable(binding, invocation.Session, request.GetTable()))
+	if err != nil {
+		return nil, err
+	}
 	result, err := s.sendTask(ctx, request.GetTable(), 0, &wire.BackupTask{
 		Type: wire.BackupTask_TYPE_CONTROL, RepositoryId: repositoryID, AdminMethod: invocation.Method,
-		AdminBody: mustMarshal(request),
+		AdminBody: mustMarshal(request), TableId: tableID, CallHash: computeCallHash(invocation.Session),
 	})
 	return result.GetAdminBody(), err
 }

@@ -1,7 +1,9 @@
 package backupserver
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -129,6 +131,11 @@ func (t *term) findCoordinator() (*coordinator, error) {
 func (c *coordinator) serveControlCall(request *wire.BackupTask) (body []byte, _ error) {
 	control, err := c.updateControl(func(control *wire.BackupControl) (err error) {
 		call := controlCall{c, control, request.RepositoryId}
+		if index := slices.IndexFunc(control.Calls, func(recorded *wire.BackupCall) bool { return recorded.Hash == request.CallHash }); index >= 0 {
+			body, err = call.repeatResponse(request, control.Calls[index])
+			return err
+		}
+		running := findRunningJob(control)
 		switch method := request.AdminMethod; {
 		case method == "GetBackupStatus":
 			body, err = invokeHandler(request.AdminBody, call.getStatus)
@@ -145,6 +152,7 @@ func (c *coordinator) serveControlCall(request *wire.BackupTask) (body []byte, _
 		default:
 			err = makeUnknownMethodError(method)
 		}
+		call.recordCall(request.CallHash, cmp.Or(findRunningJob(control), running))
 		return err
 	})
 	if err == nil && request.AdminMethod != "GetBackupStatus" {
@@ -207,7 +215,7 @@ func (c controlCall) setSchedule(request *keelsonv1.SetBackupScheduleRequest) (*
 }
 
 func describeSchedule(schedule *keelsonv1.SetBackupScheduleRequest) *keelsonv1.BackupSchedule {
-	if schedule == nil {
+	if schedule.GetLocation() == nil {
 		return nil
 	}
 	return &keelsonv1.BackupSchedule{

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +25,11 @@ const pollInterval = 20 * time.Millisecond
 
 // requestRestore creates the table unless an earlier request has, and starts or resumes its job.
 func (s *Service) requestRestore(
-	ctx context.Context, request *keelsonv1.RestoreBackupRequest,
+	ctx context.Context, session *wire.Session, request *keelsonv1.RestoreBackupRequest,
 ) (*keelsonv1.RestoreBackupResponse, error) {
+	if err := s.requireCurrentVersion(ctx); err != nil {
+		return nil, err
+	}
 	source, repositoryID, err := s.connectRepository(ctx, request.Location, false)
 	if err != nil {
 		return nil, markFinal(err)
@@ -35,7 +38,7 @@ func (s *Service) requestRestore(
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.restoreSelected(ctx, request, source, repositoryID, backupID)
+	response, err := s.restoreSelected(ctx, session, request, source, repositoryID, backupID)
 	if errors.Is(err, client.ErrDataLoss) && errors.Is(source.RequireBackup(ctx, backupID), client.ErrNotFound) {
 		// The client repeats the request, which selects again.
 		err = repository.NewError(client.ErrUnavailable, "backup %s has expired before the restore could pin it", backupID)
@@ -43,7 +46,20 @@ func (s *Service) requestRestore(
 	return response, err
 }
 
-func (s *Service) restoreSelected(ctx context.Context, request *keelsonv1.RestoreBackupRequest,
+// requireCurrentVersion fails on a node that has not stored the cluster's version yet, such as one that has just started empty.
+func (s *Service) requireCurrentVersion(ctx context.Context) error {
+	connected, err := s.config.GetClient()
+	if err != nil || s.config.GetClusterVersion() == id.NewestClusterVersion {
+		return err
+	}
+	status, err := connected.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+	if stored := s.config.GetClusterVersion(); stored < id.ClusterVersion(status.GetClusterVersion()) {
+		return fmt.Errorf("the node has stored cluster version %d, expected %d", stored, status.ClusterVersion)
+	}
+	return err
+}
+
+func (s *Service) restoreSelected(ctx context.Context, session *wire.Session, request *keelsonv1.RestoreBackupRequest,
 	source *repository.Repository, repositoryID uint64, backupID repository.BackupID,
 ) (*keelsonv1.RestoreBackupResponse, error) {
 	summary, manifest, err := source.ReadBackup(ctx, backupID)
@@ -65,17 +81,17 @@ func (s *Service) restoreSelected(ctx context.Context, request *keelsonv1.Restor
 	if creation.Settings.Origin.ClockStepOffset, err = s.computeClockStepOffset(summary, manifest); err != nil {
 		return nil, err
 	}
-	table, err := s.ensureRestoredTable(ctx, creation, source, backupID, manifest)
+	table, err := s.ensureRestoredTable(ctx, session, creation, source, backupID, manifest)
 	if err != nil {
 		return nil, err
 	}
-	tableID, err := strconv.ParseUint(table.Id, 16, id.TableBits)
+	tableID, err := parseTableID(table)
 	if err != nil {
 		return nil, err
 	}
 	result, err := s.sendTask(ctx, table.Name, 0, &wire.BackupTask{
 		Type: wire.BackupTask_TYPE_CONTROL, TableId: tableID, RepositoryId: repositoryID,
-		AdminMethod: "RestoreBackup", AdminBody: mustMarshal(request),
+		AdminMethod: "RestoreBackup", AdminBody: mustMarshal(request), CallHash: computeCallHash(session),
 	})
 	if err != nil {
 		return nil, err
@@ -109,7 +125,7 @@ func makeRestoredSettings(backupID repository.BackupID, backedUp *keelsonv1.Tabl
 	return settings
 }
 
-func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.CreateTableRequest,
+func (s *Service) ensureRestoredTable(ctx context.Context, session *wire.Session, creation *keelsonv1.CreateTableRequest,
 	source *repository.Repository, backupID repository.BackupID, manifest *wire.BackupManifest,
 ) (*keelsonv1.TableInfo, error) {
 	connected, err := s.config.GetClient()
@@ -117,7 +133,10 @@ func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.C
 		return nil, err
 	}
 	origin := creation.Settings.Origin
-	existing, err := findTable(ctx, connected, creation.Name)
+	existing := s.bindTable(ctx, session, creation.Name)
+	if existing == nil {
+		existing, err = findTable(ctx, connected, creation.Name)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -140,7 +159,7 @@ func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.C
 	if origin.VersionEpoch, err = source.ClaimVersionEpoch(ctx, manifest, generation); err != nil {
 		return nil, markFinal(err)
 	}
-	var created *keelsonv1.CreateTableResponse
+	var created *keelsonv1.TableInfo
 	// Retention spares a backup that still exists after its pin was written.
 	pin := repository.MakeEpochPin(backupID, origin.VersionEpoch)
 	if s.config.GetClusterVersion() >= id.ClusterVersion4 {
@@ -150,14 +169,17 @@ func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.C
 		_, err = source.ReadSummary(ctx, backupID)
 	}
 	if err == nil {
-		created, err = connected.GetAdmin().CreateTable(ctx, creation)
+		created, err = s.invokeTableMethod(ctx, session, "CreateTable", creation)
 	}
-	if err != nil && !client.IsOutcomeUnknown(err) {
+	isOfOtherAttempt := err == nil && created.GetSettings().GetOrigin().GetVersionEpoch() != origin.VersionEpoch
+	if isOfOtherAttempt || err != nil && !client.IsOutcomeUnknown(err) {
+		// The client's next attempt finds the other one's table.
+		err = cmp.Or(err, errors.New("another attempt of this call has created the table"))
 		ctx := context.WithoutCancel(ctx)
 		err = errors.Join(err, source.UnpinBackup(ctx, pin),
 			source.ReleaseVersionEpoch(ctx, origin.VersionEpoch, generation))
 	}
-	return created.GetTable(), err
+	return created, err
 }
 
 // findTable returns nil if the manager has no table with name.

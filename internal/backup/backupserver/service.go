@@ -114,6 +114,7 @@ func (s *Service) HandleRequest(request *wire.Request, respond func(*wire.Respon
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		if request.Admin != nil {
+			request.Admin.Session = request.Session
 			respond(s.serveAdminCall(ctx, request.Admin))
 		} else {
 			respond(s.serveTask(ctx, id.Partition(request.Partition), request.Workflow.Body))

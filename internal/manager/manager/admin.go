@@ -79,6 +79,8 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 		invokeHandler(call, body, l.handleUpdateTable)
 	case "FinishRestore":
 		invokeHandler(call, body, (*adminCall).finishRestore)
+	case "BindTable":
+		invokeHandler(call, body, (*adminCall).bindTable)
 	case "DropTable":
 		invokeHandler(call, body, l.handleDropTable)
 	case "ListNodes":

@@ -26,6 +26,16 @@ func (c *adminCall) finishRestore(restored *wire.Table) {
 	c.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
 }
 
+// bindTable records the table on which a backup call acts, so that a delayed attempt cannot reach a later one with its name.
+// The result has the type of CreateTable's, because a restore uses both methods in one session.
+func (c *adminCall) bindTable(request *keelsonv1.CreateTableRequest) {
+	if c.leader.findTable(request.Name) == nil {
+		c.finishCall(&wire.Response{}) // It is not recorded, because a CreateTable can follow.
+	} else if t := c.requireCurrentTable(request.Name); t != nil {
+		c.respondWithResult(&keelsonv1.CreateTableResponse{Table: t.describeTable()})
+	}
+}
+
 func (c *adminCall) refuseDuringRestore(p *partitionState) {
 	c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 		"table %q is being restored; run `keelson table drop --force`, and restore it again", p.table.info.Name)

@@ -57,7 +57,7 @@ func (a *Agent) ForwardAdmin(now time.Duration, request *wire.Request, respond f
 	call.deadline = now + timeout
 	a.admin.lastID = call.id
 	a.admin.calls = append(a.admin.calls, call)
-	invocation := &wire.Invocation{Method: method, Body: request.Admin.GetBody(), Session: request.Session}
+	invocation := &wire.Invocation{Method: method, Body: request.Admin.GetBody(), Session: cmp.Or(request.Admin.GetSession(), request.Session)}
 	message := &wire.ControlMessage{AdminRequest: &wire.AdminRequest{Id: call.id, Invocation: invocation}}
 	if method == initMethod {
 		message.AdminRequest.ManagerAddresses = mergeAddresses(nil, a.identity.ManagerAddresses)

@@ -86,7 +86,7 @@ func (x BackupTask_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupTask_Type.Descriptor instead.
 func (BackupTask_Type) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17, 0}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // RepositoryHeader marks a URL as a repository.
@@ -1020,7 +1020,9 @@ type BackupControl struct {
 	// The latest runs of the cluster in which this table has taken a cut, oldest first.
 	Runs []*BackupRun `protobuf:"bytes,11,rep,name=runs,proto3" json:"runs,omitempty"`
 	// When the table's restore began, in microseconds since 1970, or 0.
-	RestoreTime   int64 `protobuf:"varint,12,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	RestoreTime int64 `protobuf:"varint,12,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	// The latest admin calls that could change this record, oldest first.
+	Calls         []*BackupCall `protobuf:"bytes,13,rep,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1132,6 +1134,67 @@ func (x *BackupControl) GetRestoreTime() int64 {
 	return 0
 }
 
+func (x *BackupControl) GetCalls() []*BackupCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type BackupCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of Session.id and Session.sequence.
+	Hash uint64 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The job that ran after or else before it, or 0.
+	JobNumber     uint64 `protobuf:"varint,2,opt,name=job_number,json=jobNumber,proto3" json:"job_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupCall) Reset() {
+	*x = BackupCall{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupCall) ProtoMessage() {}
+
+func (x *BackupCall) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupCall.ProtoReflect.Descriptor instead.
+func (*BackupCall) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BackupCall) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *BackupCall) GetJobNumber() uint64 {
+	if x != nil {
+		return x.JobNumber
+	}
+	return 0
+}
+
 type BackupRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	RunId uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -1143,7 +1206,7 @@ type BackupRun struct {
 
 func (x *BackupRun) Reset() {
 	*x = BackupRun{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1218,7 @@ func (x *BackupRun) String() string {
 func (*BackupRun) ProtoMessage() {}
 
 func (x *BackupRun) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1231,7 @@ func (x *BackupRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRun.ProtoReflect.Descriptor instead.
 func (*BackupRun) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupRun) GetRunId() uint64 {
@@ -1219,7 +1282,7 @@ type BackupJobRecord struct {
 
 func (x *BackupJobRecord) Reset() {
 	*x = BackupJobRecord{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1294,7 @@ func (x *BackupJobRecord) String() string {
 func (*BackupJobRecord) ProtoMessage() {}
 
 func (x *BackupJobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1307,7 @@ func (x *BackupJobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJobRecord.ProtoReflect.Descriptor instead.
 func (*BackupJobRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupJobRecord) GetJob() *v1.BackupJob {
@@ -1373,7 +1436,7 @@ type BackupControlState struct {
 
 func (x *BackupControlState) Reset() {
 	*x = BackupControlState{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1448,7 @@ func (x *BackupControlState) String() string {
 func (*BackupControlState) ProtoMessage() {}
 
 func (x *BackupControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1461,7 @@ func (x *BackupControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupControlState.ProtoReflect.Descriptor instead.
 func (*BackupControlState) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupControlState) GetControl() *BackupControl {
@@ -1475,7 +1538,7 @@ type GetMedianTimeRequest struct {
 
 func (x *GetMedianTimeRequest) Reset() {
 	*x = GetMedianTimeRequest{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1550,7 @@ func (x *GetMedianTimeRequest) String() string {
 func (*GetMedianTimeRequest) ProtoMessage() {}
 
 func (x *GetMedianTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1563,7 @@ func (x *GetMedianTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMedianTimeRequest.ProtoReflect.Descriptor instead.
 func (*GetMedianTimeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetMedianTimeRequest) GetMaxSampleAge() int64 {
@@ -1520,7 +1583,7 @@ type GetMedianTimeResponse struct {
 
 func (x *GetMedianTimeResponse) Reset() {
 	*x = GetMedianTimeResponse{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1595,7 @@ func (x *GetMedianTimeResponse) String() string {
 func (*GetMedianTimeResponse) ProtoMessage() {}
 
 func (x *GetMedianTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1608,7 @@ func (x *GetMedianTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMedianTimeResponse.ProtoReflect.Descriptor instead.
 func (*GetMedianTimeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetMedianTimeResponse) GetTime() int64 {
@@ -1578,13 +1641,15 @@ type BackupTask struct {
 	ExpiredPredecessors []*BackupPredecessor `protobuf:"bytes,14,rep,name=expired_predecessors,json=expiredPredecessors,proto3" json:"expired_predecessors,omitempty"`
 	ExpectedControl     *BackupControl       `protobuf:"bytes,15,opt,name=expected_control,json=expectedControl,proto3" json:"expected_control,omitempty"`
 	NewControl          *BackupControl       `protobuf:"bytes,16,opt,name=new_control,json=newControl,proto3" json:"new_control,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// CONTROL: BackupCall.hash, or 0.
+	CallHash      uint64 `protobuf:"fixed64,17,opt,name=call_hash,json=callHash,proto3" json:"call_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupTask) Reset() {
 	*x = BackupTask{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1661,7 @@ func (x *BackupTask) String() string {
 func (*BackupTask) ProtoMessage() {}
 
 func (x *BackupTask) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1674,7 @@ func (x *BackupTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTask.ProtoReflect.Descriptor instead.
 func (*BackupTask) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupTask) GetType() BackupTask_Type {
@@ -1724,6 +1789,13 @@ func (x *BackupTask) GetNewControl() *BackupControl {
 	return nil
 }
 
+func (x *BackupTask) GetCallHash() uint64 {
+	if x != nil {
+		return x.CallHash
+	}
+	return 0
+}
+
 type BackupTaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A client.Code, or empty after a success.
@@ -1746,7 +1818,7 @@ type BackupTaskResult struct {
 
 func (x *BackupTaskResult) Reset() {
 	*x = BackupTaskResult{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1830,7 @@ func (x *BackupTaskResult) String() string {
 func (*BackupTaskResult) ProtoMessage() {}
 
 func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1843,7 @@ func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskResult.ProtoReflect.Descriptor instead.
 func (*BackupTaskResult) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupTaskResult) GetErrorCode() string {
@@ -1853,7 +1925,7 @@ type VerificationPage struct {
 
 func (x *VerificationPage) Reset() {
 	*x = VerificationPage{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1937,7 @@ func (x *VerificationPage) String() string {
 func (*VerificationPage) ProtoMessage() {}
 
 func (x *VerificationPage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1950,7 @@ func (x *VerificationPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPage.ProtoReflect.Descriptor instead.
 func (*VerificationPage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{19}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerificationPage) GetBackupId() string {
@@ -2004,7 +2076,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x06 \x01(\rR\x0einheritedCount\x12%\n" +
 	"\x0ecompared_count\x18\a \x01(\rR\rcomparedCount\x12:\n" +
 	"\apatches\x18\b \x03(\v2 .keelson.wire.v1.ObjectReferenceR\apatches\x12;\n" +
-	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xed\x03\n" +
+	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xa0\x04\n" +
 	"\rBackupControl\x12@\n" +
 	"\bschedule\x18\x01 \x01(\v2$.keelson.v1.SetBackupScheduleRequestR\bschedule\x124\n" +
 	"\x16schedule_repository_id\x18\x02 \x01(\x06R\x14scheduleRepositoryId\x12\x17\n" +
@@ -2017,8 +2089,14 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x10is_schedule_lost\x18\n" +
 	" \x01(\bR\x0eisScheduleLost\x12.\n" +
 	"\x04runs\x18\v \x03(\v2\x1a.keelson.wire.v1.BackupRunR\x04runs\x12!\n" +
-	"\frestore_time\x18\f \x01(\x03R\vrestoreTimeJ\x04\b\t\x10\n" +
-	"\"G\n" +
+	"\frestore_time\x18\f \x01(\x03R\vrestoreTime\x121\n" +
+	"\x05calls\x18\r \x03(\v2\x1b.keelson.wire.v1.BackupCallR\x05callsJ\x04\b\t\x10\n" +
+	"\"?\n" +
+	"\n" +
+	"BackupCall\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x1d\n" +
+	"\n" +
+	"job_number\x18\x02 \x01(\x04R\tjobNumber\"G\n" +
 	"\tBackupRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\xa8\x05\n" +
@@ -2057,7 +2135,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x14GetMedianTimeRequest\x12$\n" +
 	"\x0emax_sample_age\x18\x01 \x01(\x03R\fmaxSampleAge\"+\n" +
 	"\x15GetMedianTimeResponse\x12\x12\n" +
-	"\x04time\x18\x01 \x01(\x03R\x04time\"\x92\a\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\"\xaf\a\n" +
 	"\n" +
 	"BackupTask\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.BackupTask.TypeR\x04type\x12\x19\n" +
@@ -2079,7 +2157,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x14expired_predecessors\x18\x0e \x03(\v2\".keelson.wire.v1.BackupPredecessorR\x13expiredPredecessors\x12I\n" +
 	"\x10expected_control\x18\x0f \x01(\v2\x1e.keelson.wire.v1.BackupControlR\x0fexpectedControl\x12?\n" +
 	"\vnew_control\x18\x10 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\n" +
-	"newControl\"\x89\x01\n" +
+	"newControl\x12\x1b\n" +
+	"\tcall_hash\x18\x11 \x01(\x06R\bcallHash\"\x89\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_PREPARE\x10\x01\x12\f\n" +
@@ -2120,7 +2199,7 @@ func file_keelson_wire_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(BackupTask_Type)(0),                // 0: keelson.wire.v1.BackupTask.Type
 	(*RepositoryHeader)(nil),            // 1: keelson.wire.v1.RepositoryHeader
@@ -2135,25 +2214,26 @@ var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(*ObjectList)(nil),                  // 10: keelson.wire.v1.ObjectList
 	(*BackupBase)(nil),                  // 11: keelson.wire.v1.BackupBase
 	(*BackupControl)(nil),               // 12: keelson.wire.v1.BackupControl
-	(*BackupRun)(nil),                   // 13: keelson.wire.v1.BackupRun
-	(*BackupJobRecord)(nil),             // 14: keelson.wire.v1.BackupJobRecord
-	(*BackupControlState)(nil),          // 15: keelson.wire.v1.BackupControlState
-	(*GetMedianTimeRequest)(nil),        // 16: keelson.wire.v1.GetMedianTimeRequest
-	(*GetMedianTimeResponse)(nil),       // 17: keelson.wire.v1.GetMedianTimeResponse
-	(*BackupTask)(nil),                  // 18: keelson.wire.v1.BackupTask
-	(*BackupTaskResult)(nil),            // 19: keelson.wire.v1.BackupTaskResult
-	(*VerificationPage)(nil),            // 20: keelson.wire.v1.VerificationPage
-	(*v1.Backup)(nil),                   // 21: keelson.v1.Backup
-	(*v1.TableSettings)(nil),            // 22: keelson.v1.TableSettings
-	(*v1.SetBackupScheduleRequest)(nil), // 23: keelson.v1.SetBackupScheduleRequest
-	(*v1.BackupJob)(nil),                // 24: keelson.v1.BackupJob
-	(*v1.BackupLocation)(nil),           // 25: keelson.v1.BackupLocation
+	(*BackupCall)(nil),                  // 13: keelson.wire.v1.BackupCall
+	(*BackupRun)(nil),                   // 14: keelson.wire.v1.BackupRun
+	(*BackupJobRecord)(nil),             // 15: keelson.wire.v1.BackupJobRecord
+	(*BackupControlState)(nil),          // 16: keelson.wire.v1.BackupControlState
+	(*GetMedianTimeRequest)(nil),        // 17: keelson.wire.v1.GetMedianTimeRequest
+	(*GetMedianTimeResponse)(nil),       // 18: keelson.wire.v1.GetMedianTimeResponse
+	(*BackupTask)(nil),                  // 19: keelson.wire.v1.BackupTask
+	(*BackupTaskResult)(nil),            // 20: keelson.wire.v1.BackupTaskResult
+	(*VerificationPage)(nil),            // 21: keelson.wire.v1.VerificationPage
+	(*v1.Backup)(nil),                   // 22: keelson.v1.Backup
+	(*v1.TableSettings)(nil),            // 23: keelson.v1.TableSettings
+	(*v1.SetBackupScheduleRequest)(nil), // 24: keelson.v1.SetBackupScheduleRequest
+	(*v1.BackupJob)(nil),                // 25: keelson.v1.BackupJob
+	(*v1.BackupLocation)(nil),           // 26: keelson.v1.BackupLocation
 }
 var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
-	21, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
+	22, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
 	2,  // 1: keelson.wire.v1.BackupSummary.manifest:type_name -> keelson.wire.v1.ObjectReference
 	4,  // 2: keelson.wire.v1.BackupSummary.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	22, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
+	23, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
 	7,  // 4: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
 	6,  // 5: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
 	2,  // 6: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
@@ -2165,31 +2245,32 @@ var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
 	2,  // 12: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
 	2,  // 13: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
 	9,  // 14: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
-	23, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
-	14, // 16: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
-	13, // 17: keelson.wire.v1.BackupControl.runs:type_name -> keelson.wire.v1.BackupRun
-	24, // 18: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
-	25, // 19: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
-	2,  // 20: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
-	3,  // 21: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
-	12, // 22: keelson.wire.v1.BackupControlState.control:type_name -> keelson.wire.v1.BackupControl
-	22, // 23: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
-	0,  // 24: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
-	25, // 25: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
-	7,  // 26: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
-	7,  // 27: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
-	4,  // 28: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	12, // 29: keelson.wire.v1.BackupTask.expected_control:type_name -> keelson.wire.v1.BackupControl
-	12, // 30: keelson.wire.v1.BackupTask.new_control:type_name -> keelson.wire.v1.BackupControl
-	7,  // 31: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
-	15, // 32: keelson.wire.v1.BackupTaskResult.control_state:type_name -> keelson.wire.v1.BackupControlState
-	2,  // 33: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 34: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	24, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
+	15, // 16: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
+	14, // 17: keelson.wire.v1.BackupControl.runs:type_name -> keelson.wire.v1.BackupRun
+	13, // 18: keelson.wire.v1.BackupControl.calls:type_name -> keelson.wire.v1.BackupCall
+	25, // 19: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
+	26, // 20: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
+	2,  // 21: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
+	3,  // 22: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
+	12, // 23: keelson.wire.v1.BackupControlState.control:type_name -> keelson.wire.v1.BackupControl
+	23, // 24: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
+	0,  // 25: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
+	26, // 26: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
+	7,  // 27: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
+	7,  // 28: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
+	4,  // 29: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
+	12, // 30: keelson.wire.v1.BackupTask.expected_control:type_name -> keelson.wire.v1.BackupControl
+	12, // 31: keelson.wire.v1.BackupTask.new_control:type_name -> keelson.wire.v1.BackupControl
+	7,  // 32: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
+	16, // 33: keelson.wire.v1.BackupTaskResult.control_state:type_name -> keelson.wire.v1.BackupControlState
+	2,  // 34: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 35: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_backup_proto_init() }
@@ -2197,14 +2278,14 @@ func file_keelson_wire_v1_backup_proto_init() {
 	if File_keelson_wire_v1_backup_proto != nil {
 		return
 	}
-	file_keelson_wire_v1_backup_proto_msgTypes[13].OneofWrappers = []any{}
+	file_keelson_wire_v1_backup_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_backup_proto_rawDesc), len(file_keelson_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
