@@ -8,7 +8,8 @@ of 128 MiB succeeded, and `backup verify` failed.
 **Cause.** A scheduled job read only a share of the inherited objects, paced to last 42 hours by default.
 
 **Fix.** The shares are gone: a job succeeds only at the end of a pass over all inherited objects. If the pass outlasts the schedule's interval, the job
-takes a cut, stores an intermediate backup and continues. The jobs of a large table then leave no pause, so a request that cannot join one preempts it.
+takes a cut, stores an intermediate backup and continues. The jobs of a large table then leave no pause, so a request that cannot join one preempts it,
+as does a schedule for another URL.
 
 **Cost.** A schedule downloads the whole backup in each interval, up to 360 times a day by default, instead of once in 42 hours. A table that takes
 longer than the interval is read continuously, at the adaptive transfer rate. [Many small objects](small-table-backup-time-grows.md) make a job long again.
@@ -20,5 +21,5 @@ withholding the intermediate one would leave no more to restore. An object can a
 
 **Rejected.** A whole pass before every cut is simpler, but a table of 800 TB would then lose hours of writes in a disaster, instead of minutes.
 
-**Tests.** `TestScheduledBackupOfLargeTableInheritsNoDamage` failed before. `TestScheduleStoresBackupsDuringLongVerification` and
-`TestRequestPreemptsLongVerification` check the long pass. `TestScheduledBackupReadsShareOfManySmallObjects` required the shares, and was deleted with them.
+**Tests.** `TestScheduledBackupOfLargeTableInheritsNoDamage` failed before. `TestScheduleStoresBackupsDuringLongVerification`,
+`TestRequestPreemptsLongVerification` and `TestScheduleForOtherURLEndsLongVerification` check the long pass. `TestScheduledBackupReadsShareOfManySmallObjects` required the shares, and was deleted with them.

@@ -75,3 +75,11 @@ func TestRequestPreemptsLongVerification(t *testing.T) {
 	backupCount := len(server.listKeys("repository/backups/"))
 	testutil.WaitUntil(t, timeout, "the schedule continues", func() bool { return len(server.listKeys("repository/backups/")) > backupCount })
 }
+
+func TestScheduleForOtherURLEndsLongVerification(t *testing.T) {
+	t.Parallel()
+	server, c, _, stopDelays := startSlowVerification(t)
+	defer stopDelays()
+	c.requireSuccess("backup", "schedule", server.makeURL("other"), "--table", "orders")
+	testutil.WaitUntil(t, timeout, "the new schedule has a backup", func() bool { return len(server.listKeys("other/backups/")) > 0 })
+}

@@ -1,7 +1,9 @@
 package backupserver
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -175,16 +177,23 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 	return nil
 }
 
-// saveCheckpoint also sets isIntermediate.
+// saveCheckpoint also sets isIntermediate, and ends a verification that delays a later schedule.
 func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool) error {
 	checkpoint, err := b.writeManifest(ctx)
 	if err != nil {
 		return err
 	}
-	return b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
-		record.Checkpoint = checkpoint
+	var preemptionErr error
+	err = b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
+		record.Checkpoint, preemptionErr = checkpoint, nil
+		if schedule := state.Control.Schedule; isOnlyVerifying && record.IntervalSeconds != 0 && schedule != nil &&
+			!usesRepository(record, schedule.Location, state.Control.ScheduleRepositoryId) {
+			preemptionErr = errors.New("a schedule for another URL has preempted it")
+			endJob(record, preemptionErr.Error())
+		}
 		b.isIntermediate = isOnlyVerifying && isIntermediateBackupDue(state.Control, record, state.Age)
 	})
+	return cmp.Or(err, preemptionErr)
 }
 
 // startCut commits a new epoch, and describes the table at that moment in summary and the manifest.
