@@ -80,7 +80,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 		l.balancer.nextTime = l.now + l.options.BalanceDelay
 	}
 	if r.StoreId != heartbeat.StoreId {
-		n.recordStoreSilence()
+		n.recordStoreSilence(l.getLastReachableTime(n))
 		l.switchStore(n, heartbeat.StoreId)
 	}
 	isHistoryChanged := false

@@ -76,7 +76,7 @@ type node struct {
 	observationTime, observedMonotonicTime time.Duration
 	// committedContactDuration is that of the record's RestartWait in State.
 	committedContactDuration int64
-	// storeHeartbeatTimes holds the last heartbeatTime of each store that the node has left under this Leader.
+	// storeHeartbeatTimes holds the start of the silence of each store that the node has left under this Leader.
 	storeHeartbeatTimes map[id.Store]time.Duration
 }
 

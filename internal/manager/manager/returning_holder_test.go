@@ -86,3 +86,17 @@ func TestHolderThatNeverBecomesActiveDelaysPromotionByOneTimeout(t *testing.T) {
 		return c.getStatus().PartitionsWithoutPrimary == 0
 	})
 }
+
+// The holder acknowledges a write 2.5 s after the last heartbeat that reaches the manager.
+func TestWaitForHolderStartsAtItsVerdict(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	holder := voters[0]
+	holder.isMuted = true
+	c.runFor(2500 * time.Millisecond)
+	c.requireWrite(0)
+	c.killNodes(holder, voters[1])
+	holder.isMuted = false
+	c.startNodes(voters[1])
+	c.requirePromotionAwaitsHolders(holderTimeout-300*time.Millisecond, holder)
+}
