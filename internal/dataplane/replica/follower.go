@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -310,13 +311,17 @@ func (p *Primary) isLagging(f *follower) bool {
 		p.host.now-f.lastProgressTime <= stallTimeout && !p.isLearner(f)
 }
 
-// hasWritableQuorum reports whether a quorum exists without the followers that are full or unresponsive.
+// hasWritableQuorum reports whether a quorum exists without the members that are full or unresponsive.
 func (p *Primary) hasWritableQuorum() bool { return p.hasQuorumWithSpace(false) }
 
 func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
-	return p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool {
+	members := p.selectMembers(func(f *follower) bool {
 		return (!f.isDiskFull || isDeleteOnly && f.acceptsDeletes) && !p.hasExceededStallTimeout(f.waitStart)
-	}))
+	})
+	if !isDeleteOnly && p.host.environment.GetDiskState() >= DiskFull {
+		members &^= quorum.Set(0).With(0)
+	}
+	return p.quorum.IsMetBy(members)
 }
 
 func (p *Primary) describeFollowers() []*wire.FollowerStatus {

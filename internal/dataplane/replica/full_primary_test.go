@@ -1,0 +1,22 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func TestDeleteOfFullPrimaryReachesFullVoter(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireOutcome(c.putValue(0, "a", "1"), outcomeSucceeded)
+	full := c.nodes[2]
+	full.diskState, full.spareBytes = DiskFull, maxAppendBytes
+	c.requireOutcome(c.putValue(0, "b", "1"), outcomeSucceeded)
+	c.requireOutcome(c.putValue(0, "c", "1"), outcomeSucceeded)
+	c.nodes[0].diskState = DiskFull
+	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
+	c.advanceTime(time.Minute)
+	_, found := full.store.Rows.Get(makeKey("a"))
+	testutil.RequireValue(t, "the presence of the deleted item on the full voter", found, false)
+}
