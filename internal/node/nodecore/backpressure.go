@@ -95,12 +95,12 @@ func (n *Node) getSpareBytes() uint64 {
 func (n *Node) checkSpace() error {
 	n.space.mutex.Lock()
 	defer n.space.mutex.Unlock()
-	// A merge can rewrite all data, and a flush first writes the memtables.
+	// A merge can rewrite all data, and a flush may first have to write all entries after the checkpoint.
 	measuredPosition := id.Position(n.space.measuredPosition.Load())
 	dataBytes := n.space.storeBytes.Load()
 	if n.log != nil {
 		start := max(measuredPosition, n.log.GetFirst())
-		dataBytes += uint64(n.log.GetEnd()-start) + n.database.GetUnflushedBytes()
+		dataBytes += 2 * uint64(n.log.GetEnd()-start)
 	}
 	space, err := n.directory.CheckSpace(dataBytes)
 	if err != nil {

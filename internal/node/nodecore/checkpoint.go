@@ -172,10 +172,12 @@ func (c checkpoint) rewriteLogs(rewriters []*replica.LogRewriter, flushEnd id.Po
 }
 
 func (c checkpoint) releaseLog(needed id.Position) error {
+	// The disk's reserve must count the flushed data in the store before it is gone from the WAL.
+	c.node.checkpoints.flushedPosition = c.start
+	c.node.updateStoreBytes()
 	if err := c.node.log.Release(needed); err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	c.node.checkpoints.flushedPosition = c.start
 	c.node.checkpoints.completedCount.Add(1)
 	c.node.leaveCheckpoint()
 	return nil

@@ -131,7 +131,6 @@ type Database interface {
 	Flush() error
 	// RebalanceMemory adapts the caches to the data, and returns its size on disk.
 	RebalanceMemory() (diskBytes uint64)
-	GetUnflushedBytes() uint64
 	ListExpiringPartitions(expiryTime id.Time) []id.Partition
 	EraseFiles()
 	GetErasureStatus() partition.ErasureStatus

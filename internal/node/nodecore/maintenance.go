@@ -32,11 +32,15 @@ func (n *Node) startMaintenance() {
 func (n *Node) measureStore() error {
 	n.driver.ScheduleTask(QueueMaintenance, maintenanceInterval, n.measureStore)
 	n.copyPacer.learnBaseline()
-	n.space.storeBytes.Store(n.database.RebalanceMemory())
-	n.space.measuredPosition.Store(uint64(n.checkpoints.flushedPosition))
+	n.updateStoreBytes()
 	n.space.usedBytes.Store(n.space.storeBytes.Load() + n.GetLogBytes())
 	n.requestCheckpointReview()
 	return nil
+}
+
+func (n *Node) updateStoreBytes() {
+	n.space.storeBytes.Store(n.database.RebalanceMemory())
+	n.space.measuredPosition.Store(uint64(n.checkpoints.flushedPosition))
 }
 
 func (n *Node) probeQuorums() error {

@@ -5,15 +5,8 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
-	"github.com/dilworth-freight/keelson/internal/storage/engine"
-	"github.com/dilworth-freight/keelson/internal/storage/runengine"
-	"github.com/dilworth-freight/keelson/internal/storage/store"
-	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 type reserveDirectory struct {
@@ -28,42 +21,39 @@ func (d *reserveDirectory) CheckSpace(usedBytes uint64) (datadir.Space, error) {
 
 type sizedLog struct {
 	Log
-	end id.Position
+	first, end id.Position
 }
 
-func (l sizedLog) GetFirst() id.Position { return 0 }
-func (l sizedLog) GetEnd() id.Position   { return l.end }
+func (l *sizedLog) GetFirst() id.Position { return l.first }
+func (l *sizedLog) GetEnd() id.Position   { return l.end }
 
-type storeDatabase struct{ *store.DB }
+func (l *sizedLog) Release(position id.Position) error {
+	l.first = position
+	return nil
+}
 
-func (d storeDatabase) NewShardStore() ShardStore { return d.NewShard() }
+type sizedDatabase struct {
+	Database
+	diskBytes uint64
+}
+
+func (d *sizedDatabase) RebalanceMemory() uint64 { return d.diskBytes }
 
 func TestReserveCoversFlushAndMergeAndFollowsGrowth(t *testing.T) {
-	const dataBytes = 1 << 20
-	database, err := store.Open(store.Options{Options: engine.Options{OnWork: func() {}}}, func(common engine.Options) (engine.Engine, error) {
-		return runengine.Open("store", common, runengine.Options{FS: memdisk.New()})
-	})
-	testutil.RequireNoError(t, err)
-	defer func() { testutil.RequireNoError(t, database.Close()) }()
-	var batch partition.Batch
-	batch.Put(keys.AppendKeyPrefix(nil, 1, "key", keys.KindItem), make([]byte, dataBytes))
-	shard := database.NewShard()
-	shard.Apply(id.MakePartition(1, 0), batch, &wire.Progress{})
-	directory := &reserveDirectory{}
-	node := &Node{directory: directory, database: storeDatabase{database}, log: sizedLog{end: dataBytes}}
-	requireReserve := func(state string, expectedFactor uint64) {
-		t.Helper()
-		testutil.RequireNoError(t, node.checkSpace())
-		testutil.RequireValue(t, "the reserve divided by the data, with "+state, directory.requestedBytes/dataBytes, expectedFactor)
+	const dataBytes = 30 << 20
+	directory, database := &reserveDirectory{}, &sizedDatabase{}
+	node := &Node{directory: directory, database: database, log: &sizedLog{end: dataBytes}}
+	node.config.Limits.CheckpointBytes = 1 << 30
+	testutil.RequireNoError(t, node.checkSpace())
+	testutil.RequireValue(t, "the reserve before the checkpoint", directory.requestedBytes, 2*dataBytes)
+	if growthBytes := node.space.nextCheckPosition.Load(); growthBytes > dataBytes/10 {
+		t.Errorf("the next check follows %d bytes of WAL, expected at most a tenth of %d", growthBytes, dataBytes)
 	}
-	requireReserve("an active memtable", 2)
-	shard.WriteBack()
-	requireReserve("a frozen memtable", 2)
-	testutil.RequireNoError(t, database.Flush())
-	requireReserve("no memtable", 1)
-	if growthBytes := node.space.nextCheckPosition.Load(); growthBytes >= dataBytes {
-		t.Errorf("the next check follows %d bytes of WAL, expected fewer than the %d bytes of data", growthBytes, dataBytes)
-	}
+
+	database.diskBytes = dataBytes
+	testutil.RequireNoError(t, checkpoint{node, dataBytes}.releaseLog(dataBytes))
+	testutil.RequireNoError(t, node.checkSpace())
+	testutil.RequireValue(t, "the reserve after the checkpoint", directory.requestedBytes, dataBytes)
 }
 
 type fullDirectory struct {

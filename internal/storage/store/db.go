@@ -178,16 +178,6 @@ func (db *DB) RebalanceMemory() (diskBytes uint64) {
 	return usage.DiskBytes
 }
 
-// GetUnflushedBytes returns the size of the memtables that the engine does not have yet.
-func (db *DB) GetUnflushedBytes() (byteCount uint64) {
-	db.mutex.Lock()
-	defer db.mutex.Unlock()
-	for _, shard := range db.shards {
-		byteCount += uint64(shard.activeBytes.Load() + shard.uncommittedBytes.Load())
-	}
-	return byteCount
-}
-
 // ShrinkCaches reduces the row caches by byteCount in all, until the next call. It does not block.
 func (db *DB) ShrinkCaches(byteCount int64) { db.shrinkBytes.Store(byteCount) }
 

@@ -28,7 +28,7 @@ type Shard struct {
 	partitions map[id.Partition]*partitionStore
 
 	// activeBytes is the size of the activeCount memtables. dirtyQueue holds them, and some that are frozen by now.
-	activeBytes atomic.Int64
+	activeBytes int64
 	activeCount int
 	dirtyQueue  []dirtyEntry
 	// deletionQueue holds the memtables that delete older rows, in the order of their first such delete.
@@ -93,7 +93,7 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 			p.Clear()
 		}
 	}
-	s.activeBytes.Add(table.sizeBytes - previousBytes)
+	s.activeBytes += table.sizeBytes - previousBytes
 	// A merge frees expired items only once the engine has the horizon.
 	table.deletesOlderRows = table.deletesOlderRows || !bytes.Equal(p.horizon, progress.GetExpiryHorizon())
 	p.setProgress(progress)
@@ -104,7 +104,7 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 	if needsFreeze || table.sizeBytes > min(maxMemtableBytes, budget*maxMemtablePercent/100) {
 		s.freezePartition(p)
 	}
-	if s.activeBytes.Load() > budget*writeBufferPercent/100 {
+	if s.activeBytes > budget*writeBufferPercent/100 {
 		s.shrinkWriteBuffer(budget)
 	}
 	s.updateCacheBudget()

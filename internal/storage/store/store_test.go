@@ -238,7 +238,7 @@ func TestShardMatchesModelAcrossCrashes(t *testing.T) {
 			for range 1500 {
 				runRandomOperation(t, shard, models, random)
 				// The index and the smallest chunks of a memtable do not shrink with the budget.
-				if size, budget := shard.cache.GetSize()+shard.activeBytes.Load(), db.shardBudget.Load(); size > 2*budget {
+				if size, budget := shard.cache.GetSize()+shard.activeBytes, db.shardBudget.Load(); size > 2*budget {
 					t.Fatalf("the row cache and the write buffer have %d bytes with a budget of %d", size, budget)
 				}
 			}

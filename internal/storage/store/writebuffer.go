@@ -42,7 +42,7 @@ func (e dirtyEntry) isCurrent() bool {
 func (s *Shard) activatePartition(p *partitionStore) {
 	p.active = &memtable{sizeBytes: memtableOverheadBytes}
 	p.memtableNumber++
-	s.activeBytes.Add(memtableOverheadBytes)
+	s.activeBytes += memtableOverheadBytes
 	s.activeCount++
 	if len(s.dirtyQueue) > 2*s.activeCount+16 {
 		s.dirtyQueue = slices.DeleteFunc(s.dirtyQueue, func(entry dirtyEntry) bool { return !entry.isCurrent() })
@@ -57,7 +57,7 @@ func (s *Shard) freezePartition(p *partitionStore) {
 		return
 	}
 	p.active = nil
-	s.activeBytes.Add(-table.sizeBytes)
+	s.activeBytes -= table.sizeBytes
 	s.activeCount--
 	table.releaseOrder()
 	s.submitLayer(p, &layer{deleted: table.deleted, table: table}, table.sizeBytes, table.dataBytes)
@@ -67,12 +67,12 @@ func (s *Shard) freezePartition(p *partitionStore) {
 // is about twice the mean.
 func (s *Shard) shrinkWriteBuffer(budget int64) {
 	target := budget*writeBufferPercent/100 - min(groupBytes, budget/32)
-	for s.activeBytes.Load() > target {
+	for s.activeBytes > target {
 		entry := s.dirtyQueue[0]
 		s.dirtyQueue = fifo.DropPrefix(s.dirtyQueue, 1)
 		switch {
 		case !entry.isCurrent():
-		case entry.partition.active.sizeBytes*int64(s.activeCount) < s.activeBytes.Load():
+		case entry.partition.active.sizeBytes*int64(s.activeCount) < s.activeBytes:
 			s.dirtyQueue = append(s.dirtyQueue, entry)
 		default:
 			s.freezePartition(entry.partition)
@@ -106,13 +106,13 @@ func (s *Shard) BeginWriteBack() { s.writeBackQueue = slices.Clone(s.dirtyQueue)
 // commits the data and leaves time to requests.
 func (s *Shard) ContinueWriteBack() (wait func()) {
 	s.removeCommittedJobs()
-	previousBytes := s.activeBytes.Load()
-	for ; len(s.writeBackQueue) > 0 && previousBytes-s.activeBytes.Load() < groupBytes; s.writeBackQueue = s.writeBackQueue[1:] {
+	previousBytes := s.activeBytes
+	for ; len(s.writeBackQueue) > 0 && previousBytes-s.activeBytes < groupBytes; s.writeBackQueue = s.writeBackQueue[1:] {
 		if entry := s.writeBackQueue[0]; entry.isCurrent() {
 			s.freezePartition(entry.partition)
 		}
 	}
-	if s.activeBytes.Load() == previousBytes {
+	if s.activeBytes == previousBytes {
 		s.writeBackQueue = nil
 		return nil
 	}
