@@ -198,7 +198,9 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 	next.recoveryCount++
 	abandoned := slices.DeleteFunc(slices.Clone(p.listKnownReplicas()), func(m replicaMember) bool { return slices.Contains(next.voters, m) })
 	response.SurvivingNodes = l.listNames(next.voters)
-	response.AbandonedNodes = l.listNames(abandoned)
+	response.AbandonedNodes = l.listNames(slices.DeleteFunc(slices.Clone(abandoned), func(m replicaMember) bool {
+		return p.isDispensableCopy(findSlot(call.answers, m), survivors)
+	}))
 	response.Warning = l.describeLoss(p, request, response)
 	if names := l.listUnreportedHolders(p, response); len(names) > 0 {
 		response.AbandonedNodes = append(response.AbandonedNodes, names...)
@@ -241,6 +243,20 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 		return
 	}
 	call.respondWithResult(response)
+}
+
+// isDispensableCopy reports whether s, which may be nil, has answered that its copy is incomplete, and has nothing that a
+// recovery from survivors could use. Without a survivor, a learner has no source with which to finish.
+func (p *partitionState) isDispensableCopy(s *slot, survivors []slot) bool {
+	response := s.getResponse()
+	switch {
+	case response == nil || response.Consistent || response.Quarantine != nil:
+		return false
+	case len(survivors) == 0:
+		return !slices.Contains(p.voters, s.replicaMember)
+	default:
+		return compareLogs(response, survivors[0].response) <= 0
+	}
 }
 
 // requireMostAdvancedSurvivor makes next a joint change from survivors[0] to all survivors, if those that are behind it

@@ -204,3 +204,20 @@ func TestSecondRebuildKnowsNamesOfMissingNodes(t *testing.T) {
 	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{}, plan)
 	testutil.RequireValue(t, "the abandoned nodes", formatSortedNames(plan.AbandonedNodes), formatNodeNames(lost...))
 }
+
+func TestRecoveryPlanOmitsRunningLearnerWithoutData(t *testing.T) {
+	for isLearnerDown, expectedCount := range map[bool]int{false: 2, true: 3} {
+		c := startCluster(t, 4, 4, 1, Options{})
+		voters := c.listVoters(0)
+		c.dropCommands(wire.CommandType_COMMAND_TYPE_SET_LEARNERS)
+		c.drainNode(voters[1], false)
+		c.runUntil(time.Minute, "the partition has a learner", func() bool { return c.getPartition(0).hasLearner() })
+		c.killNodes(voters[:2]...)
+		if isLearnerDown {
+			c.killNodes(c.listOthers(voters...)...)
+		}
+		plan := &keelsonv1.ForceRecoverResponse{}
+		c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{}, plan)
+		testutil.RequireValue(t, "the count of abandoned nodes", len(plan.AbandonedNodes), expectedCount)
+	}
+}

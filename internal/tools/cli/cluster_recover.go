@@ -173,7 +173,8 @@ func (r *clusterRecovery) planRecoveries() ([]partitionRecovery, error) {
 	for _, p := range plan {
 		for _, name := range p.AbandonedNodes {
 			if !slices.Contains(r.lostNodes, name) {
-				return nil, fmt.Errorf("a recovery of partition %s/%d would abandon node %q, which is not in --lost; start that node or name it",
+				return nil, fmt.Errorf("a recovery of partition %s/%d would abandon node %q, which is not in --lost; "+
+					"start that node or name it, or wait for its copy if it is running",
 					p.Table, p.Partition, name)
 			}
 		}
