@@ -167,3 +167,5 @@ func TestLargeLoadOfAnotherTablePassesAFullQueue(t *testing.T) {
 	}
 	testutil.RequireValue(t, "the other table's finished events", other.finishedCount, 1)
 }
+
+func (d *coldDisk) FindIntactBeginning(keyRange keys.Range, _ bool) keys.Range { return keyRange }

@@ -15,6 +15,7 @@ import (
 	"bytes"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
@@ -27,6 +28,8 @@ type Host interface {
 	GetRangePool() *RangePool
 	// CheckIntact returns an error if the applied data of [start, end) must not be read. A nil end means the key start.
 	CheckIntact(start, end []byte) *partition.LoadError
+	// FindIntactBeginning takes a range that CheckIntact refuses, and returns the part that a scan passes before the damage.
+	FindIntactBeginning(keyRange keys.Range, isReverse bool) keys.Range
 }
 
 // Loader is the partition.Reader of one primary's applied data.
@@ -98,8 +101,7 @@ func (l *Loader) TryScan(query partition.Query, visit func(key, value []byte) bo
 		return true
 	}
 	if err := l.host.CheckIntact(query.Start, query.End); err != nil {
-		l.missError = err
-		return false
+		return l.scanUntilDamage(query, visit, err)
 	}
 	if len(l.horizon) > 0 {
 		visit = skipCoveredRows(l.horizon, visit)
@@ -126,6 +128,20 @@ func (l *Loader) TryScan(query partition.Query, visit func(key, value []byte) bo
 	query.End = bytes.Clone(query.End)
 	l.misses = append(l.misses, query)
 	return false
+}
+
+// scanUntilDamage fails with err unless visit stops before the first damaged key.
+func (l *Loader) scanUntilDamage(query partition.Query, visit func(key, value []byte) bool, err *partition.LoadError) (isLoaded bool) {
+	query.Range = l.host.FindIntactBeginning(query.Range, query.Reverse)
+	isStopped := false
+	isLoaded = l.TryScan(query, func(key, value []byte) bool {
+		isStopped = !visit(key, value)
+		return !isStopped
+	})
+	if isLoaded && !isStopped {
+		l.missError = err
+	}
+	return isLoaded && isStopped
 }
 
 // findRange returns a range of the running event that holds the beginning of query, or nil.

@@ -74,6 +74,16 @@ func (l loaderHost) CheckIntact(start, end []byte) *partition.LoadError {
 	return l.replica.checkIntact(start, end)
 }
 
+func (l loaderHost) FindIntactBeginning(keyRange keys.Range, isReverse bool) keys.Range {
+	damaged := l.replica.damage.ranges.ListOverlapping(keyRange)
+	if isReverse {
+		keyRange.Start = damaged[len(damaged)-1].Intersect(keyRange).End
+	} else {
+		keyRange.End = damaged[0].Intersect(keyRange).Start
+	}
+	return keyRange
+}
+
 // LoadMisses implements partition.Primary.
 func (p *Primary) LoadMisses(done partition.LoadCompletion) { p.loader.LoadMisses(done) }
 

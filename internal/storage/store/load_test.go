@@ -286,3 +286,5 @@ func TestWritesDoNotWaitWhileEngineIsStalled(t *testing.T) {
 	testutil.WaitUntil(t, time.Minute, "the backlog ends", func() bool { return !shard.IsCongested() && !shard.IsOverloaded() })
 	testutil.RequireNoError(t, db.Close())
 }
+
+func (r *testReader) FindIntactBeginning(keyRange keys.Range, _ bool) keys.Range { return keyRange }
