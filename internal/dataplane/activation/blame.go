@@ -104,25 +104,6 @@ func (s *Service) resetRunLossCounts(workflow *instance) {
 	}
 }
 
-// scheduleFailureReset clears the stored losses of a Run function once started has lasted for lateSuspectDuration.
-func (s *Service) scheduleFailureReset(started *task) {
-	workflow := started.instance
-	hasStoredLoss := func() bool {
-		return workflow != nil && workflow.run == started && workflow.control.hasIsolatedLoss(true)
-	}
-	if !hasStoredLoss() {
-		return
-	}
-	s.waitForAge(workflow.primary, workflow.primary.GetAge()+convertDuration(lateSuspectDuration), func() {
-		if hasStoredLoss() {
-			next, batch := workflow.control, s.beginBatch()
-			next.clearFailuresOfKind(true)
-			s.saveControl(workflow, batch, next)
-			proposeBatch(workflow.primary, batch, nil)
-		}
-	})
-}
-
 // recordDeliveryLoss follows every delivery that ends without a result.
 func (s *Service) recordDeliveryLoss(aborted *task, reason Reason) {
 	source := aborted.outbox

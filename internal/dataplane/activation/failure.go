@@ -98,14 +98,29 @@ func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32
 	endAge := primary.GetAge() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
 	next.setBackoffEnd(runFailed, endAge, primary.GetClusterVersion())
 	if next.failureCount >= maxAttempts {
-		next.status = statusParked
-		s.stats.ParkedWorkflows++
-		s.fenceActivation(workflow, ReasonEnded)
+		s.parkWorkflow(workflow, &next)
 	} else {
 		s.scheduleEntry(primary, workflow.pool.key, makeWorkflowEntry(workflow, endAge, ""))
 	}
+	if parked := workflow.control; parked.status == statusParked {
+		// The description keeps the error of the message that has parked the workflow.
+		parked.savedRunFailureCount, parked.runWakeTime = next.failureCount, next.runWakeTime
+		next = parked
+	}
 	s.saveControl(workflow, batch, next)
 	proposeBatch(primary, batch, nil)
+}
+
+// parkWorkflow ends the Run function only if that has failed, or has no wake entry of its own.
+func (s *Service) parkWorkflow(workflow *instance, next *control) {
+	if next.status != statusParked {
+		next.status = statusParked
+		s.stats.ParkedWorkflows++
+	}
+	if next.runFailed || next.runWakeTime == 0 {
+		next.runWakeTime = 0
+		s.fenceActivation(workflow, ReasonEnded)
+	}
 }
 
 // isFailedMessage takes a result of findOldestMessage.

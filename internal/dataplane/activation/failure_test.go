@@ -200,3 +200,52 @@ func TestMessageThatAlwaysConflictsFailsAndBlocksNoCall(t *testing.T) {
 	}
 	testutil.RequireValue(t, "the stuck workflows", f.formatList(&keelsonv1.ListRequest{Stuck: true}), "a PARKED PARKED")
 }
+
+func TestTimeoutOfResidentStepIsFailureOfRunFunction(t *testing.T) {
+	f := newResidentFixture(t)
+	for range defaultMaxAttempts {
+		f.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 1, RunTaskId: f.takeTask().Id}}})
+		f.takeTask()
+		for end := f.now + time.Minute; len(f.tasks) == 0 && f.now < end; {
+			f.advanceTime(time.Second)
+		}
+	}
+	testutil.RequireValue(t, "the status", f.describeWorkflow("a").Status, statusParked)
+}
+
+func TestStableRunFunctionLosesItsFailures(t *testing.T) {
+	f := newResidentFixture(t)
+	f.failResidentTasks(keelsonv1.TaskKind_TASK_KIND_RUN)
+	f.advanceTime(stableRunDuration)
+	testutil.RequireValue(t, "the failure count before stableRunDuration", f.describeWorkflow("a").FailureCount, 7)
+	f.advanceTime(10 * time.Second)
+	f.takeTask()
+	f.failOver(true)
+	testutil.RequireValue(t, "the failure count", f.takeTask().FailureCount, 0)
+}
+
+func TestRunFunctionContinuesWhileMessageParksWorkflow(t *testing.T) {
+	f := newResidentFixture(t)
+	f.takeTask()
+	failTasks := func(message string) {
+		for range defaultMaxAttempts {
+			f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Error: message})
+			for end := f.now + time.Minute; len(f.tasks) == 0 && f.now < end; {
+				f.advanceTime(time.Second)
+			}
+		}
+	}
+	f.submitRequest(makeSend("a", "charge"))
+	failTasks("the message has failed")
+	testutil.RequireValue(t, "the count of cancelled tasks", len(f.cancelledIDs), 0)
+	f.failOver(true)
+	failTasks("Run has failed")
+	f.failOver(true)
+	testutil.RequireValue(t, "the task count after the last failure of Run", len(f.takeTasks()), 0)
+	description := f.describeWorkflow("a")
+	testutil.RequireValue(t, "the status", description.Status, statusParked)
+	testutil.RequireValue(t, "the last error", description.LastError, "method: the message has failed")
+	f.expectCode(f.retryWorkflow(true), wire.Code_CODE_OK)
+	f.expectDeadLetters("charge")
+	testutil.RequireValue(t, "the kind of the task", f.takeTask().Kind, keelsonv1.TaskKind_TASK_KIND_RUN)
+}

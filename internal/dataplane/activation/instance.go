@@ -73,7 +73,8 @@ func (w *instance) prefetchFields() uint64 {
 
 // isBlocked reports whether a new Run, if isRun is set, or else messages and timers must not start. Calls are never blocked.
 func (w *instance) isBlocked(isRun bool) bool {
-	return w.control.status != statusRunning || w.control.getBackoffEnd(isRun) > w.primary.GetAge() || w.primary.isPaused
+	isStopped := w.control.status != statusRunning && (!isRun || w.control.runWakeTime == 0)
+	return isStopped || w.control.getBackoffEnd(isRun) > w.primary.GetAge() || w.primary.isPaused
 }
 
 // loadInstance returns the workflow's instance, after requireInstance. The caller must pass it to advanceWorkflow or

@@ -265,7 +265,7 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 	case next.wakeTime == 0:
 		next.wakeTime = max(primary.GetAge(), 1)
 	}
-	if !next.resident || next.status != statusRunning || !next.hasFailures() {
+	if !next.resident || !next.hasFailures() {
 		next.runWakeTime = 0
 	}
 	workflow.control = next

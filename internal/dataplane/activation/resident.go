@@ -54,6 +54,33 @@ func (s *Service) startRun(workflow *instance) {
 	s.sendTask(workflow, workflow.run, keelsonv1.TaskKind_TASK_KIND_RUN, nil)
 	// A Run task lasts indefinitely, so it must not hold its budget.
 	s.refundTask(workflow.run)
+	if !workflow.run.isWaitingToStart {
+		s.scheduleFailureReset(workflow.run)
+	}
+}
+
+// scheduleFailureReset clears the stored failures of a Run function once started has lasted for stableRunDuration, or for
+// lateSuspectDuration after a loss in isolation. It ignores any other task.
+func (s *Service) scheduleFailureReset(started *task) {
+	workflow := started.instance
+	hasFailures := func() bool {
+		return workflow != nil && workflow.run == started && workflow.control.getFailureCount(true) > 0
+	}
+	if !hasFailures() {
+		return
+	}
+	delay := stableRunDuration
+	if workflow.control.hasIsolatedLoss(true) {
+		delay = lateSuspectDuration
+	}
+	s.waitForAge(workflow.primary, workflow.primary.GetAge()+convertDuration(delay), func() {
+		if hasFailures() {
+			next, batch := workflow.control, s.beginBatch()
+			next.clearFailuresOfKind(true)
+			s.saveControl(workflow, batch, next)
+			proposeBatch(workflow.primary, batch, nil)
+		}
+	})
 }
 
 // balanceResidents moves Run functions away from overloaded workers, and returns their number. Other activations move

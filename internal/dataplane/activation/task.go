@@ -167,6 +167,8 @@ func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 	if hasRunFailed || hasFailed && reason == ReasonWorkerLost && step.concurrencyLimit == isolatedLimit {
 		message, maxAttempts = workflow.describeIsolatedLoss(message, hasRunFailed)
 	}
+	// The fence ends the Run function before it can return the error of its step.
+	hasRunFailed = hasRunFailed || hasFailed && step.call != nil && !step.isClientCall()
 	isMessage := step != nil && step.call == nil
 	if hasFailed && !isMessage {
 		s.failCall(workflow, makeHandlerError(message))

@@ -1,3 +1,4 @@
+import { inspect } from "node:util";
 import { decodeText, isPlainObject, type JsonObject, parseJson, stringifyJson } from "./json.js";
 
 /**
@@ -28,11 +29,18 @@ function setField(object: JsonObject, name: string, value: unknown): void {
   Object.defineProperty(object, name, { value, enumerable: true, writable: true, configurable: true });
 }
 
+function splitPointer(pointer: string): string[] {
+  return pointer
+    .split("/")
+    .slice(1)
+    .map((name) => name.replaceAll("~1", "/").replaceAll("~0", "~"));
+}
+
 function isAbsent(root: unknown, pointer: string): boolean {
   let current = root;
-  for (const name of pointer.split("/").slice(1)) {
+  for (const name of splitPointer(pointer)) {
     if (!isPlainObject(current)) return false;
-    current = getField(current, name.replaceAll("~1", "/").replaceAll("~0", "~"));
+    current = getField(current, name);
   }
   return current === undefined;
 }
@@ -63,6 +71,8 @@ export class StoredState<State> {
   readonly #text: string | undefined;
   /** Whether value has parts that came from createState, and are not stored. */
   #hasUnstoredDefaults = false;
+  /** Whether the handler has assigned such a part, which no comparison of values need show. */
+  #hasAssignedDefault = false;
 
   constructor(stored: Uint8Array, createState: () => State) {
     this.#defaults = getDefaults(createState);
@@ -70,6 +80,7 @@ export class StoredState<State> {
       this.#text = JSON.stringify(this.#defaults);
       this.value = this.#text === undefined ? (undefined as State) : JSON.parse(this.#text);
       this.#hasUnstoredDefaults = true;
+      this.#watchAssignments(this.value, []);
       return;
     }
     this.#text = decodeText("state", stored);
@@ -86,10 +97,40 @@ export class StoredState<State> {
         if (this.#removedPointers.includes(pointer)) return;
         setField(owner, name, JSON.parse(JSON.stringify(defaultValue)));
         this.#hasUnstoredDefaults = true;
+        this.#watchAssignments(value, splitPointer(pointer));
       },
     );
     if (this.#hasUnstoredDefaults || this.#removedPointers.length > 0) this.#text = JSON.stringify(value);
     this.value = value as State;
+  }
+
+  /** Watches the fields of owner along path, and all fields below its end. */
+  #watchAssignments(owner: unknown, path: string[]): void {
+    if (!isPlainObject(owner)) return;
+    const recordAssignment = () => {
+      this.#hasAssignedDefault = true;
+    };
+    // Without it, console.log would hide the values of accessors.
+    Object.defineProperty(owner, inspect.custom, {
+      value(this: JsonObject) {
+        return { ...this };
+      },
+      configurable: true,
+    });
+    for (const name of path.length > 0 ? path.slice(0, 1) : Object.keys(owner)) {
+      let field = owner[name];
+      Object.defineProperty(owner, name, {
+        get: () => field,
+        // A copy of the descriptors, or an object that inherits them, must change itself and not owner.
+        set(this: JsonObject, assigned) {
+          if (this === owner) {
+            field = assigned;
+            recordAssignment();
+          } else setField(this, name, assigned);
+        },
+      });
+      this.#watchAssignments(field, path.slice(1));
+    }
   }
 
   /**
@@ -101,8 +142,9 @@ export class StoredState<State> {
     if (isPlainObject(state) && Object.hasOwn(state, REMOVED_FIELDS))
       throw new TypeError(`state has the field "${REMOVED_FIELDS}", which is reserved`);
     const text = stringifyJson("state", state, false);
-    if (!(hasOtherChanges && this.#hasUnstoredDefaults) && this.#text !== undefined && isSameJson(this.#text, text))
-      return undefined;
+    const storesDefaults =
+      this.#hasUnstoredDefaults && (hasOtherChanges || this.#hasAssignedDefault || state !== this.value);
+    if (!storesDefaults && this.#text !== undefined && isSameJson(this.#text, text)) return undefined;
     const removedPointers = new Set(this.#removedPointers.filter((pointer) => isAbsent(state, pointer)));
     visitMissingFields(
       state,

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { inspect } from "node:util";
 import { create } from "@bufbuild/protobuf";
 import { TaskSchema } from "../src/gen/keelson/v1/worker_pb.js";
 import { Client, declareWorkflow, runWorker } from "../src/index.js";
@@ -194,4 +195,24 @@ test("the client refuses arguments that protobuf would alter", async () => {
   await assert.rejects(client.send(workflow, "id", "run", 1, { delayMs: Number.NaN }), /delayMs is NaN/);
   await assert.rejects(client.call(workflow, "id", "run", new Map()), /input is an instance of Map/);
   client.close();
+});
+
+test("a default that a handler assigns is stored", async () => {
+  const createState = () => ({ cents: 0, terms: { rate: 100 }, limits: { daily: 5 } });
+  type Handler = (step: Step<ReturnType<typeof createState>>) => unknown;
+  for (const stored of [undefined, '{"cents":0,"terms":{}}']) {
+    for (const handler of [
+      (step) => Object.assign(step.state.terms, { rate: 100 }),
+      (step) => Object.assign(step.state.limits, { daily: 5 }),
+      (step) => Object.assign(step.state, { terms: { rate: 100 } }),
+      (step) => Object.assign(step, { state: { ...step.state, limits: { daily: 5 } } }),
+    ] satisfies Handler[])
+      assert.equal(await runStep(stored, createState, (step) => void handler(step)), JSON.stringify(createState()));
+    const readState: Handler = ({ state }) => {
+      assert.deepEqual([state, structuredClone(state)], [createState(), createState()]);
+      assert.equal(inspect(state), inspect(createState()));
+    };
+    assert.equal(await runStep(stored, createState, readState), undefined);
+  }
+  assert.equal(await runStep('{"cents":0}', createState, (step) => Object.assign(step.state, { cents: 0 })), undefined);
 });

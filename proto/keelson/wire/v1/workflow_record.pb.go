@@ -50,6 +50,7 @@ type WorkflowControl struct {
 	// A discard has lost the field resident. It is set again if a worker of the type has a Run function.
 	MayBeResident bool `protobuf:"varint,16,opt,name=may_be_resident,json=mayBeResident,proto3" json:"may_be_resident,omitempty"`
 	// From cluster version 4 on, a resident with failures has a second entry, for its Run function. 0 means wake_time.
+	// A workflow that a message has parked keeps it.
 	RunWakeTime   int64 `protobuf:"varint,17,opt,name=run_wake_time,json=runWakeTime,proto3" json:"run_wake_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
