@@ -156,6 +156,9 @@ func (s *Service) finishDelivery(sender *worker, taskID uint64, deliveredCount u
 // finishOutboxDelivery ends the delivery: it removes the delivered effects, and continues with the rest or starts a backoff.
 func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, failure string) {
 	source.endDelivery()
+	if deliveredCount == 0 && s.delayRetryOnFullDisk(source) {
+		return
+	}
 	if !s.requireOutbox(source.primary, source.key) {
 		s.suspendOutbox(source, func() { s.finishOutboxDelivery(source, deliveredCount, failure) })
 		return
@@ -208,6 +211,21 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 	} else {
 		s.deliverOutbox(source)
 	}
+}
+
+// delayRetryOnFullDisk reports whether it keeps the backoff of a sink's failed delivery in memory. Stored failures would use
+// up the reserve that deletes need.
+func (s *Service) delayRetryOnFullDisk(source *outbox) bool {
+	if code, _ := source.primary.CheckCapacity(); code != wire.Code_CODE_RESOURCE_EXHAUSTED || source.receiver != nil {
+		return false
+	}
+	s.stats.FailedDeliveries++
+	source.isLoading = true
+	s.waitForAge(source.primary, source.primary.GetAge()+convertDuration(maxEffectBackoff), func() {
+		source.isLoading = false
+		s.deliverOutbox(source)
+	})
+	return true
 }
 
 // moveOutbox saves the control record with its schedule entry due after delay.

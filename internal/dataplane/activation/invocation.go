@@ -108,6 +108,7 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 		return err
 	}
 	operation := kv.Operation{PartitionKey: key.workflowID, RequestID: body.GetRequestId(), Session: request.Session, Retry: request.Retry}
+	operation.IsDeleteOnly = request.Workflow.Method == MethodDeleteDeadLetters
 	if operation.RequestID != "" {
 		setChangeHash(&operation, primary, request.Workflow, body)
 	}

@@ -53,7 +53,7 @@ type outbox struct {
 	effectLimit uint64
 	// These are read from the control record at the start of a delivery, and saved at its end.
 	lossCount, lateLossCount int
-	// isLoading is true while the start or the end of a delivery waits for a load, or for an overdue confirmation.
+	// isLoading is true while the start or the end of a delivery waits for a load, an overdue confirmation or a backoff on a full disk.
 	isLoading bool
 }
 

@@ -294,7 +294,11 @@ func (s *Service) runQueue(target *queue, isRetry bool) {
 		s.reportWaiting(target.pool)
 		return
 	}
-	if code, _ := primary.CheckCapacity(); code != wire.Code_CODE_OK || primary.isConfirmationOverdue {
+	checkCapacity := partition.Primary.CheckCapacity
+	if target.pool.key.kind == poolOfSink {
+		checkCapacity = partition.Primary.CheckDeleteCapacity
+	}
+	if code, _ := checkCapacity(primary.Primary); code != wire.Code_CODE_OK || primary.isConfirmationOverdue {
 		s.delayQueue(target, sweepInterval)
 		return
 	}

@@ -1,0 +1,67 @@
+package activation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestEffectIsDeliveredOnFullDisk(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("a", makeSinkResult("charge"))
+	f.finishDelivery(f.deliveries[0], 0)
+	f.primary.Capacity = wire.Code_CODE_RESOURCE_EXHAUSTED
+	f.service.primaries[f.primary.GetID()].Primary = deleteOnlyPrimary{f.primary}
+	version := f.primary.GetNextVersion()
+	for deliveredCount := range 2 {
+		f.deliveries = nil
+		f.expectDeliveredPayload("charge")
+		testutil.RequireValue(t, "the version before the successful delivery", f.primary.GetNextVersion(), version)
+		f.finishDelivery(f.deliveries[0], deliveredCount)
+	}
+	testutil.RequireValue(t, "the undelivered effects", f.describeWorkflow("a").UndeliveredEffectCount, 0)
+}
+
+func TestDeadLetterIsDeletedOnFullDisk(t *testing.T) {
+	f := newFixture(t)
+	f.submitRequest(makeSend("a", "message"))
+	f.invokeMethod(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a"})
+	request := &keelsonv1.DeleteDeadLettersRequest{Type: testType, Id: "a", DeadLetterIds: []string{f.describeWorkflow("a").DeadLetters[0].Id}}
+	f.primary.Capacity = wire.Code_CODE_RESOURCE_EXHAUSTED
+	f.service.primaries[f.primary.GetID()].Primary = deleteOnlyPrimary{f.primary}
+	f.expectCode(f.invokeMethod(MethodDeleteDeadLetters, request), wire.Code_CODE_OK)
+}
+
+// deleteOnlyPrimary always has space for deletes.
+type deleteOnlyPrimary struct{ partition.Primary }
+
+func (deleteOnlyPrimary) CheckDeleteCapacity() (wire.Code, string) { return wire.Code_CODE_OK, "" }
+
+func TestFailingOutboxesDelayNoFirstDelivery(t *testing.T) {
+	const failingCount, maxLatency = 3000, 2 * poolPause
+	f := newFixture(t)
+	f.addWorker(1)
+	for sender := range failingCount / 1000 {
+		result := &keelsonv1.TaskResult{}
+		for index := range 1000 {
+			result.Effects = append(result.Effects, &keelsonv1.Effect{WorkflowType: testType, WorkflowId: fmt.Sprint(sender, "-", index), Method: "method"})
+		}
+		f.runCall(fmt.Sprint(sender), result)
+	}
+	f.advanceTime(TransferTimeout + 2*poolPause)
+	f.transfers = nil
+	f.runCall("a", &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{WorkflowType: testType, WorkflowId: "healthy", Method: "method"}}})
+	f.advanceTime(maxLatency)
+	var violation error
+	if !slices.ContainsFunc(f.transfers, func(sent sentTransfer) bool { return sent.request.Id == "healthy" }) {
+		violation = fmt.Errorf("the transfer to a healthy receiver has not started within %v", maxLatency)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
