@@ -104,28 +104,31 @@ func (s *Service) runRetentionSlice(primary *primaryState, start []byte) {
 		return
 	}
 	var batch partition.Batch
-	var deleted []*instance
+	var changed []*instance
 	for _, candidate := range candidates {
 		for _, key := range candidate.letterKeys {
 			batch.Delete(key)
 		}
 		if !candidate.hasTime {
 			s.putListing(primary, &batch, candidate.key, candidate.control)
-		} else if len(candidate.letterKeys) == retentionSliceLetters {
+			continue
+		}
+		workflow := s.loadInstance(primary, candidate.key)
+		changed = append(changed, workflow)
+		if remaining := workflow.control; len(candidate.letterKeys) == retentionSliceLetters && remaining.deadLetterCount > retentionSliceLetters {
+			remaining.deadLetterCount -= retentionSliceLetters
+			s.saveControl(workflow, &batch, remaining)
 			next = makeListingKey(primary, candidate.key)
 			break
-		} else {
-			workflow := s.loadInstance(primary, candidate.key)
-			s.resetWorkflow(workflow, &batch)
-			deleted = append(deleted, workflow)
 		}
+		s.resetWorkflow(workflow, &batch)
 	}
 	if start = next; len(batch) == 0 {
 		s.deferWork(primary, 0, retry)
 	} else {
 		s.proposeSlice(primary, batch, retry)
 	}
-	for _, workflow := range deleted {
+	for _, workflow := range changed {
 		s.advanceWorkflow(workflow)
 	}
 }

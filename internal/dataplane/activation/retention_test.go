@@ -65,6 +65,22 @@ func TestDeadLetterRestartsRetention(t *testing.T) {
 	testutil.RequireValue(t, "the kinds of records", f.listKinds(), "s")
 }
 
+func TestRetentionCountsRemainingDeadLettersAfterEachSlice(t *testing.T) {
+	f := newFixture(t)
+	f.changeSettings(&keelsonv1.TableSettings{WorkflowRetention: durationpb.New(testRetention)})
+	for range retentionSliceLetters + 1 {
+		f.submitRequest(makeSend("a", string(secret)))
+	}
+	f.expectCode(f.invokeMethod(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a"}), wire.Code_CODE_OK)
+	for len(f.describeWorkflow("a").DeadLetters) > 1 {
+		f.now, f.primary.Time = f.now+time.Minute, f.primary.Time+convertDuration(time.Minute)
+		f.service.Tick()
+	}
+	testutil.RequireValue(t, "the count after one slice", f.describeWorkflow("a").DeadLetterCount, 1)
+	f.advanceTime(time.Minute)
+	testutil.RequireEqual(t, f.countWorkflows(), 0)
+}
+
 func TestRetentionOfWorkflowFromEarlierReleaseStartsWhenItIsFound(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
