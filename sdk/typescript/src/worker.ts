@@ -15,6 +15,8 @@ import { RegistrationError, Stream } from "./stream.js";
 import type { AnyWorkflow, Sink } from "./workflow.js";
 
 const RECONNECT_DELAY_MS = 250;
+/** setTimeout replaces a longer delay with 1 ms. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
 const DEFAULT_DRAIN_TIMEOUT_MS = 10_000;
 
 export interface WorkerOptions extends ConnectionOptions {
@@ -115,7 +117,9 @@ class Worker {
         timedOut.abort();
         for (const stream of this.#streams.keys()) stream.close();
       },
-      this.#refused.signal.aborted ? 0 : (this.options.drainTimeoutMs ?? DEFAULT_DRAIN_TIMEOUT_MS),
+      this.#refused.signal.aborted
+        ? 0
+        : Math.min(this.options.drainTimeoutMs ?? DEFAULT_DRAIN_TIMEOUT_MS, MAX_TIMER_MS),
     );
     await Promise.all(this.#attachments.values());
     await Promise.race([Promise.all(this.#cleanups), deadline]);

@@ -60,7 +60,7 @@ for (const isHanging of [false, true]) {
       endpoints: [address],
       workflows: [feed],
       signal: controller.signal,
-      drainTimeoutMs: isHanging ? 100 : 60_000,
+      drainTimeoutMs: isHanging ? 100 : Number.POSITIVE_INFINITY,
     });
     assert.equal(isCleanedUp, !isHanging);
   });
