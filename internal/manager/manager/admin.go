@@ -131,6 +131,8 @@ func (l *Leader) repeatCall(call *adminCall, invocation *wire.Invocation, record
 		})
 	case "UpdateTable":
 		l.awaitSettings(call, record)
+	case "AcceptTime":
+		l.awaitNodeClocks(call, record.Body)
 	default:
 		call.finishCall(&wire.Response{Body: record.Body})
 	}

@@ -83,6 +83,7 @@ func (l *Leader) listClockSources() []id.Node {
 
 // addClockSample takes the clocks in an admitted heartbeat.
 func (l *Leader) addClockSample(n *node, heartbeat *wire.Heartbeat) {
+	n.clockReading = heartbeat.Clock.GetClusterTime()
 	if l.clock.AddSample(l.now, n.ID, heartbeat.Clock) {
 		l.updateClock()
 	}
@@ -161,7 +162,24 @@ func (l *Leader) handleAcceptTime(call *adminCall, request *keelsonv1.AcceptTime
 		l.clock.SettleSteps()
 	}
 	l.commitTime()
-	call.respondWithResult(&keelsonv1.AcceptTimeResponse{StepSeconds: convertTime(step).Seconds()})
+	l.awaitNodeClocks(call, call.recordResult(&keelsonv1.AcceptTimeResponse{StepSeconds: convertTime(step).Seconds()}))
+}
+
+// awaitNodeClocks answers call with body once every reachable node has reported the latest step and its settling.
+func (l *Leader) awaitNodeClocks(call *adminCall, body []byte) {
+	deadline := l.now + settingsWaitTimeout
+	call.poll = func() {
+		index := slices.IndexFunc(l.nodes, func(n *node) bool {
+			// Releases before 0.3.0 report no SettleTime, so a lower one is no reason to wait.
+			return n.condition.isReachable && n.clockReading != nil &&
+				(n.clockReading.Revision < l.clock.proposed.GetRevision() || n.clockReading.SettleTime > l.clock.proposed.GetSettleTime())
+		})
+		if index < 0 {
+			call.finishCall(&wire.Response{Body: body})
+		} else if l.now >= deadline {
+			call.respondWithError(wire.Code_CODE_INTERRUPTED, "the time is accepted, but node %q has not reported it yet", l.nodes[index].getName())
+		}
+	}
 }
 
 // describeClocks adds the cluster's time to status, and the problems of wall clocks.

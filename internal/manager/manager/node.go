@@ -74,6 +74,8 @@ type node struct {
 	// observationTime is the time at which the node sent the latest heartbeat that the manager has handled, or never.
 	// observedMonotonicTime is the process's own clock at that time, or 0.
 	observationTime, observedMonotonicTime time.Duration
+	// clockReading is the cluster's time in the latest admitted heartbeat, or nil.
+	clockReading *wire.ClusterTime
 	// committedContactDuration is that of the record's RestartWait in State.
 	committedContactDuration int64
 	// storeHeartbeatTimes holds the start of the silence of each store that the node has left under this Leader.

@@ -21,7 +21,7 @@ import (
 // minNodeBytesPerSecond lets a table pay for the largest page in about a minute.
 const minNodeBytesPerSecond = 64 << 10
 
-// settingsWaitTimeout ends one attempt of an UpdateTable call, whose client may be gone. The next attempt continues the wait.
+// settingsWaitTimeout ends one attempt of an UpdateTable or AcceptTime call, whose client may be gone. The next attempt continues the wait.
 const settingsWaitTimeout = 5 * time.Second
 
 func (l *Leader) handleUpdateTable(call *adminCall, request *keelsonv1.UpdateTableRequest) {

@@ -289,6 +289,26 @@ func TestItemThatExpiredInOutageIsNeverRead(t *testing.T) {
 	})
 }
 
+func TestAcceptTimeReturnsOnceEveryNodeHasTheTime(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.rebootServers(func() { s.outageDuration += longOutage })
+		s.runFor(3 * time.Second)
+		for _, settle := range []bool{false, true} {
+			hasReturned := false
+			s.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{Settle: settle}, func([]byte) {
+				hasReturned = true
+				s.requireTrueTime()
+				for _, checked := range s.nodes {
+					if settle && checked.core.GetClusterClock().EncodeReading(checked.process.getTime()).UnsettledStep != 0 {
+						s.reportViolation("wrong time: %s has an unsettled step", checked.name)
+					}
+				}
+			})
+			s.waitUntil("AcceptTime returns", func() bool { return hasReturned })
+		}
+	})
+}
+
 func TestAcceptedStepOfRunningClocksShortensNoDelay(t *testing.T) {
 	runScriptWith(t, 3, addWorker, func(s *script) {
 		s.runFor(3 * time.Second)
