@@ -50,6 +50,14 @@ func invokeMethod[Response any, Pointer interface {
 }
 
 func (c *Client) invokeMessage(ctx context.Context, target destination, method string, request, response proto.Message) error {
+	if isTableUpdate(method, request, response) {
+		return c.updateTable(ctx, request, response)
+	}
+	return c.exchangeMessages(ctx, target, method, request, response)
+}
+
+// exchangeMessages runs one operation.
+func (c *Client) exchangeMessages(ctx context.Context, target destination, method string, request, response proto.Message) error {
 	request, err := c.pinTableID(ctx, method, request)
 	if err != nil {
 		return err

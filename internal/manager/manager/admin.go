@@ -129,8 +129,6 @@ func (l *Leader) repeatCall(call *adminCall, invocation *wire.Invocation, record
 		invokeHandler(call, invocation.Body, func(call *adminCall, request *keelsonv1.ForceRecoverRequest) {
 			call.repeatForceRecover(request, record.Body)
 		})
-	case "UpdateTable":
-		l.awaitSettings(call, record)
 	case "AcceptTime":
 		l.awaitNodeClocks(call, record.Body)
 	default:

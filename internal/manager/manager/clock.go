@@ -14,6 +14,9 @@ import (
 // timeCommitInterval adds to the gap of a cold start in an idle cluster.
 const timeCommitInterval = 10 * time.Second
 
+// clockWaitTimeout ends one attempt of an AcceptTime call, whose client may be gone. The next attempt continues the wait.
+const clockWaitTimeout = 5 * time.Second
+
 // committedTime is the latest cluster time in State.
 type committedTime struct {
 	reading *wire.ClusterTime
@@ -167,7 +170,7 @@ func (l *Leader) handleAcceptTime(call *adminCall, request *keelsonv1.AcceptTime
 
 // awaitNodeClocks answers call with body once every reachable node has reported the latest step and its settling.
 func (l *Leader) awaitNodeClocks(call *adminCall, body []byte) {
-	deadline := l.now + settingsWaitTimeout
+	deadline := l.now + clockWaitTimeout
 	call.poll = func() {
 		index := slices.IndexFunc(l.nodes, func(n *node) bool {
 			// Releases before 0.3.0 report no SettleTime, so a lower one is no reason to wait.

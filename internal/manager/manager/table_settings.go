@@ -2,7 +2,6 @@ package manager
 
 import (
 	"errors"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -20,9 +19,6 @@ import (
 
 // minNodeBytesPerSecond lets a table pay for the largest page in about a minute.
 const minNodeBytesPerSecond = 64 << 10
-
-// settingsWaitTimeout ends one attempt of an UpdateTable or AcceptTime call, whose client may be gone. The next attempt continues the wait.
-const settingsWaitTimeout = 5 * time.Second
 
 func (l *Leader) handleUpdateTable(call *adminCall, request *keelsonv1.UpdateTableRequest) {
 	t := call.requireCurrentTable(request.Table)
@@ -54,7 +50,7 @@ func (l *Leader) handleUpdateTable(call *adminCall, request *keelsonv1.UpdateTab
 	case len(request.Fields) == 0:
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields is empty; it must name each setting to change")
 	case proto.Equal(settings, getSettings(t.info)):
-		l.recordUpdate(call, t, request.SkipWait)
+		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
 	case call.acceptSettings(settings, l.state.GetClusterVersion()):
 		info := proto.CloneOf(t.info)
 		info.Settings = settings
@@ -62,50 +58,7 @@ func (l *Leader) handleUpdateTable(call *adminCall, request *keelsonv1.UpdateTab
 		info.SettingsRevision = info.Revision
 		l.replaceTableInfo(t, info)
 		l.options.Logger.Info("table settings changed", "table", info.Name, "settings", settings.String())
-		l.recordUpdate(call, t, request.SkipWait)
-	}
-}
-
-// recordUpdate records the result of an UpdateTable call that has left t with its current settings, and answers the call.
-func (l *Leader) recordUpdate(call *adminCall, t *table, skipsWait bool) {
-	described := t.describeTable()
-	record := &wire.AdminCallRecord{Complete: true}
-	if !skipsWait {
-		described.PartitionsUpdating = 0
-		record.TableId = t.info.Id
-		record.SettingsRevision = t.info.SettingsRevision
-	}
-	record.Body = encodeResult(&keelsonv1.UpdateTableResponse{Table: described})
-	l.recordCall(call, record)
-	l.awaitSettings(call, record)
-}
-
-// awaitSettings answers an UpdateTable call once no partition has settings from before its record.
-func (l *Leader) awaitSettings(call *adminCall, record *wire.AdminCallRecord) {
-	if record.SettingsRevision == 0 {
-		call.finishCall(&wire.Response{Body: record.Body})
-		return
-	}
-	deadline := l.now
-	if len(l.calls) <= maxCallCount/2 {
-		deadline += settingsWaitTimeout
-	}
-	updatedCount := 0
-	call.poll = func() {
-		t := l.tablesByID[id.Table(record.TableId)]
-		if t == nil {
-			call.respondWithError(wire.Code_CODE_OUTCOME_UNKNOWN, "the drop of table %010x began before every partition had the settings", record.TableId)
-			return
-		}
-		for updatedCount < len(t.partitions) && t.partitions[updatedCount].settingsRevision >= record.SettingsRevision {
-			updatedCount++
-		}
-		if updatedCount == len(t.partitions) {
-			call.finishCall(&wire.Response{Body: record.Body})
-		} else if l.now >= deadline {
-			call.respondWithError(wire.Code_CODE_INTERRUPTED, "the settings of table %q are committed, but %d partitions, such as %s, do not have them yet",
-				t.info.Name, t.updatingCount, t.partitions[updatedCount].getName())
-		}
+		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
 	}
 }
 

@@ -49,9 +49,7 @@ func TestSettingsReachEveryPrimary(t *testing.T) {
 	c.runUntilIdle()
 	c.requireSettings(true)
 
-	resumption := makePauseRequest(false)
-	resumption.SkipWait = true
-	c.invokeMethod("UpdateTable", resumption, &keelsonv1.UpdateTableResponse{})
+	c.invokeMethod("UpdateTable", makePauseRequest(false), &keelsonv1.UpdateTableResponse{})
 	c.replaceLeader()
 	c.killNodes(c.nodes[0])
 	c.requireSettings(false)
@@ -111,17 +109,6 @@ func TestPartitionsThatRebuildHasNotFoundCountAsUpdating(t *testing.T) {
 	testutil.RequireValue(t, "the updating count", c.leader.findTable("found").describeTable().PartitionsUpdating, 4)
 }
 
-func TestUpdateTableReturnsOnceEveryPrimaryHasSettings(t *testing.T) {
-	c := startCluster(t, 5, 5, minWindowCapacity, Options{})
-	c.state.clusterVersion = id.NewestClusterVersion
-	c.runUntilIdle()
-	response := &keelsonv1.UpdateTableResponse{}
-	c.invokeMethod("UpdateTable", makePauseRequest(true), response)
-	testutil.RequireValue(t, "partitions_updating of the response", response.Table.PartitionsUpdating, 0)
-	testutil.RequireValue(t, "partitions_updating of the table", c.leader.listTables().Tables[0].PartitionsUpdating, 0)
-	c.requireSettings(true)
-}
-
 // invokeUpdateAttempt runs one attempt of the UpdateTable call with sequence.
 func (c *fakeCluster) invokeUpdateAttempt(sequence uint64, request *keelsonv1.UpdateTableRequest) (response *wire.Response) {
 	c.t.Helper()
@@ -133,22 +120,19 @@ func (c *fakeCluster) invokeUpdateAttempt(sequence uint64, request *keelsonv1.Up
 	return response
 }
 
-func TestRepeatedUpdateTableWaitsUnderNewLeaderAndChangesNothing(t *testing.T) {
+// A client repeats an attempt that has no result, and the manager applies it again if it has forgotten the call by then.
+func TestUpdateTableWithoutQuorumIsAnsweredAtCommit(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	c.killNodes(c.nodes[1:]...)
-	for range 2 {
-		response := c.invokeUpdateAttempt(1, makePauseRequest(true))
-		testutil.RequireValue(t, "the code without a quorum", response.Code, wire.Code_CODE_INTERRUPTED)
-		requireText(t, response.Message, "default/0")
+	for sequence, isPaused := range []bool{true, true, false} {
+		response, result := c.invokeUpdateAttempt(uint64(sequence+1), makePauseRequest(isPaused)), &keelsonv1.UpdateTableResponse{}
+		testutil.RequireValue(t, "the code without a quorum", response.Code, wire.Code_CODE_OK)
+		testutil.RequireNoError(t, result.UnmarshalVT(response.Body))
+		testutil.RequireValue(t, "partitions_updating", result.Table.PartitionsUpdating, 1)
 		c.replaceLeader()
 	}
-	testutil.RequireValue(t, "the code of a second call with the same settings",
-		c.invokeUpdateAttempt(2, makePauseRequest(true)).Code, wire.Code_CODE_INTERRUPTED)
-	resumption := makePauseRequest(false)
-	resumption.SkipWait = true
-	testutil.RequireValue(t, "the code with skip_wait", c.invokeUpdateAttempt(3, resumption).Code, wire.Code_CODE_OK)
 	c.startNodes(c.nodes[1:]...)
-	testutil.RequireValue(t, "the code with a quorum", c.invokeUpdateAttempt(1, makePauseRequest(true)).Code, wire.Code_CODE_OK)
+	testutil.RequireValue(t, "the code of a delayed attempt", c.invokeUpdateAttempt(1, makePauseRequest(true)).Code, wire.Code_CODE_OK)
 	c.requireSettings(false)
 }
 

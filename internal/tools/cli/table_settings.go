@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -68,16 +68,13 @@ func (s *commandSession) updateTable(request *keelsonv1.UpdateTableRequest, must
 	if err != nil || !mustWait {
 		return response, err
 	}
-	expected := response.Table.GetSettings().ProtoReflect()
+	expected := response.Table.GetSettings()
 	response.Table, err = s.waitForTable(response.Table, "Partitions with the new settings", (*keelsonv1.TableInfo).GetPartitionsUpdating)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range request.Fields {
-		field := expected.Descriptor().Fields().ByName(protoreflect.Name(name))
-		if !response.Table.GetSettings().ProtoReflect().Get(field).Equal(expected.Get(field)) {
-			return nil, makeUndoneChangeError(response.Table.Name, name)
-		}
+	if name := routing.FindChangedSetting(expected, response.Table.GetSettings(), request.Fields); name != "" {
+		return nil, makeUndoneChangeError(response.Table.Name, name)
 	}
 	return response, nil
 }
