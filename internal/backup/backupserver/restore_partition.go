@@ -148,6 +148,8 @@ func (r *partitionRestore) convertRows(rows partition.Batch, isChunk bool) error
 // proposeBatch appends an entry with rows and the position that follows them.
 func (r *partitionRestore) proposeBatch(ctx context.Context, rows partition.Batch) error {
 	const positionBytes = 64
+	// The log of the original can have a discard that covers its control record. This table's holds the running job.
+	rows = excludeFromRangeDeletions(rows, keys.AppendPartitionPrefix(nil, r.keyRange, keys.KindBackupControl))
 	batch := appendUnexpired(make(partition.Batch, 0, len(rows)+positionBytes), rows, r.request.Partition.GetExpiryHorizon())
 	batch.Put(keys.AppendPartitionPrefix(nil, r.keyRange, keys.KindRestoreProgress), r.position.encodeRecord())
 	return r.proposeEntry(ctx, maxUncommittedBatches, func(done partition.Completion) { r.primary.Propose(batch, done) })

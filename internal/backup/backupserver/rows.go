@@ -80,6 +80,25 @@ func appendUnexpired(output, source partition.Batch, horizon partition.Horizon) 
 	return output
 }
 
+// excludeFromRangeDeletions returns source with each range deletion split around sparedKey.
+func excludeFromRangeDeletions(source partition.Batch, sparedKey []byte) partition.Batch {
+	output, successor := make(partition.Batch, 0, len(source)), keys.MakeSuccessor(sparedKey)
+	for len(source) > 0 {
+		mutation, rest := source.SplitFirst()
+		if mutation.Operation != partition.OperationDeleteRange || !mutation.GetRange().Contains(sparedKey) {
+			output = append(output, source[:len(source)-len(rest)]...)
+		} else {
+			for _, part := range []keys.Range{{Start: mutation.Key, End: sparedKey}, {Start: successor, End: mutation.Value}} {
+				if bytes.Compare(part.Start, part.End) < 0 {
+					output.DeleteRange(part.Start, part.End)
+				}
+			}
+		}
+		source = rest
+	}
+	return output
+}
+
 // patchBuilder collects the mutations that turn the rows of a stored chunk into the present ones.
 type patchBuilder struct {
 	// stored holds the rows that are not passed yet, in key order.

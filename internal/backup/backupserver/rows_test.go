@@ -113,3 +113,16 @@ func TestRangeDeletionBeyondSessionsIsBackedUp(t *testing.T) {
 	deletion.Value = keyRange.End
 	testutil.RequireEqual(t, isMutationBackedUp(deletion), true)
 }
+
+func TestSplitRangeDeletionsSpareOnlyOneKey(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		initial, batch := applyBatch(map[string]string{}, drawBatch(t)), partition.Batch{}
+		first, sparedKey := rapid.IntRange(0, keyCount).Draw(t, "first"), makeItemKey(rapid.IntRange(0, keyCount).Draw(t, "spared"))
+		batch.DeleteRange(makeItemKey(first), makeItemKey(first+3))
+		expected := applyBatch(maps.Clone(initial), batch)
+		initial[string(sparedKey)], expected[string(sparedKey)] = "control", "control"
+		if actual := applyBatch(initial, excludeFromRangeDeletions(batch, sparedKey)); !maps.Equal(actual, expected) {
+			t.Fatalf("the rows are %q, expected %q", actual, expected)
+		}
+	})
+}
