@@ -22,7 +22,7 @@ func TestChangeOfScheduleAppliesToRunningJob(t *testing.T) {
 		blocking, stopBlocking := context.WithCancel(t.Context())
 		var isBlocked atomic.Bool
 		server.setHook(func(method, key string) s3Error {
-			if method == http.MethodPut && strings.Contains(key, blockedDirectory) {
+			if method == http.MethodPut && strings.HasPrefix(key, prefix+"/") && strings.Contains(key, blockedDirectory) {
 				isBlocked.Store(true)
 				<-blocking.Done()
 			}

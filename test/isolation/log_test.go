@@ -1,6 +1,8 @@
 package isolation
 
 import (
+	"bufio"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -30,14 +32,25 @@ func fillPipe(t *testing.T, path string) {
 	testutil.RequireNoError(t, syscall.Close(descriptor))
 }
 
-// drainPipe discards the contents of the pipe until the returned function is called.
-func drainPipe(t *testing.T, reader *os.File) (stopDraining func()) {
-	testutil.RequireNoError(t, reader.SetReadDeadline(time.Time{}))
+// drainPipe reads the pipe until stopDraining is called, which returns all that was written before that call.
+func drainPipe(t *testing.T, reader *os.File) (stopDraining func() string) {
+	const endMarker = "end of the drained log"
+	var log strings.Builder
 	var draining sync.WaitGroup
-	draining.Go(func() { _, _ = io.Copy(io.Discard, reader) }) // The deadline or Close ends it.
-	return func() {
-		testutil.RequireNoError(t, reader.SetReadDeadline(time.Now()))
+	draining.Go(func() {
+		for lines := bufio.NewReader(reader); ; {
+			line, err := lines.ReadString('\n')
+			if err != nil || strings.Contains(line, endMarker) {
+				return
+			}
+			log.WriteString(line)
+		}
+	})
+	return func() string {
+		_, err := fmt.Fprintln(reader, endMarker)
+		testutil.RequireNoError(t, err)
 		draining.Wait()
+		return log.String()
 	}
 }
 
@@ -91,7 +104,7 @@ func createAuditedTable(t *testing.T, store *client.Client) error {
 }
 
 // requireAdminRefusal repeats the call, because the client tries other nodes until its deadline, which can precede the first answer.
-func requireAdminRefusal(t *testing.T, cluster *harness.Cluster) {
+func requireAdminRefusal(t *testing.T, cluster *harness.Cluster, createdCount int) {
 	store := cluster.NewClient(client.WithDefaultTimeout(10 * time.Second))
 	testutil.WaitUntil(t, harness.RecoveryTimeout, "CreateTable is refused for its audit record", func() bool {
 		err := createAuditedTable(t, store)
@@ -102,14 +115,34 @@ func requireAdminRefusal(t *testing.T, cluster *harness.Cluster) {
 	})
 	listed, err := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout)).GetAdmin().ListTables(t.Context(), &keelsonv1.ListTablesRequest{})
 	testutil.RequireNoError(t, err)
-	testutil.RequireValue(t, "the number of tables besides the default one", len(listed.Tables)-1, 0)
+	testutil.RequireValue(t, "the number of tables besides the default one", len(listed.Tables)-1, createdCount)
+}
+
+// requireAuditAfterStall ends the stall, and requires that call then succeeds with a record of method. A refused call can
+// have a record too, so the check applies to the second success.
+func requireAuditAfterStall(t *testing.T, reader *os.File, method string, call func(index int) error) {
+	var log string
+	for index := range 2 {
+		stopDraining := drainPipe(t, reader)
+		testutil.WaitUntil(t, harness.RecoveryTimeout, method+" succeeds", func() bool { return call(index) == nil })
+		log = stopDraining()
+	}
+	if !strings.Contains(log, `"method":"`+method+`"`) {
+		t.Fatalf("%s has succeeded without an audit record; the log is %q", method, log)
+	}
 }
 
 func TestNoAdminCallRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
 	cluster, reader := startShapeWithFullLog(t, singleNodeShape)
-	requireAdminRefusal(t, cluster)
+	requireAdminRefusal(t, cluster, 0)
+	store := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout))
+	requireAuditAfterStall(t, reader, "CreateTable", func(index int) error {
+		_, err := store.GetAdmin().CreateTable(t.Context(),
+			&keelsonv1.CreateTableRequest{Name: fmt.Sprintf("table-%d", index), PartitionCount: 1, ReplicaCount: 1})
+		return err
+	})
 	testutil.RequireNoError(t, reader.Close())
-	requireAdminRefusal(t, cluster)
+	requireAdminRefusal(t, cluster, 2)
 }
 
 func TestNoPurgeRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
@@ -127,11 +160,18 @@ func TestNoPurgeRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
 	_, err = store.Get(t.Context(), request.PartitionKey, "")
 	testutil.RequireNoError(t, err)
 
-	defer drainPipe(t, reader)()
-	testutil.WaitUntil(t, harness.RecoveryTimeout, "the purge succeeds", func() bool {
-		_, err := store.Purge(t.Context(), request)
-		return err == nil
+	requireAuditAfterStall(t, reader, "Purge", func(int) error {
+		_, err := store.Purge(t.Context(), &keelsonv1.PurgeRequest{PartitionKey: request.PartitionKey})
+		return err
 	})
+}
+
+func TestClusterStartsWithFullLogPipe(t *testing.T) {
+	cluster, _ := startWithFullLog(t)
+	cluster.Kill(cluster.ListProcesses()...)
+	cluster.StartProcesses(cluster.ListProcesses()...)
+	cluster.WaitUntilHealthy()
+	writeKeys(t, cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout)), 32, 1)
 }
 
 func TestClusterFailsOverWithFullAndClosedLogPipes(t *testing.T) {
