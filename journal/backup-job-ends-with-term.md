@@ -15,6 +15,9 @@ The cut takes the settings, the age and the configuration number from the presen
 **Cost.** After a crash or a shutdown of the runner, its job continues 5 s later than before. Each commit needs one more confirmed read, and a runner without its
 term writes the record once a second. Below cluster version 4 a job still ends with its term, because a coordinator of 0.3.0 respects no claim.
 
+**A regression,** found by an independent test: a runner with one cut link kept renewing its claim after `node drain`, while its attempt hung for up to 15 minutes.
+It now releases the job after 30 s without a completed operation (`TestStalledRunnerWithoutTermReleasesJob`).
+
 **Rejected.** Storing the manifest like a task's result would pass the first test, but the rounds and the cut would still have to fit into one term.
 A takeover timer in memory would never expire while terms are short.
 

@@ -19,6 +19,10 @@ the page cache, 32 cores with a load average of 67).
 **Limit.** An intermediate backup is listed before its job has read every inherited object. Each of those also belongs to the last successful backup, so
 withholding the intermediate one would leave no more to restore. An object can always decay after its last read.
 
+**Two faults of the first version,** found by an independent test. A `backup create` that joined a scheduled job accepted its earlier reads, and now starts a new pass
+(`TestRequestThatJoinsScheduledJobNeedsNewPass`). A job succeeded at the end of a cancelled job's pass, and now continues with its own
+(`TestJobAfterCancelledOneRereadsObjects`). A request that joins another request still shares its reads, or repeated commands could restart a pass without end.
+
 **Rejected.** A whole pass before every cut is simpler, but a table of 800 TB would then lose hours of writes in a disaster, instead of minutes.
 
 **Tests.** `TestScheduledBackupOfLargeTableInheritsNoDamage` failed before. `TestScheduleStoresBackupsDuringLongVerification`,

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -105,4 +106,21 @@ func (c *cluster) waitForConfigurationChange(previous string) (number string) {
 		return number != previous && described.Primary != "" && described.Reconfiguration == nil
 	})
 	return number
+}
+
+func TestStalledRunnerWithoutTermReleasesJob(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	var isBlocked atomic.Bool
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodPut && strings.Contains(key, "/manifests/") && !isBlocked.Swap(true) {
+			<-t.Context().Done()
+		}
+		return s3Error{}
+	})
+	c.requireSuccess("backup", "create", server.makeURL("repository"), "--wait=false")
+	testutil.WaitUntil(t, timeout, "the upload of a checkpoint stalls", isBlocked.Load)
+	c.pinCoordinator()
+	// The upload's own timeout is 2 minutes.
+	testutil.WaitUntil(t, 100*time.Second, "the next runner stores the backup", func() bool { return len(server.listKeys("repository/backups/")) > 0 })
 }

@@ -83,3 +83,28 @@ func TestScheduleForOtherURLEndsLongVerification(t *testing.T) {
 	c.requireSuccess("backup", "schedule", server.makeURL("other"), "--table", "orders")
 	testutil.WaitUntil(t, timeout, "the new schedule has a backup", func() bool { return len(server.listKeys("other/backups/")) > 0 })
 }
+
+// The bit flip hits an object that the cancelled job has already read.
+func TestJobAfterCancelledOneRereadsObjects(t *testing.T) {
+	t.Parallel()
+	server, c, _, stopDelays := startSlowVerification(t)
+	url, delayRead := server.makeURL("repository"), *server.hook.Load()
+	readKeys := make(chan string, 2)
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodGet && strings.Contains(key, "/0000000001-") && len(server.getObject(key)) > 64<<10 {
+			select {
+			case readKeys <- key:
+			default:
+			}
+		}
+		return delayRead(method, key)
+	})
+	testutil.WaitUntil(t, timeout, "the pass has read a further chunk", func() bool { return len(readKeys) == cap(readKeys) })
+	server.flipBit(<-readKeys)
+	c.requireSuccess("backup", "unschedule", "--table", "orders")
+	c.requireSuccess("backup", "cancel", "--table", "orders")
+	c.requireSuccess("backup", "schedule", url, "--table", "orders")
+	stopDelays()
+	c.waitForJob("orders", "succeeds", hasSucceeded)
+	c.requireSuccess("backup", "verify", url)
+}

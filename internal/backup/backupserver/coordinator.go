@@ -151,6 +151,8 @@ type job struct {
 	// commitMutex guards runnerToken.
 	commitMutex sync.Mutex
 	runnerToken uint64
+	// hasCompletedOperation is cleared by renewClaim.
+	hasCompletedOperation atomic.Bool
 
 	// progressSum is the sum of partitionProgress. Both are in units of 1/progressScale.
 	partitionProgress []int64
@@ -243,6 +245,7 @@ func (j *job) retryOperation(ctx context.Context, operation func(context.Context
 		attempt, cancel := context.WithTimeout(ctx, taskTimeout)
 		err := operation(attempt)
 		if cancel(); err == nil {
+			j.hasCompletedOperation.Store(true)
 			return nil
 		}
 		if deadline.IsZero() {

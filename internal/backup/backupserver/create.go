@@ -275,7 +275,7 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	return b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
 		state.Control.CutEpoch, record.Checkpoint = highestEpoch, summary.Manifest
 		if !record.NeedsCut && !needsCut.Load() && isVerificationPlanned(b.manifest, record) {
-			record.Summary, record.IsIntermediate = summary, b.isIntermediate
+			record.Summary, record.IsIntermediate = summary, b.isIntermediate || hasEndedEarlierPass(b.manifest, record)
 		}
 	})
 }

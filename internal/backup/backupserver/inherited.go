@@ -30,7 +30,12 @@ func planVerification(manifest *wire.BackupManifest, record *wire.BackupJobRecor
 			inherited.VerifiedFraction = 0
 		}
 	}
-	manifest.Verification.BackupId, manifest.Verification.IsWhole = record.Job.BackupId, isNewPass
+	manifest.Verification.BackupId, manifest.Verification.IsWhole = record.Job.BackupId, record.IntervalSeconds == 0
+}
+
+// hasEndedEarlierPass reports whether the job with record has completed a pass that began before it, and so needs its own.
+func hasEndedEarlierPass(manifest *wire.BackupManifest, record *wire.BackupJobRecord) bool {
+	return record.IntervalSeconds != 0 && findVerifiedFraction(manifest) == 1 && manifest.Verification.GetStartAge() < record.StartAge
 }
 
 // isIntermediateBackupDue reports whether the job with record belongs to the schedule, whose latest cut is an interval old.

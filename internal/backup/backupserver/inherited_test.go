@@ -36,3 +36,11 @@ func TestScheduledBackupsOfLargeTableShareOnePass(t *testing.T) {
 	testutil.RequireValue(t, "the start of a request's pass", backedUp.VerifiedFraction, 0)
 	testutil.RequireValue(t, "the verified age", getVerifiedAge(manifest), expectedAge)
 }
+
+func TestRequestThatJoinsScheduledJobNeedsNewPass(t *testing.T) {
+	manifest := &wire.BackupManifest{Partitions: []*wire.PartitionBackup{{}}}
+	record := &wire.BackupJobRecord{Job: &keelsonv1.BackupJob{BackupId: "1"}, IntervalSeconds: 240}
+	planVerification(manifest, record, 1)
+	record.IntervalSeconds = 0
+	testutil.RequireEqual(t, isVerificationPlanned(manifest, record), false)
+}

@@ -23,6 +23,8 @@ const (
 	// runnerTimeout is the time without a renewal after which a coordinator replaces the runner of an earlier term.
 	runnerTimeout   = 5 * time.Second
 	renewalInterval = time.Second
+	// runnerStallTimeout is the time without a completed operation after which a runner without its term releases the job.
+	runnerStallTimeout = medianTimeout + 10*time.Second
 )
 
 var errJobEnded = errors.New("the job has ended, or has another runner")
@@ -130,7 +132,7 @@ func (j *job) updateJob(change jobChange) error {
 	return err
 }
 
-// renewClaim keeps the job from the end of its term on, and cancels it if that fails.
+// renewClaim keeps the job from the end of its term on, and cancels it if that fails or the job stalls.
 func (j *job) renewClaim(ctx context.Context) {
 	select {
 	case <-ctx.Done():
@@ -138,9 +140,12 @@ func (j *job) renewClaim(ctx context.Context) {
 	case <-j.termContext.Done():
 	}
 	defer j.cancel()
-	for {
+	for progressTime := time.Now(); time.Since(progressTime) < runnerStallTimeout; {
 		if _, err := j.commitChange(nil); err != nil || !wait.Sleep(ctx, renewalInterval) {
 			return
+		}
+		if j.hasCompletedOperation.Swap(false) {
+			progressTime = time.Now()
 		}
 	}
 }

@@ -539,7 +539,7 @@ type VerificationPass struct {
 	VerifiedAge int64 `protobuf:"varint,2,opt,name=verified_age,json=verifiedAge,proto3" json:"verified_age,omitempty"`
 	// The latest backup that has taken part in the pass.
 	BackupId string `protobuf:"bytes,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	// That backup has started the pass.
+	// A request has started the pass, in that backup.
 	IsWhole       bool `protobuf:"varint,5,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
