@@ -52,6 +52,8 @@ type operation struct {
 	// fallbackCount rotates the target among replicas or servers when there is no known primary.
 	fallbackCount int
 	throttleTime  time.Time
+	// throttleSuccessCount is the cluster's successCount at throttleTime.
+	throttleSuccessCount uint64
 	// lastFailure explains the latest failed attempt in a timeout error.
 	lastFailure error
 	// managerFailure takes its place if a node has said why the manager is unavailable, or what the call waits for. Later

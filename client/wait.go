@@ -184,19 +184,18 @@ func (o *operation) waitForBudget() bool {
 	if o.cluster.throttledCount.Add(1) > maxWaitingCount {
 		return false
 	}
-	if o.throttleTime.IsZero() {
-		o.throttleTime = time.Now()
-	}
 	c := o.cluster
 	c.mutex.Lock()
 	successCount := c.successCount.Load()
 	minBackoff := c.streak.RecordShed(time.Since(c.startTime), successCount, random)
 	c.mutex.Unlock()
+	if o.throttleTime.IsZero() || o.isLimited() && successCount != o.throttleSuccessCount {
+		o.throttleTime, o.throttleSuccessCount = time.Now(), successCount
+	}
 	for wait.Sleep(o.getBoundedContext(), max(o.retry.DrawBackoff(random), minBackoff)) {
 		// While the cluster makes progress, callLimiter bounds the retries. The budget would serve a shed burst at only
 		// a few operations a second.
 		if o.isLimited() && c.successCount.Load() != successCount {
-			o.throttleTime = time.Time{}
 			return true
 		}
 		c.mutex.Lock()

@@ -1,0 +1,31 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func TestThrottleTimeRestartsAfterProgress(t *testing.T) {
+	for _, hasProgress := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &cluster{lifetime: t.Context(), startTime: time.Now(), defaultTimeout: time.Minute}
+			o := &operation{cluster: c, partition: 1}
+			o.setDeadline(t.Context(), time.Now())
+			defer o.stopWaiting()
+			testutil.RequireValue(t, "whether the first retry is allowed", o.waitForBudget(), true)
+			// The retry waits for a slot, and is shed again when the budget is empty.
+			time.Sleep(5 * retry.MaxThrottleTime)
+			if hasProgress {
+				c.successCount.Add(1)
+			}
+			for hasTokens := true; hasTokens; {
+				hasTokens = c.budget.Withdraw(time.Since(c.startTime), c.successCount.Load())
+			}
+			testutil.RequireValue(t, "whether the second retry is allowed", o.waitForBudget(), hasProgress)
+		})
+	}
+}
