@@ -103,6 +103,8 @@ type Member struct {
 	applied    uint64
 	// leaderTerm is not 0 between StartLeading and StopLeading.
 	leaderTerm uint64
+	// leaderStartTime is the time of the latest StartLeading.
+	leaderStartTime time.Duration
 
 	peers []*peer
 	marks highwater.Set
@@ -232,7 +234,7 @@ func (m *Member) applyEntry(entry *raftpb.Entry) {
 		}
 	case m.leaderTerm == 0:
 		if status := m.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.GetTerm() == entry.GetTerm() {
-			m.leaderTerm = entry.GetTerm()
+			m.leaderTerm, m.leaderStartTime = entry.GetTerm(), m.now
 			m.config.Logger.Info("became the manager leader", "term", m.leaderTerm)
 			m.config.Application.StartLeading(m.leaderTerm)
 		}

@@ -276,6 +276,25 @@ func TestRemovalThatBreaksTheQuorumIsRefused(t *testing.T) {
 	}
 }
 
+func TestNewLeaderAwaitsSilentMemberBeforeItRefusesRemoval(t *testing.T) {
+	c := startCluster(t, 4)
+	c.runFor(2 * reachableTimeout)
+	removed := c.findLeader()
+	if err := removed.member.RemoveMember(removed.address); !errors.Is(err, ErrInProgress) {
+		t.Fatalf("the first leader returned %v, expected %v", err, ErrInProgress)
+	}
+	followers := c.listFollowers()
+	slow := followers[slices.IndexFunc(followers, func(p *testProcess) bool { return p.member.id != removed.member.raft.BasicStatus().LeadTransferee })]
+	slow.paused = true
+	c.runUntil(time.Second, "the transfer", func() bool { return c.findLeader() != nil && c.findLeader() != removed })
+	if err := c.findLeader().member.RemoveMember(removed.address); !errors.Is(err, ErrInProgress) {
+		t.Fatalf("the second leader returned %v, expected %v", err, ErrInProgress)
+	}
+	if err := c.repeatCall(func(m *Member) error { return m.RemoveMember(removed.address) }); err == nil {
+		t.Fatal("the removal succeeded although a member stayed silent")
+	}
+}
+
 func TestRandomFaults(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

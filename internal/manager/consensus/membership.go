@@ -93,6 +93,10 @@ func (m *Member) RemoveMember(address string) error {
 			}
 		}
 	}
+	if unusable != nil && unusable != slot && m.now < m.leaderStartTime+reachableTimeout {
+		// A follower hears only from its leader.
+		return fmt.Errorf("%w: the new leader waits for member %s", ErrInProgress, unusable.Address)
+	}
 	if 2*reachableCount <= voterCount {
 		return fmt.Errorf("without member %s, only %d of %d voters are reachable, which is not a quorum", address, reachableCount, voterCount)
 	}
