@@ -151,9 +151,9 @@ func (l *Leader) requestStoreEvidence(n *node) {
 			store.deletableTime = l.now
 		}
 		for _, p := range partitions {
+			l.requestRedundancy(p)
 			switch {
 			case !l.isFullyRedundant(p):
-				l.requestRedundancy(p)
 			case l.isDataVerified(p):
 				store.verified[p.id] = true
 			case !store.verified[p.id]:

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -62,6 +63,27 @@ func TestIncompleteStoreWaitsForEveryPartition(t *testing.T) {
 	}
 	c.startNodes(down)
 	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
+}
+
+func TestStoreIsDeletedAlthoughStatusesExpireAtDifferentTimes(t *testing.T) {
+	const partitionCount = 16
+	c := startCluster(t, 3, 3, partitionCount, Options{})
+	holder := c.listVoters(0)[0]
+	c.quarantineStore(holder)
+	c.startNodes(holder)
+	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
+	// The fake node keeps its store. Its partitions report one after another.
+	replicas := holder.quarantinedStores[0].Replicas
+	for _, replica := range replicas {
+		p := c.leader.findPartition(id.Partition(replica.Partition))
+		c.leader.getTask(p).needsStatus = true
+		c.leader.markDirty(p)
+		c.runFor(4 * time.Second / time.Duration(len(replicas)))
+	}
+	for range 20 {
+		c.runFor(500 * time.Millisecond)
+		testutil.RequireValue(t, "the obsolete store count", len(holder.response.ObsoleteStores), 1)
+	}
 }
 
 func TestPlanFromStoreWithGapNamesRecoverableIndex(t *testing.T) {

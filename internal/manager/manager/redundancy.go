@@ -100,9 +100,10 @@ func (l *Leader) requestVerification(p *partitionState) {
 	l.markDirty(p)
 }
 
-// requestRedundancy asks the primary for a status if that could make isFullyRedundant true.
+// requestRedundancy asks the primary for a status if that could make or keep isFullyRedundant true. It asks before the
+// status expires, because the deletion of a store needs those of all its partitions at one time.
 func (l *Leader) requestRedundancy(p *partitionState) {
-	if l.mayHaveIntactVoters(p, p.countFullRedundancy()) && !l.isFullyRedundant(p) {
+	if l.mayHaveIntactVoters(p, p.countFullRedundancy()) && (!l.isFullyRedundant(p) || l.now > p.redundancy.expiry-redundancyLifetime/2) {
 		l.getTask(p).needsStatus = true
 		l.markDirty(p)
 	}
