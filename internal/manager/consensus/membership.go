@@ -83,6 +83,9 @@ func (m *Member) RemoveMember(address string) error {
 	reachableCount := 0
 	var unusable *wire.ManagerSlot
 	for _, other := range m.membership.Slots {
+		if other != slot && m.awaitsFirstContact(other) {
+			return fmt.Errorf("%w: the new leader waits for member %s", ErrInProgress, other.Address)
+		}
 		if !other.Voter || !m.isReachable(other) {
 			unusable = other
 		}
@@ -92,10 +95,6 @@ func (m *Member) RemoveMember(address string) error {
 				reachableCount++
 			}
 		}
-	}
-	if unusable != nil && unusable != slot && m.now < m.leaderStartTime+reachableTimeout {
-		// A follower hears only from its leader.
-		return fmt.Errorf("%w: the new leader waits for member %s", ErrInProgress, unusable.Address)
 	}
 	if 2*reachableCount <= voterCount {
 		return fmt.Errorf("without member %s, only %d of %d voters are reachable, which is not a quorum", address, reachableCount, voterCount)
@@ -113,6 +112,11 @@ func (m *Member) RemoveMember(address string) error {
 		m.proposeChange(raftpb.ConfChangeRemoveNode, slot.MemberId, &wire.ManagerSlot{Address: address, MemberId: slot.MemberId})
 	}
 	return ErrInProgress
+}
+
+// awaitsFirstContact reports whether a new leader has had no time to hear from slot. A follower hears only from its leader.
+func (m *Member) awaitsFirstContact(slot *wire.ManagerSlot) bool {
+	return !m.isReachable(slot) && m.ensurePeer(slot.Address).contactUntil < m.leaderStartTime && m.now < m.leaderStartTime+reachableTimeout
 }
 
 // repairMembership takes one step towards a voter in every slot: it retires an ID whose process now has an empty disk,
