@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
@@ -27,6 +28,30 @@ func TestEffectIsDeliveredOnFullDisk(t *testing.T) {
 		f.finishDelivery(f.deliveries[0], deliveredCount)
 	}
 	testutil.RequireValue(t, "the undelivered effects", f.describeWorkflow("a").UndeliveredEffectCount, 0)
+}
+
+func TestFullDiskKeepsDeliveryLimit(t *testing.T) {
+	for _, isFailing := range []bool{false, true} {
+		f := newFixture(t)
+		f.addWorker(1, func(registration *keelsonv1.Registration) { registration.Sinks = nil })
+		for index := range 2 * maxPoolSlots {
+			f.runCall(fmt.Sprint(index), makeSinkResult("effect"))
+		}
+		f.primary.Capacity = wire.Code_CODE_RESOURCE_EXHAUSTED
+		primary := f.service.primaries[f.primary.GetID()]
+		primary.Primary = deleteOnlyPrimary{f.primary}
+		f.addWorker(2)
+		finishedCount := 0
+		for range 80 {
+			f.advanceTime(100 * time.Millisecond)
+			for ; isFailing && finishedCount < len(f.deliveries); finishedCount++ {
+				f.finishDelivery(f.deliveries[finishedCount], 0)
+			}
+		}
+		if count := len(primary.outboxes); count == 0 || count > maxPoolSlots {
+			t.Errorf("isFailing=%v: %d outboxes are in memory, expected 1 to %d", isFailing, count, maxPoolSlots)
+		}
+	}
 }
 
 func TestDeadLetterIsDeletedOnFullDisk(t *testing.T) {

@@ -227,12 +227,22 @@ func (s *Service) releaseSlot(target *pool, slot *link[*primaryState]) {
 	}
 }
 
+// checkPrimaryCapacity returns CODE_OK if primary can start the pool's work. A delivery to a sink needs only the space of a delete.
+func (p *pool) checkPrimaryCapacity(primary *primaryState) (code wire.Code) {
+	if p.key.kind == poolOfSink {
+		code, _ = primary.CheckDeleteCapacity()
+	} else {
+		code, _ = primary.CheckCapacity()
+	}
+	return code
+}
+
 // reclaimSlots keeps a partition without a quorum or without space from blocking the schedules of the others. That
 // partition starts no more work, so its memory stays bounded.
 func reclaimSlots(target *pool) {
 	for slot := target.slots.first; slot != nil; {
 		next := slot.next
-		code, _ := slot.value.CheckCapacity()
+		code := target.checkPrimaryCapacity(slot.value)
 		if code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_RESOURCE_EXHAUSTED || slot.value.isConfirmationOverdue {
 			slot.unlinkEntry()
 		}

@@ -294,11 +294,7 @@ func (s *Service) runQueue(target *queue, isRetry bool) {
 		s.reportWaiting(target.pool)
 		return
 	}
-	checkCapacity := partition.Primary.CheckCapacity
-	if target.pool.key.kind == poolOfSink {
-		checkCapacity = partition.Primary.CheckDeleteCapacity
-	}
-	if code, _ := checkCapacity(primary.Primary); code != wire.Code_CODE_OK || primary.isConfirmationOverdue {
+	if target.pool.checkPrimaryCapacity(primary) != wire.Code_CODE_OK || primary.isConfirmationOverdue {
 		s.delayQueue(target, sweepInterval)
 		return
 	}
