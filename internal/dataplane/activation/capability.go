@@ -8,10 +8,15 @@ package activation
 type requirement struct {
 	method   string
 	needsRun bool
+	// failureCount counts the failures of the next message. It is 0 for a resident, which stays with its Run function.
+	failureCount uint32
 }
 
 func (w *instance) makeRequirement(method string) requirement {
-	return requirement{method, w.control.resident}
+	if w.control.resident {
+		return requirement{method: method, needsRun: true}
+	}
+	return requirement{method: method, failureCount: w.control.getFailureCount(false)}
 }
 
 // countShortfall is 0 for a member that meets required. A missing method counts more than a missing Run function.

@@ -6,10 +6,13 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -21,7 +24,20 @@ import (
 //
 // An inbox can hold 10 GB, which no log entry can copy. When a workflow ends, its inbox records and delayed messages
 // therefore stay under their keys, and the control record moves the start of the live keys past them. A single message
-// is copied to kindDeadLetter. The ID of a dead letter is its kind and its key suffix, in hexadecimal.
+// is copied to kindDeadLetter. The ID of a dead letter is its kind and its key suffix, in hexadecimal. The inbox's
+// suffixes start again when the control record is deleted, so from cluster version 4 on their IDs begin with the message's time.
+
+const deadLetterTimeSeparator = "-"
+
+func formatDeadLetterTime(message *wire.StoredMessage) string {
+	return strconv.FormatUint(uint64(message.Time), 16) + deadLetterTimeSeparator
+}
+
+// splitDeadLetterID returns an empty timePrefix for an ID without a time.
+func splitDeadLetterID(letterID string) (timePrefix, encodedKey string) {
+	end := strings.Index(letterID, deadLetterTimeSeparator) + 1
+	return letterID[:end], letterID[end:]
+}
 
 // maxDescribedInputBytes is the size of the inputs after which a description lists no more dead letters.
 const maxDescribedInputBytes = 1 << 20
@@ -95,8 +111,9 @@ func (s *Service) listDeadLetterRanges(workflow *instance) []deadLetterRange {
 
 func decodeDeadLetterID(letterID string) (kind keys.Kind, suffix []byte, err error) {
 	const maxIDBytes = 64
-	decoded, err := hex.DecodeString(letterID)
-	if err != nil || len(decoded) == 0 || len(decoded) > maxIDBytes {
+	_, encodedKey := splitDeadLetterID(letterID)
+	decoded, err := hex.DecodeString(encodedKey)
+	if err != nil || len(decoded) == 0 || len(letterID) > hex.EncodedLen(maxIDBytes) {
 		return 0, nil, fmt.Errorf("dead letter ID %.64q did not come from a description", letterID)
 	}
 	return keys.Kind(decoded[0]), decoded[1:], nil
@@ -132,9 +149,12 @@ func (s *Service) listDeadLetters(workflow *instance, afterID string) (letters [
 		isLoaded = workflow.primary.TryScan(query, func(key, value []byte) bool {
 			message := &wire.StoredMessage{}
 			decodeRecord(value, message)
+			letterID := hex.EncodeToString(append([]byte{byte(remaining.kind)}, key[len(remaining.prefix):]...))
+			if remaining.kind == kindInbox && workflow.primary.GetClusterVersion() >= id.ClusterVersion4 {
+				letterID = formatDeadLetterTime(message) + letterID
+			}
 			letters = append(letters, &keelsonv1.DeadLetter{
-				Id:     hex.EncodeToString(append([]byte{byte(remaining.kind)}, key[len(remaining.prefix):]...)),
-				Method: message.Method, Input: message.Payload, Time: timestamppb.New(time.UnixMicro(message.Time)),
+				Id: letterID, Method: message.Method, Input: message.Payload, Time: timestamppb.New(time.UnixMicro(message.Time)),
 			})
 			inputBytes += len(message.Payload)
 			return hasRoom()
@@ -179,7 +199,10 @@ func (s *Service) deleteDeadLetters(workflow *instance, batch *partition.Batch, 
 		exists := false
 		isLoaded := true
 		if key != nil {
-			_, exists, isLoaded = workflow.primary.TryGet(key, summarizeMessage)
+			var message *wire.StoredMessage
+			message, isLoaded = readMessage(workflow.primary, key, summarizeMessage)
+			timePrefix, _ := splitDeadLetterID(letterID)
+			exists = message != nil && (timePrefix == "" || timePrefix == formatDeadLetterTime(message))
 		}
 		if !exists {
 			unknownIDs = append(unknownIDs, letterID)

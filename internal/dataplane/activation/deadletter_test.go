@@ -117,3 +117,18 @@ func TestEachKindOfUnhandledMessageBecomesDeadLetter(t *testing.T) {
 	f.expectCode(f.deleteDeadLetters(letters[1].Id, letters[1].Id, letters[4].Id), wire.Code_CODE_OK)
 	f.expectDeadLetters("inbox delayed skipped")
 }
+
+func TestResentDeletionKeepsLaterDeadLetter(t *testing.T) {
+	f := newFixture(t)
+	addDeadLetter := func(input string) {
+		f.advanceTime(time.Millisecond)
+		f.submitRequest(makeSend("a", input))
+		f.expectCode(f.invokeMethod(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a", Delete: true}), wire.Code_CODE_OK)
+	}
+	addDeadLetter("first")
+	letters, _ := f.listDeadLetterPages()
+	f.expectCode(f.deleteDeadLetters(letters[0].Id), wire.Code_CODE_OK)
+	addDeadLetter("second")
+	f.expectCode(f.deleteDeadLetters(letters[0].Id), wire.Code_CODE_FAILED_PRECONDITION)
+	f.expectDeadLetters("second")
+}

@@ -249,3 +249,21 @@ func TestRunFunctionContinuesWhileMessageParksWorkflow(t *testing.T) {
 	f.expectDeadLetters("charge")
 	testutil.RequireValue(t, "the kind of the task", f.takeTask().Kind, keelsonv1.TaskKind_TASK_KIND_RUN)
 }
+
+func TestFailedMessageTriesEveryWorker(t *testing.T) {
+	const workerCount = 4
+	f := newFixture(t)
+	for index := range workerCount {
+		f.addWorker(WorkerID(index+1), func(registration *keelsonv1.Registration) { registration.Types[0].MaxAttempts = 0 })
+	}
+	f.runCall("other", makeState("active"))
+	f.submitRequest(makeSend("a", "message"))
+	triedWorkers := map[WorkerID]bool{}
+	for range workerCount + 1 {
+		sent := f.takeTask()
+		triedWorkers[sent.worker] = true
+		f.finishTask(sent, &keelsonv1.TaskResult{Error: "failure"})
+		f.advanceTime(2 * time.Second)
+	}
+	testutil.RequireValue(t, "the number of tried workers", len(triedWorkers), workerCount)
+}

@@ -46,6 +46,9 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 		return
 	}
 	workflow := finished.instance
+	if finished.number == workflow.number && finished.acceptsDefaults(result) {
+		result.State, result.StateWithDefaults = result.StateWithDefaults, nil
+	}
 	if finished.number == workflow.number && !s.requireResult(finished, result) {
 		s.loadForResult(finished, result)
 		return
@@ -67,6 +70,12 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 		s.freeTasks.releaseObject(finished)
 	}
 	s.advanceWorkflow(workflow)
+}
+
+// acceptsDefaults reports whether the step of a live activation stores result.StateWithDefaults. Otherwise it remains a read.
+func (t *task) acceptsDefaults(result *keelsonv1.TaskResult) bool {
+	size := len(result.StateWithDefaults)
+	return size > 0 && size <= kv.MaxValueBytes && !t.instance.control.hasEnded() && (t.call == nil || !t.call.isReadOnly)
 }
 
 func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {

@@ -8,6 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // startAfterOutage sets a timer "earlier" for 10 hours, and then a timer "new" for 1 hour after the handler's time.
@@ -99,4 +100,31 @@ func TestNoHandlerRunsWhileGapIsUnknown(t *testing.T) {
 	f.primary.TimeGap = clustertime.GapUnbounded
 	f.advanceTime(time.Second)
 	f.takeTask()
+}
+
+func TestDatesFireSoonAndInOrderOnceGapIsConfirmed(t *testing.T) {
+	for seconds := range 40 {
+		f := startAfterOutage(t, false)
+		date := int64(f.primary.GetPresentTime()) + time.Second.Microseconds()
+		f.expectCode(f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{
+			{Name: "b", Method: "method", Input: []byte("first"), DueTime: date},
+			{Name: "a", Method: "method", Input: []byte("second"), DueTime: date + 20*time.Second.Microseconds()},
+		}}), wire.Code_CODE_OK)
+		f.primary.UnconfirmedGap = convertDuration(time.Hour)
+		for range seconds {
+			f.advanceTime(time.Second)
+		}
+		testutil.RequireValue(t, "the number of tasks", len(f.tasks), 0)
+		f.failOver(true)
+		f.primary.UnconfirmedGap, f.primary.TimeUncertainty = 0, f.primary.UnacceptedGap
+		var inputs []string
+		for range max(22-seconds, seconds/2+1) {
+			for f.advanceTime(time.Second); len(f.tasks) > 0; {
+				sent := f.takeTask()
+				inputs = append(inputs, string(sent.Input))
+				f.finishTask(sent, makeState(""))
+			}
+		}
+		testutil.RequireValue(t, fmt.Sprintf("the timers after %d s without confirmation", seconds), fmt.Sprint(inputs), "[first second]")
+	}
 }

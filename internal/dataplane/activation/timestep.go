@@ -121,8 +121,44 @@ func computeDueTime(primary *primaryState, timer *wire.StoredMessage) id.Time {
 	return max(id.Time(timer.Time), primary.GetPresentTime()+computeRemainingDelay(primary, timer))
 }
 
-// moveTimer makes a stored timer due after delay. It proposes its own batch, because its caller may be filling the scratch batch.
-func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredMessage, delay id.Time) {
+// computePostponement limits a positive result of computeRemainingDelay. An unconfirmed gap can end at any moment, so a date
+// that waits only for that is examined again, at intervals that grow with its lateness.
+func computePostponement(primary *primaryState, timer *wire.StoredMessage, remaining id.Time) id.Time {
+	date, isDate := findDate(timer)
+	if !isDate {
+		return remaining
+	}
+	lateness := primary.GetPresentTime() - date
+	return min(remaining, max(-lateness, lateness/2, convertDuration(time.Second)))
+}
+
+// advanceEarlierDate keeps the due timer from overtaking an earlier date that computePostponement has indexed after it. It
+// moves the earliest such timer before it.
+func (s *Service) advanceEarlierDate(workflow *instance, due *wire.StoredMessage) (hasMoved, isLoaded bool) {
+	primary := workflow.primary
+	if due.MinAge != dateMarker || primary.GetTimeUncertainty() == 0 || workflow.control.getFailureCount(false) > 0 {
+		return false, true
+	}
+	earliestName, earliestDate := "", due.LatestTime
+	isLoaded = s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+		if timer.MinAge == dateMarker && timer.Time >= due.Time && timer.LatestTime < earliestDate {
+			earliestName, earliestDate = name, timer.LatestTime
+		}
+		return true
+	})
+	if !isLoaded || earliestName == "" {
+		return false, isLoaded
+	}
+	earliest, isLoaded := readMessage(primary, s.makeTimerKey(workflow, earliestName), nil)
+	if isLoaded {
+		s.moveTimer(workflow, earliestName, earliest, id.Time(due.Time-1))
+		workflow.addDueTimer(dueTimer{id.Time(earliest.Time), earliestName})
+	}
+	return isLoaded, isLoaded
+}
+
+// moveTimer makes a stored timer due at dueTime. It proposes its own batch, because its caller may be filling the scratch batch.
+func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredMessage, dueTime id.Time) {
 	primary := workflow.primary
 	previous := dueTimer{id.Time(timer.Time), name}
 	recordTimeOffset(primary)
@@ -133,7 +169,7 @@ func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredM
 		timer.MinAge = dateMarker
 		timer.LatestTime = int64(date)
 	}
-	timer.Time = int64(primary.GetTime() + delay)
+	timer.Time = int64(dueTime)
 	var batch partition.Batch
 	unchanged := workflow.control
 	s.removeTimer(workflow, &batch, &unchanged, previous)
@@ -269,7 +305,7 @@ func (s *Service) advanceLateTimer(workflow *instance, name string) {
 	}
 	if delay, isLate := findLateDelay(workflow.primary, timer); isLate {
 		protectAdvancedTimer(timer)
-		s.moveTimer(workflow, name, timer, delay)
+		s.moveTimer(workflow, name, timer, workflow.primary.GetTime()+delay)
 	}
 }
 

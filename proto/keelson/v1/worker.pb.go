@@ -841,11 +841,14 @@ type TaskResult struct {
 	Conditions []*Condition `protobuf:"bytes,5,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Mutations  []*Mutation  `protobuf:"bytes,6,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Applied in order.
-	Timers        []*TimerChange `protobuf:"bytes,7,rep,name=timers,proto3" json:"timers,omitempty"`
-	Effects       []*Effect      `protobuf:"bytes,8,rep,name=effects,proto3" json:"effects,omitempty"`
-	Disposition   Disposition    `protobuf:"varint,9,opt,name=disposition,proto3,enum=keelson.v1.Disposition" json:"disposition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timers      []*TimerChange `protobuf:"bytes,7,rep,name=timers,proto3" json:"timers,omitempty"`
+	Effects     []*Effect      `protobuf:"bytes,8,rep,name=effects,proto3" json:"effects,omitempty"`
+	Disposition Disposition    `protobuf:"varint,9,opt,name=disposition,proto3,enum=keelson.v1.Disposition" json:"disposition,omitempty"`
+	// Replaces state if the handler's only change is the assignment of a default that is not stored. The node ignores it where a
+	// change would fail: in a call without a request ID on the HTTP port, in an ended workflow, and above the size limit.
+	StateWithDefaults []byte `protobuf:"bytes,10,opt,name=state_with_defaults,json=stateWithDefaults,proto3" json:"state_with_defaults,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -939,6 +942,13 @@ func (x *TaskResult) GetDisposition() Disposition {
 		return x.Disposition
 	}
 	return Disposition_DISPOSITION_CONTINUE
+}
+
+func (x *TaskResult) GetStateWithDefaults() []byte {
+	if x != nil {
+		return x.StateWithDefaults
+	}
+	return nil
 }
 
 // TimerChange sets, moves or cancels the timer with a name.
@@ -1680,7 +1690,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimit\x12\x1d\n" +
 	"\n" +
 	"is_suspect\x18\x10 \x01(\bR\tisSuspect\x12'\n" +
-	"\x0fawaits_suspects\x18\x11 \x01(\bR\x0eawaitsSuspects\"\xf4\x02\n" +
+	"\x0fawaits_suspects\x18\x11 \x01(\bR\x0eawaitsSuspects\"\xa4\x03\n" +
 	"\n" +
 	"TaskResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1693,7 +1703,9 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\tmutations\x18\x06 \x03(\v2\x14.keelson.v1.MutationR\tmutations\x12/\n" +
 	"\x06timers\x18\a \x03(\v2\x17.keelson.v1.TimerChangeR\x06timers\x12,\n" +
 	"\aeffects\x18\b \x03(\v2\x12.keelson.v1.EffectR\aeffects\x129\n" +
-	"\vdisposition\x18\t \x01(\x0e2\x17.keelson.v1.DispositionR\vdispositionB\b\n" +
+	"\vdisposition\x18\t \x01(\x0e2\x17.keelson.v1.DispositionR\vdisposition\x12.\n" +
+	"\x13state_with_defaults\x18\n" +
+	" \x01(\fR\x11stateWithDefaultsB\b\n" +
 	"\x06_state\"\x9e\x01\n" +
 	"\vTimerChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

@@ -1,3 +1,5 @@
+import { inspect } from "node:util";
+
 // JSON without silent loss: wherever JSON.stringify or JSON.parse would drop or alter a value, these functions throw.
 
 const encoder = new TextEncoder();
@@ -70,7 +72,10 @@ function findLossInObject(value: object, rules: Rules, depth: number): Loss | un
 }
 
 function findSymbolKey(value: object): Loss | undefined {
-  const key = Object.getOwnPropertySymbols(value).find((own) => Object.prototype.propertyIsEnumerable.call(value, own));
+  // StoredState adds inspect.custom, and a copy by Reflect.ownKeys makes it enumerable.
+  const key = Object.getOwnPropertySymbols(value).find(
+    (own) => own !== inspect.custom && Object.prototype.propertyIsEnumerable.call(value, own),
+  );
   return key && { path: `[${String(key)}]`, description: "a property with a symbol as its key" };
 }
 

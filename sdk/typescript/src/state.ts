@@ -133,6 +133,11 @@ export class StoredState<State> {
     }
   }
 
+  /** Whether the handler has assigned a default that is not stored, or has replaced a state that has one. */
+  hasAssignedDefault(state: State): boolean {
+    return this.#hasUnstoredDefaults && (this.#hasAssignedDefault || state !== this.value);
+  }
+
   /**
    * Returns the bytes to store, or undefined if the stored state stays. A step with other changes also stores the
    * defaults that it saw, because createState may return other values next time.
@@ -142,8 +147,7 @@ export class StoredState<State> {
     if (isPlainObject(state) && Object.hasOwn(state, REMOVED_FIELDS))
       throw new TypeError(`state has the field "${REMOVED_FIELDS}", which is reserved`);
     const text = stringifyJson("state", state, false);
-    const storesDefaults =
-      this.#hasUnstoredDefaults && (hasOtherChanges || this.#hasAssignedDefault || state !== this.value);
+    const storesDefaults = this.#hasUnstoredDefaults && hasOtherChanges;
     if (!storesDefaults && this.#text !== undefined && isSameJson(this.#text, text)) return undefined;
     const removedPointers = new Set(this.#removedPointers.filter((pointer) => isAbsent(state, pointer)));
     visitMissingFields(

@@ -60,6 +60,8 @@ export class Step<State> {
     }
     const changeCount = result.mutations.length + result.timers.length + result.effects.length;
     result.state = stored.encodeChange(step.state, changeCount > 0 || result.disposition === Disposition.COMPLETE);
+    if (!result.state && stored.hasAssignedDefault(step.state))
+      result.stateWithDefaults = stored.encodeChange(step.state, true) ?? new Uint8Array();
     return result;
   }
 

@@ -13,7 +13,8 @@ async function runStep<State>(
   handler: (step: Step<State>) => unknown,
 ): Promise<string | undefined> {
   const task = create(TaskSchema, { state: new TextEncoder().encode(stored), time: BigInt(Date.now()) * 1000n });
-  const { state } = await Step.execute(task, createState, () => assert.fail(), new AbortController().signal, handler);
+  const result = await Step.execute(task, createState, () => assert.fail(), new AbortController().signal, handler);
+  const state = result.stateWithDefaults.length > 0 ? result.stateWithDefaults : result.state;
   return state && new TextDecoder().decode(state);
 }
 
@@ -215,4 +216,31 @@ test("a default that a handler assigns is stored", async () => {
     assert.equal(await runStep(stored, createState, readState), undefined);
   }
   assert.equal(await runStep('{"cents":0}', createState, (step) => Object.assign(step.state, { cents: 0 })), undefined);
+});
+
+test("a handler that leaves every value equal requires no change", async () => {
+  const createState = () => ({ cents: 0, terms: { rate: 100 } });
+  for (const stored of ["", '{"cents":0}']) {
+    for (const handler of [
+      (step) => Object.assign(step, { state: { ...step.state } }),
+      (step) => Object.assign(step, { state: structuredClone(step.state) }),
+      (step) => Object.assign(step, { state: JSON.parse(JSON.stringify(step.state)) }),
+      ({ state }) => Object.assign(state.terms, { rate: 100 }),
+      ({ state }) => Object.freeze(state),
+      ({ state }) => Object.fromEntries(Reflect.ownKeys(state).map((key) => [key, Reflect.get(state, key)])),
+    ] satisfies ((step: Step<ReturnType<typeof createState>>) => unknown)[]) {
+      const task = create(TaskSchema, { state: new TextEncoder().encode(stored) });
+      const result = await Step.execute(
+        task,
+        createState,
+        () => assert.fail(),
+        new AbortController().signal,
+        (step) => {
+          const output = handler(step);
+          return output === step ? step.state : output;
+        },
+      );
+      assert.equal(result.state, undefined);
+    }
+  }
 });
