@@ -6,7 +6,8 @@ An independent test of the clients restarted a worker. In two runs, 34 and 21 of
 
 **Fix.** A workflow in memory keeps a lower bound of its timers' times. Before a call or a message, it reads its timers if that bound has passed.
 
-**Cost.** A workflow with timers reads them at its first call or message, and again at most once for each timer that becomes due. A bound in the control record would save the first read, but an earlier release would
+**Cost.** A workflow with timers reads them at its first call or message, and again [when its cache runs out](timers-read-after-each-step.md). If every replica has lost one of its timers, its calls fail with `data_loss` until the discard:
+the timer may be overdue, and an answer could be stale. A bound in the control record would save the first read, but an earlier release would
 drop it, and each cancellation would have to find the next timer.
 
 **Test.** `TestOverdueTimerPrecedesLaterWork` fails without the fix. The finder's script now counts 0 of 40.

@@ -4,12 +4,11 @@ An independent test of the core updated an item 10 times a second, while a messa
 
 **Cause.** Only the conflicts of calls had a limit.
 
-**Fix.** At least 16 consecutive conflicts over at least 10 s are a failure of the message. Calls run during its backoff, the description names the cause, and `MaxAttempts` such failures park the workflow.
-The message still commits only when its items stay unchanged for one run.
+**Open.** After 16 consecutive conflicts, the workflow's description names the cause. The message commits once its items stay unchanged for one run.
 
 | Rejected | Why |
 |---|---|
+| Count 16 conflicts over 10 s as a failure | Built and undone. An independent test showed that calls overtook the message during its backoff and got stale answers, and that 170 s of writes parked a healthy workflow |
 | Hold the writes during the next run | A handler would delay them for up to its timeout, and deadlock if it writes through a client |
-| A count alone | A short burst of writes would fail a message, and let calls pass it |
 
-**Test.** `TestMessageThatAlwaysConflictsFailsAndBlocksNoCall` fails without the fix.
+**Test.** `TestConflictingMessageKeepsItsOrderAndAttempts` fails with the undone fix. Its subtest `listed_as_stuck` is expected to fail.

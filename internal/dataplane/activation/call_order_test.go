@@ -88,3 +88,45 @@ func TestOverdueTimerPrecedesLaterWork(t *testing.T) {
 		}
 	}
 }
+
+func TestNewTimerPrecedesLaterDueTimer(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("slow", time.Second), f.makeTimer("later", 3*time.Second)}})
+	slow := f.expectTaskAfter(time.Second)
+	earlier := f.makeTimer("earlier", time.Second)
+	f.advanceTime(3 * time.Second)
+	f.finishTask(slow, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{earlier}})
+	testutil.RequireValue(t, "the steps", f.runTasks(2*time.Second), "earlier later")
+}
+
+func TestNewDueTimerCausesNoScanOfTimers(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.sendDelayed("distant", time.Hour)
+	f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("due", time.Second)}})
+	f.submitRequest(makeCall("a", "running"))
+	f.submitRequest(makeCall("a", "waiting"))
+	f.primary.Time += convertDuration(2 * time.Second)
+	workflow := f.service.primaries[f.primary.GetID()].instances[instanceKey{testType, "a"}]
+	testutil.RequireValue(t, "mayOvertakeTimer", workflow.mayOvertakeTimer(), false)
+}
+
+func TestOverdueTimersBeyondCachePrecedeCall(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.sendDelayed("distant", time.Hour)
+	result, expected := &keelsonv1.TaskResult{}, ""
+	for index := range 100 {
+		result.Timers = append(result.Timers, f.makeTimer(fmt.Sprint(index), time.Duration(index+1)*time.Millisecond))
+		expected += fmt.Sprint(index, " ")
+	}
+	f.runCall("a", result)
+	f.primary.Time += convertDuration(time.Second)
+	f.submitRequest(makeCall("a", "later"))
+	for _, input := range strings.Fields(expected + "later") {
+		sent := f.takeTask()
+		testutil.RequireValue(t, "the input", string(sent.Input), input)
+		f.finishTask(sent, &keelsonv1.TaskResult{})
+	}
+}

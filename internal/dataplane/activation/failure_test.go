@@ -1,11 +1,13 @@
 package activation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -171,7 +173,7 @@ func TestBackoffOfMessageDelaysNoRunFunction(t *testing.T) {
 	f.expectTaskKindAfter(5*time.Second, keelsonv1.TaskKind_TASK_KIND_HANDLER)
 }
 
-func TestMessageThatAlwaysConflictsFailsAndBlocksNoCall(t *testing.T) {
+func TestConflictingMessageKeepsItsOrderAndAttempts(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
 	runConflictingSteps := func(stepCount int, stepDuration time.Duration) {
@@ -190,15 +192,21 @@ func TestMessageThatAlwaysConflictsFailsAndBlocksNoCall(t *testing.T) {
 	runConflictingSteps(2*maxConflicts, time.Millisecond)
 	f.finishTask(f.takeTask(), makeState("1"))
 	f.submitRequest(makeSend("a", "second"))
-	for range 3 {
-		f.submitRequest(makeCall("a", "call"))
-		runConflictingSteps(maxConflicts, time.Second)
-		sent := f.takeTask()
-		testutil.RequireValue(t, "the input", string(sent.Input), "call")
-		f.finishTask(sent, &keelsonv1.TaskResult{})
-		f.advanceTime(time.Second)
-	}
-	testutil.RequireValue(t, "the stuck workflows", f.formatList(&keelsonv1.ListRequest{Stuck: true}), "a PARKED PARKED")
+	f.submitRequest(makeCall("a", "call"))
+	runConflictingSteps(100*maxConflicts, 10*time.Millisecond)
+	testutil.RequireValue(t, "the last error", f.describeWorkflow("a").LastError, fmt.Sprintf(conflictFormat, 100*maxConflicts))
+	testutil.RequireValue(t, "the steps", f.runTasks(2*time.Second), "second call")
+	testutil.RequireValue(t, "the last error", f.describeWorkflow("a").LastError, "")
+
+	f.submitRequest(makeSend("a", "third"))
+	runConflictingSteps(600, time.Second)
+	t.Run("listed_as_stuck", func(t *testing.T) {
+		var violation error
+		if f.formatList(&keelsonv1.ListRequest{Stuck: true}) == "" {
+			violation = errors.New("the workflow is not listed as stuck after 10 minutes of conflicts")
+		}
+		knownbug.ExpectFailure(t, violation)
+	})
 }
 
 func TestTimeoutOfResidentStepIsFailureOfRunFunction(t *testing.T) {

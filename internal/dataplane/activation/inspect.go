@@ -86,6 +86,9 @@ func (s *Service) describeWorkflow(workflow *instance, outboxes []storedOutbox) 
 	}
 	if workflow.step != nil {
 		description.RunningMethod = workflow.step.method
+		if workflow.step.call == nil && workflow.conflictCount >= maxConflicts {
+			description.LastError = fmt.Sprintf(conflictFormat, workflow.conflictCount)
+		}
 	}
 	isLoaded = true
 	for sequence := current.inboxHead; sequence < min(current.inboxTail, current.inboxHead+maxDescribedEntries); sequence++ {

@@ -45,7 +45,9 @@ type instance struct {
 	// dueTimers is sorted. If timersSkipped is true, the schedule has passed due timers that it lacks.
 	dueTimers     []dueTimer
 	timersSkipped bool
-	// nextTimerTime is at most the time of every timer that dueTimers lacks. It is 0 until the timers have been read.
+	// upcomingTimers is sorted, and caches the earliest timers that dueTimers lacks. Some may have been removed.
+	upcomingTimers []dueTimer
+	// nextTimerTime is at most the time of every timer that both lists lack. It is 0 until the timers have been read.
 	nextTimerTime id.Time
 	// slot is in pool.slots while the instance runs messages or timers.
 	slot link[*primaryState]
@@ -57,9 +59,8 @@ type instance struct {
 	runWaitLink link[waiter]
 
 	expiryReruns expiryReruns
-	// conflictCount counts the consecutive runs of a message or a timer, since firstConflictTime, whose reads were invalid.
-	conflictCount     int
-	firstConflictTime time.Duration
+	// conflictCount counts the consecutive runs of a message or a timer whose reads were invalid.
+	conflictCount int
 }
 
 func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }

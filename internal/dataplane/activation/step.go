@@ -19,9 +19,8 @@ const (
 	initialBackoff    = 100 * time.Millisecond
 	maxMessageBackoff = time.Minute
 	// maxConflicts bounds the runs of one call whose item reads were overwritten.
-	maxConflicts = 16
-	// As many conflicts of a message or a timer are a failure once they have lasted for maxConflictDuration.
-	maxConflictDuration = 10 * time.Second
+	maxConflicts   = 16
+	conflictFormat = "other writes or expiry changed the items that the step read, in each of %d attempts"
 	// maxUncommittedBytes is the size of a partition's uncommitted steps above which no step starts.
 	maxUncommittedBytes = 8 << 20
 	smallStepBytes      = 1 << 10
@@ -136,21 +135,12 @@ func (s *Service) failMessage(step *task, message string) {
 	s.recordFailure(step, fmt.Sprintf("%s: %s", step.method, message), maxAttempts, false, false)
 }
 
-// countConflict ends the reruns of a step at their limit.
+// countConflict ends the reruns of a call at their limit. Those of a message have none, because a failure would let calls overtake it.
 func (s *Service) countConflict(step *task) {
-	const format = "other writes or expiry changed the items that the step read, in each of %d attempts"
-	workflow := step.instance
-	if step.call != nil {
-		if step.call.conflictCount++; step.call.conflictCount == maxConflicts {
-			s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf(format, maxConflicts)))
-		}
-		return
-	}
-	if workflow.conflictCount++; workflow.conflictCount == 1 {
-		workflow.firstConflictTime = s.config.Now()
-	}
-	if workflow.conflictCount >= maxConflicts && s.config.Now()-workflow.firstConflictTime >= maxConflictDuration {
-		s.failMessage(step, fmt.Sprintf(format, workflow.conflictCount))
+	if step.call == nil {
+		step.instance.conflictCount++
+	} else if step.call.conflictCount++; step.call.conflictCount == maxConflicts {
+		s.popCall(step.instance).respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf(conflictFormat, maxConflicts)))
 	}
 }
 
