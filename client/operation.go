@@ -258,6 +258,7 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 	o.lastFailure = describeResponse(target, &o.response)
 	if o.request.Admin != nil && (o.response.Code == wire.Code_CODE_UNAVAILABLE || o.response.Code == wire.Code_CODE_INTERRUPTED) {
 		o.managerFailure = o.lastFailure
+		o.cluster.discoverNodes()
 	}
 	action := o.retry.HandleResponse(&o.response, o.cluster.getLocalTime(time.Now()))
 	if o.response.Code == wire.Code_CODE_CLOCK_SKEW {

@@ -75,6 +75,16 @@ func (c *cluster) suggestRefreshLocked() {
 	}
 }
 
+// discoverNodes fetches the routing table in the background if the client knows only its endpoints, which may all refuse
+// a call that another node would serve.
+func (c *cluster) discoverNodes() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.router.GetTable().GetVersion() == 0 {
+		c.suggestRefreshLocked()
+	}
+}
+
 // refreshRouting waits for one round.
 func (c *cluster) refreshRouting(ctx context.Context) error {
 	c.mutex.Lock()

@@ -18,6 +18,6 @@ This was the first guess for that seed. It was wrong there, but is a bug too.
 
 **Fix.** The time stays if the bounded samples of a majority contain it. The test is `TestDelayedSamplesBeforeFirstTableAreNoStep`.
 
-A node's first sample has no upper bound, so its delay cannot be told from a clock that is behind, and still has that effect.
+A node's first sample has no upper bound, so its delay cannot be told from a clock that is behind, and [still has that effect](delayed-first-samples.md).
 
 **Cost.** None for either fix.

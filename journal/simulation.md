@@ -144,7 +144,7 @@ Each sample has about 100,000 seeds. A change of any timing makes the same range
 | `9a852a6` | 5,000,000 | 2 | A second cluster from a delayed `cluster init`; a copy without a source |
 | `3d0b43a` | 0 | 2 | A committed entry lost; a partition that refused all sessions |
 | `dd47e4a` | 0 | 0 | |
-| `dd47e4a` | 6,000,000 | 1 | Seed 6081875: "no sealed replica can be the primary" for 30 s. **Its cause was not traced, and it is not fixed** |
+| `dd47e4a` | 6,000,000 | 1 | Seed 6081875: "no sealed replica can be the primary" for 30 s. [Fixed later](promotion-pairs.md) |
 | `6f22f38` | 0 | 2 | An old disk activated during a finalization; a rebuild refused for good |
 | `da30b2b` | 0 | 0 | |
 | `da30b2b` | 7,000,000 | 0 | |
@@ -154,7 +154,7 @@ the two clean samples at the end do not show that nothing is left.
 
 The whole test suite also ran about 60 times on machines of 8 cores. That found an early timer, a race of `cluster init` and two wrong tests, each in
 one run, none of which a few local runs had shown. `TestFailoverCompletesWithSlowReads/after_a_crash` missed its 30 s once in 28 runs, on a machine that was also running seeds:
-the catch-up starts only after the 20 s wait. That is not fixed. Fetching the log during the wait would fix it.
+the catch-up started only after the 20 s wait. Voters now [fetch the log during the wait](replicas-in-doubt.md#prefetch).
 
 ## Outages without a waiver
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -60,7 +61,8 @@ func startWithFullLog(t *testing.T) (*harness.Cluster, *os.File) {
 }
 
 // startShapeWithFullLog fills the pipe after the start, because InitCluster needs an audit record.
-func startShapeWithFullLog(t *testing.T, shape devcluster.Shape) (*harness.Cluster, *os.File) {
+// If nodeIndexes is not empty, only those nodes log to the pipe.
+func startShapeWithFullLog(t *testing.T, shape devcluster.Shape, nodeIndexes ...int) (*harness.Cluster, *os.File) {
 	path := filepath.Join(t.TempDir(), "log")
 	testutil.RequireNoError(t, syscall.Mkfifo(path, 0o600))
 	reader, err := os.OpenFile(path, os.O_RDWR|syscall.O_NONBLOCK, 0)
@@ -70,7 +72,9 @@ func startShapeWithFullLog(t *testing.T, shape devcluster.Shape) (*harness.Clust
 	cluster := harness.Start(t, harness.Options{
 		Shape: shape,
 		Configure: func(spec *devcluster.Spec) {
-			spec.Prefix = []string{"sh", "-c", `exec "$@" 2>"$0"`, path}
+			if len(nodeIndexes) == 0 || spec.Role == devcluster.RoleNode && slices.Contains(nodeIndexes, spec.Index) {
+				spec.Prefix = []string{"sh", "-c", `exec "$@" 2>"$0"`, path}
+			}
 		},
 	})
 	stopDraining()
@@ -143,6 +147,18 @@ func TestNoAdminCallRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
 	})
 	testutil.RequireNoError(t, reader.Close())
 	requireAdminRefusal(t, cluster, 2)
+}
+
+func TestAdminCallMovesFromNodeWithStalledLog(t *testing.T) {
+	cluster, _ := startShapeWithFullLog(t, devcluster.Shape{ManagerCount: 1, NodeCount: 3, RackCount: 3}, 0)
+	endpoint := cluster.ListEndpoints()[0]
+	const timeout = 4 * harness.RecoveryTimeout
+	store, err := client.New([]string{endpoint}, client.WithDefaultTimeout(timeout))
+	testutil.RequireNoError(t, err)
+	defer func() { _ = store.Close() }()
+	testutil.RequireNoError(t, createAuditedTable(t, store))
+	_, err = cluster.RunCommand(t.Context(), "table", "set", "audited", "--default-ttl", "1h", "--wait=false", "--endpoints", endpoint, "--timeout", timeout.String())
+	testutil.RequireNoError(t, err)
 }
 
 func TestNoPurgeRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {

@@ -1,10 +1,12 @@
 package clustertime
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -53,4 +55,26 @@ func TestDelayedSamplesBeforeFirstTableAreNoStep(t *testing.T) {
 		c.runFor(3 * time.Second)
 		c.requireUndecidedRange(0, 0)
 	}
+}
+
+// measureStepAfterDelayedFirstSamples creates the first table between the first and the second sample of each node.
+func measureStepAfterDelayedFirstSamples(t *testing.T, delay time.Duration) id.Time {
+	c := newUnstartedCluster(t)
+	for _, node := range registeredNodes {
+		c.leader.AddSample(c.now+delay, node, c.makeSample(node))
+	}
+	c.now += delay
+	c.leader.UpdateClock(c.now, registeredNodes, false)
+	c.runFor(2 * handoverDuration)
+	return c.leader.GetPendingStep()
+}
+
+// See journal/delayed-first-samples.md.
+func TestLongDelayOfFirstSamplesIsNoStep(t *testing.T) {
+	testutil.RequireValue(t, "the pending step after a delay of 6s", measureStepAfterDelayedFirstSamples(t, 6*time.Second), 0)
+	var violation error
+	if step := measureStepAfterDelayedFirstSamples(t, 7*time.Second); step != 0 {
+		violation = fmt.Errorf("a step of %d µs is pending although every clock is correct", step)
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -67,6 +67,9 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, id.ConfigurationNumber(command.Number))
 	case command.Type == wire.CommandType_COMMAND_TYPE_FINALIZE:
 		r.primary.finalizeConfiguration()
+		if command.ProbeFollowers {
+			r.primary.probeFollowers()
+		}
 		if command.VerifyData {
 			r.primary.startVerification()
 		}

@@ -25,6 +25,9 @@ const (
 	maxProbeInterval = time.Second
 	// commitNoticeDelay is the time after which a follower is told the commit index if no APPEND has carried it.
 	commitNoticeDelay = 500 * time.Millisecond
+	// followerIdleTimeout is the age of the latest acknowledgement from which a follower is reported as idle. It spans
+	// several polls of the manager, each of which probes.
+	followerIdleTimeout = 3 * time.Second
 	// caughtUpEntryCount is the highest lag of a follower that is caught up.
 	caughtUpEntryCount = 2000
 )
@@ -53,6 +56,8 @@ type follower struct {
 	deadline time.Duration
 	// waitStart is the time of the oldest unanswered message, or 0.
 	waitStart time.Duration
+	// acceptTime is the arrival time of the latest APPEND_ACCEPTED.
+	acceptTime time.Duration
 
 	inflight      []inflightAppend
 	inflightBytes int
@@ -133,6 +138,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		return
 	}
 	f.recordPresence()
+	f.acceptTime = h.now
 	if index > f.match {
 		f.match = index
 		f.deadline = h.now + appendTimeout
@@ -324,6 +330,17 @@ func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
 	return p.quorum.IsMetBy(members)
 }
 
+// probeFollowers asks each follower that owes no answer for one. A lost probe is not repeated, and starts no timeout.
+func (p *Primary) probeFollowers() {
+	for _, f := range p.followers {
+		if f.waitStart == 0 && f.next > p.replica.log.getBaseIndex() {
+			message := p.makeAppend(f)
+			message.Probe = true
+			p.host.environment.Send(f.Node, f.selectTrafficClass(0), message)
+		}
+	}
+}
+
 func (p *Primary) describeFollowers() []*wire.FollowerStatus {
 	statuses := make([]*wire.FollowerStatus, len(p.followers))
 	for index, f := range p.followers {
@@ -331,7 +348,7 @@ func (p *Primary) describeFollowers() []*wire.FollowerStatus {
 			Member:  &wire.Member{NodeId: uint64(f.Node), StoreId: uint64(f.Store), ReplicaId: uint64(f.replica)},
 			Learner: p.isLearner(f), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), CaughtUp: p.isCaughtUp(f),
 			Damaged: f.isDamaged, Unresponsive: p.hasExceededStallTimeout(f.waitStart), Missing: p.isMissing(f),
-			CopyPaused: p.isVoterWithPausedCopy(f) && p.isLogCaughtUp(f),
+			CopyPaused: p.isVoterWithPausedCopy(f) && p.isLogCaughtUp(f), Idle: p.host.now-f.acceptTime > followerIdleTimeout,
 		}
 	}
 	return statuses

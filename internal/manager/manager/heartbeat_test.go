@@ -193,3 +193,25 @@ func TestStoppingNodeWaitsForVoterThatIsCutOffFromItsPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestStoppingSecondaryOfIdlePartitionWaitsForCutOffVoter(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.runFor(10 * time.Second)
+	voters := c.listVoters(0)
+	n := voters[1]
+	voters[2].isCutOff = true
+	c.runFor(10 * time.Second)
+	n.heartbeat.Stopping, n.heartbeat.AwaitsDownVoters = true, true
+	c.runFor(time.Minute)
+	testutil.RequireValue(t, "the permission to exit during the cut", c.leader.getNode(n.getID()).mayExit, false)
+	voters[2].isCutOff = false
+	c.runUntil(5*time.Second, "the handover is complete", func() bool { return n.response.HandoverComplete })
+}
+
+func TestStoppingNodeOfIdleConnectedPartitionsExits(t *testing.T) {
+	c := startCluster(t, 6, 3, 64, Options{})
+	c.runFor(time.Minute)
+	n := c.nodes[0]
+	n.heartbeat.Stopping, n.heartbeat.AwaitsDownVoters = true, true
+	c.runUntil(5*time.Second, "the handover is complete", func() bool { return n.response.HandoverComplete })
+}

@@ -109,6 +109,7 @@ func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 	t.pollTime = l.now
 	l.wakeAt(p, l.now+interval)
 	command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_FINALIZE, Number: uint64(p.number), VerifyData: t.needsVerification}
+	command.ProbeFollowers = slices.ContainsFunc(p.voters, l.awaitsConnectedVoters)
 	t.needsVerification = false
 	if interval == pollInterval {
 		l.sendLazyCommand(p, p.getPrimaryMember(), command)

@@ -74,13 +74,21 @@ func (l *Leader) findStopBlocker(n *node) *partitionState {
 	for _, p := range n.partitions {
 		// A voter that is cut off from its primary counts like one that is down.
 		isConnected := func(m replicaMember) bool { return l.isReachable(m) && (!n.awaitsDownVoters || !p.isUnresponsive(m)) }
-		keepsQuorum := p.hasQuorum(func(m replicaMember) bool { return isStaying(m) && isConnected(m) })
+		keepsQuorum := p.hasQuorum(func(m replicaMember) bool {
+			return isStaying(m) && isConnected(m) && (!n.awaitsDownVoters || n.mayExit || !p.isVoterIdle(m))
+		})
 		losesQuorum := p.hasQuorum(l.isReachable) && !p.hasQuorum(isStaying) || p.hasQuorum(isConnected) && !keepsQuorum
 		if losesQuorum && p.hasQuorum(isExpected) && l.hasServingVoter(p) {
 			return p
 		}
 	}
 	return nil
+}
+
+// awaitsConnectedVoters reports whether the node of m is stopping and needs evidence that the other voters answer their primary.
+func (l *Leader) awaitsConnectedVoters(m replicaMember) bool {
+	n := l.getNode(m.node)
+	return n.isStopping && n.awaitsDownVoters && !n.record.Down
 }
 
 func (l *Leader) hasServingVoter(p *partitionState) bool {
@@ -119,6 +127,8 @@ func (l *Leader) describeProgress(n *node, heartbeat *wire.Heartbeat, response *
 		for _, m := range p.voters {
 			if l.isReachable(m) && p.isUnresponsive(m) {
 				response.StopBlocker += fmt.Sprintf("; %s does not answer the primary", l.getNode(m.node).getName())
+			} else if l.isReachable(m) && n.awaitsDownVoters && m.node != n.ID && p.isVoterIdle(m) {
+				response.StopBlocker += fmt.Sprintf("; %s has not answered the primary's probe", l.getNode(m.node).getName())
 			}
 		}
 	}

@@ -23,6 +23,8 @@ type redundancy struct {
 	hasDamage   bool
 	// unresponsiveMask has the bit of each index in the voters whose replica did not answer the primary.
 	unresponsiveMask uint16
+	// idleMask likewise has those that had not acknowledged anything recently.
+	idleMask uint16
 	// isDataVerified is true if the primary had just read all its data, so that it has no undetected damage either.
 	isDataVerified bool
 	// forks tell which other copies hold writes that the partition has lost.
@@ -43,16 +45,31 @@ func (l *Leader) recordRedundancy(p *partitionState, status *wire.ReplicaRespons
 		isDataVerified: !status.NeedsVerification, forks: status.Configuration.GetForks(),
 	}
 	for _, f := range status.Followers {
-		if index := slices.Index(p.voters, decodeMember(f.Member)); index >= 0 && (f.Unresponsive || isFirst && f.MatchIndex == 0) {
-			p.redundancy.unresponsiveMask |= 1 << index
+		bit := p.getVoterBit(decodeMember(f.Member))
+		if f.Unresponsive || isFirst && f.MatchIndex == 0 {
+			p.redundancy.unresponsiveMask |= bit
+		}
+		if f.Idle {
+			p.redundancy.idleMask |= bit
 		}
 	}
 }
 
+// getVoterBit returns the bit of m in the masks of redundancy, or 0 if m is no voter.
+func (p *partitionState) getVoterBit(m replicaMember) uint16 {
+	if index := slices.Index(p.voters, m); index >= 0 {
+		return 1 << index
+	}
+	return 0
+}
+
+func (p *partitionState) isVoterIdle(m replicaMember) bool {
+	return p.redundancy.idleMask&p.getVoterBit(m) != 0
+}
+
 // isUnresponsive reports whether the latest status showed that the voter m does not answer the primary.
 func (p *partitionState) isUnresponsive(m replicaMember) bool {
-	index := slices.Index(p.voters, m)
-	return index >= 0 && p.redundancy.unresponsiveMask&(1<<index) != 0
+	return p.redundancy.unresponsiveMask&p.getVoterBit(m) != 0
 }
 
 // hasRepairableDamage ignores a voter whose store is lost. The primary's last knowledge of it never changes, and it does

@@ -211,8 +211,10 @@ type ReplicaCommand struct {
 	VerifyData bool `protobuf:"varint,40,opt,name=verify_data,json=verifyData,proto3" json:"verify_data,omitempty"`
 	// SEAL with configuration: the operator restarts the partition empty, so a tombstone does not prevent the creation.
 	ReplacesTombstone bool `protobuf:"varint,41,opt,name=replaces_tombstone,json=replacesTombstone,proto3" json:"replaces_tombstone,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// FINALIZE: the primary asks its followers for an acknowledgement, so that a later STATUS shows which are connected.
+	ProbeFollowers bool `protobuf:"varint,42,opt,name=probe_followers,json=probeFollowers,proto3" json:"probe_followers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaCommand) Reset() {
@@ -367,6 +369,13 @@ func (x *ReplicaCommand) GetVerifyData() bool {
 func (x *ReplicaCommand) GetReplacesTombstone() bool {
 	if x != nil {
 		return x.ReplacesTombstone
+	}
+	return false
+}
+
+func (x *ReplicaCommand) GetProbeFollowers() bool {
+	if x != nil {
+		return x.ProbeFollowers
 	}
 	return false
 }
@@ -631,7 +640,9 @@ type FollowerStatus struct {
 	// It has a damaged range. A damaged learner is not caught up.
 	Damaged bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// A voter whose log is caught up, but whose copy waits for disk space.
-	CopyPaused    bool `protobuf:"varint,21,opt,name=copy_paused,json=copyPaused,proto3" json:"copy_paused,omitempty"`
+	CopyPaused bool `protobuf:"varint,21,opt,name=copy_paused,json=copyPaused,proto3" json:"copy_paused,omitempty"`
+	// It has sent no recent acknowledgement, so it may be cut off although it is not unresponsive.
+	Idle          bool `protobuf:"varint,22,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +736,13 @@ func (x *FollowerStatus) GetDamaged() bool {
 func (x *FollowerStatus) GetCopyPaused() bool {
 	if x != nil {
 		return x.CopyPaused
+	}
+	return false
+}
+
+func (x *FollowerStatus) GetIdle() bool {
+	if x != nil {
+		return x.Idle
 	}
 	return false
 }
@@ -1030,7 +1048,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\xdb\x05\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\x84\x06\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -1058,7 +1076,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"keep_items\x18\x1f \x01(\bR\tkeepItems\x12\x1f\n" +
 	"\vverify_data\x18( \x01(\bR\n" +
 	"verifyData\x12-\n" +
-	"\x12replaces_tombstone\x18) \x01(\bR\x11replacesTombstoneJ\x04\b \x10!\"\xa8\a\n" +
+	"\x12replaces_tombstone\x18) \x01(\bR\x11replacesTombstone\x12'\n" +
+	"\x0fprobe_followers\x18* \x01(\bR\x0eprobeFollowersJ\x04\b \x10!\"\xa8\a\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1095,7 +1114,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x0edamaged_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12\x18\n" +
 	"\adamaged\x18\x1f \x01(\bR\adamaged\x12-\n" +
 	"\x12needs_verification\x18( \x01(\bR\x11needsVerification\x12+\n" +
-	"\x11recoverable_index\x18- \x01(\x04R\x10recoverableIndex\"\xb2\x02\n" +
+	"\x11recoverable_index\x18- \x01(\x04R\x10recoverableIndex\"\xc6\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +
@@ -1109,7 +1128,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\amissing\x18\a \x01(\bR\amissing\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12\x1f\n" +
 	"\vcopy_paused\x18\x15 \x01(\bR\n" +
-	"copyPaused\"\xb1\x03\n" +
+	"copyPaused\x12\x12\n" +
+	"\x04idle\x18\x16 \x01(\bR\x04idle\"\xb1\x03\n" +
 	"\x0fReplicaCommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
