@@ -5,7 +5,7 @@
 **Cause.** The 3 s counted from the last heartbeat that the manager had received. The holder acknowledges writes for up to a second after that, and for longer while the manager is cut off.
 
 **Fix.** They count from the time at which the node became unreachable, or from the first sealed quorum if that is earlier. Always counting from that quorum would add 3 s to
-every crash beside a dead machine. A holder that is cut off only from the manager therefore still counts as silent from its verdict.
+every crash beside a dead machine. A holder that is cut off only from the manager [needed a further fix](cut-off-holder-counts-as-silent.md).
 The first version also counted the return of the node on an empty disk, which `TestHolderThatStartsOnAnotherStoreExtendsNoWait` caught.
 
 **Cost.** A failover after two overlapping crashes waits for the time between the heartbeat and the verdict too. The bound of 3 s from the sealed quorum is unchanged.

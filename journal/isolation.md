@@ -24,7 +24,7 @@ A lower limit alone would make `/healthz` hang sooner, because further HTTP conn
 replaces the one that has been idle longest, and calls can hold only 7/8 of them. A separate port for probes would have changed every deployment.
 
 Still open: a silent native connection keeps its handshake slot for 500 ms, so under a limit of 1,024 a flood of them passes at 128 a second
-and delays a peer that has to reconnect. Idle native clients keep their slots for 2 to 4 minutes, during which new clients are refused.
+and delays a peer that has to reconnect (`TestSilentConnectionsDelayPeerByOneGracePeriod`, expected to fail; no fix was tried). Idle native clients keep their slots for 2 to 4 minutes, during which new clients are refused.
 
 ## Tables
 

@@ -6,5 +6,6 @@
 
 **Fix.** The plan omits a replica that has answered that its copy is incomplete, if its log is not ahead of the survivors, or if it is no voter and nothing survives.
 One that is ahead may hold acknowledged writes and become a survivor, so it still blocks, and the error mentions its copy.
+An independent test showed that such a copy can stall, so the error also names the remedy that works: stop that node and add it to `--lost`.
 
 **Test.** `TestRecoveryPlanOmitsRunningLearnerWithoutData` failed without the fix.

@@ -2,6 +2,7 @@ package isolation
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -171,6 +173,7 @@ func TestNoPurgeRunsWithoutAuditRecordWhileLogIsStalled(t *testing.T) {
 	if refusal == nil || !strings.Contains(refusal.Error(), "audit record") {
 		t.Fatalf("Purge returned %v, expected a refusal for its audit record", refusal)
 	}
+	testutil.RequireValue(t, "whether the refusal names its node", strings.Contains(refusal.Error(), "node node-"), true)
 	testutil.RequireValue(t, "whether a request ID that was not looked up is unknown", client.IsOutcomeUnknown(refusal), true)
 	writeKeys(t, store, 32, 1)
 	_, err = store.Get(t.Context(), request.PartitionKey, "")
@@ -188,6 +191,18 @@ func TestClusterStartsWithFullLogPipe(t *testing.T) {
 	cluster.StartProcesses(cluster.ListProcesses()...)
 	cluster.WaitUntilHealthy()
 	writeKeys(t, cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout)), 32, 1)
+}
+
+// See journal/closed-log-is-not-reported.md.
+func TestStatusReportsNodeThatCannotWriteAuditRecords(t *testing.T) {
+	cluster, reader := startShapeWithFullLog(t, singleNodeShape)
+	testutil.RequireNoError(t, reader.Close())
+	requireAdminRefusal(t, cluster, 0)
+	var violation error
+	if !strings.Contains(cluster.GetStatus().String(), "standard error") {
+		violation = errors.New("the status does not mention the node's standard error")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestClusterFailsOverWithFullAndClosedLogPipes(t *testing.T) {

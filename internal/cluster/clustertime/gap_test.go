@@ -119,3 +119,26 @@ func TestWrongMajorityAtColdStartMovesNoTime(t *testing.T) {
 		knownbug.ExpectFailure(t, violation)
 	}
 }
+
+// measureExpiryLagWithSlowClock returns by how much node 0 has expired items that are not undecided, after a reboot without node 2.
+func measureExpiryLagWithSlowClock(t *testing.T, clockLag, uptime time.Duration) id.Time {
+	c := newTestCluster(t)
+	c.restartProcesses(outageDuration, 2)
+	c.clockErrors[0], c.nodes = -clockLag, []id.Node{0, 1}
+	c.runFor(uptime)
+	return max(c.getTrueTime()-c.followers[0].GetClock().GetLatestExpiryTime(c.now, c.getTrueTime()-ConvertDuration(clockLag)), 0)
+}
+
+func TestItemsAreUndecidedUpToUpperBoundOfMedian(t *testing.T) {
+	testutil.RequireValue(t, "the lag of the latest expiry time", measureExpiryLagWithSlowClock(t, 30*time.Second, 2*handoverDuration), 0)
+}
+
+func TestSlowClockInBareMajorityReturnsNoExpiredItem(t *testing.T) {
+	for clockLag, uptime := range map[time.Duration]time.Duration{30 * time.Second: handoverDuration / 2, 2 * time.Minute: 2 * handoverDuration} {
+		var violation error
+		if lag := measureExpiryLagWithSlowClock(t, clockLag, uptime); lag > 0 {
+			violation = fmt.Errorf("items are returned for %d microseconds after their expiry", lag)
+		}
+		knownbug.ExpectFailure(t, violation)
+	}
+}

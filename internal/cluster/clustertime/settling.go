@@ -27,6 +27,8 @@ func (c *Clock) GetLatestExpiryTime(now time.Duration, wallTime id.Time) id.Time
 	switch {
 	case c.gap == GapUnknown:
 		return max(earliest, wallTime)
+	case c.getMaxGap() > 0:
+		return max(c.GetTime(now)+c.getMaxGap(), wallTime)
 	case c.gap == GapUnbounded:
 		return max(earliest, median, wallTime)
 	case c.gap == GapMeasured:

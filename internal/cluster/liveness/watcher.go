@@ -155,6 +155,12 @@ func (w *Watcher) HandleDisconnect(now time.Duration, node id.Node) {
 	}
 }
 
+// IsReceivingFrom reports whether node is watched and not suspected.
+func (w *Watcher) IsReceivingFrom(node id.Node) bool {
+	index := w.findSubject(node)
+	return index >= 0 && w.subjects[index].suspicionCount == 0
+}
+
 // GetDeadline returns the time of the next Tick.
 func (w *Watcher) GetDeadline() time.Duration {
 	deadline := w.peerHeartbeatAt

@@ -54,6 +54,8 @@ type node struct {
 	// quarantinedStoreIDs are as in the heartbeat, and quarantinedStores those that an inventory has described.
 	quarantinedStoreIDs []uint64
 	quarantinedStores   []*quarantinedStore
+	// peerContactEnd is the time of the next report of the last peer that has heard the node while it was down.
+	peerContactEnd time.Duration
 	// awaitsDownVoters is as in the heartbeat. mayExit is true once the stopping process has been told so.
 	awaitsDownVoters, mayExit bool
 	// respondToHandover answers the latest heartbeat of a stopping node.

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -23,6 +24,9 @@ func (l *Leader) raisePeerMarks(marks []*wire.PeerMark) {
 	for _, mark := range marks {
 		if n := l.nodesByID[id.Node(mark.NodeId)]; n != nil && n.holdsStore(id.Store(mark.StoreId)) {
 			n.record.HighWaterMark = max(n.record.HighWaterMark, mark.Position)
+			if mark.IsRunning {
+				n.peerContactEnd = l.now + liveness.HeartbeatInterval
+			}
 		}
 	}
 }

@@ -100,3 +100,18 @@ func TestWaitForHolderStartsAtItsVerdict(t *testing.T) {
 	c.startNodes(voters[1])
 	c.requirePromotionAwaitsHolders(holderTimeout-300*time.Millisecond, holder)
 }
+
+// The holder is down for the manager, but a peer hears it until two seconds before the other voter restarts.
+func TestHolderThatPeersHearIsNotSilent(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	holder, watcher := voters[1], voters[2]
+	c.killNodes(holder)
+	watcher.heartbeat.PeerMarks = []*wire.PeerMark{{NodeId: holder.heartbeat.NodeId, StoreId: holder.heartbeat.StoreId, IsRunning: true}}
+	c.runFor(10 * time.Second)
+	watcher.heartbeat.PeerMarks = nil
+	c.runFor(2 * time.Second)
+	c.killNodes(voters[0])
+	c.startNodes(voters[0])
+	c.requirePromotionAwaitsHolders(700*time.Millisecond, holder)
+}

@@ -325,3 +325,15 @@ func TestMessageForEarlierProcessLeavesNodeUninformed(t *testing.T) {
 		}
 	}
 }
+
+func TestPeerMarkTellsWhetherDownNodeIsStillHeard(t *testing.T) {
+	h := startActiveHost()
+	h.heartbeat.requestedMarks = []*wire.PeerMark{{NodeId: peerID, StoreId: 1}}
+	h.HandleMessage(h.now, &wire.ControlMessage{NodeId: peerID, PeerHeartbeat: &wire.PeerHeartbeat{}})
+	for _, expected := range []bool{true, false} {
+		if actual := slices.ContainsFunc(h.listPeerMarks(), (*wire.PeerMark).GetIsRunning); actual != expected {
+			t.Fatalf("is_running is %t at %v, expected %t", actual, h.now, expected)
+		}
+		h.runFor(time.Second)
+	}
+}

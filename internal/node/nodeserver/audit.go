@@ -51,7 +51,7 @@ func (r *clientRequest) authorizeAndAudit() *wire.Response {
 		err = n.auditor.AuditRequest(r.conn.GetCaller(), r.request, table.Name, err)
 	}
 	if err != nil {
-		return makeRefusal(r.request, err)
+		return n.makeRefusal(r.request, err)
 	}
 	r.isAuthorized = true
 	return nil
@@ -68,7 +68,7 @@ func (r *clientRequest) lacksAuthorization() bool {
 }
 
 // makeRefusal converts the error of an authorization or an audit.
-func makeRefusal(request *wire.Request, err error) *wire.Response {
+func (n *node) makeRefusal(request *wire.Request, err error) *wire.Response {
 	switch {
 	case !errors.Is(err, security.ErrAuditBacklog):
 		return kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error())
@@ -76,6 +76,6 @@ func makeRefusal(request *wire.Request, err error) *wire.Response {
 		// The client then tries another node, whose log may work.
 		return kv.MakeError(wire.Code_CODE_UNAVAILABLE, err.Error())
 	default:
-		return kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error())
+		return kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, "node "+n.config.Name+": "+err.Error())
 	}
 }

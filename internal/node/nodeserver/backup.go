@@ -37,7 +37,7 @@ func (c *clientConnection) handleBackupRequest(request *wire.Request) {
 		c.node.auditor.AuditDenial(c.conn.GetCaller(), request.GetWorkflow().GetMethod())
 	}
 	if denial != nil {
-		respond(makeRefusal(request, denial))
+		respond(c.node.makeRefusal(request, denial))
 	} else {
 		c.node.backups.HandleRequest(request, respond)
 	}

@@ -109,7 +109,7 @@ func (c *clientConnection) handleControlRequest(request *wire.Request) {
 	} else if request.Admin == nil {
 		respond(n.control.ServeRouting(request.Routing))
 	} else if err := security.AuditAdmin(n.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin); err != nil {
-		respond(makeRefusal(request, err))
+		respond(c.node.makeRefusal(request, err))
 	} else {
 		n.control.ForwardAdmin(request, respond)
 	}

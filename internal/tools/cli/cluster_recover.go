@@ -174,7 +174,7 @@ func (r *clusterRecovery) planRecoveries() ([]partitionRecovery, error) {
 		for _, name := range p.AbandonedNodes {
 			if !slices.Contains(r.lostNodes, name) {
 				return nil, fmt.Errorf("a recovery of partition %s/%d would abandon node %q, which is not in --lost; "+
-					"start that node or name it, or wait for its copy if it is running",
+					"start that node or name it. If it is running, its replica is incomplete: unless its copy finishes, stop the node and name it",
 					p.Table, p.Partition, name)
 			}
 		}

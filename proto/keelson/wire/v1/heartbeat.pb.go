@@ -436,10 +436,12 @@ func (x *Heartbeat) GetRunId() uint64 {
 
 // PeerMark is the highest durable position that a node has seen in the messages of another node's store.
 type PeerMark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeId   uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	StoreId  uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The sender still receives the node's peer heartbeats.
+	IsRunning     bool `protobuf:"varint,4,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +495,13 @@ func (x *PeerMark) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *PeerMark) GetIsRunning() bool {
+	if x != nil {
+		return x.IsRunning
+	}
+	return false
 }
 
 // TrafficReport summarizes the sampled requests of a node's last seconds. It is empty if there were none.
@@ -1120,11 +1129,13 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\x128\n" +
 	"\n" +
 	"peer_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\tpeerMarks\x12\x16\n" +
-	"\x06run_id\x18\xab\x01 \x01(\x06R\x05runId\"Z\n" +
+	"\x06run_id\x18\xab\x01 \x01(\x06R\x05runId\"y\n" +
 	"\bPeerMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\x9e\x02\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"is_running\x18\x04 \x01(\bR\tisRunning\"\x9e\x02\n" +
 	"\rTrafficReport\x12&\n" +
 	"\x0frate_per_sample\x18\x01 \x01(\x02R\rratePerSample\x12?\n" +
 	"\tlatencies\x18\x02 \x03(\v2!.keelson.wire.v1.LatencyHistogramR\tlatencies\x124\n" +
