@@ -1,6 +1,6 @@
 # A delayed `DropTable` deleted a later table with its name
 
-**Found by** an independent test of another revision, and reproduced on real processes in 3 of 3 runs.
+**Suggested by** an independent test, and reproduced on real processes in 3 of 3 runs.
 
 **Symptom.** A node is paused, and a `DropTable` through it times out. A second call through another node reports that the table does not exist. The caller creates
 the table, the node resumes, and the new table is dropped. `UpdateTable` and `SetReplicas` could likewise give a later table a TTL or one replica.

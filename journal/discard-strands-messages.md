@@ -1,6 +1,6 @@
 # A discard of a control record stranded messages, revived cancelled workflows and stopped residents
 
-Tests of another revision gave the leads. Unit tests reproduced each one.
+Independent tests suggested these cases. Unit tests reproduced each one.
 
 | After `discard-lost` | Cause |
 |---|---|

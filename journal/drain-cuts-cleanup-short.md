@@ -1,6 +1,6 @@
 # A drain returned before its Run functions had cleaned up
 
-Tests of another revision saw it in TypeScript beside a paused node. Tests against a mock node reproduced it in both SDKs.
+An independent test suggested it for TypeScript beside a paused node. Tests against a mock node reproduced it in both SDKs.
 
 **Cause.** TypeScript never waited for a cancelled Run function. Go waited only if the node had confirmed the drain, and not if the stream broke.
 

@@ -1,6 +1,6 @@
 # Nothing named the drained node that blocked a repair
 
-**Found by** an independent test of another revision, and reproduced in a unit test of the manager.
+**Suggested by** an independent test, and reproduced in a unit test of the manager.
 
 **Symptom.** The only spare node had been left drained with `--keep-replicas`. After a failure no repair began, and an upgrade waited for that repair. Neither the status nor the upgrade's blockers named the node.
 

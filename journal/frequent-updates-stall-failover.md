@@ -1,6 +1,6 @@
 # Frequent `UpdateTable` calls stalled failovers and table creations
 
-**Found by** an independent test of another revision, for the creation. Unit tests with commits of one second reproduced it, and showed the failover too.
+**Suggested by** an independent test, for the creation. Unit tests with commits of one second reproduced it, and showed the failover too.
 
 **Cause.** Each change of a table barred its partitions from reconciliation until its commit, so that no command carried an uncommitted revision. With overlapping changes, that
 never ended. Each change also alters the store list, and a list was superseded after 0.5 s even if it had not been committed, and so never sent. A new table waits for a confirmed list.

@@ -42,7 +42,7 @@ The cap is now 5 minutes; a large store still gets the rate that a 14-day pass n
 
 ## The full timer test on two cores
 
-`go test ./test/workflows -run TestTimersFireOnce -full` allows 0.03 cores for 3 nodes with 2 million idle workflows. It had
+`go test ./test/workflows -run TestTimersFireOnceAndNeverEarly -full` allows 0.03 cores for 3 nodes with 2 million idle workflows. It had
 failed with 0.042 on a busy machine. Four runs on two cores of a shared VM:
 
 | Row cache | Empty cluster, cores | 1 million | 2 million | Heap for each further workflow; the limit is 16 B |

@@ -26,4 +26,4 @@ withholding the intermediate one would leave no more to restore. An object can a
 **Rejected.** A whole pass before every cut is simpler, but a table of 800 TB would then lose hours of writes in a disaster, instead of minutes.
 
 **Tests.** `TestScheduledBackupOfLargeTableInheritsNoDamage` failed before. `TestScheduleStoresBackupsDuringLongVerification`,
-`TestRequestPreemptsLongVerification` and `TestScheduleForOtherURLEndsLongVerification` check the long pass. `TestScheduledBackupReadsShareOfManySmallObjects` required the shares, and was deleted with them.
+`TestRequestPreemptsLongVerification` and `TestScheduleForOtherURLEndsLongVerification` check the long pass. The test of the minimum share was deleted with the shares.

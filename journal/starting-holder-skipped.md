@@ -1,6 +1,6 @@
 # A failover skipped a holder that was starting
 
-**Found by** the simulator, as a lost committed entry after a rollback. That seed belongs to another revision, so unit tests reproduce the schedule.
+**Found by** the simulator, as a lost committed entry after a rollback. Its seed does not apply to this code, so unit tests reproduce the schedule.
 
 **Symptom.** The manager sent PROMOTE without the only holder of committed entries, although it had just admitted a heartbeat of that holder.
 

@@ -1,6 +1,6 @@
 # A stopping node counted a voter that was cut off from its peers
 
-**Found by** an independent test of another revision, and reproduced in a unit test of the manager.
+**Suggested by** an independent test, and reproduced in a unit test of the manager.
 
 **Symptom.** One voter reaches the manager but not its primary. Another gets SIGTERM and exits despite `--quorum-wait`, and the partition commits nothing until it returns.
 
