@@ -37,9 +37,9 @@ schedule meanwhile. Retention pauses while a primary runs `2d6563a`, which verif
 ## Tests
 
 `TestBackupReplacesDamagedObjectOfItsParent` and `TestRetentionKeepsLastRestorableBackup` fail on `2d6563a`.
-`TestScheduledBackupsOfLargeTableShareOnePass` checks the division. `TestBackupsOfFormat3AreRestoredAndContinued` takes and
+`TestScheduledBackupsOfLargeTableShareOnePass` checks a pass that spans several backups. `TestBackupsOfFormat3AreRestoredAndContinued` takes and
 restores a backup at each step of an upgrade from `2d6563a`.
-`TestScheduledBackupOfLargeTableReplacesModifiedObjects` fails without the comparison of sizes and times.
+`TestScheduledBackupOfLargeTableReplacesModifiedObjects` failed without the comparison of sizes and times, while a job read only a share of the objects.
 
 ## Rejected options and wrong guesses
 

@@ -16,7 +16,7 @@ of `2d6563a`, the sequence serves as an estimate. In three runs on a busy machin
 
 ## Cost and limits
 
-A small table with more objects can inherit a damaged one until the pass reaches it, like a large table. Retention still waits for
+A small table with more objects could inherit a damaged one until the pass reached it, like a large table. Retention still waits for
 the pass.
 
 ## Tests

@@ -12,7 +12,6 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// The job's share of the pass is half of the chunks, so that alone finds all 32 with probability 2^-32.
 func TestScheduledBackupOfLargeTableReplacesModifiedObjects(t *testing.T) {
 	t.Parallel()
 	const damagedCount = 32
