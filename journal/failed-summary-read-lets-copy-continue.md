@@ -12,4 +12,4 @@
 **Cost and limit.** A summary that can never be read delays each backup at its URL by 3 s, and a table's first by 6 s. Like a damaged one, it still hides a copy.
 Refusing for good would let one object of any table stop all backups at the URL.
 
-**Test.** `TestFailedReadOfSummaryLetsNoCopyContinue`.
+**Tests.** `TestFailedReadOfSummaryLetsNoCopyContinue`. `TestUnreadableSummaryLetsNoCopyContinue` shows the open case, and is expected to fail.

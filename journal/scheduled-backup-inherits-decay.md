@@ -16,12 +16,13 @@ longer than the interval is read continuously, at the adaptive transfer rate. [M
 A scheduled job of 512 MiB without changes took 0.73, 1.03 and 1.55 s instead of 0.26, 0.30 and 0.43 s (`keelson dev` with `GOMAXPROCS=2`, a directory in
 the page cache, 32 cores with a load average of 67).
 
-**Limit.** An intermediate backup is listed before its job has read every inherited object. Each of those also belongs to the last successful backup, so
-withholding the intermediate one would leave no more to restore. An object can always decay after its last read.
+**Open.** An intermediate backup is listed before its job has read every inherited object. Each of those also belongs to the last successful backup, so
+withholding the intermediate one would leave no more to restore. An object can always decay after its last read. `TestIntermediateBackupInheritsNoDamage` is expected to fail.
 
 **Two faults of the first version,** found by an independent test. A `backup create` that joined a scheduled job accepted its earlier reads, and now starts a new pass
 (`TestRequestThatJoinsScheduledJobNeedsNewPass`). A job succeeded at the end of a cancelled job's pass, and now continues with its own
 (`TestJobAfterCancelledOneRereadsObjects`). A request that joins another request still shares its reads, or repeated commands could restart a pass without end.
+`TestRequestThatJoinsRequestedJobInheritsNoDamage` is expected to fail. A second pass after the running one was not tried.
 
 **Rejected.** A whole pass before every cut is simpler, but a table of 800 TB would then lose hours of writes in a disaster, instead of minutes.
 

@@ -147,6 +147,7 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 	isComplete, isReadyForCut := make([]bool, b.table.PartitionCount), make([]bool, b.table.PartitionCount)
 	logInterval := min(time.Duration(b.table.PartitionCount)*logIntervalPerPartition, maxLogInterval)
 	for round, logTime := 0, time.Now(); slices.Contains(isComplete, false) && !b.isIntermediate; round++ {
+		roundStartTime := time.Now()
 		isLogDue := time.Since(logTime) >= logInterval
 		if isLogDue {
 			logTime = time.Now()
@@ -168,7 +169,7 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 			return err
 		})
 		if err == nil && hasChanged.Load() {
-			err = b.saveCheckpoint(ctx, slices.Contains(isComplete, false) && !slices.Contains(isReadyForCut, false))
+			err = b.saveCheckpoint(ctx, slices.Contains(isComplete, false) && !slices.Contains(isReadyForCut, false), time.Since(roundStartTime))
 		}
 		if err != nil {
 			return err
@@ -178,7 +179,7 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 }
 
 // saveCheckpoint also sets isIntermediate, and ends a verification that delays a later schedule.
-func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool) error {
+func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool, roundDuration time.Duration) error {
 	checkpoint, err := b.writeManifest(ctx)
 	if err != nil {
 		return err
@@ -191,7 +192,7 @@ func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool) er
 			preemptionErr = errors.New("a schedule for another URL has preempted it")
 			endJob(record, preemptionErr.Error())
 		}
-		b.isIntermediate = isOnlyVerifying && isIntermediateBackupDue(state.Control, record, state.Age)
+		b.isIntermediate = isOnlyVerifying && isIntermediateBackupDue(state.Control, record, state.Age, roundDuration)
 	})
 	return cmp.Or(err, preemptionErr)
 }

@@ -38,10 +38,11 @@ func hasEndedEarlierPass(manifest *wire.BackupManifest, record *wire.BackupJobRe
 	return record.IntervalSeconds != 0 && findVerifiedFraction(manifest) == 1 && manifest.Verification.GetStartAge() < record.StartAge
 }
 
-// isIntermediateBackupDue reports whether the job with record belongs to the schedule, whose latest cut is an interval old.
-func isIntermediateBackupDue(control *wire.BackupControl, record *wire.BackupJobRecord, age int64) bool {
+// isIntermediateBackupDue reports whether the job with record belongs to the schedule, whose latest cut is an interval old
+// after a further roundDuration.
+func isIntermediateBackupDue(control *wire.BackupControl, record *wire.BackupJobRecord, age int64, roundDuration time.Duration) bool {
 	return record.IntervalSeconds != 0 && usesRepository(record, control.Schedule.GetLocation(), control.ScheduleRepositoryId) &&
-		age >= control.ProtectedAge+convertSeconds(control.Schedule.IntervalSeconds).Microseconds()
+		age+roundDuration.Microseconds() >= control.ProtectedAge+convertSeconds(control.Schedule.IntervalSeconds).Microseconds()
 }
 
 func findVerifiedFraction(manifest *wire.BackupManifest) float64 {

@@ -44,3 +44,26 @@ func TestRequestThatJoinsScheduledJobNeedsNewPass(t *testing.T) {
 	record.IntervalSeconds = 0
 	testutil.RequireEqual(t, isVerificationPlanned(manifest, record), false)
 }
+
+// makeScheduledJob returns a schedule with an interval of 60 s and a cut at age 0, and its job from startAge.
+func makeScheduledJob(startAge time.Duration) (*wire.BackupControl, *wire.BackupJobRecord) {
+	return &wire.BackupControl{Schedule: &keelsonv1.SetBackupScheduleRequest{IntervalSeconds: 60}},
+		&wire.BackupJobRecord{Job: &keelsonv1.BackupJob{}, IntervalSeconds: 60, StartAge: startAge.Microseconds()}
+}
+
+func TestScheduledJobStoresDueBackupBeforePreemption(t *testing.T) {
+	control, record := makeScheduledJob(30 * time.Second)
+	second := time.Second.Microseconds()
+	testutil.RequireValue(t, "preemption within preemptionDelay", isPreemptible(control, record, 34*second), false)
+	testutil.RequireValue(t, "preemption before a backup is due", isPreemptible(control, record, 59*second), true)
+	testutil.RequireValue(t, "preemption while a backup is due", isPreemptible(control, record, 60*second), false)
+	control.ProtectedAge = 61 * second
+	testutil.RequireValue(t, "preemption after an intermediate backup", isPreemptible(control, record, 200*second), true)
+}
+
+func TestIntermediateBackupPrecedesRoundThatExceedsInterval(t *testing.T) {
+	control, record := makeScheduledJob(0)
+	age := (40 * time.Second).Microseconds()
+	testutil.RequireEqual(t, isIntermediateBackupDue(control, record, age, 10*time.Second), false)
+	testutil.RequireEqual(t, isIntermediateBackupDue(control, record, age, 40*time.Second), true)
+}

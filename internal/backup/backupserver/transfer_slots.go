@@ -28,9 +28,9 @@ type transferOwner struct {
 type transferSlots struct {
 	semaphore chan struct{}
 
-	mutex                 sync.Mutex
-	acquireTime           time.Time
-	owners, reserveOwners []transferOwner
+	mutex                                sync.Mutex
+	acquireTime                          time.Time
+	owners, reserveOwners, waitingOwners []transferOwner
 }
 
 func newTransferSlots(slotCount int) *transferSlots {
@@ -38,17 +38,24 @@ func newTransferSlots(slotCount int) *transferSlots {
 }
 
 func (s *transferSlots) acquireSlot(ctx context.Context, owner transferOwner) (release func(), _ error) {
-	for {
+	s.mutex.Lock()
+	s.waitingOwners = append(s.waitingOwners, owner)
+	s.mutex.Unlock()
+	defer s.removeOwner(&s.waitingOwners, owner)
+	for semaphore := s.semaphore; ; {
 		select {
-		case s.semaphore <- struct{}{}:
-			s.mutex.Lock()
-			s.acquireTime, s.owners = time.Now(), append(s.owners, owner)
-			s.mutex.Unlock()
+		case semaphore <- struct{}{}:
+			if !s.tryAddOwner(owner) {
+				<-s.semaphore
+				semaphore = nil // The next attempt follows after stallPollInterval.
+				continue
+			}
 			return func() {
 				s.removeOwner(&s.owners, owner)
 				<-s.semaphore
 			}, nil
 		case <-time.After(stallPollInterval):
+			semaphore = s.semaphore
 			if s.tryAcquireReserve(owner) {
 				return func() { s.removeOwner(&s.reserveOwners, owner) }, nil
 			}
@@ -56,6 +63,18 @@ func (s *transferSlots) acquireSlot(ctx context.Context, owner transferOwner) (r
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// tryAddOwner fails if owner has at least half of the slots while another owner waits.
+func (s *transferSlots) tryAddOwner(owner transferOwner) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isOther := func(other transferOwner) bool { return other != owner }
+	if slices.ContainsFunc(s.waitingOwners, isOther) && 2*len(slices.DeleteFunc(slices.Clone(s.owners), isOther)) >= cap(s.semaphore) {
+		return false
+	}
+	s.acquireTime, s.owners = time.Now(), append(s.owners, owner)
+	return true
 }
 
 func (s *transferSlots) tryAcquireReserve(owner transferOwner) bool {

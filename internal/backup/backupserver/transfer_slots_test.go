@@ -1,0 +1,44 @@
+package backupserver
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+)
+
+func TestLongTransfersLeaveSlotsForOtherTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const transferCount = 10 * tasksPerNode
+		slots, ctx := newTransferSlots(2), t.Context()
+		runTransfer := func(owner transferOwner, duration time.Duration) {
+			if release, err := slots.acquireSlot(ctx, owner); err == nil {
+				wait.Sleep(ctx, duration)
+				release()
+			}
+		}
+		for range tasksPerNode {
+			go func() {
+				for ctx.Err() == nil {
+					runTransfer(transferOwner{table: 1}, sliceDuration)
+				}
+			}()
+		}
+		synctest.Wait()
+		var completedCount atomic.Int64
+		for range tasksPerNode {
+			go func() {
+				for ctx.Err() == nil {
+					runTransfer(transferOwner{table: 2}, 10*time.Millisecond)
+					completedCount.Add(1)
+				}
+			}()
+		}
+		time.Sleep(2 * sliceDuration)
+		if count := completedCount.Load(); count < transferCount {
+			t.Fatalf("table 2 has completed %d transfers, expected at least %d", count, transferCount)
+		}
+	})
+}
