@@ -6,7 +6,7 @@
 
 **Cause.** A request preempted every scheduled job after 5 s, even one that had stored nothing.
 
-**Fix.** While a backup is due, a job yields only after it has stored one.
+**Fix.** While a backup is due, a job yields only after it has stored one, or while it retries an error: `--full` or another URL may be the remedy.
 
 **Cost.** The request waits for that backup: for its uploads, and one round of the verification.
 

@@ -149,5 +149,6 @@ func TestScheduledJobReplacesObjectThatStoreRefuses(t *testing.T) {
 	if !hasNewBackup() {
 		violation = fmt.Errorf("the job has stored no backup after %d refused reads of %s", maxReadCount, refusedKey)
 	}
+	c.createBackup(url, "--full")
 	knownbug.ExpectFailure(t, violation)
 }

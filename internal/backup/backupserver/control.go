@@ -169,7 +169,8 @@ func (c controlCall) startBackup(request *keelsonv1.CreateBackupRequest) (*keels
 		return nil, fmt.Errorf("job %d of table %q is ending", record.Job.Number, c.table.Name)
 	case !usesRepository(record, request.Location, c.repositoryID) || request.Full && !record.Full:
 		age := int64(c.primary.GetAge())
-		if !isPreemptible(c.control, record, age) {
+		running := c.runningJob.Load()
+		if !isPreemptible(c.control, record, age, running != nil && running.retriedError.Load() != nil) {
 			return nil, fmt.Errorf("another backup of table %q is running, to %s", c.table.Name, record.Job.Url)
 		}
 		endJob(record, "a requested backup has preempted it; the schedule's next job resumes it")
@@ -183,10 +184,11 @@ func (c controlCall) startBackup(request *keelsonv1.CreateBackupRequest) (*keels
 	return &keelsonv1.CreateBackupResponse{Job: record.Job}, nil
 }
 
-// isPreemptible reports whether the job with record yields to a request. If a backup is due, the job first stores one.
-func isPreemptible(control *wire.BackupControl, record *wire.BackupJobRecord, age int64) bool {
+// isPreemptible reports whether the job with record yields to a request. If a backup is due, the job first stores one,
+// unless it isRetrying an operation.
+func isPreemptible(control *wire.BackupControl, record *wire.BackupJobRecord, age int64, isRetrying bool) bool {
 	return record.IntervalSeconds != 0 && age >= record.StartAge+preemptionDelay.Microseconds() &&
-		(control.ProtectedAge > record.StartAge || !isIntermediateBackupDue(control, record, age, 0))
+		(isRetrying || control.ProtectedAge > record.StartAge || !isIntermediateBackupDue(control, record, age, 0))
 }
 
 // startRestore joins or resumes an earlier job. The table's origin names the backup.

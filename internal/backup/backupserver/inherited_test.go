@@ -54,11 +54,12 @@ func makeScheduledJob(startAge time.Duration) (*wire.BackupControl, *wire.Backup
 func TestScheduledJobStoresDueBackupBeforePreemption(t *testing.T) {
 	control, record := makeScheduledJob(30 * time.Second)
 	second := time.Second.Microseconds()
-	testutil.RequireValue(t, "preemption within preemptionDelay", isPreemptible(control, record, 34*second), false)
-	testutil.RequireValue(t, "preemption before a backup is due", isPreemptible(control, record, 59*second), true)
-	testutil.RequireValue(t, "preemption while a backup is due", isPreemptible(control, record, 60*second), false)
+	testutil.RequireValue(t, "preemption within preemptionDelay", isPreemptible(control, record, 34*second, false), false)
+	testutil.RequireValue(t, "preemption before a backup is due", isPreemptible(control, record, 59*second, false), true)
+	testutil.RequireValue(t, "preemption while a backup is due", isPreemptible(control, record, 60*second, false), false)
+	testutil.RequireValue(t, "preemption during a retry", isPreemptible(control, record, 60*second, true), true)
 	control.ProtectedAge = 61 * second
-	testutil.RequireValue(t, "preemption after an intermediate backup", isPreemptible(control, record, 200*second), true)
+	testutil.RequireValue(t, "preemption after an intermediate backup", isPreemptible(control, record, 200*second, false), true)
 }
 
 func TestIntermediateBackupPrecedesRoundThatExceedsInterval(t *testing.T) {
