@@ -38,7 +38,17 @@ const (
 
 // hasIsolatedLoss describes the Run function if isRun is set, and otherwise the next message.
 func (c *control) hasIsolatedLoss(isRun bool) bool {
-	return c.failureCount > 0 && c.runFailed == isRun && strings.HasPrefix(c.lastError, isolatedLossMessage)
+	if c.failureCount > 0 && c.runFailed == isRun {
+		return strings.HasPrefix(c.lastError, isolatedLossMessage)
+	}
+	return *c.selectSavedIsolatedLoss(isRun)
+}
+
+func (c *control) selectSavedIsolatedLoss(isRun bool) *bool {
+	if isRun {
+		return &c.savedRunIsolatedLoss
+	}
+	return &c.savedMessageIsolatedLoss
 }
 
 // setConcurrencyLimit precedes the sending of a task to receiver.

@@ -212,3 +212,34 @@ func TestSweepEndsWhileSeveralLostCallsWaitForWorker(t *testing.T) {
 	f.expectCode(first, wire.Code_CODE_UNAVAILABLE)
 	f.expectCode(second, wire.Code_CODE_UNAVAILABLE)
 }
+
+func TestFailuresOfRunFunctionKeepMessageIsolated(t *testing.T) {
+	f := newFixture(t)
+	exitCount := 0
+	for worker := WorkerID(1); worker <= 9; worker++ {
+		f.advanceTime(time.Minute)
+		f.addWorker(worker, addRunFunction, func(registration *keelsonv1.Registration) {
+			registration.SupportsConcurrencyLimits, registration.Types[0].MaxAttempts, registration.Types[0].HandlerTimeoutMs = true, 0, 600_000
+		})
+		if worker == 1 {
+			f.runCall("a", makeState("resident"))
+			f.submitRequest(makeSend("a", "exit"))
+		}
+		f.advanceTime(time.Minute)
+		for _, sent := range f.takeTasks() {
+			if sent.Kind == keelsonv1.TaskKind_TASK_KIND_RUN {
+				f.finishTask(sent, &keelsonv1.TaskResult{Error: "failure"})
+			}
+		}
+		if f.advanceTime(time.Millisecond); len(f.tasks) == 0 {
+			break
+		}
+		if sent := f.takeTask(); sent.ConcurrencyLimit != 0 {
+			f.service.HandleWorkerBatch(worker, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 1, RunTaskId: sent.Id}}})
+		}
+		f.service.RemoveWorker(worker)
+		exitCount++
+	}
+	testutil.RequireValue(t, "the count of exits", exitCount, len(concurrencyLimits)-1+maxIsolatedAttempts)
+	testutil.RequireValue(t, "the status", f.describeWorkflow("a").Status, statusParked)
+}

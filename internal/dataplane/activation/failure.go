@@ -55,7 +55,7 @@ func (c *control) setBackoffEnd(isRun bool, endAge id.Time, clusterVersion id.Cl
 
 // clearFailuresOfKind clears the failures of the Run function if isRun is set, and otherwise those of the message.
 func (c *control) clearFailuresOfKind(isRun bool) {
-	*c.selectSavedFailureCount(isRun) = 0
+	*c.selectSavedFailureCount(isRun), *c.selectSavedIsolatedLoss(isRun) = 0, false
 	if !isRun {
 		c.failedCause = ""
 	}
@@ -79,18 +79,21 @@ func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32
 	primary := workflow.primary
 	if next.failureCount > 0 {
 		*next.selectSavedFailureCount(next.runFailed) = next.failureCount
+		*next.selectSavedIsolatedLoss(next.runFailed) = next.hasIsolatedLoss(next.runFailed)
 	}
+	*next.selectSavedIsolatedLoss(runFailed) = false
 	savedCount := next.selectSavedFailureCount(runFailed)
 	next.failureCount, *savedCount = *savedCount, 0
 	if !runFailed {
 		cause := string(s.findMessageCause(workflow, failed.timer, failed.cause, failed.messageTime))
 		restartCount = next.failedCause != "" && next.failedCause != cause
 		next.failedCause = cause
+		workflow.lossCount, workflow.conflictCount = 0, 0
 	}
 	if restartCount {
 		next.failureCount = 0
 	}
-	workflow.lossCount, workflow.conflictCount, workflow.hasOverlappedLoss = 0, 0, false
+	workflow.hasOverlappedLoss = false
 	s.stats.FailedSteps++
 	next.failureCount++
 	next.lastError = truncateError(message)
@@ -105,6 +108,7 @@ func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32
 	if parked := workflow.control; parked.status == statusParked {
 		// The description keeps the error of the message that has parked the workflow.
 		parked.savedRunFailureCount, parked.runWakeTime = next.failureCount, next.runWakeTime
+		parked.savedRunIsolatedLoss = next.hasIsolatedLoss(true)
 		next = parked
 	}
 	s.saveControl(workflow, batch, next)

@@ -76,6 +76,7 @@ type control struct {
 	deadLetterState
 	// The saved counts hold the failures of the kind that failureCount does not count.
 	savedMessageFailureCount, savedRunFailureCount uint32
+	savedMessageIsolatedLoss, savedRunIsolatedLoss bool
 }
 
 // initialControl describes a workflow that does not exist.
@@ -226,6 +227,7 @@ func decodeControl(data []byte) control {
 		failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
 		failedCause: string(stored.FailedCause), mayBeResident: stored.MayBeResident,
 		savedMessageFailureCount: stored.SavedMessageFailureCount, savedRunFailureCount: stored.SavedRunFailureCount,
+		savedMessageIsolatedLoss: stored.SavedMessageIsolatedLoss, savedRunIsolatedLoss: stored.SavedRunIsolatedLoss,
 		deadLetterState: deadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
 	}
 }
@@ -296,6 +298,7 @@ func (s *Service) writeControl(workflow *instance, batch *partition.Batch, previ
 			FailureCount: next.failureCount, LastError: next.lastError, RunFailed: next.runFailed,
 			FailedCause: []byte(next.failedCause), MayBeResident: next.mayBeResident,
 			SavedMessageFailureCount: next.savedMessageFailureCount, SavedRunFailureCount: next.savedRunFailureCount,
+			SavedMessageIsolatedLoss: next.savedMessageIsolatedLoss, SavedRunIsolatedLoss: next.savedRunIsolatedLoss,
 			InboxBase: next.inboxBase, DeadLetterVersion: next.deadLetterVersion, DeadLetterCount: next.deadLetterCount,
 		}))
 	}

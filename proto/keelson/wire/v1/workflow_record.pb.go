@@ -51,9 +51,12 @@ type WorkflowControl struct {
 	MayBeResident bool `protobuf:"varint,16,opt,name=may_be_resident,json=mayBeResident,proto3" json:"may_be_resident,omitempty"`
 	// From cluster version 4 on, a resident with failures has a second entry, for its Run function. 0 means wake_time.
 	// A workflow that a message has parked keeps it.
-	RunWakeTime   int64 `protobuf:"varint,17,opt,name=run_wake_time,json=runWakeTime,proto3" json:"run_wake_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunWakeTime int64 `protobuf:"varint,17,opt,name=run_wake_time,json=runWakeTime,proto3" json:"run_wake_time,omitempty"`
+	// The last of the failures in the saved count was the loss of a worker in isolation.
+	SavedMessageIsolatedLoss bool `protobuf:"varint,18,opt,name=saved_message_isolated_loss,json=savedMessageIsolatedLoss,proto3" json:"saved_message_isolated_loss,omitempty"`
+	SavedRunIsolatedLoss     bool `protobuf:"varint,19,opt,name=saved_run_isolated_loss,json=savedRunIsolatedLoss,proto3" json:"saved_run_isolated_loss,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *WorkflowControl) Reset() {
@@ -203,6 +206,20 @@ func (x *WorkflowControl) GetRunWakeTime() int64 {
 		return x.RunWakeTime
 	}
 	return 0
+}
+
+func (x *WorkflowControl) GetSavedMessageIsolatedLoss() bool {
+	if x != nil {
+		return x.SavedMessageIsolatedLoss
+	}
+	return false
+}
+
+func (x *WorkflowControl) GetSavedRunIsolatedLoss() bool {
+	if x != nil {
+		return x.SavedRunIsolatedLoss
+	}
+	return false
 }
 
 // StoredMessage is an inbox message, a timer or an outbox entry.
@@ -823,7 +840,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xa0\x05\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\x96\x06\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -848,7 +865,9 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x1bsaved_message_failure_count\x18\x0e \x01(\rR\x18savedMessageFailureCount\x125\n" +
 	"\x17saved_run_failure_count\x18\x0f \x01(\rR\x14savedRunFailureCount\x12&\n" +
 	"\x0fmay_be_resident\x18\x10 \x01(\bR\rmayBeResident\x12\"\n" +
-	"\rrun_wake_time\x18\x11 \x01(\x03R\vrunWakeTime\"\xf6\x03\n" +
+	"\rrun_wake_time\x18\x11 \x01(\x03R\vrunWakeTime\x12=\n" +
+	"\x1bsaved_message_isolated_loss\x18\x12 \x01(\bR\x18savedMessageIsolatedLoss\x125\n" +
+	"\x17saved_run_isolated_loss\x18\x13 \x01(\bR\x14savedRunIsolatedLoss\"\xf6\x03\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +
