@@ -295,6 +295,24 @@ func TestNewLeaderAwaitsSilentMemberBeforeItRefusesRemoval(t *testing.T) {
 	}
 }
 
+func TestRemovalCountsNoContactFromEarlierTerm(t *testing.T) {
+	c := startCluster(t, 3)
+	c.runFor(2 * reachableTimeout)
+	silent, followers := c.findLeader(), c.listFollowers()
+	silent.paused = true
+	isLeading := func(p *testProcess) bool { return p.leading }
+	c.runUntil(reachableTimeout, "the election", func() bool { return slices.ContainsFunc(followers, isLeading) })
+	index := slices.IndexFunc(followers, isLeading)
+	leader, err := followers[index].member, ErrInProgress
+	c.runUntil(2*reachableTimeout, "the refusal", func() bool {
+		err = leader.RemoveMember(followers[1-index].address)
+		return !errors.Is(err, ErrInProgress)
+	})
+	if addresses := leader.ListAddresses(); err == nil || len(addresses) != 3 {
+		t.Fatalf("the removal returned %v, and left the members %v", err, addresses)
+	}
+}
+
 func TestRandomFaults(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

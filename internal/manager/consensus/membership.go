@@ -114,9 +114,15 @@ func (m *Member) RemoveMember(address string) error {
 	return ErrInProgress
 }
 
-// awaitsFirstContact reports whether a new leader has had no time to hear from slot. A follower hears only from its leader.
+// awaitsFirstContact reports whether a new leader has had no time to hear from slot. As a follower it has heard only
+// from its leader, whose silence may have caused the election.
 func (m *Member) awaitsFirstContact(slot *wire.ManagerSlot) bool {
-	return !m.isReachable(slot) && m.ensurePeer(slot.Address).contactUntil < m.leaderStartTime && m.now < m.leaderStartTime+reachableTimeout
+	deadline := m.leaderStartTime + reachableTimeout
+	if slot.MemberId == m.id || m.now >= deadline {
+		return false
+	}
+	contactUntil := m.ensurePeer(slot.Address).contactUntil
+	return contactUntil < m.leaderStartTime || m.isReachable(slot) && contactUntil < deadline
 }
 
 // repairMembership takes one step towards a voter in every slot: it retires an ID whose process now has an empty disk,
