@@ -10,4 +10,4 @@
 **Cost.** The backoff of a failed delivery on a full disk is in memory, and holds a slot. About 1,800 of those block the node's other deliveries to that sink
 of that table, until they succeed or the disk has space. A limit for each partition would avoid that, but would multiply the memory by the number of primaries.
 
-**Test.** `TestFullDiskKeepsDeliveryLimit` failed without the fix.
+**Test.** `TestFullDiskKeepsDeliveryLimit` failed without the fix. `TestFailingOutboxesOnFullDiskBlockNoOther` shows the cost, and is expected to fail.

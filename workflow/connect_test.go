@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -55,17 +56,18 @@ func TestWorkerStopsOnlyIfNoEndpointAcceptsItsCredential(t *testing.T) {
 	testutil.RequireNoError(t, runWorker(ctx, refusing, accepting))
 }
 
-func TestDrainWaitsForRunFunctionOfLostStream(t *testing.T) {
+// runResident runs a worker until ctx ends. Its node sends one Run task.
+func runResident(ctx context.Context, t *testing.T, drainTimeout time.Duration, run func(ctx context.Context, stopNode func())) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	config := transport.Config{Hello: func() *wire.Hello { return &wire.Hello{Role: wire.Role_ROLE_NODE} }}
-	ctx, startDrain := context.WithCancel(t.Context())
+	serving, stopNode := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
-	defer startDrain()
+	defer stopNode()
 	running.Go(func() {
-		// Each call below returns the error of the drain's start, which closes the connections without an answer.
-		_ = transport.Serve(ctx, listener, config, func(conn *transport.Conn) {
+		// Each call below returns the error of the node's stop, which closes the connections without an answer.
+		_ = transport.Serve(serving, listener, config, func(conn *transport.Conn) {
 			conn.Send(wire.FrameType_FRAME_TYPE_WORKER, &keelsonv1.NodeBatch{
 				Assignment: &keelsonv1.Assignment{Nodes: []*keelsonv1.NodeAddress{{Address: listener.Addr().String()}}},
 				Tasks:      []*keelsonv1.Task{{Id: 1, Type: "type", Kind: keelsonv1.TaskKind_TASK_KIND_RUN}},
@@ -73,17 +75,48 @@ func TestDrainWaitsForRunFunctionOfLostStream(t *testing.T) {
 			_ = conn.ReadFrames(func([]transport.Frame) {})
 		})
 	})
-	var isCleanedUp atomic.Bool
 	resident := NewType[int]("type")
 	resident.SetRun(func(ctx context.Context, _ *Resident[int]) error {
+		run(ctx, stopNode)
+		return ctx.Err()
+	})
+	worker := NewWorker(Config{Endpoints: []string{listener.Addr().String()}, DrainTimeout: drainTimeout})
+	worker.Register(resident)
+	testutil.RequireNoError(t, worker.Run(ctx))
+}
+
+func TestDrainWaitsForRunFunctionOfLostStream(t *testing.T) {
+	ctx, startDrain := context.WithCancel(t.Context())
+	defer startDrain()
+	var isCleanedUp atomic.Bool
+	runResident(ctx, t, time.Minute, func(ctx context.Context, _ func()) {
 		startDrain()
 		<-ctx.Done()
 		time.Sleep(200 * time.Millisecond)
 		isCleanedUp.Store(true)
-		return ctx.Err()
 	})
-	worker := NewWorker(Config{Endpoints: []string{listener.Addr().String()}, DrainTimeout: time.Minute})
-	worker.Register(resident)
-	testutil.RequireNoError(t, worker.Run(ctx))
 	testutil.RequireValue(t, "whether the Run function has cleaned up", isCleanedUp.Load(), true)
+}
+
+func TestRunFunctionThatWasFencedEarlierDelaysNoDrain(t *testing.T) {
+	const drainTimeout = time.Second
+	ctx, startDrain := context.WithCancel(t.Context())
+	defer startDrain()
+	drainTimes := make(chan time.Time, 1)
+	var once sync.Once
+	runResident(ctx, t, drainTimeout, func(ctx context.Context, stopNode func()) {
+		once.Do(func() {
+			stopNode()
+			<-ctx.Done()
+			time.Sleep(2 * drainTimeout)
+			drainTimes <- time.Now()
+			startDrain()
+		})
+		<-t.Context().Done()
+	})
+	var violation error
+	if time.Since(<-drainTimes) >= drainTimeout {
+		violation = errors.New("the drain has lasted for DrainTimeout")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -87,6 +88,30 @@ func TestFailingOutboxesDelayNoFirstDelivery(t *testing.T) {
 	var violation error
 	if !slices.ContainsFunc(f.transfers, func(sent sentTransfer) bool { return sent.request.Id == "healthy" }) {
 		violation = fmt.Errorf("the transfer to a healthy receiver has not started within %v", maxLatency)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestFailingOutboxesOnFullDiskBlockNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, func(registration *keelsonv1.Registration) { registration.Sinks = nil })
+	for index := range maxPoolSlots {
+		f.runCall(fmt.Sprint(index), makeSinkResult("effect"))
+	}
+	f.advanceTime(time.Second)
+	f.runCall("healthy", makeSinkResult("effect"))
+	f.primary.Capacity = wire.Code_CODE_RESOURCE_EXHAUSTED
+	f.service.primaries[f.primary.GetID()].Primary = deleteOnlyPrimary{f.primary}
+	f.addWorker(2)
+	violation := errors.New("the effect of the healthy workflow was not sent within 60 s")
+	for range 60 {
+		f.advanceTime(time.Second)
+		for ; len(f.deliveries) > 0; f.deliveries = f.deliveries[1:] {
+			if f.deliveries[0].WorkflowId == "healthy" {
+				violation = nil
+			}
+			f.finishDelivery(f.deliveries[0], 0)
+		}
 	}
 	knownbug.ExpectFailure(t, violation)
 }
