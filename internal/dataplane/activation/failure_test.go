@@ -267,11 +267,33 @@ func TestFailedMessageTriesEveryWorker(t *testing.T) {
 	f.runCall("other", makeState("active"))
 	f.submitRequest(makeSend("a", "message"))
 	triedWorkers := map[WorkerID]bool{}
-	for range workerCount + 1 {
-		sent := f.takeTask()
-		triedWorkers[sent.worker] = true
-		f.finishTask(sent, &keelsonv1.TaskResult{Error: "failure"})
-		f.advanceTime(2 * time.Second)
+	for range 2*workerCount + 1 {
+		triedWorkers[f.failNextTask()] = true
 	}
 	testutil.RequireValue(t, "the number of tried workers", len(triedWorkers), workerCount)
+}
+
+func (f *fixture) failNextTask() WorkerID {
+	for deadline := f.now + time.Minute; len(f.tasks) == 0 && f.now < deadline; {
+		f.advanceTime(100 * time.Millisecond)
+	}
+	sent := f.takeTask()
+	f.finishTask(sent, &keelsonv1.TaskResult{Error: "failure"})
+	return sent.worker
+}
+
+func TestFailedMessageTriesNewWorkerWithinTwoRetries(t *testing.T) {
+	const oldWorkerCount = 20
+	f := newFixture(t)
+	useDefaultAttempts := func(registration *keelsonv1.Registration) { registration.Types[0].MaxAttempts = 0 }
+	for index := range oldWorkerCount {
+		f.addWorker(WorkerID(index+1), useDefaultAttempts)
+	}
+	for index := range 2 * oldWorkerCount {
+		f.runCall(fmt.Sprint(index), makeState("active"))
+	}
+	f.submitRequest(makeSend("a", "message"))
+	f.failNextTask()
+	f.addWorker(oldWorkerCount+1, useDefaultAttempts)
+	testutil.RequireValue(t, "the newest worker of two retries", max(f.failNextTask(), f.failNextTask()), oldWorkerCount+1)
 }

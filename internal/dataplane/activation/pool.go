@@ -192,18 +192,19 @@ func (p *pool) acceptsNewWork(now time.Duration) bool {
 	return p.dueQueues.length == 0 && p.hasCapacity(now)
 }
 
-// chooseMember returns the member with the lowest load, among those that meet required best, or nil. The retries of a
-// message take turns among those instead, because only some of them may have the code that it needs.
+// chooseMember returns the member with the lowest load, among those that meet required best, or nil. Every second retry of a
+// message takes the next of those instead, because only some of them may have the code that it needs.
 func (p *pool) chooseMember(workflowID string, required requirement) *poolMember {
 	var best *poolMember
 	bestShortfall := 0
 	// A prime stride visits every member, and separates those that have joined together.
 	const retryStride = 1_000_003
-	offset := xxh3.HashString(workflowID)>>1 + uint64(required.failureCount)*retryStride
+	offset := xxh3.HashString(workflowID)>>1 + uint64(required.failureCount/2)*retryStride
+	usesLoad := required.failureCount == 0 || required.failureCount%2 == 1
 	for index := range p.members {
 		candidate := p.members[(offset+uint64(index))%uint64(len(p.members))]
 		shortfall := candidate.countShortfall(required)
-		if best == nil || shortfall < bestShortfall || shortfall == bestShortfall && required.failureCount == 0 && candidate.load < best.load {
+		if best == nil || shortfall < bestShortfall || shortfall == bestShortfall && usesLoad && candidate.load < best.load {
 			best = candidate
 			bestShortfall = shortfall
 		}
