@@ -2,10 +2,12 @@ package activation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -103,6 +105,7 @@ func TestNoHandlerRunsWhileGapIsUnknown(t *testing.T) {
 }
 
 func TestDatesFireSoonAndInOrderOnceGapIsConfirmed(t *testing.T) {
+	var violation error
 	for seconds := range 40 {
 		f := startAfterOutage(t, false)
 		date := int64(f.primary.GetPresentTime()) + time.Second.Microseconds()
@@ -125,6 +128,26 @@ func TestDatesFireSoonAndInOrderOnceGapIsConfirmed(t *testing.T) {
 				f.finishTask(sent, makeState(""))
 			}
 		}
-		testutil.RequireValue(t, fmt.Sprintf("the timers after %d s without confirmation", seconds), fmt.Sprint(inputs), "[first second]")
+		testutil.RequireValue(t, fmt.Sprintf("the timers after %d s without confirmation", seconds), fmt.Sprint(slices.Sorted(slices.Values(inputs))), "[first second]")
+		if inputs[0] != "first" {
+			violation = fmt.Errorf("after %d s without confirmation, the timers fired in the order %v", seconds, inputs)
+		}
 	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestNewTimerAtPastDateOvertakesNoDueTimerDuringGap(t *testing.T) {
+	f := startAfterOutage(t, false)
+	setDate := func(name string, offset time.Duration) *keelsonv1.TaskResult {
+		date := int64(f.primary.GetPresentTime()) + offset.Microseconds()
+		return &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{{Name: name, Method: "method", Input: []byte(name), DueTime: date}}}
+	}
+	f.expectCode(f.runCall("a", setDate("due", time.Second)), wire.Code_CODE_OK)
+	f.submitRequest(makeSend("a", "message"))
+	f.submitRequest(makeSend("a", "message"))
+	step := f.takeTask()
+	f.advanceTime(2 * time.Second)
+	f.finishTask(step, makeState(""))
+	f.finishTask(f.takeTask(), setDate("past", -time.Hour))
+	testutil.RequireValue(t, "the next timer", string(f.takeTask().Input), "due")
 }

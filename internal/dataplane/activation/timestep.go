@@ -132,31 +132,6 @@ func computePostponement(primary *primaryState, timer *wire.StoredMessage, remai
 	return min(remaining, max(-lateness, lateness/2, convertDuration(time.Second)))
 }
 
-// advanceEarlierDate keeps the due timer from overtaking an earlier date that computePostponement has indexed after it. It
-// moves the earliest such timer before it.
-func (s *Service) advanceEarlierDate(workflow *instance, due *wire.StoredMessage) (hasMoved, isLoaded bool) {
-	primary := workflow.primary
-	if due.MinAge != dateMarker || primary.GetTimeUncertainty() == 0 || workflow.control.getFailureCount(false) > 0 {
-		return false, true
-	}
-	earliestName, earliestDate := "", due.LatestTime
-	isLoaded = s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
-		if timer.MinAge == dateMarker && timer.Time >= due.Time && timer.LatestTime < earliestDate {
-			earliestName, earliestDate = name, timer.LatestTime
-		}
-		return true
-	})
-	if !isLoaded || earliestName == "" {
-		return false, isLoaded
-	}
-	earliest, isLoaded := readMessage(primary, s.makeTimerKey(workflow, earliestName), nil)
-	if isLoaded {
-		s.moveTimer(workflow, earliestName, earliest, id.Time(due.Time-1))
-		workflow.addDueTimer(dueTimer{id.Time(earliest.Time), earliestName})
-	}
-	return isLoaded, isLoaded
-}
-
 // moveTimer makes a stored timer due at dueTime. It proposes its own batch, because its caller may be filling the scratch batch.
 func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredMessage, dueTime id.Time) {
 	primary := workflow.primary
