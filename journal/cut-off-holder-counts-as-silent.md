@@ -7,7 +7,7 @@
 **Cause.** The 3 s counted from the holder's verdict, so they had ended before the write.
 
 **Fix.** With their marks of a node that is down, its watchers report whether they still receive its peer heartbeats. The wait starts no earlier than one heartbeat interval after the last such report.
-The reports are not replicated, so a new leader has none for about two heartbeats. A holder that reaches neither the manager nor a watcher in contact with it still counts as silent.
+The reports are not replicated, so [a new leader waits for them](new-leader-skips-cut-off-holder.md). A holder that reaches neither the manager nor a watcher in contact with it still counts as silent.
 
 **Cost.** While such a holder runs, a failover that needs a crashed voter waits the full 3 s from its sealed quorum.
 

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -114,4 +115,18 @@ func TestHolderThatPeersHearIsNotSilent(t *testing.T) {
 	c.killNodes(voters[0])
 	c.startNodes(voters[0])
 	c.requirePromotionAwaitsHolders(700*time.Millisecond, holder)
+}
+
+func TestNewLeaderAwaitsReportsOfHoldersWatchers(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	holder := voters[1]
+	c.killNodes(holder)
+	verdictTimes := map[id.Node]time.Duration{holder.getID(): c.now}
+	c.runFor(10 * time.Second)
+	c.replaceLeader()
+	c.leader.InheritObservations(verdictTimes, 0)
+	c.killNodes(voters[0])
+	c.startNodes(voters[0])
+	c.requirePromotionAwaitsHolders(1500*time.Millisecond, holder)
 }
