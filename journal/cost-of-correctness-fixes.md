@@ -34,3 +34,20 @@ The first run of each commit lost CPU time to other work on its host.
 
 Workloads that only write lose 13 to 23% at a fixed number of callers, and reads nothing. The [second sync](write-lost-after-damage-to-last-wal-batch.md) is the likely cause, but
 the fixes were not timed one by one. A disk with slower syncs loses more. Sink deliveries and messages between workflows are not timed.
+
+## With all fixes
+
+Other tenants took CPU time from most runs: 226, 10 and 255 s from those of 2d6563a, and 4, 51 and 77 s from those of a46d672. The medians are therefore
+not comparable, and the ratio is that of the least disturbed run of each.
+
+| Workload | 2d6563a | a46d672 | Ratio |
+|---|---|---|---|
+| One writer | 1,590; 1,391; 1,188 | 1,030; 1,123; 912 | 0.74 |
+| `kv` | 240,929; 273,680; 135,221 | 258,138; 256,003; 167,089 | 0.94 |
+| `kv-write` | 137,266; 164,881; 80,908 | 138,367; 140,278; 102,738 | 0.84 |
+| `workflow` | 50,406; 161,959; 78,132 | 127,721; 115,532; 80,682 | 0.79 |
+| `send` | 45,247; 63,022; 28,518 | 45,818; 39,479; 38,823 | 0.73 |
+| `timers` | 21,776; 31,038; 17,890 | 30,949; 15,467; 19,752 | 1.00 |
+| `scan` | 23,760; 26,399; 23,302 | 26,230; 19,817; 23,400 | 0.99 |
+
+That is close to the previous comparison, and too noisy to show a cost of the later fixes.

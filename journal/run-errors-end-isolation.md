@@ -7,3 +7,5 @@
 **Fix.** Only the message's own failure resets that count. The control record keeps the loss beside each saved count of failures. Earlier releases omit the two new fields.
 
 **Test.** `TestFailuresOfRunFunctionKeepMessageIsolated`.
+
+A later independent test counted 8, 6, 7 and 8 exits, so two of its four runs exceeded the limit of 7. That remainder is not traced.
