@@ -140,8 +140,8 @@ No test slews a real clock, which needs the whole machine. The tests check which
 
 ## What remains
 
-This describes release 0.3.0. Its successor changed [the quorum](one-clock-sets-time-in-partition.md), [cold starts](cold-start-expires-items-early.md) and
-[delays](step-fires-delay-early.md).
+This describes release 0.3.0. Its successor changed [the quorum](bugs/one-clock-sets-time-in-partition.md), [cold starts](bugs/cold-start-expires-items-early.md) and
+[delays](bugs/step-fires-delay-early.md).
 
 A wrong majority that lasts for the step delay is believed, and timers fire by it. A new leader starts that delay again. A cold
 start takes up to a minute from the wall clocks, and handlers believe a wrong median until it is corrected. The first start after the upgrade trusts the median, as it has nothing else.

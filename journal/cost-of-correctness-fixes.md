@@ -32,7 +32,7 @@ The first run of each commit lost CPU time to other work on its host.
 | `scan` | 23,202; 24,250; 26,160 | 24,232; 25,291; 27,985 | 1.04 |
 | `expiring` at 10,000 a second: median write latency in ms | 1.18; 1.03; 0.97 | 1.66; 1.52; 1.44 | 1.48 |
 
-Workloads that only write lose 13 to 23% at a fixed number of callers, and reads nothing. The [second sync](write-lost-after-damage-to-last-wal-batch.md) is the likely cause, but
+Workloads that only write lose 13 to 23% at a fixed number of callers, and reads nothing. The [second sync](bugs/write-lost-after-damage-to-last-wal-batch.md) is the likely cause, but
 the fixes were not timed one by one. A disk with slower syncs loses more. Sink deliveries and messages between workflows are not timed.
 
 ## With all fixes

@@ -1,7 +1,7 @@
 # Rollbacks and copies that no protocol can detect
 
 The guarantees list two limits. Each conflicts with the promise of a primary within 30 s, so neither can be removed. The parts outside these arguments are fixed:
-[a holder that reached the manager](marks-lost-with-holder.md), and [voters that know of the copy](original-votes-beside-its-copy.md). Take the voters A, B and C.
+[a holder that reached the manager](bugs/marks-lost-with-holder.md), and [voters that know of the copy](bugs/original-votes-beside-its-copy.md). Take the voters A, B and C.
 
 ## A rollback whose holders are all silent
 
@@ -12,7 +12,7 @@ When the manager, B and C run, their disks and all their messages are the same i
 so the partition must have a primary within 30 s even if A never returns. It therefore gets one in the first too, without the write.
 
 Evidence would need a third party in every acknowledgement, which a quorum of two cannot wait for, or a counter in hardware that a restore does not
-reset. A failover instead [waits 20 s](rollback-after-link-cut.md) unless B's mark is seconds old, and A's data is kept if it returns later.
+reset. A failover instead [waits 20 s](bugs/rollback-after-link-cut.md) unless B's mark is seconds old, and A's data is kept if it returns later.
 `TestHolderThatReturnsAfterTheWaitIsQuarantined` shows the loss and the recovery on real processes.
 
 ## An exact copy while the original is cut off

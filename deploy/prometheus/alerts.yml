@@ -8,28 +8,28 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} partitions refuse reads and writes."
-          runbook: docs/operations.md#a-partition-is-unavailable
+          runbook: docs/operations/runbooks.md#a-partition-is-unavailable
       - alert: KeelsonNoManagerLeader
         expr: max(keelson_manager_is_leader) == 0 or absent(keelson_manager_is_leader)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The manager has no leader, so no failover or repair can happen."
-          runbook: docs/operations.md#the-manager-has-no-leader
+          runbook: docs/operations/runbooks.md#the-manager-has-no-leader
       - alert: KeelsonNodesDown
         expr: max(keelson_nodes_down) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes are down."
-          runbook: docs/operations.md#a-node-is-down
+          runbook: docs/operations/runbooks.md#a-node-is-down
       - alert: KeelsonRepairBacklog
         expr: max(keelson_partitions_under_replicated) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} partitions are under-replicated."
-          runbook: docs/operations.md#repair-is-slow
+          runbook: docs/operations/runbooks.md#repair-is-slow
       - alert: KeelsonRepairStalled
         expr: >-
           max(keelson_copies_active + keelson_copies_queued) > 0
@@ -38,21 +38,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Copies are pending, but no data moves."
-          runbook: docs/operations.md#repair-is-slow
+          runbook: docs/operations/runbooks.md#repair-is-slow
       - alert: KeelsonDiskFull
         expr: keelson_disk_full > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses writes because its disk is full."
-          runbook: docs/operations.md#a-disk-is-full-stalled-or-corrupt
+          runbook: docs/operations/runbooks.md#a-disk-is-full-stalled-or-corrupt
       - alert: KeelsonDiskStalled
         expr: keelson_disk_stalled > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} does not complete operations."
-          runbook: docs/operations.md#a-disk-is-full-stalled-or-corrupt
+          runbook: docs/operations/runbooks.md#a-disk-is-full-stalled-or-corrupt
       - alert: KeelsonProblem
         # The range bridges a change of the manager leader. The severity is a label of the metric.
         expr: max by (kind, severity, runbook) (max_over_time(keelson_problems{severity!="info"}[1m])) > 0
@@ -66,18 +66,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has found damaged data."
-          runbook: docs/operations.md#a-disk-is-full-stalled-or-corrupt
+          runbook: docs/operations/runbooks.md#a-disk-is-full-stalled-or-corrupt
       - alert: KeelsonOverload
         expr: rate(keelson_requests_shed_total[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses requests because of overload."
-          runbook: docs/operations.md#a-node-is-overloaded
+          runbook: docs/operations/runbooks.md#a-node-is-overloaded
       - alert: KeelsonTimerLag
         expr: max(keelson_workflow_timer_lag_seconds) > 30
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Workflow timers fire {{ $value }} s late."
-          runbook: docs/operations.md#timers-are-late
+          runbook: docs/operations/runbooks.md#timers-are-late

@@ -51,7 +51,7 @@ func checkLinks(t *testing.T, path, baseDirectory string, linkPattern *regexp.Re
 }
 
 func TestManualLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/internals/*.md", "sdk/typescript/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "sdk/typescript/*.md"} {
 		paths, _ := filepath.Glob(filepath.Join("../..", pattern))
 		if len(paths) == 0 {
 			t.Errorf("no page matches %s", pattern)

@@ -170,7 +170,7 @@ func (f *fixture) corruptWAL() {
 }
 
 // rollBackManagers restores old disks of one to all members. Without a quorum of intact ones, it follows "The manager
-// has no leader" in docs/operations.md, after a time in which the old state could do harm.
+// has no leader" in docs/operations/runbooks.md, after a time in which the old state could do harm.
 func (f *fixture) rollBackManagers() {
 	members := f.chooseProcesses(f.ListManagers(), 1+f.Random.IntN(3))
 	paths := map[*harness.Process]string{}
@@ -194,7 +194,7 @@ func (f *fixture) rollBackManagers() {
 	}
 }
 
-// unmountVolumes runs nodes on empty directories, and then follows "A volume was not mounted" in docs/directories.md.
+// unmountVolumes runs nodes on empty directories, and then follows "A volume was not mounted" in docs/operations/directories.md.
 func (f *fixture) unmountVolumes(nodes []*harness.Process) {
 	// stableDuration exceeds the wait of a replica in doubt.
 	const stableDuration = 25 * time.Second

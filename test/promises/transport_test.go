@@ -93,7 +93,7 @@ func convertWrite(body request) client.Write {
 	return write
 }
 
-// newHTTPTransport uses only net/http and encoding/json, and interprets errors as docs/api.md prescribes.
+// newHTTPTransport uses only net/http and encoding/json, and interprets errors as docs/reference/api.md prescribes.
 func newHTTPTransport(name, baseURL string, httpClient *http.Client) transport {
 	// responseMargin lets the node report its own deadline before the connection is abandoned.
 	const responseMargin = 200 * time.Millisecond

@@ -98,7 +98,7 @@ func TestMonotonicClockOfAnotherMachineAddsNoTime(t *testing.T) {
 	testutil.RequireEqual(t, follower.GetClock().GetTime(time.Second), trueTimeOrigin)
 }
 
-// These clocks are wrong, and every input equals that of an outage. See journal/step-fires-delay-early.md.
+// These clocks are wrong, and every input equals that of an outage. See journal/bugs/step-fires-delay-early.md.
 func TestWrongMajorityAtColdStartMovesNoTime(t *testing.T) {
 	c := newTestCluster(t)
 	c.restartProcesses(0, 2)

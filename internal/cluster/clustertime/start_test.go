@@ -69,7 +69,7 @@ func measureStepAfterDelayedFirstSamples(t *testing.T, delay time.Duration) id.T
 	return c.leader.GetPendingStep()
 }
 
-// See journal/delayed-first-samples.md.
+// See journal/bugs/delayed-first-samples.md.
 func TestLongDelayOfFirstSamplesIsNoStep(t *testing.T) {
 	testutil.RequireValue(t, "the pending step after a delay of 6s", measureStepAfterDelayedFirstSamples(t, 6*time.Second), 0)
 	var violation error

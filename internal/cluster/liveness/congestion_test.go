@@ -8,7 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 )
 
-// A saturated link queues packets for 200 ms in each direction (journal/saturated-network-causes-failovers.md).
+// A saturated link queues packets for 200 ms in each direction (journal/bugs/saturated-network-causes-failovers.md).
 func TestNodeBehindSaturatedLinkIsNotDeclaredDead(t *testing.T) {
 	const roundTripTime = 400 * time.Millisecond
 	rig := newDetectorRig()

@@ -135,7 +135,7 @@ func TestFlappingDiesDown(t *testing.T) {
 	}
 }
 
-// journal/repeated-pauses-slow-failover.md has the conflict with TestFlappingDiesDown.
+// journal/bugs/repeated-pauses-slow-failover.md has the conflict with TestFlappingDiesDown.
 func TestVerdictAfterRepeatedPausesTakesUnderOneSecond(t *testing.T) {
 	rig := newDetectorRig()
 	var violation error

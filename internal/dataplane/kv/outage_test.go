@@ -106,7 +106,7 @@ func TestExpiryAgeNeedsClusterVersion4(t *testing.T) {
 	testutil.RequireValue(t, "the size of the stored item", len(stored), 16)
 }
 
-// With clocks that are an hour ahead, the same inputs require the item. See journal/short-reboot-blocks-scans.md.
+// With clocks that are an hour ahead, the same inputs require the item. See journal/bugs/short-reboot-blocks-scans.md.
 func TestScanOverItemsFromBeforeOutageSucceeds(t *testing.T) {
 	p := newTestPrimary()
 	p.sendWrite(p.makeRequest(addTTL(makePut("a", ""), time.Minute)), false)

@@ -7,7 +7,7 @@ import (
 
 // A full voter gets no entries while a quorum has space, so it can lag by more than its disk can take. If it is needed
 // later, it takes the missed entries if they fit. Otherwise it is treated like a voter behind the retained log: it votes
-// from the stable index on, and copies the data when it has space. journal/full-voter-blocks-failover.md has the alternatives.
+// from the stable index on, and copies the data when it has space. journal/bugs/full-voter-blocks-failover.md has the alternatives.
 
 // getSpareBytes returns the value of PeerMessage.SpareBytes, which is 0 unless the disk is full.
 func (h *Host) getSpareBytes() uint64 {

@@ -212,7 +212,7 @@ func TestCopyBehindForwardedMarkDoesNotDisplaceRunningNode(t *testing.T) {
 	testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_REFUSED)
 }
 
-// The manager gets the same messages as in TestMovedVolumeWithStaleMarkReturnsForQuorum; see journal/copy-displaces-node-during-restart.md.
+// The manager gets the same messages as in TestMovedVolumeWithStaleMarkReturnsForQuorum; see journal/bugs/copy-displaces-node-during-restart.md.
 func TestCopyDoesNotDisplaceRunningNodeWhileVoterStaysDown(t *testing.T) {
 	c, clone := startWithOutdatedCopy(t)
 	var violation error

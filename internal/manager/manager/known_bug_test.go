@@ -22,7 +22,7 @@ func TestExactCopyOfCutOffNodeGetsNoVote(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
-// The wait leaves a workflow only 10 of the 30 s for its backlog; see journal/restart-wait-and-backlog.md.
+// The wait leaves a workflow only 10 of the 30 s for its backlog; see journal/bugs/restart-wait-and-backlog.md.
 func TestFailoverAfterLongOutageOfIntactVoterTakesUnderFiveSeconds(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	voters := c.listVoters(0)

@@ -12,7 +12,7 @@ import (
 // This file is the only way into a shard. Every event, whether it comes from a client, a peer, a worker, a sync, a load,
 // a timer or the core, runs below runLocked. Nothing below runLocked may wait for a disk, a
 // socket, a log line or another goroutine: an event leaves its I/O in an output, which is flushed after the unlock.
-// test/shardlock checks that in an execution trace.
+// test/availability/shardlock checks that in an execution trace.
 
 // shardEvent is a piece of work for one shard.
 type shardEvent func(*shardRunner)

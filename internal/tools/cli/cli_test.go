@@ -146,8 +146,8 @@ func TestManualHasValidCommands(t *testing.T) {
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %d pages: %v", len(paths), err)
 	}
-	internalPaths, _ := filepath.Glob("../../../docs/internals/*.md")
-	paths = append(paths, internalPaths...)
+	nestedPaths, _ := filepath.Glob("../../../docs/*/*.md")
+	paths = append(paths, nestedPaths...)
 	var manual strings.Builder
 	for _, path := range paths {
 		content, err := os.ReadFile(path)

@@ -29,7 +29,7 @@ type Problem struct {
 	// "critical", "warning" or "info".
 	Severity string `protobuf:"bytes,2,opt,name=severity,proto3" json:"severity,omitempty"`
 	Message  string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	// A section of the manual, such as "docs/operations.md#repair-is-slow".
+	// A section of the manual, such as "docs/operations/runbooks.md#repair-is-slow".
 	Runbook       string `protobuf:"bytes,4,opt,name=runbook,proto3" json:"runbook,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

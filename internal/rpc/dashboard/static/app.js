@@ -667,7 +667,7 @@ function renderUnknownStatus(error) {
   const lacksLeader = /no manager leader|manager leader did not answer/.test(formatError(error));
   const problem = lacksLeader ? {
     message: "There is no manager leader. Primaries keep serving, but nothing fails over.",
-    runbook: "docs/operations.md#the-manager-has-no-leader"
+    runbook: "docs/operations/runbooks.md#the-manager-has-no-leader"
   } : { message: `The cluster's status cannot be read: ${formatError(error)}` };
   renderVerdict(lacksLeader ? "unavailable" : "absent", lacksLeader ? "No manager leader" : "No current data");
   updateContent("warnings", createProblemNotice(problem));
