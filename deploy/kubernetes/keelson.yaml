@@ -70,7 +70,7 @@ spec:
                 matchLabels: {app: keelson-manager}
       containers:
         - name: manager
-          image: keelson:v0.4.0
+          image: keelson:v0.5.0
           args:
             - manager
             - --name=$(POD_NAME)
@@ -167,7 +167,7 @@ spec:
                 matchLabels: {app: keelson-node}
       containers:
         - name: node
-          image: keelson:v0.4.0
+          image: keelson:v0.5.0
           args:
             - node
             - --name=$(POD_NAME)

@@ -20,11 +20,10 @@ type release struct {
 }
 
 var (
-	// format1Release is release 0.1.0.
-	format1Release = release{"e5c68b16dab7cc50ef51c515b9bab09d9ed6c94f", "UPGRADE_RELEASED_BINARY"}
-	format2Release = release{"2f99de75925d008e173fc01a5dd0b8d6e388b3ae", "UPGRADE_FORMAT_2_BINARY"}
-	format3Release = release{"2d6563ac0218f17ca15a077b37a5346eb405d182", "UPGRADE_FORMAT_3_BINARY"}
-	releases       = []release{format1Release, format2Release, format3Release}
+	// previousRelease is release 0.4.0.
+	previousRelease = release{"88f09be3dd2e11794aa86af17c5697f64a8716af", "UPGRADE_PREVIOUS_BINARY"}
+	format3Release  = release{"2d6563ac0218f17ca15a077b37a5346eb405d182", "UPGRADE_FORMAT_3_BINARY"}
+	releases        = []release{previousRelease, format3Release}
 )
 
 // MainWithRelease is Main for tests that also run earlier releases.
@@ -71,11 +70,8 @@ func (r release) getBinary(t testing.TB) string {
 	return path
 }
 
-// GetReleasedBinary returns the executable of release 0.1.0, which has format 1. It requires MainWithRelease.
-func GetReleasedBinary(t testing.TB) string { return format1Release.getBinary(t) }
-
-// GetFormat2Binary returns the executable of release 0.2.0. It requires MainWithRelease.
-func GetFormat2Binary(t testing.TB) string { return format2Release.getBinary(t) }
+// GetReleasedBinary returns the executable of release 0.4.0, which has format 4. It requires MainWithRelease.
+func GetReleasedBinary(t testing.TB) string { return previousRelease.getBinary(t) }
 
 // GetFormat3Binary returns the executable of release 0.3.0. It requires MainWithRelease.
 func GetFormat3Binary(t testing.TB) string { return format3Release.getBinary(t) }

@@ -13,8 +13,10 @@ const (
 	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 is that of release 0.4.0.
 	ClusterVersion4 ClusterVersion = 4
+	// ClusterVersion5 is that of release 0.5.0.
+	ClusterVersion5 ClusterVersion = 5
 
-	NewestClusterVersion = ClusterVersion4
+	NewestClusterVersion = ClusterVersion5
 )
 
 // DecodeClusterVersion returns the version in a protobuf field. Release 0.1.0 sets no such field.

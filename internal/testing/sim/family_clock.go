@@ -65,11 +65,8 @@ func (w *world) getTrueTime() id.Time {
 	return wallClockOrigin + clustertime.ConvertDuration(w.now+w.outageDuration)
 }
 
-// getClockStepDelay returns 0 for the default. At cluster version 1, a timer stays late after a step back.
+// getClockStepDelay returns 0 for the default.
 func (w *world) getClockStepDelay() time.Duration {
-	if w.creationVersion == id.ClusterVersion1 {
-		return 0
-	}
 	return getState[clockFaults](w).shortStepDelay
 }
 

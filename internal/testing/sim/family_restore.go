@@ -5,10 +5,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -110,16 +108,8 @@ func continueAfterRestore(first *world, result Result) Result {
 	return result
 }
 
-// isVersion1Key reports whether key is made of a log position, as it must be until the upgrade is finalized.
-func isVersion1Key(w *world, key string) bool {
-	return w.creationVersion == id.ClusterVersion1 && strings.Contains(key, "-")
-}
-
 func (l *effectLedger) addDelivery(w *world, delivery checker.Delivery) {
 	key := delivery.IdempotencyKey
-	if isVersion1Key(w, key) {
-		return
-	}
 	if first, exists := l.deliveries[key]; exists && first != delivery {
 		w.reportViolation("key reused: %q bills %d cents to %q, and has billed %d cents to %q", key, delivery.Cents, delivery.WorkflowID, first.Cents, first.WorkflowID)
 	}
@@ -161,10 +151,6 @@ func (l *effectLedger) addSend(w *world, event callEvent) {
 }
 
 func (l *effectLedger) checkRepeatedKeys(w *world) {
-	// At version 1 a message has no cause. It derives one from where it is stored, which a rerun of its sender can change.
-	if w.creationVersion == id.ClusterVersion1 {
-		return
-	}
 	for _, cents := range slices.Sorted(maps.Keys(l.charges)) {
 		if charge := l.charges[cents]; len(charge.keys) > 1 && charge.sendTime != 0 && !charge.hasSeveralTimers {
 			w.reportViolation("key not repeated: one stored message or timer has billed %d cents under the keys %q", cents, charge.keys)

@@ -10,7 +10,7 @@ var _ = registerFamily(family{name: "upgrade", setUp: setUpUpgrade, faults: []fa
 
 func setUpUpgrade(w *world) {
 	if w.isSelected("upgrade") && w.drawChance(0.25) {
-		w.creationVersion = chooseValue(w.random, id.ClusterVersion1, id.ClusterVersion2)
+		w.creationVersion = id.ClusterVersion4
 	}
 }
 

@@ -122,7 +122,7 @@ func (w *world) getCheckedHistory() *checker.History {
 }
 
 // mayBeForwardedTwice reports whether a relay that a loss has touched has forwarded operation again without a common cause.
-// The relay has then lost the Send itself or the step that set its timer, or the cluster had version 1.
+// The relay has then lost the Send itself or the step that set its timer.
 func (w *world) mayBeForwardedTwice(operation checker.Operation) bool {
 	o := getState[historyOracle](w)
 	if operation.Kind != checker.KindSend || o.forwardCounts[operation.Step.Cents] <= 1 {

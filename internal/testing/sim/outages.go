@@ -35,7 +35,7 @@ func (w *world) setUpOutages() {
 	w.hooks.isUnrecoverable = nil
 	w.hooks.permitsDeletion = nil
 	w.hooks.explainsNodeExit = nil
-	w.creationVersion = chooseValue(w.random, 0, 0, 0, 0, 0, 0, id.ClusterVersion1, id.ClusterVersion2)
+	w.creationVersion = chooseValue(w.random, 0, 0, 0, 0, 0, 0, id.ClusterVersion4, id.ClusterVersion4)
 	w.thinkTime *= 2
 }
 

@@ -75,20 +75,15 @@ func (f *fixture) finalizeUpgrade() error {
 }
 
 func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
-	testRollingUpgrade(t, harness.GetReleasedBinary(t), 1, "reads version 1")
-}
-
-// testRollingUpgrade takes the old release's cluster version, and the end of its refusal of a newer directory.
-func testRollingUpgrade(t *testing.T, oldBinary string, oldVersion uint32, expectedRefusal string) {
 	t.Parallel()
-	f := startCluster(t, oldBinary, 3)
+	f := startReleasedCluster(t, 3)
 	workers, servers := f.ListWorkers()[:2], slices.Concat(f.ListManagers(), f.ListNodes())
 	billing := startHeldBilling(f, f.ListWorkers()[2])
 	load := f.StartLoad(verify.Options{Rate: 300})
 
 	f.rollBinary(load, f.newBinary, slices.Concat(servers, workers[:1])...)
 	f.WaitForStatus(timeout, "the status warns of the open upgrade", func(status *keelsonv1.GetStatusResponse) bool {
-		return status.ClusterVersion == oldVersion && strings.Contains(strings.Join(status.Warnings, " "), "finalize-upgrade")
+		return status.ClusterVersion == 4 && strings.Contains(strings.Join(status.Warnings, " "), "finalize-upgrade")
 	})
 	billing.addWork()
 	f.rollBinary(load, f.oldBinary, slices.Concat(workers[:1], f.ListNodes(), f.ListManagers())...)
@@ -97,7 +92,7 @@ func testRollingUpgrade(t *testing.T, oldBinary string, oldVersion uint32, expec
 	// The other order: nodes first. One worker keeps the old release throughout.
 	f.rollBinary(load, f.newBinary, slices.Concat(f.ListNodes(), f.ListManagers(), workers[:1])...)
 	testutil.RequireNoError(t, f.finalizeUpgrade())
-	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 4)
+	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 5)
 	load.WaitForProgress()
 	f.Restart(servers...)
 	load.WaitForProgress()
@@ -109,7 +104,7 @@ func testRollingUpgrade(t *testing.T, oldBinary string, oldVersion uint32, expec
 		process.InstallBinary(f.oldBinary)
 		f.StartProcesses(process)
 		process.AllowExit()
-		f.WaitForLogText(timeout, process, "has format version 4, and this release "+expectedRefusal)
+		f.WaitForLogText(timeout, process, "has format version 5, and this release reads versions up to 4")
 	}
 }
 
@@ -137,8 +132,4 @@ func TestFinalizationWaitsForRunningServersAndExcludesOthers(t *testing.T) {
 	f.WaitUntilHealthy()
 	load.WaitForProgress()
 	load.Check()
-}
-
-func TestRollingUpgradeFromFormat3(t *testing.T) {
-	testRollingUpgrade(t, harness.GetFormat3Binary(t), 3, "reads versions up to 3")
 }

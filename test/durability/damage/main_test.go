@@ -33,7 +33,7 @@ const (
 	waitTimeout              = 90 * time.Second
 )
 
-func TestMain(m *testing.M) { harness.MainWithRelease(m) }
+func TestMain(m *testing.M) { harness.Main(m) }
 
 // fixture is a cluster with incompressible data.
 type fixture struct {

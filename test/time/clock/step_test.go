@@ -81,26 +81,6 @@ func TestLastingStepIsAcceptedInBothDirections(t *testing.T) {
 	testutil.RequireValue(t, "the result of a repeated request ID", f.CallAccount("account", "order", charge), first)
 }
 
-func TestTimeThatReleaseStoredIsCorrected(t *testing.T) {
-	released := harness.GetReleasedBinary(t)
-	f := startFixture(t, harness.Options{Configure: func(spec *devcluster.Spec) { spec.Binary = released }})
-	f.setClocks(year, f.ListNodes()...)
-	f.runNearTimer()
-	f.waitForTimeOffset(year, stepTolerance)
-	f.setClocks(0, f.ListNodes()...)
-	charge := account.Command{Cents: f.makeCents()}
-	first := f.CallAccount("account", "order", charge)
-
-	f.runBacklog(func() {
-		f.UpgradeServers()
-		f.RunConfirmed("cluster", "finalize-upgrade")
-	})
-	f.waitForTimeOffset(0, stepTolerance)
-	f.runNearTimer()
-	testutil.RequireValue(t, "the result of a repeated request ID", f.CallAccount("account", "order", charge), first)
-	f.addDayLongWork("after")()
-}
-
 func TestPausedProcessesAreNoStep(t *testing.T) {
 	// With this delay, the manager accepts any step that it sees twice.
 	f := startFixture(t, harness.Options{

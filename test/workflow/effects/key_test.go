@@ -4,26 +4,16 @@ package effects_test
 
 import (
 	"errors"
-	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/testing/testutil"
-	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/test/harness/account"
 )
 
 func TestMain(m *testing.M) { harness.MainWithRelease(m) }
-
-var (
-	version1Key = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]+-[0-9a-f]+$`)
-	version2Key = regexp.MustCompile(`^[0-9a-f]{32}$`)
-)
 
 // snapshotCluster copies the directories of all servers while they are stopped. The returned function puts the copies back.
 func snapshotCluster(f *account.Fixture) (restore func()) {
@@ -143,55 +133,4 @@ func TestBusinessKeySurvivesRestore(t *testing.T) {
 	if keys := []string{f.WaitForKey(2), f.WaitForKey(3), f.WaitForKey(4)}; keys[0] != first || slices.Contains(keys[1:], first) {
 		t.Fatalf("the keys are %q, expected that only the first is %q", keys, first)
 	}
-}
-
-func TestRecordsOfReleaseKeepOrDeriveKeys(t *testing.T) {
-	t.Parallel()
-	released := harness.GetReleasedBinary(t)
-	f := account.Start(t, harness.Options{Configure: func(spec *devcluster.Spec) { spec.Binary = released }})
-	requireNoBusinessKeys := func() {
-		_, err := f.Client.Call(t.Context(), f.MakeMessage("account", account.Command{Cents: 9, BusinessKey: "invoice"}))
-		if !errors.Is(err, client.ErrHandlerFailed) || !strings.Contains(err.Error(), "finalize-upgrade") {
-			t.Fatalf("a business key at cluster version 1 returned %v, expected an error that names finalize-upgrade", err)
-		}
-	}
-	requireNoBusinessKeys()
-	const releasedCents = 10
-	f.IsSinkDown.Store(true)
-	f.CallAccount("released", "", account.Command{Cents: releasedCents})
-	undelivered := []string{f.WaitForKey(releasedCents)}
-	amounts := storeCharges(f)
-	f.UpgradeServers()
-	f.RunConfirmed("cluster", "finalize-upgrade")
-	f.IsSinkDown.Store(false)
-
-	// The restart in snapshotCluster also gives every node the new version before a step runs.
-	restore := snapshotCluster(f)
-	first := runCharges(f, append(amounts, releasedCents))
-	requireSameKeys(t, undelivered, first[len(amounts):])
-	for _, key := range first[:len(amounts)] {
-		testutil.RequireValue(t, "the match of "+key+" with the new format", version2Key.MatchString(key), true)
-	}
-	restore()
-	f.SendCommand("shifts the log", 0, account.Command{})
-	requireSameKeys(t, first, runCharges(f, append(amounts, releasedCents)))
-}
-
-func TestKeysKeepOldFormatUntilFinalization(t *testing.T) {
-	t.Parallel()
-	released := harness.GetReleasedBinary(t)
-	f := account.Start(t, harness.Options{Configure: func(spec *devcluster.Spec) { spec.Binary = released }})
-	f.UpgradeServers()
-	f.IsSinkDown.Store(true)
-	f.CallAccount("account", "", account.Command{Cents: 1})
-	key := f.WaitForKey(1)
-	testutil.RequireValue(t, "the match of "+key+" with the old format", version1Key.MatchString(key), true)
-
-	f.StopWorker()
-	f.Kill(f.ListServers()...)
-	for _, server := range f.ListServers() {
-		server.InstallBinary(released)
-	}
-	f.StartProcesses(f.ListServers()...)
-	requireSameKeys(t, []string{key}, runCharges(f, []int64{1}))
 }
