@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -58,5 +58,5 @@ func ConvertItem(message *keelsonv1.Item) Item {
 
 // wouldIgnoreExpiry reports whether write, which may be nil, has an expiry time that the connected release does not know.
 func (c *connection) wouldIgnoreExpiry(write *keelsonv1.WriteRequest) bool {
-	return id.ClusterVersion(c.conn.GetWireVersion()) < id.ClusterVersion3 && kv.HasExpiry(write.GetMutations())
+	return id.ClusterVersion(c.conn.GetWireVersion()) < id.ClusterVersion3 && limits.HasExpiry(write.GetMutations())
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -88,7 +88,7 @@ func (o *operation) releaseToPool() {
 // executeAttempts runs o.request until it has a result. If it returns nil, o.response has CODE_OK.
 func (o *operation) executeAttempts(ctx context.Context) error {
 	// A node closes the connection for a write with very many elements, so that limit is checked here.
-	if write := o.request.Write; write != nil && (len(write.Mutations) > kv.MaxMutations || len(write.Conditions) > kv.MaxConditions) {
+	if write := o.request.Write; write != nil && (len(write.Mutations) > limits.MaxMutations || len(write.Conditions) > limits.MaxConditions) {
 		return o.makeError(ErrInvalidArgument, describeOversizedRequest(&o.request))
 	}
 	now := time.Now()
@@ -130,7 +130,7 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 		return o.connectTarget(target)
 	}
 	if connected.wouldIgnoreExpiry(o.request.Write) {
-		return true, o.makeError(ErrConditionFailed, kv.ErrExpiryUnsupported.Error())
+		return true, o.makeError(ErrConditionFailed, limits.ErrExpiryUnsupported.Error())
 	}
 	if o.request.ReadOnly && id.ClusterVersion(connected.conn.GetWireVersion()) == id.ClusterVersion1 {
 		return true, o.makeError(ErrInvalidArgument, "a Call requires a requestId while its primary runs release 0.1.0")
@@ -330,11 +330,11 @@ func describeOversizedRequest(request *wire.Request) string {
 	var err error
 	switch {
 	case request.Get != nil:
-		err = kv.ValidateGet(request.Get)
+		err = limits.ValidateGet(request.Get)
 	case request.Scan != nil:
-		err = kv.ValidateScan(request.Scan)
+		err = limits.ValidateScan(request.Scan)
 	case request.Write != nil:
-		err = kv.ValidateWrite(request.Write)
+		err = limits.ValidateWrite(request.Write)
 	}
 	if err != nil {
 		return err.Error()

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/quota"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -42,7 +42,7 @@ func (c *Client) ScanTablePage(ctx context.Context, request *keelsonv1.ScanTable
 // exactly once. It waits for the table's quota. An error is the last element.
 func (c *Client) ScanTable(ctx context.Context, segment, segmentCount uint32) iter.Seq2[TableItem, error] {
 	return func(yield func(TableItem, error) bool) {
-		request := &keelsonv1.ScanTableRequest{Segment: segment, SegmentCount: segmentCount, Limit: kv.MaxScanItems}
+		request := &keelsonv1.ScanTableRequest{Segment: segment, SegmentCount: segmentCount, Limit: limits.MaxScanItems}
 		for {
 			var page *keelsonv1.ScanTableResponse
 			err := quota.RetryWhileExceeded(ctx, ErrResourceExhausted, func(ctx context.Context) (err error) {

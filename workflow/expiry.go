@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -39,6 +39,6 @@ func (s *StepContext) IncrementItemWithTTL(sortKey string, delta int64, ttl time
 
 func (s *StepContext) checkExpirySupport() {
 	if !s.execution.task.AcceptsExpiry {
-		s.err = errors.Join(s.err, kv.ErrExpiryUnsupported)
+		s.err = errors.Join(s.err, limits.ErrExpiryUnsupported)
 	}
 }

@@ -25,7 +25,7 @@ const (
 
 // purePackages hold protocol logic. The servers and the simulator both drive them, and a seed must replay exactly.
 var purePackages = []string{
-	"base/fairshare", "base/fifo", "base/id", "base/invariants", "base/keys", "base/quorum",
+	"base/fairshare", "base/fifo", "base/id", "base/invariants", "base/keys", "base/limits", "base/quorum",
 	"cluster/clustertime", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
 	"cluster/problem", "cluster/traffic",
 	"dataplane/activation", "dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",

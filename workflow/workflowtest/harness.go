@@ -22,6 +22,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -246,7 +247,7 @@ func (h *Harness) GetItem(partitionKey, sortKey string) client.Item {
 func (h *Harness) PutItem(partitionKey, sortKey string, value []byte) {
 	put := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: &keelsonv1.Put{SortKey: sortKey, Value: value}}}
 	write := &keelsonv1.WriteRequest{PartitionKey: partitionKey, Mutations: []*keelsonv1.Mutation{put}}
-	err := kv.ValidateWrite(write)
+	err := limits.ValidateWrite(write)
 	if err == nil {
 		_, err = h.executeRequest(context.Background(), &wire.Request{Write: write})
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -83,12 +84,12 @@ func (s *Service) handleCall(primary *primaryState, request *wire.Request, respo
 	added.operation = kv.Operation{PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry}
 	added.isReadOnly = request.ReadOnly
 	if body.RequestId != "" {
-		if err := kv.ValidateKey("request ID", body.RequestId); err != nil {
+		if err := limits.ValidateKey("request ID", body.RequestId); err != nil {
 			return err
 		}
 		added.operation.BodyHash = kv.HashBody(&wire.Request{Call: &keelsonv1.CallRequest{Type: body.Type, Method: body.Method, Input: body.Input}})
 	}
-	if !s.requireRequest(primary, instanceKey{body.Type, body.Id}, &added.operation) {
+	if !s.tryReadRequest(primary, instanceKey{body.Type, body.Id}, &added.operation) {
 		return errNotLoaded
 	}
 	if !s.config.Items.AdmitOperation(primary.Primary, &added.operation, respond) {
@@ -134,7 +135,7 @@ func (s *Service) selectCall(workflow *instance) (selected *call, isLoaded bool)
 	for first := range workflow.calls.iterateValues() {
 		if first.timeout > 0 && s.config.Now()-first.arrival > first.timeout {
 			s.removeCall(first).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, "the deadline passed before the step started"))
-		} else if !s.requireCallResult(workflow, first) {
+		} else if !s.tryReadCallResult(workflow, first) {
 			return nil, false
 		} else if !s.answerDuplicate(workflow, first) {
 			first.isSelected = true
@@ -187,7 +188,7 @@ func (s *Service) answerUnchanged(workflow *instance, result *wire.Response) {
 // rejectCall answers a selected call that has left its queue. Another attempt may win while it waits for a load.
 func (s *Service) rejectCall(primary partition.Primary, rejected *call, result *wire.Response) {
 	if rejected.canBeDuplicate() {
-		if !s.config.Items.RequireOperation(primary, &rejected.operation) {
+		if !s.config.Items.TryReadOperation(primary, &rejected.operation) {
 			kv.LoadAndRetry(primary, rejected.respond, func() { s.rejectCall(primary, rejected, result) })
 			return
 		}

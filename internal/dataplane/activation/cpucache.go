@@ -35,9 +35,6 @@ func (s *Service) prefetchTasks(results []*keelsonv1.TaskResult) {
 		sum += t.id + uint64(t.since) + t.number + uint64(len(t.timer.name)) + uint64(t.messageTime)
 	}
 	for _, t := range tasks {
-		if t.instance != nil {
-			sum += t.instance.prefetchFields()
-		}
 		if c := t.call; c != nil {
 			sum += uint64(len(c.method)) + uint64(len(c.operation.RequestID)) + uint64(c.conflictCount)
 		}

@@ -31,7 +31,7 @@ func readCutMark(primary *primaryState) (mark CutMark, isLoaded bool) {
 	return mark, isLoaded
 }
 
-// enterCutEpoch proposes a mark, unless the partition has reached epoch. requireCounters must have succeeded.
+// enterCutEpoch proposes a mark, unless the partition has reached epoch. tryReadCounters must have succeeded.
 func enterCutEpoch(primary *primaryState, epoch uint64) {
 	if epoch <= primary.cutMark.Epoch {
 		return
@@ -45,7 +45,7 @@ func enterCutEpoch(primary *primaryState, epoch uint64) {
 // MarkCut passes the committed mark of epoch to done, or that of a higher epoch if the partition has one.
 func (s *Service) MarkCut(primary partition.Primary, epoch uint64, done func(CutMark, error)) {
 	state := s.primaries[primary.GetID()]
-	if !s.requireCounters(state) {
+	if !s.tryReadCounters(state) {
 		primary.LoadMisses(func(err *partition.LoadError) {
 			if err != nil {
 				done(CutMark{}, err)

@@ -68,13 +68,13 @@ func (s *Service) checkEnd(workflow *instance) (err error) {
 	if copiesDeadLetters(workflow.primary) {
 		_, err = s.listPendingMessages(workflow)
 	}
-	if !s.requireTimers(workflow) {
+	if !s.tryReadTimers(workflow) {
 		return errNotLoaded
 	}
 	return err
 }
 
-func (s *Service) requireEnd(workflow *instance) bool {
+func (s *Service) tryReadEnd(workflow *instance) bool {
 	return !errors.Is(s.checkEnd(workflow), errNotLoaded)
 }
 

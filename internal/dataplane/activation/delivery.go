@@ -101,7 +101,7 @@ func (s *Service) suspendOutbox(source *outbox, retry func()) {
 }
 
 func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMessage, size int, isLoaded bool) {
-	if !s.requireOutbox(source.primary, source.key) || source.effectLimit == 0 && !s.repairOutbox(source.primary, source.key) {
+	if !s.tryReadOutbox(source.primary, source.key) || source.effectLimit == 0 && !s.repairOutbox(source.primary, source.key) {
 		return nil, 0, false
 	}
 	stored := s.readOutbox(source.primary, source.key)
@@ -159,7 +159,7 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 	if deliveredCount == 0 && s.delayRetryOnFullDisk(source) {
 		return
 	}
-	if !s.requireOutbox(source.primary, source.key) {
+	if !s.tryReadOutbox(source.primary, source.key) {
 		s.suspendOutbox(source, func() { s.finishOutboxDelivery(source, deliveredCount, failure) })
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -17,7 +18,7 @@ const maxInboxPointDeletes = 64
 func (s *Service) handleSend(primary *primaryState, request *wire.Request, respond partition.Responder) error {
 	body := request.Send
 	delay := body.Delay.AsDuration()
-	err := errors.Join(validateMessage(body.Type, body.Id, body.Method, body.Input), kv.ValidateKey("request ID", body.RequestId))
+	err := errors.Join(validateMessage(body.Type, body.Id, body.Method, body.Input), limits.ValidateKey("request ID", body.RequestId))
 	if err != nil {
 		return err
 	}
@@ -28,7 +29,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	if body.RequestId != "" {
 		setSendHash(&operation, body)
 	}
-	if !s.requireRequest(primary, instanceKey{body.Type, body.Id}, &operation) {
+	if !s.tryReadRequest(primary, instanceKey{body.Type, body.Id}, &operation) {
 		return errNotLoaded
 	}
 	if !s.config.Items.AdmitOperation(primary.Primary, &operation, respond) {
@@ -123,7 +124,7 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 	stored = bytes.Clone(stored)
 	sender := decodeSenderRecord(stored)
 	receipts, hasReceipts := s.readReceipts(primary, &sender, request)
-	if !s.requireInstance(primary, key) || !hasSender || !hasReceipts {
+	if !s.tryReadInstance(primary, key) || !hasSender || !hasReceipts {
 		return errNotLoaded
 	}
 	enterCutEpoch(primary, request.CutEpoch)

@@ -35,7 +35,7 @@ func (s *Service) handleDescribe(primary *primaryState, request *keelsonv1.Descr
 			return err
 		}
 	}
-	if !s.requireInstance(primary, key) {
+	if !s.tryReadInstance(primary, key) {
 		return errNotLoaded
 	}
 	workflow := s.loadInstance(primary, key)
@@ -70,7 +70,7 @@ func describeMessage(timerName string, message *wire.StoredMessage) *keelsonv1.P
 }
 
 func (s *Service) describeWorkflow(workflow *instance, outboxes []storedOutbox) (description *keelsonv1.DescribeResponse, isLoaded bool) {
-	if !s.requireState(workflow) {
+	if !s.tryReadState(workflow) {
 		return nil, false
 	}
 	state := s.readState(workflow)

@@ -65,24 +65,16 @@ type instance struct {
 
 func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }
 
-// prefetchFields reads a field in each cache line of the instance. These misses overlap, whereas a step would take them one
-// after the other (journal/load-then-execute.md). The result has no meaning.
-func (w *instance) prefetchFields() uint64 {
-	return uint64(len(w.key.workflowID)) + uint64(w.control.status) + w.control.inboxTail + w.control.deadLetterCount +
-		w.cachedState.stepCount + uint64(w.stateBuffer[0]) + w.number + w.removedMessageCount + uint64(cap(w.dueTimers)) + uint64(w.idleSince)
-}
-
 // isBlocked reports whether a new Run, if isRun is set, or else messages and timers must not start. Calls are never blocked.
 func (w *instance) isBlocked(isRun bool) bool {
 	isStopped := w.control.status != statusRunning && (!isRun || w.control.runWakeTime == 0)
 	return isStopped || w.control.getBackoffEnd(isRun) > w.primary.GetAge() || w.primary.isPaused
 }
 
-// loadInstance returns the workflow's instance, after requireInstance. The caller must pass it to advanceWorkflow or
+// loadInstance returns the workflow's instance, after tryReadInstance. The caller must pass it to advanceWorkflow or
 // retainInstance.
 func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance {
 	if workflow := primary.instances[key]; workflow != nil {
-		s.prefetchSum = workflow.prefetchFields()
 		return workflow
 	}
 	workflow := &instance{primary: primary, key: key, pool: s.loadPool(primary, poolKey{poolOfType, key.workflowType})}
@@ -206,7 +198,7 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 		if !s.reserveStep(workflow, target) {
 			return
 		}
-		if !s.requireState(workflow) {
+		if !s.tryReadState(workflow) {
 			s.suspendForLoad(workflow)
 			return
 		}

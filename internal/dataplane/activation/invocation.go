@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -104,7 +105,7 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 	change func(*instance, *partition.Batch) error,
 ) error {
 	key := instanceKey{body.GetType(), body.GetId()}
-	if err := errors.Join(validateInstanceKey(primary, key), kv.ValidateKey("request ID", body.GetRequestId())); err != nil {
+	if err := errors.Join(validateInstanceKey(primary, key), limits.ValidateKey("request ID", body.GetRequestId())); err != nil {
 		return err
 	}
 	operation := kv.Operation{PartitionKey: key.workflowID, RequestID: body.GetRequestId(), Session: request.Session, Retry: request.Retry}
@@ -112,7 +113,7 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 	if operation.RequestID != "" {
 		setChangeHash(&operation, primary, request.Workflow, body)
 	}
-	if !s.requireRequest(primary, key, &operation) {
+	if !s.tryReadRequest(primary, key, &operation) {
 		return errNotLoaded
 	}
 	if !s.config.Items.AdmitOperation(primary.Primary, &operation, respond) {
@@ -124,7 +125,7 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 	firstPage, hasOutboxes := s.readOutboxPage(primary, key, nil)
 	var err error
 	switch {
-	case !s.requireTimers(workflow) || !hasOutboxes:
+	case !s.tryReadTimers(workflow) || !hasOutboxes:
 		err = errNotLoaded
 	case !workflow.control.isStored() && workflow.step == nil && len(firstPage.outboxes) == 0:
 		response = makeNotFound(key)

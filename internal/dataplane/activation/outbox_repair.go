@@ -9,7 +9,7 @@ import (
 
 // After a discard, release 0.2.0 could start an outbox with a head above 0. Its first effects then stay below the head.
 
-// repairOutbox moves such effects, from the last one on, to directly before the head. requireOutbox must have succeeded.
+// repairOutbox moves such effects, from the last one on, to directly before the head. tryReadOutbox must have succeeded.
 func (s *Service) repairOutbox(primary *primaryState, key outboxKey) (isLoaded bool) {
 	for stored := s.readOutbox(primary, key); stored.Head > 0; {
 		firstKey := bytes.Clone(s.makeEffectKey(primary, key, 0))

@@ -33,7 +33,7 @@ func (s *Service) auditEffectCount(primary *primaryState, isSearched bool) {
 	sum, isComplete, isLoaded := s.sumOutboxes(primary)
 	code, _ := primary.CheckCapacity()
 	switch {
-	case !s.requireCounters(primary) || !isLoaded:
+	case !s.tryReadCounters(primary) || !isLoaded:
 		s.loadAndRetry(primary, retry)
 	case !isComplete || code != wire.Code_CODE_OK:
 		s.waitForAge(primary, primary.GetAge()+convertDuration(auditRetryDelay), retry)
@@ -69,7 +69,7 @@ func (s *Service) sumOutboxes(primary *primaryState) (sum uint64, isComplete, is
 		return 0, false, isLoaded
 	}
 	for _, key := range orderedKeys {
-		if !s.requireOutbox(primary, key) {
+		if !s.tryReadOutbox(primary, key) {
 			isLoaded = false
 			continue
 		}
@@ -104,7 +104,7 @@ func (s *Service) searchEffects(primary *primaryState, start []byte) {
 
 // adoptEffects extends an outbox over the effects from its tail on, or creates it for them. No miss may be pending.
 func (s *Service) adoptEffects(primary *primaryState, key outboxKey) (isLoaded bool) {
-	if !s.requireOutbox(primary, key) {
+	if !s.tryReadOutbox(primary, key) {
 		return false
 	}
 	stored := s.readOutbox(primary, key)

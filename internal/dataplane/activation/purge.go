@@ -2,7 +2,6 @@ package activation
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -36,11 +36,11 @@ type purgeTargets struct {
 }
 
 func validatePurge(primary *primaryState, body *keelsonv1.PurgeRequest) error {
-	err := errors.Join(kv.ValidatePartitionKey("partition key", body.PartitionKey), kv.ValidateKey("request ID", body.RequestId))
-	if err == nil && keys.FindPartitionIndex(body.PartitionKey, primary.GetTable().PartitionCount) != primary.GetID().GetIndex() {
-		return fmt.Errorf("key %.64q is not in partition %v", body.PartitionKey, primary.GetID())
+	err := errors.Join(limits.ValidatePartitionKey("partition key", body.PartitionKey), limits.ValidateKey("request ID", body.RequestId))
+	if err != nil {
+		return err
 	}
-	return err
+	return partition.ValidateOwnership(primary.Primary, "partition key", body.PartitionKey)
 }
 
 func (s *Service) handlePurge(primary *primaryState, request *wire.Request, body *keelsonv1.PurgeRequest, respond partition.Responder) error {
@@ -72,7 +72,7 @@ func (s *Service) continuePurge(primary *primaryState, request *wire.Request, bo
 		PartitionKey: body.PartitionKey, RequestID: body.RequestId, BodyHash: kv.HashBody(&wire.Invocation{Method: MethodPurge}),
 		Session: request.Session, Retry: request.Retry, IsDeleteOnly: true,
 	}
-	hasOperation := s.config.Items.RequireOperation(primary.Primary, &operation)
+	hasOperation := s.config.Items.TryReadOperation(primary.Primary, &operation)
 	targets, hasTargets := s.findPurgeTargets(primary, body.PartitionKey)
 	batch, nextRequestID, hasReplies := kv.EraseReplies(primary.Primary, body.PartitionKey, "", math.MaxUint64)
 	senderJobs, nextSenderSuffix, hasSenders := makeSenderJobs(primary, body.PartitionKey, "")
@@ -98,7 +98,7 @@ func (s *Service) continuePurge(primary *primaryState, request *wire.Request, bo
 
 // findPurgeTargets finds the workflow types. It also names the rows of proposePurge.
 func (s *Service) findPurgeTargets(primary *primaryState, workflowID string) (targets purgeTargets, isLoaded bool) {
-	isLoaded = s.requireCounters(primary)
+	isLoaded = s.tryReadCounters(primary)
 	for _, kind := range [...]keys.Kind{kindControl, kindState} {
 		prefix := keys.AppendKeyPrefix(nil, primary.GetID().GetTable(), workflowID, kind)
 		query := partition.Query{Range: keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}}
@@ -121,14 +121,14 @@ func (s *Service) findPurgeTargets(primary *primaryState, workflowID string) (ta
 	targets.workflowTypes = slices.Compact(targets.workflowTypes)
 	for _, workflowType := range targets.workflowTypes {
 		stored := s.readStoredInstance(primary, instanceKey{workflowType, workflowID})
-		isLoaded = stored != nil && s.requireTimers(stored) && isLoaded
+		isLoaded = stored != nil && s.tryReadTimers(stored) && isLoaded
 	}
 	return targets, isLoaded
 }
 
 // readStoredInstance returns an instance that is not in the live table and only serves reads, or nil after a miss.
 func (s *Service) readStoredInstance(primary *primaryState, key instanceKey) *instance {
-	if !s.requireInstanceRows(primary, key) {
+	if !s.tryReadInstanceRows(primary, key) {
 		return nil
 	}
 	stored := &instance{primary: primary, key: key}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -77,14 +77,14 @@ func (s *Service) executeRead(step *task, request *keelsonv1.ItemRead, result *k
 	case step.reads.CountReads() == maxReadsPerStep:
 		return fmt.Errorf("the step has made %d reads, which is the limit", maxReadsPerStep)
 	case request.Get != nil:
-		if err := kv.ValidateKey("sort key", request.Get.SortKey); err != nil {
+		if err := limits.ValidateKey("sort key", request.Get.SortKey); err != nil {
 			return err
 		}
 		result.Get = &keelsonv1.GetResponse{}
 		result.Get.Item, isLoaded = s.config.Items.ReadItem(primary, step.reads, request.Get.SortKey)
 	case request.Scan != nil:
 		request.Scan.PartitionKey = workflowID
-		if err := kv.ValidateScan(request.Scan); err != nil {
+		if err := limits.ValidateScan(request.Scan); err != nil {
 			return err
 		}
 		result.Scan, isLoaded, err = s.config.Items.ScanItems(primary, step.reads, request.Scan)

@@ -184,7 +184,7 @@ type storedState struct {
 	data                        []byte
 }
 
-// readState returns the zero value if the workflow has no state. requireState must have succeeded.
+// readState returns the zero value if the workflow has no state. tryReadState must have succeeded.
 func (s *Service) readState(workflow *instance) storedState {
 	if workflow.isStateCached {
 		return workflow.cachedState

@@ -13,7 +13,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// An event names its rows before it changes anything. A require function reports whether they are all loaded; if not,
+// An event names its rows before it changes anything. A tryRead function reports whether they are all loaded; if not,
 // the event ends, and runs again from its start after a load. Where several are combined, each runs even if an earlier
 // one has failed, so that one load serves all.
 
@@ -69,13 +69,13 @@ func (s *Service) runDeferredWork() {
 	}
 }
 
-func requireRow(primary *primaryState, key []byte, summarize partition.Summarizer) bool {
+func tryReadRow(primary *primaryState, key []byte, summarize partition.Summarizer) bool {
 	_, _, isLoaded := primary.TryGet(key, summarize)
 	return isLoaded
 }
 
-// requireCounters reads the partition's counters once. No instance, outbox or queue exists before that.
-func (s *Service) requireCounters(primary *primaryState) bool {
+// tryReadCounters reads the partition's counters once. No instance, outbox or queue exists before that.
+func (s *Service) tryReadCounters(primary *primaryState) bool {
 	if primary.hasCounters {
 		return true
 	}
@@ -95,62 +95,62 @@ func (s *Service) requireCounters(primary *primaryState) bool {
 	return true
 }
 
-// requireInstance names the rows of loadInstance.
-func (s *Service) requireInstance(primary *primaryState, key instanceKey) bool {
-	return primary.instances[key] != nil || s.requireInstanceRows(primary, key)
+// tryReadInstance names the rows of loadInstance.
+func (s *Service) tryReadInstance(primary *primaryState, key instanceKey) bool {
+	return primary.instances[key] != nil || s.tryReadInstanceRows(primary, key)
 }
 
-// requireInstanceRows is requireInstance for an event that can unload the instance before it uses it.
-func (s *Service) requireInstanceRows(primary *primaryState, key instanceKey) bool {
-	isLoaded := s.requireCounters(primary)
-	isLoaded = requireRow(primary, s.makeKey(primary, key, kindControl), nil) && isLoaded
-	return requireRow(primary, s.makeKey(primary, key, kindState), summarizeState) && isLoaded
+// tryReadInstanceRows is tryReadInstance for an event that can unload the instance before it uses it.
+func (s *Service) tryReadInstanceRows(primary *primaryState, key instanceKey) bool {
+	isLoaded := s.tryReadCounters(primary)
+	isLoaded = tryReadRow(primary, s.makeKey(primary, key, kindControl), nil) && isLoaded
+	return tryReadRow(primary, s.makeKey(primary, key, kindState), summarizeState) && isLoaded
 }
 
-// requireRequest names the rows with which a request is admitted and finds its workflow.
-func (s *Service) requireRequest(primary *primaryState, key instanceKey, operation *kv.Operation) bool {
-	isLoaded := s.config.Items.RequireOperation(primary.Primary, operation)
-	return s.requireInstance(primary, key) && isLoaded
+// tryReadRequest names the rows with which a request is admitted and finds its workflow.
+func (s *Service) tryReadRequest(primary *primaryState, key instanceKey, operation *kv.Operation) bool {
+	isLoaded := s.config.Items.TryReadOperation(primary.Primary, operation)
+	return s.tryReadInstance(primary, key) && isLoaded
 }
 
-// requireState names the row of readState.
-func (s *Service) requireState(workflow *instance) bool {
-	return workflow.isStateCached || !workflow.control.hasState || requireRow(workflow.primary, s.makeKey(workflow.primary, workflow.key, kindState), nil)
+// tryReadState names the row of readState.
+func (s *Service) tryReadState(workflow *instance) bool {
+	return workflow.isStateCached || !workflow.control.hasState || tryReadRow(workflow.primary, s.makeKey(workflow.primary, workflow.key, kindState), nil)
 }
 
-// requireTimers names the rows of discardTimers.
-func (s *Service) requireTimers(workflow *instance) bool {
+// tryReadTimers names the rows of discardTimers.
+func (s *Service) tryReadTimers(workflow *instance) bool {
 	return s.scanTimers(workflow, func(string, *wire.StoredMessage) bool { return true })
 }
 
-// requireResult names the rows of finishStep or finishRun.
-func (s *Service) requireResult(finished *task, result *keelsonv1.TaskResult) bool {
+// tryReadResult names the rows of finishStep or finishRun.
+func (s *Service) tryReadResult(finished *task, result *keelsonv1.TaskResult) bool {
 	workflow := finished.instance
 	primary := workflow.primary
 	if finished == workflow.run {
-		return result.Error != "" || s.requireEnd(workflow)
+		return result.Error != "" || s.tryReadEnd(workflow)
 	}
-	isLoaded := finished.call == nil || s.requireCallResult(workflow, finished.call)
+	isLoaded := finished.call == nil || s.tryReadCallResult(workflow, finished.call)
 	if len(result.Conditions)+len(result.Mutations)+len(result.Timers)+len(result.Effects) > 0 {
 		if result.Error != "" || validateResult(workflow, result) != nil {
 			return isLoaded
 		}
-		isLoaded = s.config.Items.RequireChanges(primary.Primary, workflow.key.workflowID, result.Conditions, result.Mutations) && isLoaded
+		isLoaded = s.config.Items.TryReadChanges(primary.Primary, workflow.key.workflowID, result.Conditions, result.Mutations) && isLoaded
 	}
 	if result.State == nil && hasChanges(result) {
-		isLoaded = s.requireState(workflow) && isLoaded
+		isLoaded = s.tryReadState(workflow) && isLoaded
 	}
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_COMPLETE {
-		isLoaded = s.requireEnd(workflow) && isLoaded
+		isLoaded = s.tryReadEnd(workflow) && isLoaded
 	} else if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
-		isLoaded = s.requireTimers(workflow) && isLoaded
+		isLoaded = s.tryReadTimers(workflow) && isLoaded
 	} else if workflow.control.timerCount > 0 {
 		for _, change := range result.Timers {
-			isLoaded = requireRow(primary, s.makeTimerKey(workflow, change.Name), summarizeMessage) && isLoaded
+			isLoaded = tryReadRow(primary, s.makeTimerKey(workflow, change.Name), summarizeMessage) && isLoaded
 		}
 	}
 	for _, effect := range result.Effects {
-		isLoaded = s.requireOutbox(primary, makeEffectOutboxKey(workflow, effect)) && isLoaded
+		isLoaded = s.tryReadOutbox(primary, makeEffectOutboxKey(workflow, effect)) && isLoaded
 	}
 	// A new effect must not overwrite one that the search has yet to find.
 	for index := 0; primary.isSearchingEffects && isLoaded && index < len(result.Effects); index++ {
@@ -159,14 +159,14 @@ func (s *Service) requireResult(finished *task, result *keelsonv1.TaskResult) bo
 	return isLoaded
 }
 
-// requireCallResult names the row of answerDuplicate.
-func (s *Service) requireCallResult(workflow *instance, queued *call) bool {
-	return !queued.canBeDuplicate() || s.config.Items.RequireOperation(workflow.primary.Primary, &queued.operation)
+// tryReadCallResult names the row of answerDuplicate.
+func (s *Service) tryReadCallResult(workflow *instance, queued *call) bool {
+	return !queued.canBeDuplicate() || s.config.Items.TryReadOperation(workflow.primary.Primary, &queued.operation)
 }
 
-// requireOutbox names the row of readOutbox.
-func (s *Service) requireOutbox(primary *primaryState, key outboxKey) bool {
-	return requireRow(primary, s.makeOutboxKey(primary, key, kindOutbox), nil)
+// tryReadOutbox names the row of readOutbox.
+func (s *Service) tryReadOutbox(primary *primaryState, key outboxKey) bool {
+	return tryReadRow(primary, s.makeOutboxKey(primary, key, kindOutbox), nil)
 }
 
 // summarizeState serves the readers that need only the existence of a state record.

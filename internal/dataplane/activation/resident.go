@@ -26,7 +26,7 @@ func (s *Service) handleStartResident(primary *primaryState, request *wire.Start
 	if err := validateInstanceKey(primary, key); err != nil {
 		return err
 	}
-	if !s.requireInstance(primary, key) {
+	if !s.tryReadInstance(primary, key) {
 		return errNotLoaded
 	}
 	workflow := s.loadInstance(primary, key)

@@ -170,7 +170,7 @@ func (s *Service) readEndedWorkflow(primary *primaryState, candidate *endedWorkf
 	if candidate.hasTime = candidate.hasTime && stored.control.hasEnded(); !candidate.hasTime {
 		return true
 	}
-	isLoaded = s.requireTimers(stored)
+	isLoaded = s.tryReadTimers(stored)
 	for _, remaining := range s.listRemainingRanges(stored, "") {
 		if len(candidate.letterKeys) == retentionSliceLetters {
 			break

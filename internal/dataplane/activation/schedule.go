@@ -159,7 +159,7 @@ func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount
 		if isLoaded && first == nil {
 			return
 		}
-		if !isLoaded || !s.requireCounters(primary) {
+		if !isLoaded || !s.tryReadCounters(primary) {
 			s.loadAndRetry(primary, func() { s.loadQueueSlice(primary, start, queueCount) })
 			return
 		}
@@ -350,7 +350,7 @@ func (s *Service) readDueEntries(target *queue, now id.Time) (entries [][]byte, 
 	if key := target.pool.key; key.kind == poolOfType && !target.loadsSeparately {
 		for _, entry := range entries {
 			workflowID, _ := splitID(entry[target.prefixLength+dueTimeBytes:])
-			isLoaded = s.requireInstanceRows(target.primary, instanceKey{key.name, workflowID}) && isLoaded
+			isLoaded = s.tryReadInstanceRows(target.primary, instanceKey{key.name, workflowID}) && isLoaded
 		}
 	}
 	return entries, cursor, isLoaded

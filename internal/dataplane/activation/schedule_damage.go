@@ -25,7 +25,7 @@ func isDamage(err *partition.LoadError) bool {
 func (s *Service) loadAndWakeInstance(primary *primaryState, entry []byte) {
 	decoded := decodeScheduleEntry(entry)
 	key := instanceKey{decoded.pool.name, decoded.workflowID}
-	if s.requireInstance(primary, key) {
+	if s.tryReadInstance(primary, key) {
 		s.wakeInstance(primary, key, dueTimer{decoded.dueTime, string(decoded.rest)})
 		return
 	}

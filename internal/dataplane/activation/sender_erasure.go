@@ -128,7 +128,7 @@ func (s *Service) eraseDeliveredMessages(primary *primaryState, request *wire.Tr
 		return nil
 	}
 	key := outboxKey{instanceKey{request.Type, request.Id}, poolKey{poolOfTransfers, request.SenderType}, request.SenderId}
-	if !s.requireOutbox(primary, key) {
+	if !s.tryReadOutbox(primary, key) {
 		return errNotLoaded
 	}
 	stored := s.readOutbox(primary, key)

@@ -134,7 +134,7 @@ type Service struct {
 	waitingResultBytes int
 	stats              Stats
 
-	// prefetchSum keeps the compiler from removing the reads of instance.prefetchFields.
+	// prefetchSum keeps the compiler from removing the reads of prefetchTasks.
 	prefetchSum uint64
 
 	freeCalls   freeList[call]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -48,7 +49,7 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 	if finished.number == workflow.number && finished.acceptsDefaults(result) {
 		result.State, result.StateWithDefaults = result.StateWithDefaults, nil
 	}
-	if finished.number == workflow.number && !s.requireResult(finished, result) {
+	if finished.number == workflow.number && !s.tryReadResult(finished, result) {
 		s.loadForResult(finished, result)
 		return
 	}
@@ -74,7 +75,7 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 // acceptsDefaults reports whether the step of a live activation stores result.StateWithDefaults. Otherwise it remains a read.
 func (t *task) acceptsDefaults(result *keelsonv1.TaskResult) bool {
 	size := len(result.StateWithDefaults)
-	return size > 0 && size <= kv.MaxValueBytes && !t.instance.control.hasEnded() && (t.call == nil || !t.call.isReadOnly)
+	return size > 0 && size <= limits.MaxValueBytes && !t.instance.control.hasEnded() && (t.call == nil || !t.call.isReadOnly)
 }
 
 func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {

@@ -155,7 +155,7 @@ func (s *Service) readStuckSlice(primary *primaryState, cause StuckCause) (curso
 	})
 	for _, entry := range outboxEntries {
 		key := decodeScheduleEntry(entry).getOutboxKey()
-		if isLoaded = s.requireOutbox(primary, key) && isLoaded; isLoaded && isOutboxStuck(s.readOutbox(primary, key)) {
+		if isLoaded = s.tryReadOutbox(primary, key) && isLoaded; isLoaded && isOutboxStuck(s.readOutbox(primary, key)) {
 			return entry, true, true
 		}
 	}

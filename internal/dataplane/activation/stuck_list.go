@@ -175,7 +175,7 @@ func (s *Service) collectScheduleEntry(page *stuckPage, entry scheduleEntry) (is
 		summary.Type, summary.Destination = key.sender.workflowType, entry.pool.name
 		switch {
 		case s.awaitsMissingWorker(primary, entry):
-		case !s.requireOutbox(primary, key):
+		case !s.tryReadOutbox(primary, key):
 			return false
 		case isOutboxStuck(s.readOutbox(primary, key)):
 			summary.StuckReason = reasonFailingEffects

@@ -259,8 +259,8 @@ func (s *Service) readSweepSlice(primary *primaryState, prefix, start []byte) (t
 		return true
 	})
 	for _, timer := range timers {
-		isLoaded = s.requireInstanceRows(primary, timer.workflow) && isLoaded
-		isLoaded = requireRow(primary, append(s.makeKey(primary, timer.workflow, kindTimer), timer.name...), nil) && isLoaded
+		isLoaded = s.tryReadInstanceRows(primary, timer.workflow) && isLoaded
+		isLoaded = tryReadRow(primary, append(s.makeKey(primary, timer.workflow, kindTimer), timer.name...), nil) && isLoaded
 	}
 	return timers, next, isLoaded
 }

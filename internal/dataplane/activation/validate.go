@@ -8,8 +8,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -51,18 +51,15 @@ func validateName(field, name string) error {
 }
 
 func validateMessage(workflowType, workflowID, method string, input []byte) error {
-	return errors.Join(validateName("workflow type", workflowType), kv.ValidatePartitionKey("workflow ID", workflowID),
-		validateName("method", method), kv.ValidateValue("input", input))
+	return errors.Join(validateName("workflow type", workflowType), limits.ValidatePartitionKey("workflow ID", workflowID),
+		validateName("method", method), limits.ValidateValue("input", input))
 }
 
 func validateInstanceKey(primary *primaryState, key instanceKey) error {
-	if err := errors.Join(validateName("workflow type", key.workflowType), kv.ValidatePartitionKey("workflow ID", key.workflowID)); err != nil {
+	if err := errors.Join(validateName("workflow type", key.workflowType), limits.ValidatePartitionKey("workflow ID", key.workflowID)); err != nil {
 		return err
 	}
-	if index := keys.FindPartitionIndex(key.workflowID, primary.GetTable().GetPartitionCount()); index != primary.GetID().GetIndex() {
-		return fmt.Errorf("workflow ID %q belongs to partition %d, not %d", key.workflowID, index, primary.GetID().GetIndex())
-	}
-	return nil
+	return partition.ValidateOwnership(primary.Primary, "workflow ID", key.workflowID)
 }
 
 func validateDelay(delayMs uint64) error {
@@ -86,13 +83,13 @@ func validateTransfer(primary *primaryState, request *wire.TransferRequest) erro
 		}
 		err = errors.Join(err, validateMessage(request.SenderType, request.SenderId, message.Method, message.Payload), validateDelay(message.DelayMs))
 	}
-	return errors.Join(err, validateName("sender type", request.SenderType), kv.ValidatePartitionKey("sender ID", request.SenderId))
+	return errors.Join(err, validateName("sender type", request.SenderType), limits.ValidatePartitionKey("sender ID", request.SenderId))
 }
 
 // validateResult checks everything that a worker sent for a step.
 func validateResult(workflow *instance, result *keelsonv1.TaskResult) error {
-	err := errors.Join(kv.ValidateValue("state", result.State), kv.ValidateValue("output", result.Output),
-		kv.ValidateChanges(result.Conditions, result.Mutations))
+	err := errors.Join(limits.ValidateValue("state", result.State), limits.ValidateValue("output", result.Output),
+		limits.ValidateChanges(result.Conditions, result.Mutations))
 	if err != nil {
 		return err
 	}
@@ -114,7 +111,7 @@ func validateResult(workflow *instance, result *keelsonv1.TaskResult) error {
 	for index, change := range result.Timers {
 		err := validateName("timer name", change.Name)
 		if !change.Cancel {
-			err = errors.Join(err, validateName("method", change.Method), kv.ValidateValue("input", change.Input))
+			err = errors.Join(err, validateName("method", change.Method), limits.ValidateValue("input", change.Input))
 		}
 		if err != nil {
 			return fmt.Errorf("timer change %d: %w", index, err)
@@ -129,7 +126,7 @@ func validateResult(workflow *instance, result *keelsonv1.TaskResult) error {
 
 func validateEffect(effect *keelsonv1.Effect) error {
 	if effect.Sink != "" {
-		return errors.Join(validateName("sink", effect.Sink), kv.ValidateValue("payload", effect.Payload))
+		return errors.Join(validateName("sink", effect.Sink), limits.ValidateValue("payload", effect.Payload))
 	}
 	return errors.Join(validateMessage(effect.WorkflowType, effect.WorkflowId, effect.Method, effect.Payload), validateDelay(effect.DelayMs))
 }
@@ -143,7 +140,7 @@ func validateBusinessKey(primary *primaryState, effect *keelsonv1.Effect) error 
 	case !usesCauses(primary):
 		return errors.New("a business key needs cluster version 2; run `keelson cluster finalize-upgrade`")
 	default:
-		return kv.ValidateKey("business key", effect.BusinessKey)
+		return limits.ValidateKey("business key", effect.BusinessKey)
 	}
 }
 
@@ -174,7 +171,7 @@ func ValidateRegistration(registration *keelsonv1.Registration) error {
 			problems = append(problems, validateName("method", method))
 		}
 		for _, residentID := range definition.ResidentIds {
-			problems = append(problems, kv.ValidatePartitionKey("resident ID", residentID))
+			problems = append(problems, limits.ValidatePartitionKey("resident ID", residentID))
 		}
 	}
 	if err := errors.Join(problems...); err != nil {

@@ -113,7 +113,7 @@ func (s *Service) makeRecordKey(primary partition.Primary, operation *Operation)
 }
 
 // AdmitOperation reports whether a newly arrived operation must be executed. If not, it has arranged the response: the
-// logged result, or a refusal. RequireOperation must have succeeded.
+// logged result, or a refusal. TryReadOperation must have succeeded.
 func (s *Service) AdmitOperation(primary partition.Primary, operation *Operation, respond partition.Responder) bool {
 	if operation.RequestID == "" {
 		if operation.Session == nil {

@@ -14,8 +14,8 @@ import (
 
 const discardedRecordsMessage = "the partition's deduplication records were discarded, so the operation may have run"
 
-// RequireDiscard names the row of PrepareDiscard.
-func (s *Service) RequireDiscard(primary partition.Primary, discarded keys.RangeSet) bool {
+// TryReadDiscard names the row of PrepareDiscard.
+func (s *Service) TryReadDiscard(primary partition.Primary, discarded keys.RangeSet) bool {
 	return !affectsSessions(primary, discarded) || discarded.Contains(makeBoundsKey(primary)) || s.loadDeduplicationState(primary) != nil
 }
 

@@ -5,13 +5,14 @@ import (
 	"strconv"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 // EvaluateChanges checks validated conditions against the primary's applied and uncommitted state, and appends the results
 // of the mutations to batch, which must be the next one that the primary proposes. It returns the value of each
-// increment. RequireChanges must have succeeded, and evaluationTime is the event's result of GetExpiryTime.
+// increment. TryReadChanges must have succeeded, and evaluationTime is the event's result of GetExpiryTime.
 // It may propose an expiry entry, so nothing in batch may depend on GetNextVersion yet.
 //
 // After an error batch is unchanged. A *partition.LoadError refuses this attempt, and must not be recorded as the result of
@@ -19,9 +20,9 @@ import (
 func (s *Service) EvaluateChanges(primary partition.Primary, evaluationTime id.Time, batch *partition.Batch,
 	partitionKey string, conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
 ) (counters []int64, err error) {
-	if HasExpiry(mutations) {
+	if limits.HasExpiry(mutations) {
 		if primary.GetClusterVersion() < id.ClusterVersion3 {
-			return nil, ErrExpiryUnsupported
+			return nil, limits.ErrExpiryUnsupported
 		}
 		mutations = replaceDuePuts(mutations, evaluationTime)
 	}
@@ -60,7 +61,7 @@ func (s *Service) appendChanges(expiry *expiryCheck, result partition.Batch, par
 	}
 	var headerBuffer [partition.MaxItemHeaderBytes]byte
 	for index, mutation := range mutations {
-		key := s.makeItemKey(table, partitionKey, getSortKey(mutation))
+		key := s.makeItemKey(table, partitionKey, limits.GetSortKey(mutation))
 		switch operation := mutation.GetOperation().(type) {
 		case *keelsonv1.Mutation_Put:
 			header.ExpireTime, header.ExpireAge = expiry.computePutExpiry(operation.Put)
@@ -110,7 +111,7 @@ func findEarlierValue(sortKey string, earlier []*keelsonv1.Mutation, counters []
 		mutation := earlier[index]
 		isIncrement := mutation.GetIncrement() != nil
 		switch {
-		case getSortKey(mutation) != sortKey:
+		case limits.GetSortKey(mutation) != sortKey:
 			if isIncrement {
 				counters = counters[:len(counters)-1]
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -23,7 +24,7 @@ func TestScanBehindEarlierExpiryEntryOmitsEveryDueItem(t *testing.T) {
 		},
 		"confirmed table scan": func(p *testPrimary, itemCount *int) {
 			respond := func(response *wire.Response) { *itemCount = len(response.ScanTable.Groups[0].Items) }
-			(&tableScan{primary: p, respond: respond, limit: DefaultScanItems, bounds: p.GetRange()}).continueScan(nil)
+			(&tableScan{primary: p, respond: respond, limit: limits.DefaultScanItems, bounds: p.GetRange()}).continueScan(nil)
 		},
 	} {
 		p, itemCount := newTestPrimary(), 0
@@ -53,7 +54,7 @@ var committedReads = map[string]func(*testPrimary, partition.Responder){
 		p.service.HandleScan(p, &keelsonv1.ScanRequest{PartitionKey: "shipment"}, respond)
 	},
 	"table scan": func(p *testPrimary, respond partition.Responder) {
-		(&tableScan{primary: p, respond: respond, limit: DefaultScanItems, bounds: p.GetRange()}).continueScan(nil)
+		(&tableScan{primary: p, respond: respond, limit: limits.DefaultScanItems, bounds: p.GetRange()}).continueScan(nil)
 	},
 }
 

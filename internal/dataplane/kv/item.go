@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -60,7 +61,7 @@ func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *
 	if err := p.setBounds(request); err != nil {
 		return false, err
 	}
-	p.limit = cmp.Or(int(request.Limit), DefaultScanItems)
+	p.limit = cmp.Or(int(request.Limit), limits.DefaultScanItems)
 	if p.visit == nil {
 		p.visit = p.addRow
 	}
@@ -93,7 +94,7 @@ func (p *pageBuffer) addRow(key, stored []byte) (hasRoom bool) {
 	if p.expiry.expireItem(header) {
 		return !p.expiry.readsCommitted
 	}
-	if len(p.items) == p.limit || !FitsPage(len(p.items)+1, len(p.sortKeys)+len(p.values)+len(sortKey)+len(value)) {
+	if len(p.items) == p.limit || !limits.FitsPage(len(p.items)+1, len(p.sortKeys)+len(p.values)+len(sortKey)+len(value)) {
 		p.nextKey = append(p.nextKey, key...)
 		return false
 	}
@@ -102,7 +103,7 @@ func (p *pageBuffer) addRow(key, stored []byte) (hasRoom bool) {
 		return false
 	}
 	p.sortKeys = append(p.sortKeys, sortKey...)
-	p.values = append(partition.GrowBuffer(p.values, len(value), MaxScanBytes, p.spare), value...)
+	p.values = append(partition.GrowBuffer(p.values, len(value), limits.MaxScanBytes, p.spare), value...)
 	p.items = append(p.items, keelsonv1.Item{Version: header.Version, ExpireTime: EncodeExpireTime(header)})
 	p.ends = append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
 	return true
@@ -114,7 +115,7 @@ func (p *pageBuffer) setBounds(request *keelsonv1.ScanRequest) error {
 	endKey := request.EndKey
 	if request.PageToken != "" {
 		token, err := base64.RawURLEncoding.DecodeString(request.PageToken)
-		if err != nil || len(token) == 0 || len(token) > 1+MaxKeyBytes || token[0] != pageTokenPrefix {
+		if err != nil || len(token) == 0 || len(token) > 1+limits.MaxKeyBytes || token[0] != pageTokenPrefix {
 			return fmt.Errorf("page token %.64q did not come from a scan response", request.PageToken)
 		}
 		firstKey := string(token[1:])

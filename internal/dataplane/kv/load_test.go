@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -28,10 +29,10 @@ func TestColdConditionsAndIncrementsPinNoLargeValue(t *testing.T) {
 	p := newTestPrimary()
 	var conditions []*keelsonv1.Condition
 	for index := range itemCount {
-		written := p.sendWrite(p.makeRequest(makePut(fmt.Sprint(index), strings.Repeat("0", MaxValueBytes-2)+"41")), false)
+		written := p.sendWrite(p.makeRequest(makePut(fmt.Sprint(index), strings.Repeat("0", limits.MaxValueBytes-2)+"41")), false)
 		conditions = append(conditions, &keelsonv1.Condition{SortKey: fmt.Sprint(index), Version: written.Write.Version})
 	}
-	p.sendWrite(p.makeRequest(makePut("text", strings.Repeat("x", MaxValueBytes))), false)
+	p.sendWrite(p.makeRequest(makePut("text", strings.Repeat("x", limits.MaxValueBytes))), false)
 	p.SetCold(true)
 	meter := &readMeter{testPrimary: p}
 	request := p.makeRequest(makeIncrement("3", 1))

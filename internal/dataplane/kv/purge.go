@@ -65,7 +65,7 @@ func eraseReply(encoded []byte, purgeVersion uint64) []byte {
 }
 
 // GetSessionBound returns an issue time above that of every first attempt so far. It is rounded up, so that purges share
-// it. RequireOperation must have succeeded.
+// it. TryReadOperation must have succeeded.
 func (s *Service) GetSessionBound(primary partition.Primary) id.Time {
 	return (s.loadDeduplicationState(primary).clock.getIssueTime(primary)/maxClockSkew + 2) * maxClockSkew
 }

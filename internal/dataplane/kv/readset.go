@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -150,7 +151,7 @@ func (s *Service) markStaleReads(primary partition.Primary, partitionKey string,
 	for _, set := range s.readSets[readSetOwner{table, partitionKey}] {
 		isLate := set.firstExpiring.IsDue(primary.GetLatestExpiryTime())
 		for index := 0; index < len(mutations) && !set.isStale; index++ {
-			key := s.makeItemKey(table, partitionKey, getSortKey(mutations[index]))
+			key := s.makeItemKey(table, partitionKey, limits.GetSortKey(mutations[index]))
 			set.isStale = slices.ContainsFunc(set.ranges, func(read keys.Range) bool { return read.Contains(key) })
 			if isLate {
 				set.recordLateWrite(key)

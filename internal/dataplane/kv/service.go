@@ -61,8 +61,8 @@ func RespondAfter(result *wire.Response, respond partition.Responder) partition.
 func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, respond partition.Responder) {
 	write := request.Write
 	operation := Operation{PartitionKey: write.PartitionKey, RequestID: write.RequestId, Session: request.Session, Retry: request.Retry}
-	isLoaded := s.RequireOperation(primary, &operation)
-	if !s.RequireChanges(primary, write.PartitionKey, write.Conditions, write.Mutations) || !isLoaded {
+	isLoaded := s.TryReadOperation(primary, &operation)
+	if !s.TryReadChanges(primary, write.PartitionKey, write.Conditions, write.Mutations) || !isLoaded {
 		LoadAndRetry(primary, respond, func() { s.HandleWrite(primary, request, respond) })
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/memprimary"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -161,17 +162,17 @@ func TestScanPagesCoverRangeOnce(t *testing.T) {
 }
 
 func TestValidationNamesLimitAndActualSize(t *testing.T) {
-	large := makePut("a", strings.Repeat("x", MaxValueBytes))
+	large := makePut("a", strings.Repeat("x", limits.MaxValueBytes))
 	for expected, request := range map[string]*keelsonv1.WriteRequest{
 		"partition key is empty":                      {Mutations: []*keelsonv1.Mutation{large}},
 		"key is 1025 bytes; the limit is 1024 bytes":  {PartitionKey: strings.Repeat("k", 1025)},
 		"is not valid UTF-8":                          {PartitionKey: "\xff"},
 		"no put, delete or increment":                 {PartitionKey: "k", Mutations: []*keelsonv1.Mutation{{}}},
-		"1048577 bytes; the limit is 1048576 bytes":   {PartitionKey: "k", Mutations: []*keelsonv1.Mutation{makePut("", strings.Repeat("x", MaxValueBytes+1))}},
+		"1048577 bytes; the limit is 1048576 bytes":   {PartitionKey: "k", Mutations: []*keelsonv1.Mutation{makePut("", strings.Repeat("x", limits.MaxValueBytes+1))}},
 		"4194308 bytes; the limit is 4194304 bytes":   {PartitionKey: "k", Mutations: slices.Repeat([]*keelsonv1.Mutation{large}, 4)},
 		"1001 mutations; the limit is 1000 mutations": {PartitionKey: "k", Mutations: slices.Repeat([]*keelsonv1.Mutation{makeDelete("a")}, 1001)},
 	} {
-		if err := ValidateWrite(request); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := limits.ValidateWrite(request); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected it to contain %q", err, expected)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -34,7 +35,7 @@ func HandleScanTable(primary partition.Primary, request *keelsonv1.ScanTableRequ
 		respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 		return
 	}
-	s := &tableScan{primary: primary, respond: respond, limit: cmp.Or(int(request.Limit), DefaultScanItems), bounds: remaining}
+	s := &tableScan{primary: primary, respond: respond, limit: cmp.Or(int(request.Limit), limits.DefaultScanItems), bounds: remaining}
 	if s.isLastPartition = bytes.Compare(remaining.End, primary.GetRange().End) <= 0; !s.isLastPartition {
 		s.bounds.End = primary.GetRange().End
 	}
@@ -42,7 +43,7 @@ func HandleScanTable(primary partition.Primary, request *keelsonv1.ScanTableRequ
 }
 
 func findRemainingRange(primary partition.Primary, request *keelsonv1.ScanTableRequest) (keys.Range, error) {
-	if err := validateScanLimit(request.Limit); err != nil {
+	if err := limits.ValidateScanLimit(request.Limit); err != nil {
 		return keys.Range{}, err
 	}
 	position, err := keys.ParseTablePosition(request.Segment, request.SegmentCount, request.PageToken)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -78,7 +79,7 @@ func TestTableScanRefusesInvalidRequests(t *testing.T) {
 	ownToken := keys.EncodeTableToken(p.GetRange().Start)
 	for expected, request := range map[string]*keelsonv1.ScanTableRequest{
 		"below the segment count 3": {Segment: 3, SegmentCount: 3},
-		"the limit is 10000":        {Limit: MaxScanItems + 1},
+		"the limit is 10000":        {Limit: limits.MaxScanItems + 1},
 		"did not come from":         {PageToken: "a2E"},
 		"of segment 1 of 2":         {Segment: 1, SegmentCount: 2, PageToken: ownToken},
 		"is of table ID":            {PageToken: keys.EncodeTableToken(p.GetRange().End)},

@@ -1,8 +1,6 @@
 package kv
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,56 +8,14 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// MaxTTL is the limit of a time to live and of a retention.
-const MaxTTL = 100 * 365 * 24 * time.Hour
-
 // maxTTLWithAge is the longest time to live that can end before an outage has settled.
 const maxTTLWithAge = clustertime.StepDelay + clustertime.SettleDelay
-
-// ErrExpiryUnsupported refuses an expiry time that an earlier release would ignore or misread.
-var ErrExpiryUnsupported = errors.New("an expiry time needs cluster version 3; run `keelson cluster finalize-upgrade`")
-
-// ValidateTTL checks a duration that may be nil. name appears in the error.
-func ValidateTTL(name string, ttl *durationpb.Duration) error {
-	if ttl == nil {
-		return nil
-	}
-	if duration := ttl.AsDuration(); !ttl.IsValid() || duration <= 0 || duration > MaxTTL {
-		return fmt.Errorf("%s is %v; it must be positive and at most 100 years", name, duration)
-	}
-	return nil
-}
-
-func validateExpiry(mutation *keelsonv1.Mutation) error {
-	put := mutation.GetPut()
-	switch {
-	case put == nil:
-		return ValidateTTL("ttl", mutation.GetIncrement().GetTtl())
-	case put.Ttl == nil && put.ExpireTime == nil:
-		return nil
-	case put.NeverExpires || put.Ttl != nil && put.ExpireTime != nil:
-		return errors.New("ttl, expire_time and never_expires exclude each other")
-	case put.ExpireTime != nil && (!put.ExpireTime.IsValid() || put.ExpireTime.Seconds <= 0):
-		return fmt.Errorf("expire_time is %v; it must be after 1970-01-01 and before the year 10000", put.ExpireTime.AsTime())
-	default:
-		return ValidateTTL("ttl", put.Ttl)
-	}
-}
-
-// HasExpiry reports whether any of mutations has a time to live or an expiry time.
-func HasExpiry(mutations []*keelsonv1.Mutation) bool {
-	return slices.ContainsFunc(mutations, func(mutation *keelsonv1.Mutation) bool {
-		if put := mutation.GetPut(); put != nil {
-			return put.Ttl != nil || put.ExpireTime != nil
-		}
-		return mutation.GetIncrement().GetTtl() != nil
-	})
-}
 
 // replaceDuePuts returns mutations with a delete in place of each put that is due at evaluationTime.
 func replaceDuePuts(mutations []*keelsonv1.Mutation, evaluationTime id.Time) []*keelsonv1.Mutation {
@@ -129,10 +85,10 @@ func (c *expiryCheck) computeExpiry(ttl *durationpb.Duration) (expireTime, expir
 
 // computeCounterExpiry is computePutExpiry for the last of mutations, which increments the item stored.
 func (c *expiryCheck) computeCounterExpiry(stored partition.ItemHeader, mutations []*keelsonv1.Mutation) (expireTime, expireAge id.Time) {
-	sortKey := getSortKey(mutations[len(mutations)-1])
+	sortKey := limits.GetSortKey(mutations[len(mutations)-1])
 	for _, mutation := range slices.Backward(mutations) {
 		switch ttl := mutation.GetIncrement().GetTtl(); {
-		case getSortKey(mutation) != sortKey:
+		case limits.GetSortKey(mutation) != sortKey:
 		case mutation.GetPut() != nil:
 			return c.computePutExpiry(mutation.GetPut())
 		case mutation.GetDelete() != nil || ttl != nil:

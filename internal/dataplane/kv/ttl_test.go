@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -157,15 +158,15 @@ func TestExpiryTimeOfEachMutation(t *testing.T) {
 func TestInvalidExpiryIsRefused(t *testing.T) {
 	hour := durationpb.New(time.Hour)
 	for _, put := range []*keelsonv1.Put{
-		{Ttl: durationpb.New(0)}, {Ttl: durationpb.New(-1)}, {Ttl: durationpb.New(MaxTTL + 1)}, {Ttl: &durationpb.Duration{Seconds: 1, Nanos: -1}},
+		{Ttl: durationpb.New(0)}, {Ttl: durationpb.New(-1)}, {Ttl: durationpb.New(limits.MaxTTL + 1)}, {Ttl: &durationpb.Duration{Seconds: 1, Nanos: -1}},
 		{ExpireTime: &timestamppb.Timestamp{}}, {ExpireTime: &timestamppb.Timestamp{Seconds: 1 << 60}},
 		{Ttl: hour, NeverExpires: true}, {Ttl: hour, ExpireTime: timestamppb.Now()},
 	} {
-		if ValidateChanges(nil, []*keelsonv1.Mutation{{Operation: &keelsonv1.Mutation_Put{Put: put}}}) == nil {
+		if limits.ValidateChanges(nil, []*keelsonv1.Mutation{{Operation: &keelsonv1.Mutation_Put{Put: put}}}) == nil {
 			t.Errorf("the put {%v} was accepted", put)
 		}
 	}
 	p := newTestPrimary()
 	p.ClusterVersion = id.ClusterVersion2
-	testutil.RequireEqual(t, p.sendWrite(p.makeRequest(addTTL(makePut("a", ""), time.Hour)), false).Message, ErrExpiryUnsupported.Error())
+	testutil.RequireEqual(t, p.sendWrite(p.makeRequest(addTTL(makePut("a", ""), time.Hour)), false).Message, limits.ErrExpiryUnsupported.Error())
 }

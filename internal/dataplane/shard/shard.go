@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -75,7 +76,7 @@ func (s *Shard) StopPrimary(primary partition.Primary) {
 }
 
 func (s *Shard) prepareDiscard(primary partition.Primary, discarded, lost keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool) {
-	if !s.items.RequireDiscard(primary, discarded) {
+	if !s.items.TryReadDiscard(primary, discarded) {
 		return nil, false
 	}
 	if done, isLoaded = s.Workflows.PrepareDiscard(primary, discarded, lost, batch); isLoaded {
@@ -158,17 +159,17 @@ func validateRequest(primary partition.Primary, request *wire.Request) error {
 	case request.Get != nil:
 		tableName = request.Get.Table
 		partitionKey = request.Get.PartitionKey
-		err = kv.ValidateGet(request.Get)
+		err = limits.ValidateGet(request.Get)
 	case request.Scan != nil:
 		tableName = request.Scan.Table
 		partitionKey = request.Scan.PartitionKey
-		err = kv.ValidateScan(request.Scan)
+		err = limits.ValidateScan(request.Scan)
 	case request.ScanTable != nil:
 		return nil
 	case request.Write != nil:
 		tableName = request.Write.Table
 		partitionKey = request.Write.PartitionKey
-		err = kv.ValidateWrite(request.Write)
+		err = limits.ValidateWrite(request.Write)
 	case request.Call != nil:
 		tableName = request.Call.Table
 		partitionKey = request.Call.Id
@@ -180,12 +181,13 @@ func validateRequest(primary partition.Primary, request *wire.Request) error {
 	default:
 		return fmt.Errorf("request %d has no operation", request.Id)
 	}
-	table := primary.GetTable()
-	if err == nil && (routing.ResolveTableName(tableName) != table.Name ||
-		keys.FindPartitionIndex(partitionKey, table.PartitionCount) != primary.GetID().GetIndex()) {
-		return fmt.Errorf("key %.64q of table %.64q is not in partition %v of table %q", partitionKey, tableName, primary.GetID(), table.Name)
+	if err != nil {
+		return err
 	}
-	return err
+	if table := primary.GetTable(); routing.ResolveTableName(tableName) != table.Name {
+		return fmt.Errorf("partition %v belongs to table %q, not %.64q", primary.GetID(), table.Name, tableName)
+	}
+	return partition.ValidateOwnership(primary, "partition key", partitionKey)
 }
 
 // checkWrittenKeys refuses a blind write to a damaged key. It could not be read back, and a discard would delete it.
@@ -195,8 +197,7 @@ func checkWrittenKeys(primary *replica.Primary, write *keelsonv1.WriteRequest) *
 	}
 	prefix := keys.AppendKeyPrefix(nil, primary.GetID().GetTable(), write.GetPartitionKey(), keys.KindItem)
 	for _, mutation := range write.GetMutations() {
-		sortKey := cmp.Or(mutation.GetPut().GetSortKey(), mutation.GetDelete().GetSortKey(), mutation.GetIncrement().GetSortKey())
-		if err := primary.CheckIntact(append(prefix, sortKey...)); err != nil {
+		if err := primary.CheckIntact(append(prefix, limits.GetSortKey(mutation)...)); err != nil {
 			return err
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -118,7 +118,7 @@ func (c *adminCall) acceptSettings(settings *keelsonv1.TableSettings, version id
 		return false
 	}
 	if err := errors.Join(
-		kv.ValidateTTL("default_ttl", settings.GetDefaultTtl()), kv.ValidateTTL("workflow_retention", settings.GetWorkflowRetention()),
+		limits.ValidateTTL("default_ttl", settings.GetDefaultTtl()), limits.ValidateTTL("workflow_retention", settings.GetWorkflowRetention()),
 	); err != nil {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return false

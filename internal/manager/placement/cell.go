@@ -16,23 +16,23 @@ const (
 
 // cell is a group of nodes within which partitions of a new table stay.
 type cell struct {
-	slots        []*slot
+	candidates   []*candidate
 	replicaCount int
 }
 
-// divideIntoCells cuts slots, whose racks are interleaved, into the smallest cells that allow the same rack spread and
+// divideIntoCells cuts candidates, whose racks are interleaved, into the smallest cells that allow the same rack spread and
 // balance as the whole cluster does.
-func divideIntoCells(slots []*slot, rackCount int) []cell {
-	if len(slots) <= maxUndividedSize {
-		return []cell{{slots: slots}}
+func divideIntoCells(candidates []*candidate, rackCount int) []cell {
+	if len(candidates) <= maxUndividedSize {
+		return []cell{{candidates: candidates}}
 	}
-	rackSizes := countByRack(slots, rackCount)
-	isBalanced := func(members []*slot) bool {
+	rackSizes := countByRack(candidates, rackCount)
+	isBalanced := func(members []*candidate) bool {
 		usedCount := 0
 		for rack, count := range countByRack(members, rackCount) {
 			usedCount += min(count, 1)
 			share := float64(count) / float64(len(members))
-			if share > rackShareTolerance*max(1.0/minCellSize, float64(rackSizes[rack])/float64(len(slots))) {
+			if share > rackShareTolerance*max(1.0/minCellSize, float64(rackSizes[rack])/float64(len(candidates))) {
 				return false
 			}
 		}
@@ -41,18 +41,18 @@ func divideIntoCells(slots []*slot, rackCount int) []cell {
 	targetSize := min(max(rackCount, minCellSize), preferredCellSize)
 	var cells []cell
 	start, lastStart := 0, 0
-	for end := range len(slots) + 1 {
-		if members := slots[start:end]; len(members) == maxCellSize || len(members) >= targetSize && isBalanced(members) {
-			cells = append(cells, cell{slots: members})
+	for end := range len(candidates) + 1 {
+		if members := candidates[start:end]; len(members) == maxCellSize || len(members) >= targetSize && isBalanced(members) {
+			cells = append(cells, cell{candidates: members})
 			start, lastStart = end, start
 		}
 	}
-	return append(cells[:max(len(cells)-1, 0)], cell{slots: slots[lastStart:]})
+	return append(cells[:max(len(cells)-1, 0)], cell{candidates: candidates[lastStart:]})
 }
 
-func countByRack(slots []*slot, rackCount int) []int {
+func countByRack(candidates []*candidate, rackCount int) []int {
 	counts := make([]int, rackCount)
-	for _, s := range slots {
+	for _, s := range candidates {
 		counts[s.rack]++
 	}
 	return counts

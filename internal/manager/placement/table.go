@@ -8,8 +8,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// slot counts a node's replicas of the new table, and its primaries of all tables.
-type slot struct {
+// candidate counts a node's replicas of the new table, and its primaries of all tables.
+type candidate struct {
 	node         *Node
 	rack         int
 	replicaCount int
@@ -19,19 +19,19 @@ type slot struct {
 // PlaceTable returns the nodes of partitionCount further partitions of a new table, with the primary first. It returns
 // nil if fewer than replicaCount nodes are eligible. The caller records the partitions before it places more.
 func PlaceTable(nodes []*Node, table id.Table, partitionCount, replicaCount int, random *rand.Rand) [][]*Node {
-	slots, rackCount := interleaveRacks(nodes)
-	if len(slots) < replicaCount {
+	candidates, rackCount := interleaveRacks(nodes)
+	if len(candidates) < replicaCount {
 		return nil
 	}
-	cells := divideIntoCells(slots, rackCount)
+	cells := divideIntoCells(candidates, rackCount)
 	for index := range cells {
-		for _, s := range cells[index].slots {
+		for _, s := range cells[index].candidates {
 			s.replicaCount = s.node.tableCounts[table]
 			s.primaryCount = s.node.PrimaryCount
 			cells[index].replicaCount += s.replicaCount
 		}
 	}
-	chosen := make([]*slot, 0, partitionCount*replicaCount)
+	chosen := make([]*candidate, 0, partitionCount*replicaCount)
 	rackUse := make([]int, rackCount)
 	for range partitionCount {
 		chosen = findEmptiestCell(cells, random).appendReplicas(chosen, replicaCount, rackUse, random)
@@ -46,48 +46,48 @@ func PlaceTable(nodes []*Node, table id.Table, partitionCount, replicaCount int,
 
 // interleaveRacks orders the eligible nodes so that every run of them holds the racks in proportion to their sizes.
 // The order depends only on the set of nodes, so all tables created on one set have the same cells.
-func interleaveRacks(nodes []*Node) (slots []*slot, rackCount int) {
+func interleaveRacks(nodes []*Node) (candidates []*candidate, rackCount int) {
 	for _, n := range nodes {
 		if n.Eligible {
-			slots = append(slots, &slot{node: n})
+			candidates = append(candidates, &candidate{node: n})
 		}
 	}
-	slices.SortFunc(slots, func(a, b *slot) int {
+	slices.SortFunc(candidates, func(a, b *candidate) int {
 		return cmp.Or(cmp.Compare(a.node.Rack, b.node.Rack), cmp.Compare(a.node.ID, b.node.ID))
 	})
-	fractions := make(map[*slot]float64, len(slots))
-	for start := 0; start < len(slots); rackCount++ {
+	fractions := make(map[*candidate]float64, len(candidates))
+	for start := 0; start < len(candidates); rackCount++ {
 		end := start
-		for end < len(slots) && slots[end].node.Rack == slots[start].node.Rack {
+		for end < len(candidates) && candidates[end].node.Rack == candidates[start].node.Rack {
 			end++
 		}
-		for rank, s := range slots[start:end] {
+		for rank, s := range candidates[start:end] {
 			s.rack = rackCount
 			fractions[s] = (float64(rank) + 0.5) / float64(end-start)
 		}
 		start = end
 	}
-	slices.SortStableFunc(slots, func(a, b *slot) int { return cmp.Compare(fractions[a], fractions[b]) })
-	return slots, rackCount
+	slices.SortStableFunc(candidates, func(a, b *candidate) int { return cmp.Compare(fractions[a], fractions[b]) })
+	return candidates, rackCount
 }
 
 func findEmptiestCell(cells []cell, random *rand.Rand) *cell {
 	best := &cells[random.IntN(len(cells))]
 	for index := range cells {
-		if c := &cells[index]; c.replicaCount*len(best.slots) < best.replicaCount*len(c.slots) {
+		if c := &cells[index]; c.replicaCount*len(best.candidates) < best.replicaCount*len(c.candidates) {
 			best = c
 		}
 	}
 	return best
 }
 
-// appendReplicas appends the slots of one partition. rackUse is all zero before and after the call.
-func (c *cell) appendReplicas(chosen []*slot, replicaCount int, rackUse []int, random *rand.Rand) []*slot {
+// appendReplicas appends the candidates of one partition. rackUse is all zero before and after the call.
+func (c *cell) appendReplicas(chosen []*candidate, replicaCount int, rackUse []int, random *rand.Rand) []*candidate {
 	start := len(chosen)
 	for range replicaCount {
-		var best *slot
+		var best *candidate
 		tieCount := 0
-		for _, s := range c.slots {
+		for _, s := range c.candidates {
 			order := -1
 			if best != nil {
 				order = cmp.Or(rackUse[s.rack]-rackUse[best.rack], s.replicaCount-best.replicaCount,
@@ -115,9 +115,9 @@ func (c *cell) appendReplicas(chosen []*slot, replicaCount int, rackUse []int, r
 	return chosen
 }
 
-// assignPrimaries moves each partition's primary to the front of its slots. It repeats until no single change
+// assignPrimaries moves each partition's primary to the front of its candidates. It repeats until no single change
 // improves the balance.
-func assignPrimaries(chosen []*slot, replicaCount int) {
+func assignPrimaries(chosen []*candidate, replicaCount int) {
 	for replicas := range slices.Chunk(chosen, replicaCount) {
 		replicas[0].primaryCount++
 	}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/quota"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -178,7 +178,7 @@ func (l *eventLoop) classifyRequest(r *clientRequest, cost time.Duration) *flowQ
 	if request.Locate || l.latestShare == &l.shares.other {
 		return l.shares.other.getQueue(flowOrdinary, r.runner.index)
 	}
-	isLongScan := request.Scan != nil && cmp.Or(request.Scan.Limit, kv.DefaultScanItems) > maxOrdinaryScanLimit
+	isLongScan := request.Scan != nil && cmp.Or(request.Scan.Limit, limits.DefaultScanItems) > maxOrdinaryScanLimit
 	if cost > maxSmallCost || isLongScan || request.ScanTable != nil {
 		return l.latestShare.getQueue(flowLarge, r.runner.index)
 	}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -111,7 +111,7 @@ func unmarshalLargeWrite(data []byte, write *keelsonv1.WriteRequest) error {
 	reduced, values, objectCount := extractValues(data)
 	// See wire.MaxWriteFields for the purpose of this check.
 	if objectCount > wire.MaxWriteFields {
-		return fmt.Errorf("write has %d JSON objects; the limit is %d mutations and %d conditions", objectCount, kv.MaxMutations, kv.MaxConditions)
+		return fmt.Errorf("write has %d JSON objects; the limit is %d mutations and %d conditions", objectCount, limits.MaxMutations, limits.MaxConditions)
 	}
 	if protojson.Unmarshal(reduced, write) != nil {
 		return protojson.Unmarshal(data, write) // This error has the positions of the caller's text.

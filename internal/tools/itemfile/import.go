@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/quota"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 )
@@ -102,7 +103,7 @@ func (i *importer) startWrites(ctx context.Context) error {
 	for {
 		partitionKey, put, byteCount, err := i.readItem()
 		if write != nil && (err != nil || partitionKey != write.PartitionKey ||
-			len(write.Mutations) == kv.MaxMutations || write.byteCount >= maxWriteBytes) {
+			len(write.Mutations) == limits.MaxMutations || write.byteCount >= maxWriteBytes) {
 			if err := i.startWrite(ctx, write); err != nil {
 				return err
 			}

@@ -10,7 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 )
 
 // maxLineBytes is above the longest encoding of a valid item, in which each byte is an escape sequence of 6 bytes.
@@ -61,6 +61,6 @@ func parseLine(text []byte) (partitionKey string, _ client.Mutation, _ error) {
 		}
 	}
 	put := client.PutWithExpireTime(line.SortKey, value, expireTime)
-	return line.PartitionKey, put, errors.Join(kv.ValidatePartitionKey("partition_key", line.PartitionKey),
-		kv.ValidateKey("sort_key", line.SortKey), kv.ValidateValue("value", value))
+	return line.PartitionKey, put, errors.Join(limits.ValidatePartitionKey("partition_key", line.PartitionKey),
+		limits.ValidateKey("sort_key", line.SortKey), limits.ValidateValue("value", value))
 }

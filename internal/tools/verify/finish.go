@@ -64,7 +64,7 @@ func listKeys(operations []checker.Operation) (itemKeys, workflowIDs []string) {
 func (l *Load) readFinalState(ctx context.Context, keys []string, isWorkflow bool) {
 	var readers sync.WaitGroup
 	for reader := range finalReaderCount {
-		c := l.newCaller(len(l.slots)*callersPerSlot + reader)
+		c := l.newCaller(len(l.streams)*callersPerStream + reader)
 		readers.Go(func() {
 			for index := reader; index < len(keys) && ctx.Err() == nil; {
 				operation := c.newOperation(keys[index])

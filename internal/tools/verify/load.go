@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// callersPerSlot callers share each key. They start their bursts together, so that their operations overlap.
-	callersPerSlot = 3
-	burstLength    = 2
+	// callersPerStream callers share each key. They start their bursts together, so that their operations overlap.
+	callersPerStream = 3
+	burstLength      = 2
 	// operationsPerKey bounds the checker's search on one key.
 	operationsPerKey = 400
 	// maxFailureCount bounds the responses that are kept as evidence of a broken API contract.
@@ -28,16 +28,16 @@ const (
 
 // Load is a running workload and its history. Its methods are goroutine-safe.
 //
-// Each slot is a sequence of keys in one partition, with callers of its own. An unavailable partition therefore does
+// Each keyStream is a sequence of keys in one partition, with callers of its own. An unavailable partition therefore does
 // not reduce the load on the others.
 type Load struct {
 	clients []Client
 	table   Table
 	options Options
 	// runID names the clock and prefixes every key.
-	runID  string
-	origin time.Time
-	slots  []*slot
+	runID   string
+	origin  time.Time
+	streams []*keyStream
 
 	stopCallers context.CancelFunc
 	callers     sync.WaitGroup
@@ -47,8 +47,8 @@ type Load struct {
 	failures   []error
 }
 
-// slot is guarded by Load.mutex.
-type slot struct {
+// keyStream is guarded by Load.mutex.
+type keyStream struct {
 	index      int
 	partition  int
 	isWorkflow bool
@@ -71,16 +71,16 @@ func StartLoad(clients []Client, table Table, options Options) *Load {
 		partitions = rand.New(rand.NewPCG(options.Seed, 0)).Perm(int(table.PartitionCount))
 		partitions = partitions[:min(len(partitions), (l.options.KeyCount+1)/2)]
 	}
-	slotCount := l.options.KeyCount + l.options.WorkflowCount
-	period := time.Duration(slotCount*callersPerSlot*burstLength) * time.Second / time.Duration(l.options.Rate)
-	for index := range slotCount {
-		// Two slots share a partition and a phase, which exercises the order across keys.
+	streamCount := l.options.KeyCount + l.options.WorkflowCount
+	period := time.Duration(streamCount*callersPerStream*burstLength) * time.Second / time.Duration(l.options.Rate)
+	for index := range streamCount {
+		// Two streams share a partition and a phase, which exercises the order across keys.
 		pair := index / 2
-		s := &slot{index: index, partition: partitions[pair%len(partitions)], isWorkflow: index >= l.options.KeyCount}
-		l.slots = append(l.slots, s)
-		phase := period * time.Duration(2*pair) / time.Duration(slotCount)
-		for offset := range callersPerSlot {
-			c := l.newCaller(index*callersPerSlot + offset)
+		s := &keyStream{index: index, partition: partitions[pair%len(partitions)], isWorkflow: index >= l.options.KeyCount}
+		l.streams = append(l.streams, s)
+		phase := period * time.Duration(2*pair) / time.Duration(streamCount)
+		for offset := range callersPerStream {
+			c := l.newCaller(index*callersPerStream + offset)
 			l.callers.Go(func() { c.runBursts(ctx, s, max(period, 1), phase) })
 		}
 	}
@@ -106,7 +106,7 @@ func (l *Load) newCaller(number int) *caller {
 	return &caller{Load: l, number: number, client: l.clients[number%len(l.clients)], source: source, random: rand.New(source)}
 }
 
-func (c *caller) runBursts(ctx context.Context, s *slot, period, phase time.Duration) {
+func (c *caller) runBursts(ctx context.Context, s *keyStream, period, phase time.Duration) {
 	for {
 		if !wait.Sleep(ctx, period-(c.GetTime()+phase)%period) {
 			return
@@ -123,8 +123,8 @@ func (c *caller) runBursts(ctx context.Context, s *slot, period, phase time.Dura
 	}
 }
 
-// beginOperation returns an operation on the slot's key and its sequence number on that key, from 1.
-func (c *caller) beginOperation(s *slot) (checker.Operation, int) {
+// beginOperation returns an operation on the stream's key and its sequence number on that key, from 1.
+func (c *caller) beginOperation(s *keyStream) (checker.Operation, int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for s.key == "" || s.sequence == operationsPerKey {
@@ -144,7 +144,7 @@ func (c *caller) newOperation(key string) checker.Operation {
 	return checker.Operation{Clock: c.runID, Client: c.number, Key: key, Partition: partition}
 }
 
-func (l *Load) recordOperation(s *slot, operation checker.Operation) {
+func (l *Load) recordOperation(s *keyStream, operation checker.Operation) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.operations = append(l.operations, operation)
@@ -174,7 +174,7 @@ func (l *Load) ListStalledPartitions(since time.Duration) []int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var partitions []int
-	for _, s := range l.slots {
+	for _, s := range l.streams {
 		if s.lastWriteStart <= since {
 			partitions = append(partitions, s.partition)
 		}

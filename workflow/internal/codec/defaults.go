@@ -10,7 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 )
 
 // suppliedValues finds the parts of a state in which an unmarshal method has supplied a value that is not stored.
@@ -52,7 +52,7 @@ func (s StoredState) findSuppliedValues(split func(jsontext.Value) objectFields)
 	}
 	return suppliedValues{
 		isPossible:      s.codec.traits.hasCustomDecoder || s.codec.traits.hasTextDecoder,
-		fitsLimit:       len(s.baseline) <= kv.MaxValueBytes,
+		fitsLimit:       len(s.baseline) <= limits.MaxValueBytes,
 		getRepeated:     sync.OnceValue(func() objectFields { return normalize(s.stored) }),
 		getRoundTripped: sync.OnceValue(func() objectFields { return normalize(s.baseline) }),
 		getNonZero: sync.OnceValue(func() objectFields {

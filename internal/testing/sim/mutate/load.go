@@ -39,6 +39,6 @@ var _ = registerMutants([]mutant{
 		"dataplane/kv/evaluate.go", "len(s.readSets) > 0", "false",
 	}}},
 	{name: "outbox-row-not-named", focus: "load", edits: []edit{{
-		"dataplane/activation/require.go", "s.requireOutbox(primary, makeEffectOutboxKey(workflow, effect))", "effect != nil",
+		"dataplane/activation/require.go", "s.tryReadOutbox(primary, makeEffectOutboxKey(workflow, effect))", "effect != nil",
 	}}},
 })

@@ -1,4 +1,4 @@
-package kv
+package limits
 
 const (
 	// maxItemEncodingBytes bounds what protobuf adds to an item's keys and value: tags, lengths, version and expiry time.

@@ -1,4 +1,5 @@
-package kv
+// Package limits holds the limits of the data model and validates requests against them, for clients and servers alike.
+package limits
 
 import (
 	"errors"
@@ -52,7 +53,8 @@ func ValidateGet(request *keelsonv1.GetRequest) error {
 	return errors.Join(ValidatePartitionKey("partition key", request.PartitionKey), ValidateKey("sort key", request.SortKey))
 }
 
-func validateScanLimit(limit uint32) error {
+// ValidateScanLimit checks the item count of a page.
+func ValidateScanLimit(limit uint32) error {
 	if limit > MaxScanItems {
 		return fmt.Errorf("scan limit is %d items; the limit is %d items", limit, MaxScanItems)
 	}
@@ -61,7 +63,7 @@ func validateScanLimit(limit uint32) error {
 
 // ValidateScan checks request against the limits of the data model.
 func ValidateScan(request *keelsonv1.ScanRequest) error {
-	if err := validateScanLimit(request.Limit); err != nil {
+	if err := ValidateScanLimit(request.Limit); err != nil {
 		return err
 	}
 	return errors.Join(ValidatePartitionKey("partition key", request.PartitionKey),
@@ -98,7 +100,7 @@ func ValidateChanges(conditions []*keelsonv1.Condition, mutations []*keelsonv1.M
 		if mutation.GetOperation() == nil {
 			return fmt.Errorf("mutation %d has no put, delete or increment", index)
 		}
-		sortKey := getSortKey(mutation)
+		sortKey := GetSortKey(mutation)
 		value := mutation.GetPut().GetValue()
 		if err := errors.Join(ValidateKey("sort key", sortKey), ValidateValue("value", value), validateExpiry(mutation)); err != nil {
 			return fmt.Errorf("mutation %d: %w", index, err)
@@ -111,7 +113,8 @@ func ValidateChanges(conditions []*keelsonv1.Condition, mutations []*keelsonv1.M
 	return nil
 }
 
-func getSortKey(mutation *keelsonv1.Mutation) string {
+// GetSortKey returns the sort key of a put, a delete or an increment.
+func GetSortKey(mutation *keelsonv1.Mutation) string {
 	switch operation := mutation.GetOperation().(type) {
 	case *keelsonv1.Mutation_Put:
 		return operation.Put.GetSortKey()

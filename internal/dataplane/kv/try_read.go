@@ -7,7 +7,7 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// A Require method names the rows that an event will read, and reports whether all are loaded. It changes nothing, so
+// A TryRead method names the rows that an event will read, and reports whether all are loaded. It changes nothing, so
 // after false the event can run again from its start.
 
 // LoadAndRetry runs retry when the primary's misses are loaded. If they cannot be, it answers the request instead.
@@ -25,8 +25,8 @@ func LoadAndRetry(primary partition.Primary, respond partition.Responder, retry 
 	})
 }
 
-// RequireOperation names the rows of AdmitOperation, FindResult, RecordResult and RejectOperation.
-func (s *Service) RequireOperation(primary partition.Primary, operation *Operation) bool {
+// TryReadOperation names the rows of AdmitOperation, FindResult, RecordResult and RejectOperation.
+func (s *Service) TryReadOperation(primary partition.Primary, operation *Operation) bool {
 	state := s.loadDeduplicationState(primary)
 	// Whether a session's record is needed depends on the state.
 	if operation.RequestID != "" || state != nil && operation.Session != nil && state.needsSessionLookup(operation) {
@@ -36,8 +36,8 @@ func (s *Service) RequireOperation(primary partition.Primary, operation *Operati
 	return state != nil
 }
 
-// RequireChanges names the rows of EvaluateChanges.
-func (s *Service) RequireChanges(primary partition.Primary, partitionKey string, conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation) bool {
+// TryReadChanges names the rows of EvaluateChanges.
+func (s *Service) TryReadChanges(primary partition.Primary, partitionKey string, conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation) bool {
 	areLoaded := true
 	requireItem := func(sortKey string) {
 		_, _, isLoaded := primary.TryGet(s.makeItemKey(primary.GetID().GetTable(), partitionKey, sortKey), summarizeItem)
@@ -64,7 +64,7 @@ func summarizeItem(stored []byte) []byte {
 	return summary
 }
 
-// getItemSummary reads an item that RequireChanges has named. An absent or expired item has version 0.
+// getItemSummary reads an item that TryReadChanges has named. An absent or expired item has version 0.
 func getItemSummary(expiry *expiryCheck, key []byte) (header partition.ItemHeader, value []byte) {
 	stored, found, isLoaded := expiry.primary.TryGet(key, summarizeItem)
 	partition.AssertLoaded(isLoaded)
