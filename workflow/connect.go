@@ -69,7 +69,7 @@ func (w *Worker) Run(ctx context.Context) error {
 		return context.Cause(running)
 	}
 	// The end of a stream cancels its Run functions, and the process must let them clean up.
-	for w.runCount.Load() > 0 && time.Now().Before(drainDeadline) {
+	for w.hasAwaitedRun() && time.Now().Before(drainDeadline) {
 		time.Sleep(time.Millisecond)
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -114,9 +113,7 @@ func TestRunFunctionThatWasFencedEarlierDelaysNoDrain(t *testing.T) {
 		})
 		<-t.Context().Done()
 	})
-	var violation error
-	if time.Since(<-drainTimes) >= drainTimeout {
-		violation = errors.New("the drain has lasted for DrainTimeout")
+	if duration := time.Since(<-drainTimes); duration >= drainTimeout {
+		t.Errorf("the drain has lasted for %v, expected less than %v", duration, drainTimeout)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -8,18 +8,17 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// suspectDuration is the time for which a Run function or a delivery counts against the limit that it shares with steps.
-const suspectDuration = 2 * time.Second
+// earlyLossWindow is the time for which a Run function or a delivery counts against the limit that it shares with steps.
+const earlyLossWindow = 2 * time.Second
 
 // concurrencyLimiter applies Task.concurrency_limit across all streams of a worker.
 type concurrencyLimiter struct {
 	// semaphores maps each limit to a channel of that capacity.
 	semaphores sync.Map
-	overlaps   overlapTracker
 }
 
-// acquireSlot waits for capacity under limit, and holds it until release is called or ctx ends.
-func (l *concurrencyLimiter) acquireSlot(ctx context.Context, limit uint32) (release func(), _ error) {
+// acquirePermit waits for capacity under limit, and holds it until release is called or ctx ends.
+func (l *concurrencyLimiter) acquirePermit(ctx context.Context, limit uint32) (release func(), _ error) {
 	stored, _ := l.semaphores.LoadOrStore(limit, make(chan struct{}, limit))
 	semaphore := stored.(chan struct{})
 	release = sync.OnceFunc(func() { <-semaphore })
@@ -32,31 +31,15 @@ func (l *concurrencyLimiter) acquireSlot(ctx context.Context, limit uint32) (rel
 	}
 }
 
-// waitForStart returns when the task or delivery may run.
-func (l *concurrencyLimiter) waitForStart(current *execution, limit uint32) error {
-	if limit != 0 {
-		if err := l.requestStart(current, limit); err != nil {
-			return err
-		}
-	}
-	if current.task.GetIsSuspect() || current.delivery.GetIsSuspect() {
-		l.overlaps.addSuspect(current)
-	}
-	if current.task != nil && limit == 1 {
-		l.overlaps.addIsolatedTask(current)
-	}
-	return nil
-}
-
-// requestStart returns when the task may run and its node knows that. The task counts against its limit until its
+// waitForStart returns when the task or delivery may run and its node knows that. The task counts against its limit until its
 // context ends, so a handler that never returns blocks no other after its timeout.
-func (l *concurrencyLimiter) requestStart(current *execution, limit uint32) error {
-	release, err := l.acquireSlot(current.getContext(), limit)
+func (l *concurrencyLimiter) waitForStart(current *execution, limit uint32) error {
+	if limit == 0 {
+		return nil
+	}
+	release, err := l.acquirePermit(current.getContext(), limit)
 	if err != nil {
 		return err
-	}
-	if current.task.GetAwaitsSuspects() {
-		l.overlaps.waitForSuspects(current.getContext())
 	}
 	pending := &pendingRequest{}
 	err = current.session.exchangeRequest(current, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
@@ -66,7 +49,7 @@ func (l *concurrencyLimiter) requestStart(current *execution, limit uint32) erro
 		return ErrFenced
 	}
 	if current.task == nil || current.task.Kind == keelsonv1.TaskKind_TASK_KIND_RUN {
-		time.AfterFunc(suspectDuration, release)
+		time.AfterFunc(earlyLossWindow, release)
 	}
 	return err
 }

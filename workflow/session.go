@@ -53,9 +53,10 @@ type execution struct {
 	result   keelsonv1.TaskResult
 
 	// The context is created on demand, because most handlers never use it. session.mutex guards these fields.
-	ctx       context.Context //nolint:containedctx // It is the execution's own cancellation signal.
-	cancel    context.CancelCauseFunc
-	cancelled bool
+	ctx        context.Context //nolint:containedctx // It is the execution's own cancellation signal.
+	cancel     context.CancelCauseFunc
+	cancelled  bool
+	cancelTime time.Time
 }
 
 // pendingRequest is an item read or a resident's step that waits for the node's answer.
@@ -86,7 +87,7 @@ func (s *streamSession) serveStream(ctx context.Context, registration *keelsonv1
 	})()
 	err := s.stream.Receive(s.handleBatch)
 	// The node does not wait for cancelled Run functions, but the process must let them clean up.
-	for errors.Is(err, errDrained) && s.countExecutions() > 0 && finished.Err() == nil {
+	for errors.Is(err, errDrained) && s.hasAwaitedExecution() && finished.Err() == nil {
 		wait.Sleep(finished, time.Millisecond)
 	}
 	s.mutex.Lock()
@@ -100,10 +101,33 @@ func (s *streamSession) serveStream(ctx context.Context, registration *keelsonv1
 	return retiredCount, err
 }
 
-func (s *streamSession) countExecutions() int {
+// isAwaitedLocked reports whether a drain waits for the execution, which has DrainTimeout to return after its cancellation.
+func (e *execution) isAwaitedLocked() bool {
+	return !e.cancelled || time.Since(e.cancelTime) < e.session.worker.config.DrainTimeout
+}
+
+func (s *streamSession) hasAwaitedExecution() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.executions)
+	for _, running := range s.executions {
+		if running.isAwaitedLocked() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *Worker) hasAwaitedRun() bool {
+	for key := range w.runs.Range {
+		run := key.(*execution)
+		run.session.mutex.Lock()
+		isAwaited := run.isAwaitedLocked()
+		run.session.mutex.Unlock()
+		if isAwaited {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *streamSession) handleBatch(batch *keelsonv1.NodeBatch) {
@@ -194,7 +218,9 @@ func (e *execution) getContext() context.Context {
 }
 
 func (e *execution) cancelLocked() {
-	e.cancelled = true
+	if !e.cancelled {
+		e.cancelled, e.cancelTime = true, time.Now()
+	}
 	if e.cancel != nil {
 		e.cancel(ErrFenced)
 	}

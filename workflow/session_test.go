@@ -106,67 +106,9 @@ func TestIsolatedDeliveryThatHangsDelaysTheNextForTheSuspectDuration(t *testing.
 		first := (<-stream.fromWorker).StepRequests[0]
 		stream.toWorker <- &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: first.Id}}}
 		testutil.RequireValue(t, "the request count of the next batch", len((<-stream.fromWorker).StepRequests), 1)
-		testutil.RequireValue(t, "its delay", time.Since(start), suspectDuration)
+		testutil.RequireValue(t, "its delay", time.Since(start), earlyLossWindow)
 		stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1, 2}}
 	})
-}
-
-func TestIsolatedTaskBesideSuspectIsReported(t *testing.T) {
-	for name, test := range map[string]struct {
-		// The suspect hangs, and starts suspectLead before the task, or after it if that is negative.
-		suspectLead, expectedDelay                time.Duration
-		isCancelled, awaitsSuspects, isOverlapped bool
-	}{
-		"running suspect":   {suspectLead: lateSuspectDuration - time.Second, isOverlapped: true},
-		"later suspect":     {suspectLead: -1, isOverlapped: true},
-		"old suspect":       {suspectLead: lateSuspectDuration + time.Second},
-		"past suspect":      {suspectLead: time.Second, awaitsSuspects: true, expectedDelay: lateSuspectDuration - time.Second},
-		"cancelled suspect": {isCancelled: true},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			definition, release := NewType[int]("type"), make(chan struct{})
-			Handle(definition, NewMethod[struct{}, int]("type", "hang"), func(*Step[int], struct{}) (int, error) {
-				<-release
-				return 0, nil
-			})
-			worker := NewWorker(Config{})
-			worker.Register(definition)
-			worker.RegisterSink("sink", func(ctx context.Context, _ Effect) error {
-				<-ctx.Done()
-				return nil
-			})
-			taskStream, suspectStream := startStream(t, worker), startStream(t, worker)
-			startSuspect := func() {
-				suspectStream.toWorker <- &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{
-					{Id: 1, Sink: "sink", Effects: []*keelsonv1.SinkEffect{{}}, IsSuspect: true},
-				}}
-				synctest.Wait()
-			}
-			if test.suspectLead >= 0 {
-				startSuspect()
-				time.Sleep(test.suspectLead)
-			}
-			if test.isCancelled {
-				suspectStream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1}}
-				synctest.Wait()
-			}
-			start := time.Now()
-			taskStream.toWorker <- &keelsonv1.NodeBatch{Tasks: []*keelsonv1.Task{
-				{Id: 7, Type: "type", Method: "hang", Input: []byte("{}"), ConcurrencyLimit: 1, AwaitsSuspects: test.awaitsSuspects},
-			}}
-			request := (<-taskStream.fromWorker).StepRequests[0]
-			testutil.RequireValue(t, "the delay of the task beside a "+name, time.Since(start), test.expectedDelay)
-			taskStream.toWorker <- &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: request.Id}}}
-			if synctest.Wait(); test.suspectLead < 0 {
-				startSuspect()
-			}
-			close(release)
-			notices := (<-taskStream.fromWorker).StepRequests
-			isOverlapped := len(notices) == 1 && notices[0].IsOverlapped && notices[0].RunTaskId == 7
-			testutil.RequireValue(t, "whether the task is reported beside a "+name, isOverlapped, test.isOverlapped)
-			suspectStream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1}}
-		})
-	}
 }
 
 func TestResultWithVeryManyEffectsStaysWithinFieldLimit(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -63,8 +63,8 @@ type Worker struct {
 	sinks   map[string]Sink
 	runners runnerPool
 	limiter concurrencyLimiter
-	// runCount counts the Run functions that have not returned, including those of closed streams.
-	runCount atomic.Int64
+	// runs has the executions of the Run functions that have not returned as keys, including those of closed streams.
+	runs sync.Map
 }
 
 // NewWorker returns a worker without types or sinks.
@@ -131,8 +131,8 @@ func (w *Worker) executeTask(current *execution) error {
 		return err
 	}
 	if current.task.Kind == keelsonv1.TaskKind_TASK_KIND_RUN {
-		w.runCount.Add(1)
-		defer w.runCount.Add(-1)
+		w.runs.Store(current, nil)
+		defer w.runs.Delete(current)
 	}
 	return definition.executeTask(current)
 }

@@ -70,8 +70,6 @@ type call struct {
 	isSelected bool
 	// isReadOnly means that the caller cannot deduplicate its own repetitions, so the step must change nothing.
 	isReadOnly bool
-	// lossCount counts the workers that were lost during the call.
-	lossCount uint8
 }
 
 func (s *Service) handleCall(primary *primaryState, request *wire.Request, respond partition.Responder) error {
@@ -130,14 +128,18 @@ func (s *Service) removeCall(removed *call) *call {
 
 func (s *Service) popCall(workflow *instance) *call { return s.removeCall(workflow.calls.first.value) }
 
-// selectCall answers the leading calls that have expired or already have a result, and returns the next one or nil.
+// selectCall answers the leading calls that have expired, already have a result or must wait for a backoff, and returns the next one or nil.
 func (s *Service) selectCall(workflow *instance) (selected *call, isLoaded bool) {
 	for first := range workflow.calls.iterateValues() {
 		if first.timeout > 0 && s.config.Now()-first.arrival > first.timeout {
 			s.removeCall(first).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, "the deadline passed before the step started"))
 		} else if !s.tryReadCallResult(workflow, first) {
 			return nil, false
-		} else if !s.answerDuplicate(workflow, first) {
+		} else if s.answerDuplicate(workflow, first) {
+			continue
+		} else if refusal := s.makeLossRefusal(workflow, first); refusal != nil {
+			s.removeCall(first).respond(refusal)
+		} else {
 			first.isSelected = true
 			return first, true
 		}

@@ -1,7 +1,6 @@
 package activation
 
 import (
-	"strings"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -25,7 +24,7 @@ func (s *Service) deliverOutbox(source *outbox) {
 	}
 	primary := source.primary
 	key := source.key
-	if s.awaitOverdueConfirmation(source) || !s.reserveDelivery(source) {
+	if source.mayBeRetry && s.deferRetry(source) || s.awaitOverdueConfirmation(source) || !s.reserveDelivery(source) {
 		return
 	}
 	chosen := source.reservation.budget.member
@@ -60,12 +59,11 @@ func (s *Service) sendDelivery(source *outbox, effects []*wire.StoredMessage) {
 	primary, key, receiver := source.primary, source.key, source.member.worker
 	source.delivery.worker = receiver
 	source.delivery.timeout = sinkTimeout
-	source.delivery.setConcurrencyLimit(receiver, source.lossCount)
+	source.delivery.setConcurrencyLimit(receiver, source.losses.early)
 	s.startTask(source.delivery)
 	delivery := &keelsonv1.Delivery{
 		Id: source.delivery.id, Sink: key.destination.name, Table: primary.GetTable().GetName(),
 		Type: key.sender.workflowType, WorkflowId: key.sender.workflowID, ConcurrencyLimit: source.delivery.concurrencyLimit,
-		IsSuspect: source.lateLossCount >= minSuspectLosses,
 	}
 	for _, effect := range effects {
 		idempotencyKey := formatIdempotencyKey(primary.getOriginalID(), effect)
@@ -105,11 +103,11 @@ func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMe
 		return nil, 0, false
 	}
 	stored := s.readOutbox(source.primary, source.key)
-	source.lossCount, source.lateLossCount = int(stored.LossCount), int(stored.LateLossCount)
+	source.losses = lossCounts{int(stored.LossCount), int(stored.LateLossCount)}
 	if source.effectLimit == 0 {
 		source.effectLimit = maxDeliveryEffects
-		if strings.HasPrefix(stored.LastError, timeoutMessage) {
-			source.effectLimit = 1 // The size of the delivery may have caused the timeout.
+		if stored.FailureCount > 0 {
+			source.effectLimit = 1 // The size of the delivery may have caused the failure.
 		}
 	}
 	isLoaded = true
@@ -148,7 +146,7 @@ func (s *Service) finishDelivery(sender *worker, taskID uint64, deliveredCount u
 	}
 	s.forgetTask(finished)
 	if finished.outbox.delivery == finished {
-		finished.outbox.lossCount, finished.outbox.lateLossCount = 0, 0
+		finished.outbox.losses = lossCounts{}
 		s.finishOutboxDelivery(finished.outbox, deliveredCount, failure)
 	}
 }
@@ -156,9 +154,6 @@ func (s *Service) finishDelivery(sender *worker, taskID uint64, deliveredCount u
 // finishOutboxDelivery ends the delivery: it removes the delivered effects, and continues with the rest or starts a backoff.
 func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, failure string) {
 	source.endDelivery()
-	if deliveredCount == 0 && s.delayRetryOnFullDisk(source) {
-		return
-	}
 	if !s.tryReadOutbox(source.primary, source.key) {
 		s.suspendOutbox(source, func() { s.finishOutboxDelivery(source, deliveredCount, failure) })
 		return
@@ -167,7 +162,10 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 	key := source.key
 	batch := s.beginBatch()
 	stored := s.readOutbox(primary, key)
-	stored.LossCount, stored.LateLossCount = uint32(source.lossCount), uint32(source.lateLossCount)
+	if deliveredCount == 0 && s.delayRetryOnFullDisk(source, stored) {
+		return
+	}
+	stored.LossCount, stored.LateLossCount = uint32(source.losses.early), uint32(source.losses.late)
 	deliveredCount = min(deliveredCount, source.sentCount)
 	if deliveredCount > 0 {
 		s.eraseEffects(primary, batch, key, stored.Head, min(stored.Head+uint64(deliveredCount), stored.ErasureTail))
@@ -180,7 +178,9 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		s.updatePurgeScans(primary, key, -int64(deliveredCount))
 		stored.FailureCount = 0
 		stored.LastError = ""
-		source.pool.failureCount = 0
+		if retries := s.pools[poolID{source.pool.table, key.destination, true}]; retries != nil {
+			retries.failureCount = 0
+		}
 		if source.receiver != nil {
 			source.receiver.clearFailures()
 		}
@@ -197,9 +197,10 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		s.stats.FailedDeliveries++
 		stored.FailureCount++
 		stored.LastError = truncateError(failure)
-		stored.PoolFailed = source.pool.failureCount >= maxPoolFailures && primary.GetClusterVersion() >= id.ClusterVersion3
+		retries := s.loadPool(primary, key.destination, true)
+		stored.PoolFailed = retries.failureCount >= maxPoolFailures && primary.GetClusterVersion() >= id.ClusterVersion3
 		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, s.computeOutboxBackoff(source, stored.FailureCount))
-		s.countFailure(source)
+		s.countFailure(source, retries)
 	case mustYield:
 		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, 0)
 	default:
@@ -213,21 +214,6 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 	}
 }
 
-// delayRetryOnFullDisk reports whether it keeps the backoff of a sink's failed delivery in memory. Stored failures would use
-// up the reserve that deletes need.
-func (s *Service) delayRetryOnFullDisk(source *outbox) bool {
-	if code, _ := source.primary.CheckCapacity(); code != wire.Code_CODE_RESOURCE_EXHAUSTED || source.receiver != nil {
-		return false
-	}
-	s.stats.FailedDeliveries++
-	source.isLoading = true
-	s.waitForAge(source.primary, source.primary.GetAge()+convertDuration(maxEffectBackoff), func() {
-		source.isLoading = false
-		s.deliverOutbox(source)
-	})
-	return true
-}
-
 // moveOutbox saves the control record with its schedule entry due after delay.
 func (s *Service) moveOutbox(primary *primaryState, batch *partition.Batch, moved storedOutbox, delay time.Duration) {
 	batch.Delete(makeOutboxEntry(primary, moved.key, moved.control.WakeTime))
@@ -235,7 +221,11 @@ func (s *Service) moveOutbox(primary *primaryState, batch *partition.Batch, move
 	entry := makeOutboxEntry(primary, moved.key, moved.control.WakeTime)
 	batch.Put(entry)
 	batch.Put(s.makeOutboxKey(primary, moved.key, kindOutbox), s.encodeRecord(moved.control))
-	s.scheduleEntry(primary, moved.key.destination, entry)
+	if moved.control.FailureCount > 0 {
+		s.rewindQueue(primary, moved.key.destination, queueOfRetries, entry)
+	} else {
+		s.scheduleEntry(primary, moved.key.destination, entry)
+	}
 	if isOutboxStuck(moved.control) {
 		s.markStuck(primary, batch, StuckEffects, entry)
 	}

@@ -1,14 +1,12 @@
 package activation
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -42,15 +40,16 @@ func TestFullDiskKeepsDeliveryLimit(t *testing.T) {
 		primary := f.service.primaries[f.primary.GetID()]
 		primary.Primary = deleteOnlyPrimary{f.primary}
 		f.addWorker(2)
-		finishedCount := 0
+		finishedCount, maxCount := 0, 0
 		for range 80 {
 			f.advanceTime(100 * time.Millisecond)
+			maxCount = max(maxCount, len(primary.outboxes))
 			for ; isFailing && finishedCount < len(f.deliveries); finishedCount++ {
 				f.finishDelivery(f.deliveries[finishedCount], 0)
 			}
 		}
-		if count := len(primary.outboxes); count == 0 || count > maxPoolSlots {
-			t.Errorf("isFailing=%v: %d outboxes are in memory, expected 1 to %d", isFailing, count, maxPoolSlots)
+		if maxCount == 0 || maxCount > maxPoolSlots {
+			t.Errorf("isFailing=%v: %d outboxes were in memory, expected 1 to %d", isFailing, maxCount, maxPoolSlots)
 		}
 	}
 }
@@ -85,11 +84,9 @@ func TestFailingOutboxesDelayNoFirstDelivery(t *testing.T) {
 	f.transfers = nil
 	f.runCall("a", &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{WorkflowType: testType, WorkflowId: "healthy", Method: "method"}}})
 	f.advanceTime(maxLatency)
-	var violation error
 	if !slices.ContainsFunc(f.transfers, func(sent sentTransfer) bool { return sent.request.Id == "healthy" }) {
-		violation = fmt.Errorf("the transfer to a healthy receiver has not started within %v", maxLatency)
+		t.Errorf("the transfer to a healthy receiver has not started within %v", maxLatency)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestFailingOutboxesOnFullDiskBlockNoOther(t *testing.T) {
@@ -103,15 +100,36 @@ func TestFailingOutboxesOnFullDiskBlockNoOther(t *testing.T) {
 	f.primary.Capacity = wire.Code_CODE_RESOURCE_EXHAUSTED
 	f.service.primaries[f.primary.GetID()].Primary = deleteOnlyPrimary{f.primary}
 	f.addWorker(2)
-	violation := errors.New("the effect of the healthy workflow was not sent within 60 s")
-	for range 60 {
+	attemptCounts := map[string]int{}
+	for second := range 60 {
 		f.advanceTime(time.Second)
 		for ; len(f.deliveries) > 0; f.deliveries = f.deliveries[1:] {
-			if f.deliveries[0].WorkflowId == "healthy" {
-				violation = nil
-			}
+			attemptCounts[f.deliveries[0].WorkflowId]++
 			f.finishDelivery(f.deliveries[0], 0)
 		}
+		if second == 1 {
+			testutil.RequireValue(t, "the attempts of the last effect after 2 s", attemptCounts["healthy"], 1)
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+	for workflowID, count := range attemptCounts {
+		if count < 3 || count > 7 {
+			t.Fatalf("the effect of workflow %q had %d attempts in 60 s, expected 3 to 7", workflowID, count)
+		}
+	}
+}
+
+func TestHangingRetriesDelayNoFirstDeliveryAfterFailover(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	for index := range 2 * maxPoolSlots {
+		f.runCall(fmt.Sprint(index), makeSinkResult("effect"))
+		f.finishDelivery(f.deliveries[0], 0)
+		f.deliveries = nil
+	}
+	f.failOver(true)
+	f.advanceTime(maxEffectBackoff)
+	f.deliveries = nil
+	f.runCall("healthy", makeSinkResult("effect"))
+	testutil.RequireValue(t, "the count of new deliveries", len(f.deliveries), 1)
+	testutil.RequireValue(t, "their workflow", f.deliveries[0].WorkflowId, "healthy")
 }

@@ -29,8 +29,17 @@ func (c *control) hasFailures() bool {
 	return c.failureCount > 0 || c.savedMessageFailureCount > 0 || c.savedRunFailureCount > 0
 }
 
-// getBackoffEnd returns the age before which the Run function, if isRun is set, or else the next message must not start.
-func (c *control) getBackoffEnd(isRun bool) id.Time {
+// selectLoss returns whether the failures of the Run function, if isRun is set, or else of the message are lost workers.
+func (c *control) selectLoss(isRun bool) *bool {
+	if isRun {
+		return &c.hasRunLoss
+	}
+	return &c.hasMessageLoss
+}
+
+// getWakeAge returns the due time of the wake entry of the Run function, if isRun is set, or else of the next message. It
+// returns 0 if that has not failed.
+func (c *control) getWakeAge(isRun bool) id.Time {
 	switch {
 	case c.getFailureCount(isRun) == 0:
 		return 0
@@ -55,7 +64,7 @@ func (c *control) setBackoffEnd(isRun bool, endAge id.Time, clusterVersion id.Cl
 
 // clearFailuresOfKind clears the failures of the Run function if isRun is set, and otherwise those of the message.
 func (c *control) clearFailuresOfKind(isRun bool) {
-	*c.selectSavedFailureCount(isRun), *c.selectSavedIsolatedLoss(isRun) = 0, false
+	*c.selectSavedFailureCount(isRun), *c.selectLoss(isRun) = 0, false
 	if !isRun {
 		c.failedCause = ""
 	}
@@ -71,44 +80,55 @@ func (c *control) clearFailures() {
 	c.clearFailuresOfKind(true)
 }
 
+// failure describes a failed attempt of a message or a Run function.
+type failure struct {
+	message string
+	// maxAttempts consecutive failures park the workflow, unless isLoss is set.
+	maxAttempts uint32
+	isOfRun     bool
+	// isLoss means that the worker was lost. Losses and other failures restart each other's count.
+	isLoss bool
+	// restartsCount means that the earlier failures of the Run function are obsolete.
+	restartsCount bool
+}
+
 // recordFailure starts the backoff after a failure of a message or of Run, or parks the workflow. The message stays.
-func (s *Service) recordFailure(failed *task, message string, maxAttempts uint32, runFailed, restartCount bool) {
-	workflow := failed.instance
+func (s *Service) recordFailure(failed *task, details failure) {
+	workflow, isRun := failed.instance, details.isOfRun
 	next := workflow.control
 	batch := s.beginBatch()
 	primary := workflow.primary
 	if next.failureCount > 0 {
 		*next.selectSavedFailureCount(next.runFailed) = next.failureCount
-		*next.selectSavedIsolatedLoss(next.runFailed) = next.hasIsolatedLoss(next.runFailed)
 	}
-	*next.selectSavedIsolatedLoss(runFailed) = false
-	savedCount := next.selectSavedFailureCount(runFailed)
+	savedCount := next.selectSavedFailureCount(isRun)
 	next.failureCount, *savedCount = *savedCount, 0
-	if !runFailed {
+	if !isRun {
 		cause := string(s.findMessageCause(workflow, failed.timer, failed.cause, failed.messageTime))
-		restartCount = next.failedCause != "" && next.failedCause != cause
+		details.restartsCount = next.failedCause != "" && next.failedCause != cause
 		next.failedCause = cause
 		workflow.lossCount, workflow.conflictCount = 0, 0
 	}
-	if restartCount {
+	if details.restartsCount || *next.selectLoss(isRun) != details.isLoss {
 		next.failureCount = 0
 	}
-	workflow.hasOverlappedLoss = false
 	s.stats.FailedSteps++
 	next.failureCount++
-	next.lastError = truncateError(message)
-	next.runFailed = runFailed
-	endAge := primary.GetAge() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
-	next.setBackoffEnd(runFailed, endAge, primary.GetClusterVersion())
-	if next.failureCount >= maxAttempts {
+	next.lastError = truncateError(details.message)
+	next.runFailed, *next.selectLoss(isRun) = isRun, details.isLoss
+	wakeAge := max(primary.GetAge(), 1)
+	if !details.isLoss {
+		wakeAge += convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
+	}
+	next.setBackoffEnd(isRun, wakeAge, primary.GetClusterVersion())
+	if !details.isLoss && next.failureCount >= details.maxAttempts {
 		s.parkWorkflow(workflow, &next)
 	} else {
-		s.scheduleEntry(primary, workflow.pool.key, makeWorkflowEntry(workflow, endAge, ""))
+		s.scheduleEntry(primary, workflow.pool.key, makeWorkflowEntry(workflow, wakeAge, ""))
 	}
 	if parked := workflow.control; parked.status == statusParked {
 		// The description keeps the error of the message that has parked the workflow.
-		parked.savedRunFailureCount, parked.runWakeTime = next.failureCount, next.runWakeTime
-		parked.savedRunIsolatedLoss = next.hasIsolatedLoss(true)
+		parked.savedRunFailureCount, parked.runWakeTime, parked.hasRunLoss = next.failureCount, next.runWakeTime, next.hasRunLoss
 		next = parked
 	}
 	s.saveControl(workflow, batch, next)

@@ -1,13 +1,11 @@
 package activation
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -200,13 +198,9 @@ func TestConflictingMessageKeepsItsOrderAndAttempts(t *testing.T) {
 
 	f.submitRequest(makeSend("a", "third"))
 	runConflictingSteps(600, time.Second)
-	t.Run("listed_as_stuck", func(t *testing.T) {
-		var violation error
-		if f.formatList(&keelsonv1.ListRequest{Stuck: true}) == "" {
-			violation = errors.New("the workflow is not listed as stuck after 10 minutes of conflicts")
-		}
-		knownbug.ExpectFailure(t, violation)
-	})
+	testutil.RequireValue(t, "the stuck workflows", f.formatList(&keelsonv1.ListRequest{Stuck: true}), "a RUNNING CONFLICTS")
+	f.finishTask(f.takeTask(), makeState("2"))
+	testutil.RequireValue(t, "the stuck workflows", f.formatList(&keelsonv1.ListRequest{Stuck: true}), "")
 }
 
 func TestTimeoutOfResidentStepIsFailureOfRunFunction(t *testing.T) {

@@ -58,7 +58,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 // storeSentMessage is storeMessage for a client, which can name any type.
 func (s *Service) storeSentMessage(workflow *instance, batch *partition.Batch, next *control, message *wire.StoredMessage, delay time.Duration) error {
 	queues := workflow.primary.queues
-	if len(queues) >= MaxPendingTypes && workflow.pool.lacksWorker() && queues[workflow.pool.key] == (queuePair{}) {
+	if len(queues) >= MaxPendingTypes && workflow.pool.lacksWorker() && queues[workflow.pool.key] == (queueSet{}) {
 		s.reportWaiting(workflow.pool)
 		return fmt.Errorf("no worker has registered the workflow type %q, and its partition has pending work of %d other types and sinks; the limit is %d",
 			workflow.key.workflowType, len(queues), MaxPendingTypes)

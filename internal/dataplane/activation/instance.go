@@ -30,12 +30,14 @@ type instance struct {
 	member *poolMember
 	// isSuspended is true while the instance waits for a load, or for a quorum: for its activation, or for room for a step.
 	isSuspended bool
-	// lossCount counts the workers that were lost during the next message, since its last failure,
-	// runLossCount those that were lost at the start of the Run function, and runLateLossCount the later ones.
-	lossCount, runLossCount, runLateLossCount uint8
-	// hasOverlappedLoss means that the next message or the Run function was lost in isolation, but beside a suspect.
-	hasOverlappedLoss bool
-	step, run         *task
+	// lossCount counts the workers that were lost during the next message, since its last failure.
+	lossCount int
+	runLosses lossCounts
+	// stuckLink is in primaryState.stuckInstances. awaitedAges holds the last result of getBackoffEnd with a timer, for the
+	// message and for the Run function.
+	stuckLink   link[*instance]
+	awaitedAges [2]id.Time
+	step, run   *task
 	// reservation belongs to a budget of member.
 	reservation reservation
 
@@ -65,10 +67,10 @@ type instance struct {
 
 func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }
 
-// isBlocked reports whether a new Run, if isRun is set, or else messages and timers must not start. Calls are never blocked.
+// isBlocked reports whether a new Run, if isRun is set, or else messages and timers must not start.
 func (w *instance) isBlocked(isRun bool) bool {
 	isStopped := w.control.status != statusRunning && (!isRun || w.control.runWakeTime == 0)
-	return isStopped || w.control.getBackoffEnd(isRun) > w.primary.GetAge() || w.primary.isPaused
+	return isStopped || w.getBackoffEnd(isRun) > w.primary.GetAge() || w.primary.isPaused
 }
 
 // loadInstance returns the workflow's instance, after tryReadInstance. The caller must pass it to advanceWorkflow or
@@ -77,7 +79,7 @@ func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance
 	if workflow := primary.instances[key]; workflow != nil {
 		return workflow
 	}
-	workflow := &instance{primary: primary, key: key, pool: s.loadPool(primary, poolKey{poolOfType, key.workflowType})}
+	workflow := &instance{primary: primary, key: key, pool: s.loadPool(primary, poolKey{poolOfType, key.workflowType}, false)}
 	workflow.key.workflowType = workflow.pool.key.name
 	workflow.cachedState.data = workflow.stateBuffer[:0]
 	workflow.pool.referenceCount++
@@ -115,7 +117,7 @@ func (s *Service) unloadInstance(workflow *instance) {
 	s.fenceActivation(workflow, ReasonIdle)
 	s.releaseSlot(workflow.pool, &workflow.slot)
 	workflow.idleLink.unlinkEntry()
-	if workflow.runWaitLink.owner != nil {
+	if workflow.runWaitLink.owner != nil || workflow.stuckLink.owner != nil {
 		return // The schedule has passed its wake entry.
 	}
 	workflow.waitLink.unlinkEntry()
@@ -156,6 +158,7 @@ func (s *Service) fenceActivation(workflow *instance, reason Reason) {
 
 // advanceWorkflow starts the workflow's next step, or leaves the instance waiting or idle.
 func (s *Service) advanceWorkflow(workflow *instance) {
+	s.trackStuckInstance(workflow)
 	if workflow.step != nil || workflow.isSuspended {
 		return
 	}
@@ -173,6 +176,10 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 			return
 		}
 		needsRun := workflow.canStartRun()
+		if next.message == nil && workflow.conflictCount > 0 {
+			workflow.conflictCount = 0
+			s.trackStuckInstance(workflow)
+		}
 		if next.message == nil && !needsRun {
 			s.releaseSlot(workflow.pool, &workflow.slot)
 			if next.call == nil {
@@ -385,8 +392,6 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	message.FailureCount = 0
 	message.StepRequestId = 0
 	message.ConcurrencyLimit = started.concurrencyLimit
-	message.IsSuspect = started == workflow.run && workflow.runLateLossCount >= minSuspectLosses
-	message.AwaitsSuspects = workflow.hasOverlappedLoss && started.call == nil && started.concurrencyLimit == isolatedLimit
 	if started.call != nil {
 		message.StepRequestId = started.call.stepRequestID
 	} else {

@@ -135,7 +135,7 @@ func TestFailingSinkDelaysOnlyItsEffects(t *testing.T) {
 	testutil.RequireValue(f, "the undelivered effect count", f.service.GetStats().UndeliveredEffects, 3)
 	f.advanceTime(initialBackoff)
 	testutil.RequireValue(f, "the idempotency key of the retry", f.deliveries[2].Effects[0].IdempotencyKey, first.Effects[1].IdempotencyKey)
-	testutil.RequireValue(f, "the effect count of the retry", len(f.deliveries[2].Effects), 2)
+	testutil.RequireValue(f, "the effect count of the retry", len(f.deliveries[2].Effects), 1)
 	testutil.RequireValue(f, "the request for the absent sink", slices.Contains(f.requestedNames, "absent"), true)
 }
 

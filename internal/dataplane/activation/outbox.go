@@ -43,6 +43,8 @@ type outbox struct {
 	reservation reservation
 	// visitedEntry is the schedule entry that has started the outbox, or nil.
 	visitedEntry []byte
+	// mayBeRetry is true until deferRetry has checked an outbox from a queueOfAges.
+	mayBeRetry bool
 	// receiver is nil for a sink.
 	receiver *receiver
 	// delivery carries the first sentCount effects, to member unless it is a transfer.
@@ -51,9 +53,9 @@ type outbox struct {
 	sentCount uint32
 	// effectLimit bounds the effects of a delivery. It is 0 before the first one.
 	effectLimit uint64
-	// These are read from the control record at the start of a delivery, and saved at its end.
-	lossCount, lateLossCount int
-	// isLoading is true while the start or the end of a delivery waits for a load, an overdue confirmation or a backoff on a full disk.
+	// losses is read from the control record at the start of a delivery, and saved at its end.
+	losses lossCounts
+	// isLoading is true while the start or the end of a delivery waits for a load or an overdue confirmation.
 	isLoading bool
 }
 
@@ -165,19 +167,22 @@ func (s *Service) releaseEffects(primary *primaryState, outboxes []storedOutbox)
 			s.deliverOutbox(loaded)
 		case !changed.created:
 			// The outbox is in the schedule.
-		case s.loadPool(primary, changed.key.destination).acceptsNewWork(s.config.Now()) && s.findFullReceiver(primary, changed.key) == nil:
-			s.startOutbox(primary, changed.key, nil)
+		case s.loadPool(primary, changed.key.destination, false).acceptsNewWork(s.config.Now()) && s.findFullReceiver(primary, changed.key) == nil:
+			s.startOutbox(primary, changed.key, nil, nil)
 		default:
 			s.scheduleEntry(primary, changed.key.destination, makeOutboxEntry(primary, changed.key, changed.control.WakeTime))
 		}
 	}
 }
 
-func (s *Service) startOutbox(primary *primaryState, key outboxKey, visitedEntry []byte) {
+// startOutbox takes nil for source and visitedEntry if the outbox is new.
+func (s *Service) startOutbox(primary *primaryState, key outboxKey, source *queue, visitedEntry []byte) {
 	if primary.outboxes[key] != nil || primary.isPaused {
 		return
 	}
-	started := &outbox{primary: primary, key: key, pool: s.loadPool(primary, key.destination), visitedEntry: visitedEntry}
+	started := &outbox{primary: primary, key: key, visitedEntry: visitedEntry}
+	started.pool = s.loadPool(primary, key.destination, source != nil && source.kind == queueOfRetries)
+	started.mayBeRetry = source != nil && source.kind == queueOfAges && source.receiver == nil
 	started.pool.referenceCount++
 	if key.destination.kind == poolOfTransfers {
 		started.receiver = s.acquireReceiver(primary, key.getReceiverKey())

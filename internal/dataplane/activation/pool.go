@@ -1,7 +1,6 @@
 package activation
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -28,7 +27,7 @@ const (
 	maxPoolSlots = 8 * queueBatchSize
 	// workerWaitTimeout is the time for which a call waits for a worker before the client is told to retry.
 	workerWaitTimeout = time.Second
-	// After maxPoolFailures consecutive failed deliveries, a pool starts none for poolPause.
+	// After maxPoolFailures consecutive failed deliveries, a pool starts no retry for poolPause.
 	maxPoolFailures = 64
 	poolPause       = time.Second
 	// maxDormantPoolsPerSweep keeps the cost of a sweep independent of the number of types that clients have named.
@@ -44,6 +43,8 @@ type poolKey struct {
 type poolID struct {
 	table string
 	key   poolKey
+	// isForRetries selects the pool of the outboxes whose last delivery has failed. See retry_queue.go.
+	isForRetries bool
 }
 
 // waiter is an instance, an outbox or an item read that needs a worker or a budget.
@@ -144,8 +145,8 @@ func (m *poolMember) supportsMethod(method string) bool {
 	return method == "" || slices.Contains(m.definition.GetMethods(), method)
 }
 
-func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
-	identifier := poolID{primary.GetTable().GetName(), key}
+func (s *Service) loadPool(primary *primaryState, key poolKey, isForRetries bool) *pool {
+	identifier := poolID{primary.GetTable().GetName(), key, isForRetries}
 	result := s.pools[identifier]
 	if result == nil {
 		if s.tables[identifier.table] == nil {
@@ -347,13 +348,8 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 
 func (s *Service) refuseWaitingCalls(workflow *instance, now time.Duration) {
 	for waiting := range workflow.calls.iterateValues() {
-		waitTime := now - waiting.arrival
-		if waitTime < workerWaitTimeout {
+		if now-waiting.arrival < workerWaitTimeout {
 			return
-		}
-		// The client's retry would start without the losses, and so never be isolated.
-		if waiting.lossCount > 0 && waitTime < cmp.Or(waiting.timeout, defaultHandlerTimeout) {
-			continue
 		}
 		s.removeCall(waiting).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE,
 			fmt.Sprintf("no worker has registered the workflow type %q", workflow.key.workflowType)))

@@ -204,5 +204,5 @@ func (s *Service) resetWorkflow(workflow *instance, batch *partition.Batch) {
 	s.deleteState(workflow, batch)
 	s.saveControl(workflow, batch, initialControl)
 	s.recheckQueues(workflow.primary, workflow.pool.key)
-	workflow.lossCount = 0
+	workflow.lossCount, workflow.conflictCount = 0, 0
 }

@@ -59,10 +59,11 @@ func (s *Service) findFullReceiver(primary *primaryState, key outboxKey) *receiv
 func (s *Service) visitOutboxEntry(source *queue, entry []byte) {
 	primary, key := source.primary, source.decodeOutboxKey(entry)
 	if full := s.findFullReceiver(primary, key); full == nil || source.receiver != nil {
-		s.startOutbox(primary, key, entry)
+		s.startOutbox(primary, key, source, entry)
 	} else if full.queue == nil {
-		full.queue = s.createQueue(primary, key.destination, false, entry)
+		full.queue = s.createQueue(primary, key.destination, source.kind, entry)
 		full.queue.receiver = full
+		s.moveReceiverToRetries(full)
 	} else {
 		s.lowerCursor(full.queue, entry)
 	}
@@ -107,18 +108,17 @@ func (r *receiver) clearFailures() {
 	r.failureLink.unlinkEntry()
 }
 
-// countFailure counts a failed delivery against the receiver. Only its first one counts against the pool too.
-func (s *Service) countFailure(source *outbox) {
+// countFailure counts a failed delivery against the receiver. Only its first one counts against the pool of retries too.
+func (s *Service) countFailure(source *outbox, retries *pool) {
 	if failed := source.receiver; failed != nil {
 		failed.failureCount++
 		failed.failureTime = s.config.Now()
 		source.primary.failedReceivers.pushEntry(&failed.failureLink, failed)
-		if failed.failureCount > 1 {
+		if s.moveReceiverToRetries(failed); failed.failureCount > 1 {
 			return
 		}
 	}
-	source.pool.failureCount++
-	if source.pool.failureCount >= maxPoolFailures {
-		source.pool.pausedUntil = s.config.Now() + poolPause
+	if retries.failureCount++; retries.failureCount >= maxPoolFailures {
+		retries.pausedUntil = s.config.Now() + poolPause
 	}
 }

@@ -76,7 +76,8 @@ type control struct {
 	deadLetterState
 	// The saved counts hold the failures of the kind that failureCount does not count.
 	savedMessageFailureCount, savedRunFailureCount uint32
-	savedMessageIsolatedLoss, savedRunIsolatedLoss bool
+	// The failures of the message, or those of the Run function, are lost workers. See loss.go.
+	hasMessageLoss, hasRunLoss bool
 }
 
 // initialControl describes a workflow that does not exist.
@@ -227,7 +228,7 @@ func decodeControl(data []byte) control {
 		failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
 		failedCause: string(stored.FailedCause), mayBeResident: stored.MayBeResident,
 		savedMessageFailureCount: stored.SavedMessageFailureCount, savedRunFailureCount: stored.SavedRunFailureCount,
-		savedMessageIsolatedLoss: stored.SavedMessageIsolatedLoss, savedRunIsolatedLoss: stored.SavedRunIsolatedLoss,
+		hasMessageLoss: stored.HasMessageLoss, hasRunLoss: stored.HasRunLoss,
 		deadLetterState: deadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
 	}
 }
@@ -298,7 +299,7 @@ func (s *Service) writeControl(workflow *instance, batch *partition.Batch, previ
 			FailureCount: next.failureCount, LastError: next.lastError, RunFailed: next.runFailed,
 			FailedCause: []byte(next.failedCause), MayBeResident: next.mayBeResident,
 			SavedMessageFailureCount: next.savedMessageFailureCount, SavedRunFailureCount: next.savedRunFailureCount,
-			SavedMessageIsolatedLoss: next.savedMessageIsolatedLoss, SavedRunIsolatedLoss: next.savedRunIsolatedLoss,
+			HasMessageLoss: next.hasMessageLoss, HasRunLoss: next.hasRunLoss,
 			InboxBase: next.inboxBase, DeadLetterVersion: next.deadLetterVersion, DeadLetterCount: next.deadLetterCount,
 		}))
 	}

@@ -60,7 +60,7 @@ func (s *Service) startRun(workflow *instance) {
 }
 
 // scheduleFailureReset clears the stored failures of a Run function once started has lasted for stableRunDuration, or for
-// lateSuspectDuration after a loss in isolation. It ignores any other task.
+// lateLossWindow after a loss. It ignores any other task.
 func (s *Service) scheduleFailureReset(started *task) {
 	workflow := started.instance
 	hasFailures := func() bool {
@@ -70,8 +70,8 @@ func (s *Service) scheduleFailureReset(started *task) {
 		return
 	}
 	delay := stableRunDuration
-	if workflow.control.hasIsolatedLoss(true) {
-		delay = lateSuspectDuration
+	if workflow.control.hasRunLoss {
+		delay = lateLossWindow
 	}
 	s.waitForAge(workflow.primary, workflow.primary.GetAge()+convertDuration(delay), func() {
 		if hasFailures() {
@@ -79,6 +79,7 @@ func (s *Service) scheduleFailureReset(started *task) {
 			next.clearFailuresOfKind(true)
 			s.saveControl(workflow, batch, next)
 			proposeBatch(workflow.primary, batch, nil)
+			s.trackStuckInstance(workflow)
 		}
 	})
 }
@@ -119,7 +120,7 @@ func (s *Service) handleStepRequest(sender *worker, request *keelsonv1.StepReque
 		s.sendToWorker(sender, &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{outcome}})
 	}
 	run := s.tasks[request.RunTaskId]
-	if run == nil || run.worker != sender || run.instance == nil || run.instance.run != run || requestID == 0 {
+	if run == nil || run.worker != sender || run.instance == nil || run.instance.run != run {
 		s.stats.RejectedResults++
 		respond(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
 		return
@@ -141,20 +142,21 @@ func (s *Service) dropResidentSteps(workflow *instance) {
 }
 
 // finishRun handles the return of a live Run function.
-func (s *Service) finishRun(run *task, failure string) {
+func (s *Service) finishRun(run *task, message string) {
 	workflow := run.instance
 	maxAttempts := getMaxAttempts(workflow.member)
 	s.dropResidentSteps(workflow)
 	s.resetRunLossCounts(workflow)
 	workflow.run = nil
 	s.fenceActivation(workflow, ReasonEnded)
-	if failure == "" {
+	if message == "" {
 		if err := s.checkEnd(workflow); err != nil {
-			failure = err.Error()
+			message = err.Error()
 		}
 	}
-	if failure != "" {
-		s.recordFailure(run, failure, maxAttempts, true, s.config.Now()-run.since >= stableRunDuration)
+	if message != "" {
+		isStable := s.config.Now()-run.since >= stableRunDuration
+		s.recordFailure(run, failure{message: message, maxAttempts: maxAttempts, isOfRun: true, restartsCount: isStable})
 		return
 	}
 	next := workflow.control

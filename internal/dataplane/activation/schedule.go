@@ -49,8 +49,7 @@ type queue struct {
 	primaryLink link[*queue]
 	// receiver is nil unless the queue visits only the due entries of one receiver (see receiver.go).
 	receiver *receiver
-	// isForTimers selects the timers and the cluster's time. Otherwise the queue visits the other entries, by the age.
-	isForTimers bool
+	kind     queueKind
 	// cursor is at most the key of every entry that no instance or outbox in memory is responsible for.
 	cursor       []byte
 	prefixLength int
@@ -64,22 +63,31 @@ type queue struct {
 	loadsSeparately bool
 }
 
-// queuePair holds the queues of one pool. Either may be nil.
-type queuePair struct{ forTimers, forOthers *queue }
+// queueKind selects one of the queues over the entries of a workflow type or a sink.
+type queueKind int
 
-func (p *queuePair) selectQueue(isForTimers bool) **queue {
-	if isForTimers {
-		return &p.forTimers
-	}
-	return &p.forOthers
-}
+const (
+	// queueOfAges visits wake entries, or outboxes that have not failed.
+	queueOfAges queueKind = iota
+	// queueOfTimers visits timers, by the cluster's time.
+	queueOfTimers
+	// queueOfRetries visits outboxes that have failed.
+	queueOfRetries
+	queueKindCount
+)
+
+// queueSet holds the queues of a workflow type or a sink. Each may be nil.
+type queueSet [queueKindCount]*queue
+
+// hasDueEntry is false for a nil queue.
+func (l *queue) hasDueEntry() bool { return l != nil && l.getDueTime(l.cursor) <= l.getTime() }
 
 // ownsEntry reports whether the queue visits entry, or passes over it.
 func (l *queue) ownsEntry(entry []byte) bool {
 	if l.receiver != nil {
 		return l.decodeOutboxKey(entry).destinationID == l.receiver.key.workflowID
 	}
-	return isTimerEntry(l.pool.key, entry) == l.isForTimers
+	return l.kind == queueOfRetries || getQueueKind(l.pool.key, entry) == l.kind
 }
 
 func (l *queue) decodeOutboxKey(entry []byte) outboxKey {
@@ -98,20 +106,20 @@ func (l *queue) getDueTime(key []byte) id.Time {
 }
 
 func (l *queue) getTime() id.Time {
-	if l.isForTimers {
+	if l.kind == queueOfTimers {
 		return l.primary.GetTime()
 	}
 	return l.primary.GetAge()
 }
 
-// isTimerEntry reports whether entry, in the queue of key, has a timer name.
-func isTimerEntry(key poolKey, entry []byte) bool {
-	if key.kind != poolOfType {
-		return false
-	}
+// getQueueKind returns queueOfTimers if entry, in the queue of key, has a timer name, and otherwise queueOfAges.
+func getQueueKind(key poolKey, entry []byte) queueKind {
 	const idLengthBytes = 2
 	subject := entry[keys.MeasurePrefix(entry)+2+len(key.name)+dueTimeBytes:]
-	return len(subject) > idLengthBytes+int(binary.BigEndian.Uint16(subject))
+	if key.kind == poolOfType && len(subject) > idLengthBytes+int(binary.BigEndian.Uint16(subject)) {
+		return queueOfTimers
+	}
+	return queueOfAges
 }
 
 // isExhausted reports whether no entry from the cursor on can belong to the queue.
@@ -123,7 +131,7 @@ func (l *queue) isExhausted() bool {
 		return l.getDueTime(l.cursor) > l.getTime() // The pool's queue has not passed those entries.
 	}
 	// No wake entry is due later than the longest backoff.
-	return !l.isForTimers && l.pool.key.kind == poolOfType && l.getDueTime(l.cursor) > l.getTime()+convertDuration(maxMessageBackoff)
+	return l.kind == queueOfAges && l.pool.key.kind == poolOfType && l.getDueTime(l.cursor) > l.getTime()+convertDuration(maxMessageBackoff)
 }
 
 func makeQueuePrefix(primary *primaryState, key poolKey, extraBytes int) []byte {
@@ -180,9 +188,9 @@ func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount
 		}
 		name, _ := splitName(first[len(prefix)+1:])
 		key := poolKey{poolKind(first[len(prefix)]), name}
-		s.rewindQueue(primary, key, false, first)
+		s.rewindQueue(primary, key, queueOfAges, first)
 		if key.kind == poolOfType {
-			s.rewindQueue(primary, key, true, first)
+			s.rewindQueue(primary, key, queueOfTimers, first)
 		}
 		start = keys.MakePrefixEnd(makeQueuePrefix(primary, key, 0))
 	}
@@ -191,25 +199,25 @@ func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount
 
 // scheduleEntry arranges a visit of an entry when it is due. It retains entry.
 func (s *Service) scheduleEntry(primary *primaryState, key poolKey, entry []byte) {
-	s.rewindQueue(primary, key, isTimerEntry(key, entry), entry)
+	s.rewindQueue(primary, key, getQueueKind(key, entry), entry)
 }
 
 // rewindQueue lowers the cursor of a queue to entry, and creates the queue if necessary. It retains entry.
-func (s *Service) rewindQueue(primary *primaryState, key poolKey, isForTimers bool, entry []byte) {
-	pair := primary.queues[key]
-	if existing := *pair.selectQueue(isForTimers); existing != nil {
-		s.lowerCursor(existing, entry)
+func (s *Service) rewindQueue(primary *primaryState, key poolKey, kind queueKind, entry []byte) {
+	set := primary.queues[key]
+	if set[kind] != nil {
+		s.lowerCursor(set[kind], entry)
 		return
 	}
-	*pair.selectQueue(isForTimers) = s.createQueue(primary, key, isForTimers, entry)
+	set[kind] = s.createQueue(primary, key, kind, entry)
 	if primary.queues == nil {
-		primary.queues = map[poolKey]queuePair{}
+		primary.queues = map[poolKey]queueSet{}
 	}
-	primary.queues[key] = pair
+	primary.queues[key] = set
 }
 
-func (s *Service) createQueue(primary *primaryState, key poolKey, isForTimers bool, cursor []byte) *queue {
-	created := &queue{primary: primary, pool: s.loadPool(primary, key), isForTimers: isForTimers, cursor: cursor, heapIndex: -1}
+func (s *Service) createQueue(primary *primaryState, key poolKey, kind queueKind, cursor []byte) *queue {
+	created := &queue{primary: primary, pool: s.loadPool(primary, key, kind == queueOfRetries), kind: kind, cursor: cursor, heapIndex: -1}
 	created.prefixLength = len(makeQueuePrefix(primary, key, 0))
 	created.pool.referenceCount++
 	primary.queueList.pushEntry(&created.primaryLink, created)
@@ -229,7 +237,7 @@ func (s *Service) lowerCursor(target *queue, entry []byte) {
 // delayQueue runs the queue when its cursor is due, but not before minDelay.
 func (s *Service) delayQueue(target *queue, minDelay time.Duration) {
 	maxWait := maxQueueWait
-	if target.isForTimers && target.primary.GetTimeUncertainty() > 0 {
+	if target.kind == queueOfTimers && target.primary.GetTimeUncertainty() > 0 {
 		maxWait = maxUncertainWait
 	}
 	wait := min(target.getDueTime(target.cursor)-target.getTime(), convertDuration(maxWait))
@@ -253,9 +261,9 @@ func (s *Service) removeQueue(target *queue) {
 		target.receiver.queue = nil
 		primary.removeUnusedReceiver(target.receiver)
 	} else {
-		pair := primary.queues[key]
-		*pair.selectQueue(target.isForTimers) = nil
-		if primary.queues[key] = pair; pair == (queuePair{}) {
+		set := primary.queues[key]
+		set[target.kind] = nil
+		if primary.queues[key] = set; set == (queueSet{}) {
 			delete(primary.queues, key)
 		}
 	}
@@ -273,7 +281,7 @@ func (s *Service) runQueue(target *queue, isRetry bool) {
 	}
 	primary := target.primary
 	now := target.getTime()
-	if target.isForTimers {
+	if target.kind == queueOfTimers {
 		s.startSweepAfterStepBack(primary)
 	}
 	if target.getDueTime(target.cursor) > now {

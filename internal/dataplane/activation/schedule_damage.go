@@ -13,8 +13,8 @@ import (
 
 // queueKey identifies one of the two queues of a workflow type.
 type queueKey struct {
-	pool        poolKey
-	isForTimers bool
+	pool poolKey
+	kind queueKind
 }
 
 func isDamage(err *partition.LoadError) bool {
@@ -29,7 +29,7 @@ func (s *Service) loadAndWakeInstance(primary *primaryState, entry []byte) {
 		s.wakeInstance(primary, key, dueTimer{decoded.dueTime, string(decoded.rest)})
 		return
 	}
-	target, slot := s.loadPool(primary, decoded.pool), &link[*primaryState]{}
+	target, slot := s.loadPool(primary, decoded.pool, false), &link[*primaryState]{}
 	target.referenceCount++
 	target.slots.pushEntry(slot, primary)
 	primary.LoadMisses(func(err *partition.LoadError) {
@@ -38,7 +38,7 @@ func (s *Service) loadAndWakeInstance(primary *primaryState, entry []byte) {
 		if err == nil {
 			s.loadAndWakeInstance(primary, entry)
 		} else if isDamage(err) {
-			s.skipEntry(primary, queueKey{decoded.pool, len(decoded.rest) > 0}, entry)
+			s.skipEntry(primary, queueKey{decoded.pool, getQueueKind(decoded.pool, entry)}, entry)
 		}
 	})
 }
@@ -59,13 +59,11 @@ func (s *Service) skipEntry(primary *primaryState, key queueKey, entry []byte) {
 // revisitSkippedEntries rewinds the queue when it has no due entry, or at deadline.
 func (s *Service) revisitSkippedEntries(primary *primaryState, key queueKey, deadline time.Duration) {
 	s.waitForAge(primary, primary.GetAge()+convertDuration(loadRetryDelay), func() {
-		pair := primary.queues[key.pool]
-		target := *pair.selectQueue(key.isForTimers)
-		if target != nil && target.getDueTime(target.cursor) <= target.getTime() && s.config.Now() < deadline {
+		if primary.queues[key.pool][key.kind].hasDueEntry() && s.config.Now() < deadline {
 			s.revisitSkippedEntries(primary, key, deadline)
 			return
 		}
-		s.rewindQueue(primary, key.pool, key.isForTimers, primary.skippedEntries[key])
+		s.rewindQueue(primary, key.pool, key.kind, primary.skippedEntries[key])
 		delete(primary.skippedEntries, key)
 	})
 }

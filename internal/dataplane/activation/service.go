@@ -155,14 +155,19 @@ type primaryState struct {
 	partition.Primary
 	instances    map[instanceKey]*instance
 	instanceList list[*instance]
-	outboxes     map[outboxKey]*outbox
-	outboxList   list[*outbox]
+	// stuckInstances have a result of getStuckReason. lostCalls is nil if it is empty, and has results of hashCall as keys.
+	stuckInstances list[*instance]
+	lostCalls      map[uint64]lostCall
+	outboxes       map[outboxKey]*outbox
+	outboxList     list[*outbox]
 	// queues holds the queues of the pools, and queueList also those of the receivers.
-	queues    map[poolKey]queuePair
+	queues    map[poolKey]queueSet
 	queueList list[*queue]
 	// skippedEntries holds the lowest entry of each queue whose workflow could not be loaded.
 	skippedEntries map[queueKey][]byte
-	receivers      map[instanceKey]*receiver
+	// unstoredRetries holds the lowest entry of each sink whose failure was not stored because the disk is full.
+	unstoredRetries map[poolKey][]byte
+	receivers       map[instanceKey]*receiver
 	// failedReceivers is ordered by the time of the last failure.
 	failedReceivers list[*receiver]
 	// numbers, sweep, effectCount and cutMark are valid once hasCounters is set.
@@ -233,7 +238,7 @@ func (s *Service) StartPrimary(primary partition.Primary) {
 	s.startRetention(state)
 	s.auditEffectCount(state, false)
 	if primary.GetClusterVersion() < id.ClusterVersion3 {
-		for cause := range stuckCauseCount {
+		for cause := range StuckSteps {
 			s.restartStuckScan(state, cause)
 		}
 	}
@@ -255,6 +260,7 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 			s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
 		}
 		workflow.runWaitLink.unlinkEntry()
+		workflow.stuckLink.unlinkEntry()
 		s.unloadInstance(workflow)
 	}
 	for pending := range state.outboxList.iterateValues() {

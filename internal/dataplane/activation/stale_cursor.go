@@ -40,8 +40,7 @@ func (s *Service) seekDueEntry(target *queue, now id.Time) (isDue bool) {
 
 // recheckQueues follows the deletion of entries without a worker's part in it.
 func (s *Service) recheckQueues(primary *primaryState, key poolKey) {
-	pair := primary.queues[key]
-	for _, candidate := range [...]*queue{pair.forTimers, pair.forOthers} {
+	for _, candidate := range primary.queues[key] {
 		if candidate != nil && candidate.dueLink.owner != nil {
 			s.delayQueue(candidate, 0)
 		}

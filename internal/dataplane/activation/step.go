@@ -81,8 +81,11 @@ func (t *task) acceptsDefaults(result *keelsonv1.TaskResult) bool {
 func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 	workflow := step.instance
 	if step.call == nil {
-		workflow.lossCount, workflow.hasOverlappedLoss = 0, false
-	} else if s.answerDuplicate(workflow, step.call) {
+		workflow.lossCount = 0
+	} else if workflow.primary.lostCalls != nil {
+		delete(workflow.primary.lostCalls, hashCall(workflow.key, step.call))
+	}
+	if step.call != nil && s.answerDuplicate(workflow, step.call) {
 		return
 	}
 	if step.readError != nil {
@@ -133,7 +136,7 @@ func (s *Service) failMessage(step *task, message string) {
 		// The next attempt may choose a worker that has newer code.
 		s.fenceActivation(workflow, ReasonEnded)
 	}
-	s.recordFailure(step, fmt.Sprintf("%s: %s", step.method, message), maxAttempts, false, false)
+	s.recordFailure(step, failure{message: step.method + ": " + message, maxAttempts: maxAttempts})
 }
 
 // countConflict ends the reruns of a call at their limit. Those of a message have none, because a failure would let calls overtake it.
@@ -168,7 +171,7 @@ func (s *Service) refuseStep(step *task, refusal *partition.LoadError) {
 
 func (s *Service) waitForDiskSpace(primary *primaryState, resume partition.Completion) {
 	s.deferWork(primary, sweepInterval, func() {
-		if code, _ := primary.CheckCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
+		if isDiskFull(primary) {
 			s.waitForDiskSpace(primary, resume)
 		} else {
 			resume(true)
@@ -269,7 +272,8 @@ func makeCallResponse(output []byte, number uint64) *wire.Response {
 func (s *Service) applyChanges(step *task, cause []byte, result *keelsonv1.TaskResult, batch *partition.Batch, next *control) error {
 	workflow := step.instance
 	isResidentStep := step.call != nil && step.call.stepRequestID != 0
-	if step.call == nil || isResidentStep {
+	// A Run function can commit and then end its worker, so only scheduleFailureReset clears its losses.
+	if step.call == nil || isResidentStep && !next.hasRunLoss {
 		next.clearFailuresOfKind(isResidentStep)
 	}
 	if step.call == nil && step.timer.name == "" {
@@ -315,6 +319,7 @@ func makeEndedError(workflow *instance) error {
 func (s *Service) endWorkflow(workflow *instance, batch *partition.Batch, next *control, status keelsonv1.WorkflowStatus, consumedTimer string) {
 	s.abandonMessages(workflow, batch, next, consumedTimer)
 	next.clearFailures()
+	workflow.conflictCount = 0
 	next.status = status
 	next.resident = false
 }

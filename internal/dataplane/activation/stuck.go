@@ -25,6 +25,8 @@ const (
 	StuckParked StuckCause = iota
 	// StuckEffects is an outbox whose deliveries keep failing.
 	StuckEffects
+	// StuckSteps is a message or a Run function that keeps losing its worker or conflicting with writes. It has no marker.
+	StuckSteps
 	stuckCauseCount
 )
 
@@ -45,7 +47,8 @@ type stuckState struct {
 }
 
 func isOutboxStuck(stored *wire.OutboxControl) bool {
-	return stored.FailureCount >= stuckFailureCount || stored.FailureCount > 0 && stored.PoolFailed
+	return int(max(stored.LossCount, stored.LateLossCount)) >= backoffLossCount || stored.FailureCount >= stuckFailureCount ||
+		stored.FailureCount > 0 && stored.PoolFailed
 }
 
 func makeSchedulePrefix(primary *primaryState, kind poolKind) []byte {

@@ -2,6 +2,7 @@ package activation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	reasonParked         = keelsonv1.StuckReason_STUCK_REASON_PARKED
 	reasonFailingEffects = keelsonv1.StuckReason_STUCK_REASON_FAILING_EFFECTS
 	reasonNoWorker       = keelsonv1.StuckReason_STUCK_REASON_NO_WORKER
+	reasonLostWorkers    = keelsonv1.StuckReason_STUCK_REASON_LOST_WORKERS
+	reasonConflicts      = keelsonv1.StuckReason_STUCK_REASON_CONFLICTS
 	reasonDeadLetters    = keelsonv1.StuckReason_STUCK_REASON_DEAD_LETTERS
 
 	// MissingWorkerDelay is the wait for a worker after which work counts as stuck. It covers the discovery of a worker.
@@ -114,6 +117,11 @@ func (s *Service) collectFromListing(page *stuckPage, query partition.Query) (is
 
 func (s *Service) collectListedWorkflow(page *stuckPage, summary *keelsonv1.WorkflowSummary) (isLoaded bool) {
 	key, stored := instanceKey{summary.Type, summary.Id}, &wire.WorkflowControl{}
+	if loaded := page.primary.instances[key]; loaded != nil && loaded.stuckLink.owner != nil && loaded.control.status != statusParked {
+		summary.Status, summary.StuckReason = statusRunning, loaded.getStuckReason()
+		page.addSummary(summary)
+		return true
+	}
 	data, _, isLoaded := page.primary.TryGet(s.makeKey(page.primary, key, kindControl), nil)
 	if decodeRecord(data, stored); stored.Status != statusParked && stored.DeadLetterCount == 0 {
 		return isLoaded
@@ -139,7 +147,8 @@ func (s *Service) awaitsMissingWorker(primary *primaryState, entry scheduleEntry
 	if entry.dueTime > now-convertDuration(MissingWorkerDelay) || primary.isPaused {
 		return false
 	}
-	target := s.pools[poolID{primary.GetTable().GetName(), entry.pool}]
+	table := primary.GetTable().GetName()
+	target := cmp.Or(s.pools[poolID{table, entry.pool, false}], s.pools[poolID{table, entry.pool, true}])
 	if entry.pool.kind == poolOfType && len(entry.rest) == 0 {
 		workflow := primary.instances[instanceKey{entry.pool.name, entry.workflowID}]
 		if workflow != nil && workflow.needsRun() && workflow.pool.lacksRunFunction() {

@@ -1,7 +1,6 @@
 package activation
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -17,7 +16,6 @@ const (
 	taskOverheadBytes = 256
 	// maxFencedTasks bounds the unanswered fenced tasks that are remembered for ListStuckHandlers.
 	maxFencedTasks = 1024
-	timeoutMessage = "no result within the timeout"
 )
 
 // task is a step, a Run function, a delivery, a transfer or a request for an erasure in progress.
@@ -44,8 +42,6 @@ type task struct {
 	// A task with a concurrencyLimit has no timeout while isWaitingToStart.
 	isWaitingToStart bool
 	concurrencyLimit uint32
-	// isOverlapped means that the task has run in isolation beside a suspect. See blame.go.
-	isOverlapped bool
 
 	number uint64
 	// stepCount is the version of the state that the task received.
@@ -136,7 +132,7 @@ func (s *Service) sweepTasks(now time.Duration) {
 		}
 	}
 	for _, running := range expired {
-		message := fmt.Sprintf("%s of %v", timeoutMessage, running.timeout)
+		message := fmt.Sprintf("no result within the timeout of %v", running.timeout)
 		if running.instance != nil {
 			message = fmt.Sprintf("handler %q on worker %q was fenced: %s", running.method, running.worker.name, message)
 		}
@@ -160,22 +156,19 @@ func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 		return
 	}
 	workflow := aborted.instance
-	step := workflow.step
-	maxAttempts := getMaxAttempts(workflow.member)
-	hasFailed := step != nil && (reason != ReasonWorkerLost || !acquitLostStep(workflow, step))
-	hasRunFailed := reason == ReasonWorkerLost && s.blameLostRun(workflow) && !hasFailed
-	if hasRunFailed || hasFailed && reason == ReasonWorkerLost && step.concurrencyLimit == isolatedLimit {
-		message, maxAttempts = workflow.describeIsolatedLoss(message, hasRunFailed)
+	if reason == ReasonWorkerLost {
+		s.handleWorkerLoss(workflow, message)
+		return
 	}
 	// The fence ends the Run function before it can return the error of its step.
-	hasRunFailed = hasRunFailed || hasFailed && step.call != nil && !step.isClientCall()
-	isMessage := step != nil && step.call == nil
-	if hasFailed && !isMessage {
+	details := failure{message: message, maxAttempts: getMaxAttempts(workflow.member), isOfRun: aborted.call != nil}
+	isClientCall := aborted.isClientCall()
+	if aborted.call != nil {
 		s.failCall(workflow, makeHandlerError(message))
 	}
 	s.fenceActivation(workflow, reason)
-	if hasRunFailed || hasFailed && isMessage {
-		s.recordFailure(cmp.Or(step, aborted), message, maxAttempts, hasRunFailed, false)
+	if !isClientCall {
+		s.recordFailure(aborted, details)
 	}
 	s.advanceWorkflow(workflow)
 }

@@ -147,11 +147,8 @@ func (s *Service) HandleWorkerBatch(workerID WorkerID, batch *keelsonv1.WorkerBa
 		}
 	}
 	for _, request := range batch.StepRequests {
-		switch {
-		case !isLocal(request.RunTaskId):
-		case request.IsOverlapped:
-			s.recordOverlap(sender, request.RunTaskId)
-		case !s.startLimitedTask(sender, request):
+		// A worker of release 0.4.0 can send notices without an ID.
+		if isLocal(request.RunTaskId) && request.Id != 0 && !s.startLimitedTask(sender, request) {
 			s.handleStepRequest(sender, request)
 		}
 	}

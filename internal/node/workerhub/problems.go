@@ -61,7 +61,7 @@ func (p *problemTracker) recordWorkerRequest(demand workerDemand) {
 	}
 }
 
-// AddProblems adds parked workflows, stuck effects, and work without a worker.
+// AddProblems adds parked workflows, stuck steps and effects, and work without a worker.
 func (h *Hub) AddProblems(problems *problem.List) {
 	messages := h.problems.describeProblems()
 	for _, kind := range slices.Sorted(maps.Keys(messages)) {
@@ -82,8 +82,11 @@ func (p *problemTracker) describeProblems() map[problem.Kind][]string {
 	messages := map[problem.Kind][]string{}
 	for key, count := range p.partitionCounts {
 		kind, subject := problem.WorkflowsParked, "parked workflows"
-		if key.cause == activation.StuckEffects {
+		switch key.cause {
+		case activation.StuckEffects:
 			kind, subject = problem.EffectsStuck, "effects whose deliveries keep failing"
+		case activation.StuckSteps:
+			kind, subject = problem.StepsStuck, "steps that keep losing their workers or conflicting with writes"
 		}
 		messages[kind] = append(messages[kind], fmt.Sprintf("Table %q has %s, in %d of this node's partitions.", key.table, subject, count))
 	}

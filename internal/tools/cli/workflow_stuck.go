@@ -21,7 +21,7 @@ func formatStuckReason(workflow *keelsonv1.WorkflowSummary) string {
 	return reason
 }
 
-// listRetriableWorkflows returns each workflow once that is parked or has failing effects.
+// listRetriableWorkflows returns each workflow once that is parked, keeps losing its workers or has failing effects.
 func (s *commandSession) listRetriableWorkflows(workflowType string) (*keelsonv1.ListResponse, error) {
 	listed, err := s.listWorkflows(&keelsonv1.ListRequest{Table: s.table, Type: workflowType, Stuck: true}, 0)
 	if err != nil {
@@ -31,6 +31,7 @@ func (s *commandSession) listRetriableWorkflows(workflowType string) (*keelsonv1
 	isSelected := map[[2]string]bool{}
 	for _, workflow := range listed.Workflows {
 		isRetriable := workflow.StuckReason == keelsonv1.StuckReason_STUCK_REASON_PARKED ||
+			workflow.StuckReason == keelsonv1.StuckReason_STUCK_REASON_LOST_WORKERS ||
 			workflow.StuckReason == keelsonv1.StuckReason_STUCK_REASON_FAILING_EFFECTS
 		if key := [2]string{workflow.Type, workflow.Id}; isRetriable && !isSelected[key] {
 			isSelected[key] = true

@@ -351,7 +351,7 @@ type Registration struct {
 	RetiredTaskCount uint32 `protobuf:"varint,5,opt,name=retired_task_count,json=retiredTaskCount,proto3" json:"retired_task_count,omitempty"`
 	// The tables that the worker serves. Empty means all that its credential allows.
 	Tables []string `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
-	// The worker applies concurrency limits. Otherwise the loss of its stream is a failure of every running message.
+	// The worker applies concurrency limits. Otherwise a task that ends the worker delays all that run with it.
 	SupportsConcurrencyLimits bool `protobuf:"varint,7,opt,name=supports_concurrency_limits,json=supportsConcurrencyLimits,proto3" json:"supports_concurrency_limits,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
@@ -662,14 +662,8 @@ type Task struct {
 	// with the task's ID and waits for the StepOutcome. The handler's timeout begins then. A Run task counts against the
 	// limit only for its first 2 s.
 	ConcurrencyLimit uint32 `protobuf:"varint,15,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
-	// Earlier attempts of this Run task have lost their workers after more than 2 s. It is a suspect until it ends, and for at
-	// most 30 s. See StepRequest.is_overlapped.
-	IsSuspect bool `protobuf:"varint,16,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
-	// An earlier attempt was lost beside a suspect. The task takes its turn under concurrency_limit, waits 2 s, and then waits
-	// for the suspects of that moment, before it sends its StepRequest.
-	AwaitsSuspects bool `protobuf:"varint,17,opt,name=awaits_suspects,json=awaitsSuspects,proto3" json:"awaits_suspects,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -812,20 +806,6 @@ func (x *Task) GetConcurrencyLimit() uint32 {
 		return x.ConcurrencyLimit
 	}
 	return 0
-}
-
-func (x *Task) GetIsSuspect() bool {
-	if x != nil {
-		return x.IsSuspect
-	}
-	return false
-}
-
-func (x *Task) GetAwaitsSuspects() bool {
-	if x != nil {
-		return x.AwaitsSuspects
-	}
-	return false
 }
 
 // TaskResult is committed as one log entry, or not at all.
@@ -1276,11 +1256,8 @@ func (x *ItemReadResult) GetScan() *ScanResponse {
 type StepRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the worker, and not 0.
-	Id        uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	RunTaskId uint64 `protobuf:"varint,2,opt,name=run_task_id,json=runTaskId,proto3" json:"run_task_id,omitempty"`
-	// A notice with an id of 0 and no answer: the task has started with a concurrency limit of 1, and the worker is also running
-	// a suspect, from any of its streams. The loss of the worker then does not count towards parking the task's workflow.
-	IsOverlapped  bool `protobuf:"varint,3,opt,name=is_overlapped,json=isOverlapped,proto3" json:"is_overlapped,omitempty"`
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	RunTaskId     uint64 `protobuf:"varint,2,opt,name=run_task_id,json=runTaskId,proto3" json:"run_task_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,13 +1304,6 @@ func (x *StepRequest) GetRunTaskId() uint64 {
 		return x.RunTaskId
 	}
 	return 0
-}
-
-func (x *StepRequest) GetIsOverlapped() bool {
-	if x != nil {
-		return x.IsOverlapped
-	}
-	return false
 }
 
 type StepOutcome struct {
@@ -1410,10 +1380,8 @@ type Delivery struct {
 	Table      string                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
 	// As Task.concurrency_limit of a Run task, and counted together with the tasks.
 	ConcurrencyLimit uint32 `protobuf:"varint,7,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
-	// As Task.is_suspect.
-	IsSuspect     bool `protobuf:"varint,8,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -1493,13 +1461,6 @@ func (x *Delivery) GetConcurrencyLimit() uint32 {
 		return x.ConcurrencyLimit
 	}
 	return 0
-}
-
-func (x *Delivery) GetIsSuspect() bool {
-	if x != nil {
-		return x.IsSuspect
-	}
-	return false
 }
 
 type SinkEffect struct {
@@ -1667,7 +1628,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelson.v1.NodeAddressR\x05nodes\"J\n" +
 	"\vNodeAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xcc\x04\n" +
+	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\x90\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.keelson.v1.TaskKindR\x04kind\x12\x12\n" +
@@ -1687,10 +1648,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05table\x18\r \x01(\tR\x05table\x122\n" +
 	"\x15accepts_business_keys\x18\x0e \x01(\bR\x13acceptsBusinessKeys\x12%\n" +
 	"\x0eaccepts_expiry\x18\x1e \x01(\bR\racceptsExpiry\x12+\n" +
-	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimit\x12\x1d\n" +
-	"\n" +
-	"is_suspect\x18\x10 \x01(\bR\tisSuspect\x12'\n" +
-	"\x0fawaits_suspects\x18\x11 \x01(\bR\x0eawaitsSuspects\"\xa4\x03\n" +
+	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimitJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xa4\x03\n" +
 	"\n" +
 	"TaskResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1732,15 +1690,14 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12)\n" +
 	"\x03get\x18\x03 \x01(\v2\x17.keelson.v1.GetResponseR\x03get\x12,\n" +
-	"\x04scan\x18\x04 \x01(\v2\x18.keelson.v1.ScanResponseR\x04scan\"b\n" +
+	"\x04scan\x18\x04 \x01(\v2\x18.keelson.v1.ScanResponseR\x04scan\"C\n" +
 	"\vStepRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vrun_task_id\x18\x02 \x01(\x04R\trunTaskId\x12#\n" +
-	"\ris_overlapped\x18\x03 \x01(\bR\fisOverlapped\"K\n" +
+	"\vrun_task_id\x18\x02 \x01(\x04R\trunTaskIdJ\x04\b\x03\x10\x04\"K\n" +
 	"\vStepOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xf7\x01\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xde\x01\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x12\n" +
@@ -1749,9 +1706,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"workflowId\x120\n" +
 	"\aeffects\x18\x05 \x03(\v2\x16.keelson.v1.SinkEffectR\aeffects\x12\x14\n" +
 	"\x05table\x18\x06 \x01(\tR\x05table\x12+\n" +
-	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimit\x12\x1d\n" +
-	"\n" +
-	"is_suspect\x18\b \x01(\bR\tisSuspect\"O\n" +
+	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimitJ\x04\b\b\x10\t\"O\n" +
 	"\n" +
 	"SinkEffect\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +

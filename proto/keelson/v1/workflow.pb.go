@@ -94,6 +94,10 @@ const (
 	StuckReason_STUCK_REASON_NO_WORKER StuckReason = 3
 	// The workflow has dead letters and is not parked.
 	StuckReason_STUCK_REASON_DEAD_LETTERS StuckReason = 4
+	// The worker was lost during each recent attempt of a message, a timer or the Run function.
+	StuckReason_STUCK_REASON_LOST_WORKERS StuckReason = 5
+	// The items that a message or a timer reads have changed during each of its recent attempts.
+	StuckReason_STUCK_REASON_CONFLICTS StuckReason = 6
 )
 
 // Enum value maps for StuckReason.
@@ -104,6 +108,8 @@ var (
 		2: "STUCK_REASON_FAILING_EFFECTS",
 		3: "STUCK_REASON_NO_WORKER",
 		4: "STUCK_REASON_DEAD_LETTERS",
+		5: "STUCK_REASON_LOST_WORKERS",
+		6: "STUCK_REASON_CONFLICTS",
 	}
 	StuckReason_value = map[string]int32{
 		"STUCK_REASON_UNSPECIFIED":     0,
@@ -111,6 +117,8 @@ var (
 		"STUCK_REASON_FAILING_EFFECTS": 2,
 		"STUCK_REASON_NO_WORKER":       3,
 		"STUCK_REASON_DEAD_LETTERS":    4,
+		"STUCK_REASON_LOST_WORKERS":    5,
+		"STUCK_REASON_CONFLICTS":       6,
 	}
 )
 
@@ -1558,13 +1566,15 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x16WORKFLOW_STATUS_PARKED\x10\x02\x12\x1d\n" +
 	"\x19WORKFLOW_STATUS_COMPLETED\x10\x03\x12\x1d\n" +
 	"\x19WORKFLOW_STATUS_CANCELLED\x10\x04\x12\x1b\n" +
-	"\x17WORKFLOW_STATUS_DELETED\x10\x05*\xa1\x01\n" +
+	"\x17WORKFLOW_STATUS_DELETED\x10\x05*\xdc\x01\n" +
 	"\vStuckReason\x12\x1c\n" +
 	"\x18STUCK_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13STUCK_REASON_PARKED\x10\x01\x12 \n" +
 	"\x1cSTUCK_REASON_FAILING_EFFECTS\x10\x02\x12\x1a\n" +
 	"\x16STUCK_REASON_NO_WORKER\x10\x03\x12\x1d\n" +
-	"\x19STUCK_REASON_DEAD_LETTERS\x10\x042\xea\x03\n" +
+	"\x19STUCK_REASON_DEAD_LETTERS\x10\x04\x12\x1d\n" +
+	"\x19STUCK_REASON_LOST_WORKERS\x10\x05\x12\x1a\n" +
+	"\x16STUCK_REASON_CONFLICTS\x10\x062\xea\x03\n" +
 	"\x0fWorkflowService\x129\n" +
 	"\x04Call\x12\x17.keelson.v1.CallRequest\x1a\x18.keelson.v1.CallResponse\x129\n" +
 	"\x04Send\x12\x17.keelson.v1.SendRequest\x1a\x18.keelson.v1.SendResponse\x12E\n" +

@@ -1,4 +1,3 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { formatError } from "./encoding.js";
 import {
@@ -23,7 +22,7 @@ const MAX_RESULT_CHANGE_COUNT = 100_000;
 /** After this time a delivery starts no further effect. The node stores the progress and sends the rest again. */
 const DELIVERY_REPORT_INTERVAL_MS = 1000;
 /** The time for which a run function or a delivery counts against the limit that it shares with steps. */
-const SUSPECT_DURATION_MS = 2000;
+const EARLY_LOSS_WINDOW_MS = 2000;
 
 /** The activation has ended. A step that was in progress may or may not have committed. */
 export class FencedError extends Error {
@@ -99,12 +98,6 @@ export class Executor {
     const workflow = this.registry.workflows.get(task.type);
     if (!workflow) throw new Error(`workflow type "${task.type}" is not registered`);
     if (task.concurrencyLimit > 0) await this.#waitForStart(task, task.kind === TaskKind.RUN, signal);
-    const { overlaps } = this.registry.limiter;
-    if (task.isSuspect) overlaps.addSuspect(signal);
-    if (task.concurrencyLimit === 1)
-      overlaps.addIsolatedTask(signal, () =>
-        this.stream.send({ stepRequests: [{ runTaskId: task.id, isOverlapped: true }] }),
-      );
     if (task.kind === TaskKind.RUN) {
       if (!workflow.run) throw new Error(`workflow type "${task.type}" has no run function`);
       const run = Promise.resolve(workflow.run(this.#createResident(task, signal)));
@@ -119,17 +112,12 @@ export class Executor {
     return Step.execute(task, workflow.createState, readItems, signal, this.#findHandler(workflow, task));
   }
 
-  /** Applies the concurrency limit of a task or a delivery. If mayNeverEnd is set, it counts for SUSPECT_DURATION_MS only. */
+  /** Applies the concurrency limit of a task or a delivery. If mayNeverEnd is set, it counts for EARLY_LOSS_WINDOW_MS only. */
   async #waitForStart(work: Task | Delivery, mayNeverEnd: boolean, signal: AbortSignal): Promise<void> {
     const expiry = new AbortController();
     await this.registry.limiter.acquire(work.concurrencyLimit, AbortSignal.any([signal, expiry.signal]));
-    if ("awaitsSuspects" in work && work.awaitsSuspects) {
-      // The suspects of a lost worker arrive from other nodes at about the same time as the task.
-      await sleep(SUSPECT_DURATION_MS, undefined, { signal });
-      await this.registry.limiter.overlaps.waitForSuspects();
-    }
     await this.#sendRequest(signal, (id) => this.stream.send({ stepRequests: [{ id, runTaskId: work.id }] }));
-    if (mayNeverEnd) setTimeout(() => expiry.abort(), SUSPECT_DURATION_MS).unref();
+    if (mayNeverEnd) setTimeout(() => expiry.abort(), EARLY_LOSS_WINDOW_MS).unref();
   }
 
   #findHandler(workflow: AnyWorkflow, task: Task): (step: Step<unknown>) => unknown {
@@ -194,7 +182,6 @@ export class Executor {
       const sink = this.registry.sinks.get(delivery.sink);
       if (!sink) throw new Error(`sink "${delivery.sink}" is not registered`);
       if (delivery.concurrencyLimit > 0) await this.#waitForStart(delivery, true, signal);
-      if (delivery.isSuspect) this.registry.limiter.overlaps.addSuspect(signal);
       const start = performance.now();
       for (const { idempotencyKey, payload } of delivery.effects) {
         signal.throwIfAborted();

@@ -1,5 +1,3 @@
-import { OverlapTracker } from "./overlap.js";
-
 interface Group {
   runningCount: number;
   /** In the order of arrival. */
@@ -8,7 +6,6 @@ interface Group {
 
 /** Applies Task.concurrencyLimit across all streams of a worker. */
 export class ConcurrencyLimiter {
-  readonly overlaps = new OverlapTracker();
   readonly #groups = new Map<number, Group>();
 
   /** Resolves when fewer than limit tasks with that limit are running. The task counts until signal aborts. */

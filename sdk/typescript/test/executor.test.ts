@@ -72,38 +72,3 @@ test("a hanging delivery with a concurrency limit of 1 delays an isolated step o
   await setTimeout(100);
   assert.equal(sent[1]?.stepRequests[0]?.runTaskId, 7n);
 });
-
-test("an isolated task is reported only while a suspect of any stream runs beside it", async () => {
-  const hang = () => new Promise<void>(() => {});
-  const workflow: AnyWorkflow = { name: "type", createState: () => ({}), methods: { hang } };
-  const workflows = new Map([["type", workflow]]);
-  const registry = { workflows, sinks: new Map([["sink", hang]]), limiter: new ConcurrencyLimiter() };
-  const [tasks, suspects] = [startExecutor(registry), startExecutor(registry)];
-  const listReportedIds = () =>
-    tasks.sent.flatMap((batch) => batch.stepRequests.flatMap((sent) => (sent.isOverlapped ? [sent.runTaskId] : [])));
-  const replaceTask = async (id: bigint) => {
-    await tasks.deliverBatch({ cancelledIds: [id - 1n] });
-    await tasks.deliverBatch({ tasks: [{ id, type: "type", method: "hang", concurrencyLimit: 1 }] });
-    await tasks.deliverBatch({ stepOutcomes: [{ id: tasks.sent.at(-1)?.stepRequests[0]?.id }] });
-  };
-  await replaceTask(7n);
-  assert.deepEqual(listReportedIds(), []);
-  const effects = [{ payload: new TextEncoder().encode("1") }];
-  await suspects.deliverBatch({ deliveries: [{ id: 1n, sink: "sink", effects, isSuspect: true }] });
-  await replaceTask(8n);
-  await suspects.deliverBatch({ cancelledIds: [1n] });
-  await replaceTask(9n);
-  assert.deepEqual(listReportedIds(), [7n, 8n]);
-
-  await tasks.deliverBatch({ cancelledIds: [9n] });
-  await suspects.deliverBatch({ deliveries: [{ id: 2n, sink: "sink", effects, isSuspect: true }] });
-  const sentCount = tasks.sent.length;
-  await tasks.deliverBatch({
-    tasks: [{ id: 10n, type: "type", method: "hang", concurrencyLimit: 1, awaitsSuspects: true }],
-  });
-  await setTimeout(2500);
-  assert.equal(tasks.sent.length, sentCount);
-  await suspects.deliverBatch({ cancelledIds: [2n] });
-  while (tasks.sent.length === sentCount) await setTimeout(10);
-  assert.equal(tasks.sent.at(-1)?.stepRequests[0]?.runTaskId, 10n);
-});

@@ -52,11 +52,12 @@ type WorkflowControl struct {
 	// From cluster version 4 on, a resident with failures has a second entry, for its Run function. 0 means wake_time.
 	// A workflow that a message has parked keeps it.
 	RunWakeTime int64 `protobuf:"varint,17,opt,name=run_wake_time,json=runWakeTime,proto3" json:"run_wake_time,omitempty"`
-	// The last of the failures in the saved count was the loss of a worker in isolation.
-	SavedMessageIsolatedLoss bool `protobuf:"varint,18,opt,name=saved_message_isolated_loss,json=savedMessageIsolatedLoss,proto3" json:"saved_message_isolated_loss,omitempty"`
-	SavedRunIsolatedLoss     bool `protobuf:"varint,19,opt,name=saved_run_isolated_loss,json=savedRunIsolatedLoss,proto3" json:"saved_run_isolated_loss,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The failures of the message, or those of the Run function, are losses of its worker. Its wake time is then the age of
+	// the last loss, at which the backoff begins. Release 0.4.0 sets these only for the saved counts, and retries at once.
+	HasMessageLoss bool `protobuf:"varint,18,opt,name=has_message_loss,json=hasMessageLoss,proto3" json:"has_message_loss,omitempty"`
+	HasRunLoss     bool `protobuf:"varint,19,opt,name=has_run_loss,json=hasRunLoss,proto3" json:"has_run_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkflowControl) Reset() {
@@ -208,16 +209,16 @@ func (x *WorkflowControl) GetRunWakeTime() int64 {
 	return 0
 }
 
-func (x *WorkflowControl) GetSavedMessageIsolatedLoss() bool {
+func (x *WorkflowControl) GetHasMessageLoss() bool {
 	if x != nil {
-		return x.SavedMessageIsolatedLoss
+		return x.HasMessageLoss
 	}
 	return false
 }
 
-func (x *WorkflowControl) GetSavedRunIsolatedLoss() bool {
+func (x *WorkflowControl) GetHasRunLoss() bool {
 	if x != nil {
-		return x.SavedRunIsolatedLoss
+		return x.HasRunLoss
 	}
 	return false
 }
@@ -840,7 +841,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\x96\x06\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xec\x05\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -865,9 +866,10 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x1bsaved_message_failure_count\x18\x0e \x01(\rR\x18savedMessageFailureCount\x125\n" +
 	"\x17saved_run_failure_count\x18\x0f \x01(\rR\x14savedRunFailureCount\x12&\n" +
 	"\x0fmay_be_resident\x18\x10 \x01(\bR\rmayBeResident\x12\"\n" +
-	"\rrun_wake_time\x18\x11 \x01(\x03R\vrunWakeTime\x12=\n" +
-	"\x1bsaved_message_isolated_loss\x18\x12 \x01(\bR\x18savedMessageIsolatedLoss\x125\n" +
-	"\x17saved_run_isolated_loss\x18\x13 \x01(\bR\x14savedRunIsolatedLoss\"\xf6\x03\n" +
+	"\rrun_wake_time\x18\x11 \x01(\x03R\vrunWakeTime\x12(\n" +
+	"\x10has_message_loss\x18\x12 \x01(\bR\x0ehasMessageLoss\x12 \n" +
+	"\fhas_run_loss\x18\x13 \x01(\bR\n" +
+	"hasRunLoss\"\xf6\x03\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +

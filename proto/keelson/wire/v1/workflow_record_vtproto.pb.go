@@ -51,9 +51,9 @@ func (m *WorkflowControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SavedRunIsolatedLoss {
+	if m.HasRunLoss {
 		i--
-		if m.SavedRunIsolatedLoss {
+		if m.HasRunLoss {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -63,9 +63,9 @@ func (m *WorkflowControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.SavedMessageIsolatedLoss {
+	if m.HasMessageLoss {
 		i--
-		if m.SavedMessageIsolatedLoss {
+		if m.HasMessageLoss {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -739,10 +739,10 @@ func (m *WorkflowControl) SizeVT() (n int) {
 	if m.RunWakeTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunWakeTime))
 	}
-	if m.SavedMessageIsolatedLoss {
+	if m.HasMessageLoss {
 		n += 3
 	}
-	if m.SavedRunIsolatedLoss {
+	if m.HasRunLoss {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1348,7 +1348,7 @@ func (m *WorkflowControl) UnmarshalVT(dAtA []byte) error {
 			}
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SavedMessageIsolatedLoss", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMessageLoss", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1365,10 +1365,10 @@ func (m *WorkflowControl) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.SavedMessageIsolatedLoss = bool(v != 0)
+			m.HasMessageLoss = bool(v != 0)
 		case 19:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SavedRunIsolatedLoss", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRunLoss", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1385,7 +1385,7 @@ func (m *WorkflowControl) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.SavedRunIsolatedLoss = bool(v != 0)
+			m.HasRunLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3162,7 +3162,7 @@ func (m *WorkflowControl) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SavedMessageIsolatedLoss", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMessageLoss", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3179,10 +3179,10 @@ func (m *WorkflowControl) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.SavedMessageIsolatedLoss = bool(v != 0)
+			m.HasMessageLoss = bool(v != 0)
 		case 19:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SavedRunIsolatedLoss", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRunLoss", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3199,7 +3199,7 @@ func (m *WorkflowControl) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.SavedRunIsolatedLoss = bool(v != 0)
+			m.HasRunLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

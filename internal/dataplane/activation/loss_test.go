@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 const culpritID = "20"
 
 // runCrashingWorkers plays workers that exit in the handler of culpritID, before any handler that runs with it has
-// returned. It returns the number of exits.
+// returned. It returns the number of exits once a worker has lived for a second.
 func (f *fixture) runCrashingWorkers() (exitCount int) {
 	for worker := WorkerID(1); worker <= 20; worker++ {
 		f.addWorker(worker, func(registration *keelsonv1.Registration) {
@@ -56,27 +57,126 @@ func (f *fixture) runUntilCulprit(worker WorkerID) (hasExited bool) {
 	return false
 }
 
-func TestOnlyTheMessageThatEndsItsWorkerIsParked(t *testing.T) {
+func enableLimits(registration *keelsonv1.Registration) {
+	registration.SupportsConcurrencyLimits = true
+}
+
+// waitForTask returns the next task, and starts it if it has a concurrency limit.
+func (f *fixture) waitForTask() sentTask {
+	f.Helper()
+	for end := f.now + 24*time.Hour; len(f.tasks) == 0 && f.now < end; {
+		f.advanceTime(100 * time.Millisecond)
+	}
+	sent := f.takeTask()
+	if sent.ConcurrencyLimit != 0 {
+		f.service.HandleWorkerBatch(sent.worker, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 1, RunTaskId: sent.Id}}})
+	}
+	return sent
+}
+
+// expectBackoffExits requires that exitCount matches backoffs that double during duration.
+func (f *fixture) expectBackoffExits(exitCount int, duration time.Duration) {
+	f.Helper()
+	maxCount := backoffLossCount + int(math.Log2(float64(duration/initialLossBackoff+1)))
+	if exitCount < maxCount-2 || exitCount > maxCount {
+		f.Fatalf("the workers have exited %d times, expected %d to %d", exitCount, maxCount-2, maxCount)
+	}
+}
+
+func (f *fixture) expectStuckWorkflows(expected string) {
+	f.Helper()
+	testutil.RequireValue(f, "the stuck workflows", f.formatList(&keelsonv1.ListRequest{Stuck: true}), expected)
+}
+
+func TestOnlyTheMessageThatEndsItsWorkerIsStuck(t *testing.T) {
 	const healthyCount = 100
 	f := newFixture(t)
 	f.storeMessages(healthyCount+1, 0)
-	testutil.RequireValue(t, "the count of exits", f.runCrashingWorkers(), len(concurrencyLimits)-1+maxIsolatedAttempts)
+	testutil.RequireValue(t, "the count of exits", f.runCrashingWorkers(), backoffLossCount)
 	stats := f.service.GetStats()
 	testutil.RequireValue(t, "the step count", stats.Steps, healthyCount)
-	testutil.RequireValue(t, "the count of failed steps", stats.FailedSteps, maxIsolatedAttempts)
-	testutil.RequireValue(t, "the count of parked workflows", stats.ParkedWorkflows, 1)
-	testutil.RequireValue(t, "the culprit's status", f.describeWorkflow(culpritID).Status, statusParked)
+	testutil.RequireValue(t, "the count of failed steps", stats.FailedSteps, 1)
+	f.expectStuckWorkflows(culpritID + " RUNNING LOST_WORKERS")
+	f.expectCode(f.invokeMethod(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: culpritID, SkipMessage: true}), wire.Code_CODE_OK)
+	f.expectStuckWorkflows(culpritID + " DELETED DEAD_LETTERS")
 }
 
-func TestCallThatEndsItsWorkerFails(t *testing.T) {
+func TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks(t *testing.T) {
+	for _, hasLimits := range []bool{false, true} {
+		f := newFixture(t)
+		f.submitRequest(makeSend("a", "message"))
+		addWorker := func(worker WorkerID) {
+			f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = hasLimits })
+		}
+		addWorker(0)
+		f.waitForTask()
+		for lossCount := 1; lossCount <= backoffLossCount+9; lossCount++ {
+			lossTime := f.now
+			f.service.RemoveWorker(WorkerID(lossCount - 1))
+			addWorker(WorkerID(lossCount))
+			if lossCount < backoffLossCount {
+				f.waitForTask()
+				continue
+			}
+			if lossCount%2 == 0 {
+				f.failOver(true)
+			}
+			f.advanceTime(time.Second)
+			f.expectStuckWorkflows("a RUNNING LOST_WORKERS")
+			f.expectCode(f.submitRequest(makeCall("a", "")), wire.Code_CODE_UNAVAILABLE)
+			sent, backoff := f.waitForTask(), initialLossBackoff<<(lossCount-backoffLossCount)
+			if delay := f.now - lossTime; delay < backoff || delay > backoff*3/2+time.Second {
+				t.Fatalf("the delay after loss %d is %v, expected %v to %v", lossCount, delay, backoff, backoff*3/2)
+			}
+			if lossCount == backoffLossCount+9 {
+				// MaxAttempts is 3, and the losses do not count for it.
+				f.finishTask(sent, &keelsonv1.TaskResult{Error: "failure"})
+			}
+		}
+		testutil.RequireValue(t, "the failure count", f.describeWorkflow("a").FailureCount, 1)
+		f.finishTask(f.waitForTask(), makeState("1"))
+		f.expectStuckWorkflows("")
+		f.advanceTime(2 * time.Minute)
+		f.expectIdle()
+	}
+}
+
+func TestPartitionReportsLostMessageUntilItCommits(t *testing.T) {
+	f := newFixture(t)
+	isReported := false
+	f.service.config.ReportStuckPartition = func(_ string, cause StuckCause, isStuck bool) { isReported = isStuck && cause == StuckSteps }
+	f.submitRequest(makeSend(culpritID, ""))
+	f.runCrashingWorkers()
+	testutil.RequireValue(t, "the report during the backoff", isReported, true)
+	f.finishTask(f.waitForTask(), makeState("1"))
+	testutil.RequireValue(t, "the report after the step", isReported, false)
+}
+
+func TestCallThatLosesItsWorkersStoresNoError(t *testing.T) {
 	const healthyCount = 20
 	f := newFixture(t)
 	f.storeMessages(healthyCount, 0)
-	response := f.submitRequest(makeCall(culpritID, ""))
-	testutil.RequireValue(t, "the count of exits", f.runCrashingWorkers(), len(concurrencyLimits))
-	f.expectCode(response, wire.Code_CODE_HANDLER_FAILED)
+	submitCall := func() *reply {
+		request := makeCall(culpritID, "input")
+		request.Call.RequestId = "request"
+		return f.submitRequest(request)
+	}
+	response := submitCall()
+	testutil.RequireValue(t, "the count of exits", f.runCrashingWorkers(), backoffLossCount)
+	f.expectCode(response, wire.Code_CODE_UNAVAILABLE)
 	testutil.RequireValue(t, "the step count", f.service.GetStats().Steps, healthyCount)
-	testutil.RequireValue(t, "the count of failed steps", f.service.GetStats().FailedSteps, 1)
+	f.expectCode(submitCall(), wire.Code_CODE_UNAVAILABLE)
+	f.expectCode(f.runCall(culpritID, makeState("another input")), wire.Code_CODE_OK)
+
+	f.advanceTime(initialLossBackoff * 3 / 2)
+	response = submitCall()
+	sent := f.waitForTask()
+	testutil.RequireValue(t, "the concurrency limit", sent.ConcurrencyLimit, isolatedLimit)
+	f.finishTask(sent, makeState("1"))
+	f.expectCode(response, wire.Code_CODE_OK)
+	testutil.RequireValue(t, "the count of failed steps", f.service.GetStats().FailedSteps, 0)
+	f.advanceTime(3 * callLossRetention)
+	f.expectIdle()
 }
 
 func TestTimeoutOfALimitedTaskBeginsAtItsStart(t *testing.T) {
@@ -95,8 +195,8 @@ func TestTimeoutOfALimitedTaskBeginsAtItsStart(t *testing.T) {
 	testutil.RequireValue(t, "the failed steps after the start", f.service.GetStats().FailedSteps, 1)
 }
 
-// suspect is a task or a delivery that a worker has received.
-type suspect interface {
+// sentWork is a task or a delivery that a worker has received.
+type sentWork interface {
 	GetId() uint64
 	GetWorkflowId() string
 	GetConcurrencyLimit() uint32
@@ -108,7 +208,7 @@ func (f *fixture) runWorkersBesideSlowStep(duration time.Duration) (exitCount in
 	f.tasks, f.deliveries = nil, nil
 	for worker, end := WorkerID(2), f.now+duration; f.now < end; worker++ {
 		f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true }, addResidentType)
-		for f.now < end && !f.runSuspects(worker) {
+		for f.now < end && !f.runBesideCulprit(worker) {
 			f.advanceTime(100 * time.Millisecond)
 		}
 		if f.now < end {
@@ -122,13 +222,13 @@ func (f *fixture) runWorkersBesideSlowStep(duration time.Duration) (exitCount in
 	return exitCount
 }
 
-func (f *fixture) runSuspects(worker WorkerID) (hasCulpritStarted bool) {
-	startWork := func(work suspect) {
+func (f *fixture) runBesideCulprit(worker WorkerID) (hasCulpritStarted bool) {
+	startWork := func(work sentWork) {
 		if work.GetConcurrencyLimit() != 0 {
 			f.service.HandleWorkerBatch(worker, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 1, RunTaskId: work.GetId()}}})
 		}
 	}
-	var culprit suspect
+	var culprit sentWork
 	tasks := f.takeTasks()
 	if index := slices.IndexFunc(tasks, func(sent sentTask) bool { return sent.WorkflowId == culpritID }); index >= 0 {
 		culprit = tasks[index]
@@ -155,8 +255,7 @@ func TestSinkThatEndsItsWorkerBacksOffAndFailsNoStep(t *testing.T) {
 	f.service.RemoveWorker(1)
 	f.storeMessages(1, 0)
 	exitCount := f.runWorkersBesideSlowStep(10 * time.Minute)
-	// The backoffs of 10, 20, 40, 80 and 160 s follow the first loss in isolation.
-	testutil.RequireValue(t, "the count of exits", exitCount, len(concurrencyLimits)+5)
+	f.expectBackoffExits(exitCount, 10*time.Minute)
 	testutil.RequireValue(t, "the step count", f.service.GetStats().Steps, 2)
 	testutil.RequireValue(t, "the count of failed steps", f.service.GetStats().FailedSteps, 0)
 
@@ -167,38 +266,44 @@ func TestSinkThatEndsItsWorkerBacksOffAndFailsNoStep(t *testing.T) {
 	testutil.RequireValue(t, "the concurrency limit after an ordinary failure", f.deliveries[1].ConcurrencyLimit, 0)
 }
 
-func TestRunFunctionThatEndsItsWorkerIsParked(t *testing.T) {
+func TestRunFunctionThatEndsItsWorkerBacksOff(t *testing.T) {
 	f := newFixture(t)
 	f.storeMessages(1, 0)
 	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: residentType, Id: culpritID}), wire.Code_CODE_OK)
-	exitCount := f.runWorkersBesideSlowStep(time.Minute)
-	testutil.RequireValue(t, "the count of exits", exitCount, len(concurrencyLimits)-1+maxIsolatedAttempts)
-	testutil.RequireValue(t, "the culprit's status", f.formatList(&keelsonv1.ListRequest{Type: residentType}), culpritID+" PARKED")
+	f.expectBackoffExits(f.runWorkersBesideSlowStep(time.Hour), time.Hour)
+	f.expectStuckWorkflows(culpritID + " RUNNING LOST_WORKERS")
 	testutil.RequireValue(t, "the step count", f.service.GetStats().Steps, 1)
-	testutil.RequireValue(t, "the count of failures", f.service.GetStats().FailedSteps, maxIsolatedAttempts)
 }
 
-func TestRunFunctionIsNoSuspectInLaterLosses(t *testing.T) {
+func TestNoticeOfEarlierWorkerIsIgnored(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, enableLimits)
+	f.submitRequest(makeSend("a", ""))
+	f.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{RunTaskId: f.takeTask().Id}}})
+	testutil.RequireValue(t, "the count of outcomes", len(f.outcomes), 0)
+}
+
+func TestRunFunctionIsNotIsolatedAfterLateLosses(t *testing.T) {
 	f := newFixture(t)
 	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "healthy"}), wire.Code_CODE_OK)
 	for worker := WorkerID(1); worker <= 10; worker++ {
 		f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true }, addRunFunction)
-		testutil.RequireValue(t, "the concurrency limit", f.takeTask().ConcurrencyLimit, 0)
-		f.advanceTime(suspectDuration)
+		testutil.RequireValue(t, "the concurrency limit", f.waitForTask().ConcurrencyLimit, 0)
+		f.advanceTime(earlyLossWindow)
 		f.service.RemoveWorker(worker)
 	}
 }
 
-func TestCallKeepsItsLossesWhileWorkerRestarts(t *testing.T) {
+func TestRepeatedCallKeepsItsLossesWhileWorkerRestarts(t *testing.T) {
 	f := newFixture(t)
-	response := f.submitRequest(makeCall(culpritID, ""))
-	for worker := range WorkerID(len(concurrencyLimits)) {
-		f.addWorker(worker+1, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true })
-		f.runUntilCulprit(worker + 1)
-		f.service.RemoveWorker(worker + 1)
+	for worker, expectedLimit := range concurrencyLimits {
+		f.addWorker(WorkerID(worker), enableLimits)
+		response := f.submitRequest(makeCall(culpritID, ""))
+		testutil.RequireValue(t, "the concurrency limit", f.waitForTask().ConcurrencyLimit, expectedLimit)
+		f.service.RemoveWorker(WorkerID(worker))
 		f.advanceTime(2 * workerWaitTimeout)
+		f.expectCode(response, wire.Code_CODE_UNAVAILABLE)
 	}
-	f.expectCode(response, wire.Code_CODE_HANDLER_FAILED)
 }
 
 func TestSweepEndsWhileSeveralLostCallsWaitForWorker(t *testing.T) {
@@ -234,12 +339,11 @@ func TestFailuresOfRunFunctionKeepMessageIsolated(t *testing.T) {
 		if f.advanceTime(time.Millisecond); len(f.tasks) == 0 {
 			break
 		}
-		if sent := f.takeTask(); sent.ConcurrencyLimit != 0 {
-			f.service.HandleWorkerBatch(worker, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 1, RunTaskId: sent.Id}}})
-		}
+		expectedLimit := concurrencyLimits[min(exitCount, len(concurrencyLimits)-1)]
+		testutil.RequireValue(t, "the concurrency limit", f.waitForTask().ConcurrencyLimit, expectedLimit)
 		f.service.RemoveWorker(worker)
 		exitCount++
 	}
-	testutil.RequireValue(t, "the count of exits", exitCount, len(concurrencyLimits)-1+maxIsolatedAttempts)
-	testutil.RequireValue(t, "the status", f.describeWorkflow("a").Status, statusParked)
+	testutil.RequireValue(t, "the count of exits", exitCount, 9)
+	testutil.RequireValue(t, "the failure count", f.describeWorkflow("a").FailureCount, uint32(exitCount-backoffLossCount+1))
 }

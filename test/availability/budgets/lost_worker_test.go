@@ -37,23 +37,35 @@ func runCrashingWorker(endpoints string) error {
 	return worker.Run(context.Background())
 }
 
-func TestOnlyTheMessageThatEndsItsWorkerIsParked(t *testing.T) {
+func TestOnlyTheMessageThatEndsItsWorkerIsStuck(t *testing.T) {
 	const healthyCount, maxExitCount = 40, 6
 	f := startFixture(t)
 	f.runConcurrently(healthyCount+1, 1, func(index int) error {
 		return handle.Send(t.Context(), f.client, strconv.Itoa(index), struct{}{})
 	})
 	exitCount := f.restartWorkerUntil(func() error {
-		stepCount, parkedCount := f.readMetric("keelson_workflow_steps_total"), f.readMetric("keelson_workflows_parked_total")
-		if parkedCount == 0 || stepCount+parkedCount <= healthyCount {
-			return fmt.Errorf("%v steps have committed, and %v workflows are parked", stepCount, parkedCount)
+		stepCount := f.readMetric("keelson_workflow_steps_total")
+		description, err := f.client.DescribeWorkflow(t.Context(), &keelsonv1.DescribeRequest{Type: "test", Id: culpritID})
+		if err != nil || description.FailureCount == 0 || stepCount < healthyCount {
+			return fmt.Errorf("%v steps have committed, and the culprit is {%v} (%w)", stepCount, description, err)
 		}
 		return nil
 	})
-	testutil.RequireValue(t, "the count of parked workflows", f.readMetric("keelson_workflows_parked_total"), 1)
-	description, err := f.client.DescribeWorkflow(t.Context(), &keelsonv1.DescribeRequest{Type: "test", Id: culpritID})
-	testutil.RequireNoError(t, err)
-	testutil.RequireValue(t, "the culprit's status", description.Status, keelsonv1.WorkflowStatus_WORKFLOW_STATUS_PARKED)
+	testutil.RequireValue(t, "the count of parked workflows", f.readMetric("keelson_workflows_parked_total"), 0)
+	var stuck []string
+	for request := (&keelsonv1.ListRequest{Stuck: true}); ; {
+		page, err := f.client.ListWorkflows(t.Context(), request)
+		testutil.RequireNoError(t, err)
+		for _, summary := range page.Workflows {
+			if summary.StuckReason != keelsonv1.StuckReason_STUCK_REASON_NO_WORKER {
+				stuck = append(stuck, summary.Id+" "+summary.StuckReason.String())
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			break
+		}
+	}
+	testutil.RequireValue(t, "the stuck workflows", strings.Join(stuck, ", "), culpritID+" STUCK_REASON_LOST_WORKERS")
 	if exitCount > maxExitCount {
 		t.Errorf("the worker has exited %d times, expected at most %d", exitCount, maxExitCount)
 	}
@@ -75,7 +87,7 @@ func (f *fixture) restartWorkerUntil(checkCondition func() error) (exitCount int
 			}
 		}
 	}()
-	f.WaitUntil(waitTimeout, "every message is handled or parked", checkCondition)
+	f.WaitUntil(waitTimeout, "every message is handled or stuck", checkCondition)
 	cancel()
 	return <-result
 }

@@ -1,7 +1,6 @@
 package activation
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,16 +15,16 @@ import (
 )
 
 // lateExitDelay is the time from the start of a culprit to the exit of its worker.
-const lateExitDelay = suspectDuration + time.Second
+const lateExitDelay = earlyLossWindow + time.Second
 
-// lateExitWorker plays one process of a worker. It applies the isolation of steps and the protocol of suspects.
+// lateExitWorker plays one process of a worker. It applies the isolation of steps.
 type lateExitWorker struct {
 	*fixture
 	id           WorkerID
 	stepDuration time.Duration
-	// exitTime and suspectEndTime are 0 until a culprit or a suspect has started.
-	exitTime, suspectEndTime time.Duration
-	arrivalTimes, startTimes map[uint64]time.Duration
+	// exitTime is 0 until a culprit has started.
+	exitTime   time.Duration
+	startTimes map[uint64]time.Duration
 }
 
 // runWorkersWithLateExit plays workers that exit after they have started anything whose workflow ID starts with culpritID.
@@ -38,7 +37,7 @@ func (f *fixture) runWorkersWithLateExit(duration, stepDuration time.Duration) (
 			registration.SupportsConcurrencyLimits, registration.Types[0].HandlerTimeoutMs = true, 0
 		})
 		w := &lateExitWorker{fixture: f, id: workerID, stepDuration: stepDuration}
-		w.arrivalTimes, w.startTimes = map[uint64]time.Duration{}, map[uint64]time.Duration{}
+		w.startTimes = map[uint64]time.Duration{}
 		for f.now < end && (w.exitTime == 0 || f.now < w.exitTime) {
 			f.advanceTime(100 * time.Millisecond)
 			w.runTasks()
@@ -52,7 +51,7 @@ func (f *fixture) runWorkersWithLateExit(duration, stepDuration time.Duration) (
 	return exitCount
 }
 
-func (w *lateExitWorker) startWork(work suspect, isSuspect bool) {
+func (w *lateExitWorker) startWork(work sentWork) {
 	if w.startTimes[work.GetId()] != 0 {
 		return
 	}
@@ -61,9 +60,6 @@ func (w *lateExitWorker) startWork(work suspect, isSuspect bool) {
 		requests := []*keelsonv1.StepRequest{{Id: 1, RunTaskId: work.GetId()}}
 		w.service.HandleWorkerBatch(w.id, &keelsonv1.WorkerBatch{StepRequests: requests})
 	}
-	if isSuspect {
-		w.suspectEndTime = w.now + lateSuspectDuration
-	}
 	if w.exitTime == 0 && strings.HasPrefix(work.GetWorkflowId(), culpritID) {
 		w.exitTime = w.now + lateExitDelay
 	}
@@ -71,29 +67,22 @@ func (w *lateExitWorker) startWork(work suspect, isSuspect bool) {
 
 func (w *lateExitWorker) runTasks() {
 	for _, sent := range w.deliveries {
-		w.startWork(sent, sent.IsSuspect)
+		w.startWork(sent)
 	}
 	hasIsolatedStep := false
 	for _, sent := range slices.Clone(w.tasks) {
-		w.arrivalTimes[sent.Id] = cmp.Or(w.arrivalTimes[sent.Id], w.now)
 		isStep := sent.Kind == keelsonv1.TaskKind_TASK_KIND_HANDLER
 		isIsolatedStep := isStep && sent.ConcurrencyLimit == isolatedLimit
-		isWaiting := isIsolatedStep && hasIsolatedStep || sent.AwaitsSuspects && w.now < max(w.arrivalTimes[sent.Id]+suspectDuration, w.suspectEndTime)
+		isWaiting := isIsolatedStep && hasIsolatedStep
 		if hasIsolatedStep = hasIsolatedStep || isIsolatedStep; isWaiting && w.startTimes[sent.Id] == 0 {
 			continue
 		}
-		if w.startWork(sent, sent.IsSuspect); isIsolatedStep && w.now < w.suspectEndTime {
-			w.reportOverlap(sent)
-		}
+		w.startWork(sent)
 		if isStep && !strings.HasPrefix(sent.WorkflowId, culpritID) && w.now >= w.startTimes[sent.Id]+w.stepDuration {
 			w.tasks = slices.DeleteFunc(w.tasks, func(other sentTask) bool { return other == sent })
 			w.finishTask(sent, makeState("1"))
 		}
 	}
-}
-
-func (f *fixture) reportOverlap(sent sentTask) {
-	f.service.HandleWorkerBatch(sent.worker, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{RunTaskId: sent.Id, IsOverlapped: true}}})
 }
 
 // storeLateCulpritSink stores an effect of culpritID and a message for another workflow.
@@ -104,13 +93,13 @@ func (f *fixture) storeLateCulpritSink() {
 	f.storeMessages(1, 0)
 }
 
-func (f *fixture) expectLateCulpritSinkToFailNoStep(stepDuration time.Duration) {
+func (f *fixture) expectLateCulpritSinkToBlockNoStep(stepDuration time.Duration) {
 	f.storeLateCulpritSink()
-	exitCount := f.runWorkersWithLateExit(10*time.Minute, stepDuration)
+	exitCount := f.runWorkersWithLateExit(time.Hour, stepDuration)
 	testutil.RequireValue(f, "the count of parked workflows", f.service.GetStats().ParkedWorkflows, 0)
-	testutil.RequireValue(f, "the count of failed steps", f.service.GetStats().FailedSteps, 0)
 	testutil.RequireValue(f, "the step count", f.service.GetStats().Steps, 2)
-	testutil.RequireValue(f, "the count of exits", exitCount, len(concurrencyLimits)+5)
+	f.expectBackoffExits(exitCount, time.Hour)
+	f.expectStuckWorkflows(culpritID + " RUNNING FAILING_EFFECTS sink")
 }
 
 // newFixtureWithFixedJitter makes the backoffs repeatable.
@@ -122,50 +111,65 @@ func newFixtureWithFixedJitter(t *testing.T, seed byte) *fixture {
 
 func TestSinkThatEndsItsWorkerLateParksNoSlowWorkflow(t *testing.T) {
 	for seed := range byte(20) {
-		newFixtureWithFixedJitter(t, seed).expectLateCulpritSinkToFailNoStep(25 * time.Second)
+		newFixtureWithFixedJitter(t, seed).expectLateCulpritSinkToBlockNoStep(25 * time.Second)
 	}
 }
 
 func TestSinkThatEndsItsWorkerLateParksNoWorkflow(t *testing.T) {
 	for seed := range byte(20) {
-		newFixtureWithFixedJitter(t, seed).expectLateCulpritSinkToFailNoStep(5 * time.Second)
+		newFixtureWithFixedJitter(t, seed).expectLateCulpritSinkToBlockNoStep(5 * time.Second)
 	}
 }
 
-// runLateCulpritResident runs a message beside a Run function that ends its worker, and returns the parked workflows.
-func (f *fixture) runLateCulpritResident() string {
-	f.storeMessages(1, 0)
-	request := &wire.StartResidentRequest{Type: residentType, Id: culpritID}
-	f.expectCode(f.invokeMethod(MethodStartResident, request), wire.Code_CODE_OK)
-	f.runWorkersWithLateExit(10*time.Minute, 5*time.Second)
-	return f.formatList(&keelsonv1.ListRequest{Status: statusParked})
+func (f *fixture) startResident(workflowID string) {
+	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: residentType, Id: workflowID}), wire.Code_CODE_OK)
 }
 
-func TestRunFunctionThatEndsItsWorkerLateParksNoOtherWorkflow(t *testing.T) {
+func TestRunFunctionThatEndsItsWorkerLateBacksOffAlone(t *testing.T) {
 	f := newFixture(t)
-	testutil.RequireValue(t, "the other parked workflows", strings.TrimPrefix(f.runLateCulpritResident(), culpritID+" PARKED"), "")
-	testutil.RequireValue(t, "the message's failure count", f.describeWorkflow("0").FailureCount, 0)
-}
-
-func TestRunFunctionThatEndsItsWorkerLateIsParked(t *testing.T) {
-	var violation error
-	if parked := newFixture(t).runLateCulpritResident(); parked != culpritID+" PARKED" {
-		violation = fmt.Errorf("the parked workflows are %q, expected only %q", parked, culpritID)
+	f.storeMessages(1, 0)
+	f.startResident(culpritID)
+	for index := range 10 {
+		f.startResident(fmt.Sprint("healthy", index))
 	}
-	knownbug.ExpectFailure(t, violation)
+	f.expectBackoffExits(f.runWorkersWithLateExit(time.Hour, 5*time.Second), time.Hour)
+	f.expectStuckWorkflows(culpritID + " RUNNING LOST_WORKERS")
+	testutil.RequireValue(t, "the step count", f.service.GetStats().Steps, 1)
 }
 
-func TestMessagesThatEndTheirWorkerLateAreParkedBesideHealthyRunFunction(t *testing.T) {
+func TestMessagesThatEndTheirWorkerLateParkNothing(t *testing.T) {
 	for _, culpritCount := range []int{1, 20} {
 		f := newFixture(t)
 		for index := range culpritCount {
 			f.submitRequest(makeSend(fmt.Sprint(culpritID, index), ""))
 		}
-		f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: residentType, Id: "healthy"}), wire.Code_CODE_OK)
-		f.runWorkersWithLateExit(time.Duration(culpritCount)*3*time.Minute, 0)
-		testutil.RequireValue(t, "the count of parked workflows", f.service.GetStats().ParkedWorkflows, uint64(culpritCount))
-		testutil.RequireValue(t, "the residents", f.formatList(&keelsonv1.ListRequest{Type: residentType}), "healthy RUNNING")
+		f.startResident("healthy")
+		f.runWorkersWithLateExit(time.Duration(culpritCount)*20*time.Minute, 0)
+		testutil.RequireValue(t, "the count of parked workflows", f.service.GetStats().ParkedWorkflows, 0)
+		stuck := f.formatList(&keelsonv1.ListRequest{Stuck: true})
+		testutil.RequireValue(t, "the count of stuck workflows", strings.Count(stuck, "LOST_WORKERS"), culpritCount)
+		testutil.RequireValue(t, "whether the resident is stuck", strings.Contains(stuck, "healthy"), false)
 	}
+}
+
+func TestResidentsStartTogetherAfterCrashLoop(t *testing.T) {
+	f := newFixture(t)
+	f.startResident("a")
+	f.startResident("b")
+	for worker := range WorkerID(backoffLossCount) {
+		f.service.RemoveWorker(worker - 1)
+		f.tasks = nil
+		f.addWorker(worker, addResidentType, enableLimits)
+		f.advanceTime(time.Second)
+		for _, sent := range f.tasks {
+			(&lateExitWorker{fixture: f, id: worker, startTimes: map[uint64]time.Duration{}}).startWork(sent)
+		}
+	}
+	var violation error
+	if f.tasks[0].ConcurrencyLimit == isolatedLimit && f.tasks[1].ConcurrencyLimit == isolatedLimit {
+		violation = fmt.Errorf("the residents start %v apart, expected together", earlyLossWindow)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestHangingDeliveryGetsNoLimitAfterRestartsOfItsWorker(t *testing.T) {
@@ -181,7 +185,6 @@ func TestHangingDeliveryGetsNoLimitAfterRestartsOfItsWorker(t *testing.T) {
 				f.advanceTime(time.Second)
 			}
 			testutil.RequireValue(t, "the concurrency limit", f.deliveries[0].ConcurrencyLimit, 0)
-			testutil.RequireValue(t, "whether the delivery is a suspect", f.deliveries[0].IsSuspect, !isDrained && worker >= 2+minSuspectLosses)
 			if isDrained {
 				f.service.DrainWorker(worker)
 			}
@@ -196,16 +199,13 @@ func TestStableRunFunctionLosesItsLossCounts(t *testing.T) {
 	for name, test := range map[string]struct {
 		lossCount   WorkerID
 		runDuration time.Duration
-	}{"early": {3, time.Second}, "isolated": {4, time.Second}, "late": {3, lateExitDelay}} {
+	}{"early": {3, time.Second}, "isolated": {4, time.Second}, "late": {5, lateExitDelay}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "a"})
 			startRun := func(workerID WorkerID) sentTask {
 				f.addWorker(workerID, addRunFunction, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true })
-				f.advanceTime(time.Second / 2)
-				sent := f.takeTask()
-				(&lateExitWorker{fixture: f, id: workerID, startTimes: map[uint64]time.Duration{}}).startWork(sent, false)
-				return sent
+				return f.waitForTask()
 			}
 			for workerID := range test.lossCount {
 				startRun(workerID)
@@ -213,11 +213,10 @@ func TestStableRunFunctionLosesItsLossCounts(t *testing.T) {
 				f.service.RemoveWorker(workerID)
 			}
 			startRun(10)
-			f.advanceTime(lateSuspectDuration + 5*time.Second)
+			f.advanceTime(lateLossWindow + 5*time.Second)
 			f.service.DrainWorker(10)
 			sent := startRun(11)
 			testutil.RequireValue(t, "the concurrency limit", sent.ConcurrencyLimit, 0)
-			testutil.RequireValue(t, "whether the task is a suspect", sent.IsSuspect, false)
 			testutil.RequireValue(t, "the failure count", sent.FailureCount, 0)
 		})
 	}
