@@ -39,7 +39,7 @@ const (
 
 	EffectsStuck    Kind = "effects_stuck"
 	NoWorker        Kind = "no_worker"
-	StepsStuck Kind = "steps_stuck"
+	StepsStuck      Kind = "steps_stuck"
 	WorkflowsParked Kind = "workflows_parked"
 )
 
@@ -68,7 +68,7 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 
 	EffectsStuck:    {warning, "operations/runbooks.md#effects-are-not-delivered"},
 	NoWorker:        {warning, "operations/runbooks.md#work-has-no-worker"},
-	StepsStuck: {warning, "operations/runbooks.md#a-step-keeps-repeating"},
+	StepsStuck:      {warning, "operations/runbooks.md#a-step-keeps-repeating"},
 	WorkflowsParked: {warning, "operations/runbooks.md#a-workflow-is-parked"},
 }
 
