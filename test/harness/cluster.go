@@ -131,6 +131,8 @@ func (c *Cluster) configureProcess(spec *devcluster.Spec) {
 	isServer := spec.Role != devcluster.RoleWorker
 	if isServer {
 		spec.Flags = append(spec.Flags, "--json", "--log-level", "debug")
+		// Unlike a flag, the variable does not stop release 0.4.0.
+		spec.Environment = append(spec.Environment, "KEELSON_RUNTIME_DIR="+c.getRuntimeDirectory(spec.Name))
 	}
 	if c.options.NetworkFaults {
 		process.host = c.NewHost()

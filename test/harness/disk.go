@@ -18,7 +18,7 @@ func (c *Cluster) CutPower(loss faultfs.Loss, processes ...*Process) int {
 	if !c.options.DiskFaults {
 		c.t.Fatal("a power loss requires Options.DiskFaults")
 	}
-	c.killProcesses(processes)
+	c.Reboot(processes...)
 	pageCount := 0
 	for _, process := range processes {
 		if process.Disk != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// boundsName is a file of one page, which holds one record at boundsPosition: the fields of logBounds.
+	// boundsName is a file of one page. It starts with a record at boundsPosition: the fields of logBounds.
 	boundsName     = "synced-bounds"
 	boundsPosition = math.MaxUint64
 	boundsSize     = 16
@@ -35,21 +35,29 @@ type boundsFile struct {
 	// file is nil until it could be opened.
 	file File
 	page []byte
+	// fileIdentity is that of file, and origin selects what the page records about it.
+	fileIdentity uint64
+	origin       fileOrigin
 }
 
 // EnableStartCheck makes a later Open detect the loss of the oldest segment. Afterwards the log must not be opened by
 // release 0.3.0 or an earlier one, which would release segments without a record of that.
 func (l *Log) EnableStartCheck() { l.segments.bounds.hasFirst.Store(true) }
 
-// loadBounds takes the names in the directory. A missing, unreadable or invalid record requires nothing.
-func (s *segmentSet) loadBounds(names []string) logBounds {
+// readBoundsPage takes the names in the directory. The checksums in the page decide whether the read has succeeded.
+func (s *segmentSet) readBoundsPage(names []string) []byte {
 	page := make([]byte, PageSize)
 	if slices.Contains(names, boundsName) {
 		if file, _, err := s.fs.OpenFile(s.getPath(boundsName)); err == nil {
-			_, _ = file.ReadAt(page, 0) // The checksum decides.
+			_, _ = file.ReadAt(page, 0)
 			_ = file.Close()
 		}
 	}
+	return page
+}
+
+// decodeBounds returns bounds that require nothing if the record is invalid.
+func (s *segmentSet) decodeBounds(page []byte) logBounds {
 	payload, isValid := s.identity.decodeRecord(page, boundsPosition)
 	if !isValid || len(payload) != boundsSize {
 		return logBounds{first: unknownFirst}
@@ -77,7 +85,11 @@ func (s *segmentSet) saveBoundsLocked() error {
 		if err != nil {
 			return err
 		}
-		if err := s.fs.SyncDirectory(s.directory); err != nil {
+		b.fileIdentity, err = s.fs.IdentifyFile(s.getPath(boundsName))
+		if err == nil {
+			err = s.fs.SyncDirectory(s.directory)
+		}
+		if err != nil {
 			return errors.Join(err, file.Close())
 		}
 		b.file, b.page = file, AllocateAligned(PageSize)
@@ -88,6 +100,7 @@ func (s *segmentSet) saveBoundsLocked() error {
 	}
 	frame := binary.LittleEndian.AppendUint64(b.page[:recordHeaderSize], first)
 	s.identity.encodeRecordHeader(binary.LittleEndian.AppendUint64(frame, uint64(b.end)), boundsPosition)
+	b.encodeOriginLocked()
 	if _, err := b.file.WriteAt(b.page, 0); err != nil {
 		return err
 	}

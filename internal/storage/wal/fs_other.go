@@ -11,3 +11,5 @@ func (f *systemFile) Allocate(size int64) error { return f.appendZeroes(size) }
 func enableDirectIO(*os.File) bool { return false }
 
 func getDirectAlignment(*os.File) int { return PageSize }
+
+func (systemFS) IdentifyFile(string) (uint64, error) { return 0, nil }

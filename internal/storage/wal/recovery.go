@@ -75,8 +75,12 @@ func (s *segmentSet) openFiles() error {
 		s.identity = identity
 		s.live = append(s.live, opened)
 	}
+	page := s.readBoundsPage(names)
 	if len(s.live) > 0 {
-		s.bounds.logBounds = s.loadBounds(names)
+		s.bounds.logBounds = s.decodeBounds(page)
+	}
+	if s.bounds.origin, err = s.findOrigin(page); err != nil {
+		return err
 	}
 	// An earlier process may have renamed a file without syncing the directory.
 	return s.fs.SyncDirectory(s.directory)

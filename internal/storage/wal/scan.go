@@ -32,7 +32,7 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (
 		}
 		if !scanner.hasStarted {
 			segments.identity = identity
-			bounds = segments.loadBounds(names)
+			bounds = segments.decodeBounds(segments.readBoundsPage(names))
 			scanner.hasStarted, scanner.end = true, min(start, bounds.first)
 		}
 		if identity != segments.identity {

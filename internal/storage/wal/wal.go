@@ -71,9 +71,10 @@ type Log struct {
 	batchLimit int
 	durable    atomic.Uint64
 
-	// syncMutex serializes Sync and guards failure.
+	// syncMutex serializes Sync and guards failure and mark.
 	syncMutex sync.Mutex
 	failure   error
+	mark      *atomic.Uint64
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex       sync.Mutex
@@ -170,6 +171,9 @@ func (l *Log) syncThrough(target id.Position) (id.Position, error) {
 			l.failure = fmt.Errorf("sync WAL at position %d: %w", oldest.start, err)
 			break
 		}
+		if l.mark != nil {
+			l.mark.Store(uint64(oldest.getEnd()))
+		}
 
 		l.mutex.Lock()
 		l.durable.Store(uint64(oldest.getEnd()))
@@ -181,6 +185,14 @@ func (l *Log) syncThrough(target id.Position) (id.Position, error) {
 		l.mutex.Unlock()
 	}
 	return l.GetDurable(), l.failure
+}
+
+// AttachMark stores the durable position in mark, now and after each sync, before GetDurable returns that position.
+func (l *Log) AttachMark(mark *atomic.Uint64) {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	l.mark = mark
+	mark.Store(uint64(l.GetDurable()))
 }
 
 // Read returns a copy of the record at start, which is a position from Append or Open. The record need not be durable.

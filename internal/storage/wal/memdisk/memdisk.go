@@ -20,6 +20,8 @@ const sectorSize = 512
 type Disk struct {
 	// Full makes every allocation fail with ENOSPC.
 	Full bool
+	// CopyCount is part of the identity of each file. Clone keeps it, so a caller raises it to simulate a copy of the files.
+	CopyCount uint64
 
 	files        map[string]*file
 	durableFiles map[string]*file
@@ -95,6 +97,7 @@ func (d *Disk) LosePower(random *rand.Rand) (hadUnsyncedWrites bool) {
 // Clone returns a copy of the disk in which everything is durable.
 func (d *Disk) Clone() *Disk {
 	clone := New()
+	clone.CopyCount = d.CopyCount
 	for path, source := range d.files {
 		clone.files[path] = &file{
 			disk: clone, data: slices.Clone(source.data), durableSize: len(source.data), unreadableSectors: source.unreadableSectors,
@@ -146,6 +149,9 @@ func (d *Disk) OpenFile(path string) (wal.File, int64, error) {
 	}
 	return d.files[path], int64(len(d.files[path].data)), nil
 }
+
+// IdentifyFile implements wal.FS.
+func (d *Disk) IdentifyFile(string) (uint64, error) { return 1<<63 | d.CopyCount, nil }
 
 // Rename implements wal.FS.
 func (d *Disk) Rename(oldPath, newPath string) error {

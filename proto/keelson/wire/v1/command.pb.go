@@ -213,8 +213,10 @@ type ReplicaCommand struct {
 	ReplacesTombstone bool `protobuf:"varint,41,opt,name=replaces_tombstone,json=replacesTombstone,proto3" json:"replaces_tombstone,omitempty"`
 	// FINALIZE: the primary asks its followers for an acknowledgement, so that a later STATUS shows which are connected.
 	ProbeFollowers bool `protobuf:"varint,42,opt,name=probe_followers,json=probeFollowers,proto3" json:"probe_followers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// PROMOTE: the committed admission numbers of the voters, without those that are 0.
+	Admissions    []*StoreAdmission `protobuf:"bytes,50,rep,name=admissions,proto3" json:"admissions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaCommand) Reset() {
@@ -380,6 +382,65 @@ func (x *ReplicaCommand) GetProbeFollowers() bool {
 	return false
 }
 
+func (x *ReplicaCommand) GetAdmissions() []*StoreAdmission {
+	if x != nil {
+		return x.Admissions
+	}
+	return nil
+}
+
+type StoreAdmission struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StoreId         uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	AdmissionNumber uint64                 `protobuf:"fixed64,2,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StoreAdmission) Reset() {
+	*x = StoreAdmission{}
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreAdmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreAdmission) ProtoMessage() {}
+
+func (x *StoreAdmission) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreAdmission.ProtoReflect.Descriptor instead.
+func (*StoreAdmission) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreAdmission) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreAdmission) GetAdmissionNumber() uint64 {
+	if x != nil {
+		return x.AdmissionNumber
+	}
+	return 0
+}
+
 type ReplicaResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Type      ResponseType           `protobuf:"varint,1,opt,name=type,proto3,enum=keelson.wire.v1.ResponseType" json:"type,omitempty"`
@@ -413,6 +474,8 @@ type ReplicaResponse struct {
 	CopiedBytes uint64 `protobuf:"varint,18,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
 	// The process has restarted, and the log may lack entries that an earlier process acknowledged.
 	InDoubt bool `protobuf:"varint,19,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// With in_doubt: the level is DOUBT_LEVEL_SUSPECTED. Release 0.4.0 never sets it.
+	Suspected bool `protobuf:"varint,50,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	// Set in ABSENT, with the other fields as in STATUS. A quarantined replica answers every command with ABSENT.
 	Quarantine *Quarantine `protobuf:"bytes,20,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	// STATUS: the ranges that the replica has yet to fetch again.
@@ -429,7 +492,7 @@ type ReplicaResponse struct {
 
 func (x *ReplicaResponse) Reset() {
 	*x = ReplicaResponse{}
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +504,7 @@ func (x *ReplicaResponse) String() string {
 func (*ReplicaResponse) ProtoMessage() {}
 
 func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +517,7 @@ func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaResponse) GetType() ResponseType {
@@ -590,6 +653,13 @@ func (x *ReplicaResponse) GetInDoubt() bool {
 	return false
 }
 
+func (x *ReplicaResponse) GetSuspected() bool {
+	if x != nil {
+		return x.Suspected
+	}
+	return false
+}
+
 func (x *ReplicaResponse) GetQuarantine() *Quarantine {
 	if x != nil {
 		return x.Quarantine
@@ -649,7 +719,7 @@ type FollowerStatus struct {
 
 func (x *FollowerStatus) Reset() {
 	*x = FollowerStatus{}
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +731,7 @@ func (x *FollowerStatus) String() string {
 func (*FollowerStatus) ProtoMessage() {}
 
 func (x *FollowerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +744,7 @@ func (x *FollowerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerStatus.ProtoReflect.Descriptor instead.
 func (*FollowerStatus) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FollowerStatus) GetMember() *Member {
@@ -769,7 +839,7 @@ type ReplicaCommands struct {
 
 func (x *ReplicaCommands) Reset() {
 	*x = ReplicaCommands{}
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +851,7 @@ func (x *ReplicaCommands) String() string {
 func (*ReplicaCommands) ProtoMessage() {}
 
 func (x *ReplicaCommands) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +864,7 @@ func (x *ReplicaCommands) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCommands.ProtoReflect.Descriptor instead.
 func (*ReplicaCommands) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaCommands) GetGeneration() uint64 {
@@ -872,7 +942,7 @@ type ReplicaResponses struct {
 
 func (x *ReplicaResponses) Reset() {
 	*x = ReplicaResponses{}
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +954,7 @@ func (x *ReplicaResponses) String() string {
 func (*ReplicaResponses) ProtoMessage() {}
 
 func (x *ReplicaResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +967,7 @@ func (x *ReplicaResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaResponses.ProtoReflect.Descriptor instead.
 func (*ReplicaResponses) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaResponses) GetNodeId() uint64 {
@@ -974,7 +1044,7 @@ type QuarantinedStore struct {
 
 func (x *QuarantinedStore) Reset() {
 	*x = QuarantinedStore{}
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1056,7 @@ func (x *QuarantinedStore) String() string {
 func (*QuarantinedStore) ProtoMessage() {}
 
 func (x *QuarantinedStore) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_command_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1069,7 @@ func (x *QuarantinedStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedStore.ProtoReflect.Descriptor instead.
 func (*QuarantinedStore) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuarantinedStore) GetStoreId() uint64 {
@@ -1048,7 +1118,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\x84\x06\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\xc5\x06\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -1077,7 +1147,13 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\vverify_data\x18( \x01(\bR\n" +
 	"verifyData\x12-\n" +
 	"\x12replaces_tombstone\x18) \x01(\bR\x11replacesTombstone\x12'\n" +
-	"\x0fprobe_followers\x18* \x01(\bR\x0eprobeFollowersJ\x04\b \x10!\"\xa8\a\n" +
+	"\x0fprobe_followers\x18* \x01(\bR\x0eprobeFollowers\x12?\n" +
+	"\n" +
+	"admissions\x182 \x03(\v2\x1f.keelson.wire.v1.StoreAdmissionR\n" +
+	"admissionsJ\x04\b \x10!\"V\n" +
+	"\x0eStoreAdmission\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12)\n" +
+	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xc6\a\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1107,7 +1183,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x11 \x01(\x04R\n" +
 	"totalBytes\x12!\n" +
 	"\fcopied_bytes\x18\x12 \x01(\x04R\vcopiedBytes\x12\x19\n" +
-	"\bin_doubt\x18\x13 \x01(\bR\ainDoubt\x12;\n" +
+	"\bin_doubt\x18\x13 \x01(\bR\ainDoubt\x12\x1c\n" +
+	"\tsuspected\x182 \x01(\bR\tsuspected\x12;\n" +
 	"\n" +
 	"quarantine\x18\x14 \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
 	"quarantine\x12@\n" +
@@ -1195,54 +1272,56 @@ func file_keelson_wire_v1_command_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_wire_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_keelson_wire_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_keelson_wire_v1_command_proto_goTypes = []any{
 	(CommandType)(0),         // 0: keelson.wire.v1.CommandType
 	(ResponseType)(0),        // 1: keelson.wire.v1.ResponseType
 	(*ReplicaCommand)(nil),   // 2: keelson.wire.v1.ReplicaCommand
-	(*ReplicaResponse)(nil),  // 3: keelson.wire.v1.ReplicaResponse
-	(*FollowerStatus)(nil),   // 4: keelson.wire.v1.FollowerStatus
-	(*ReplicaCommands)(nil),  // 5: keelson.wire.v1.ReplicaCommands
-	(*ReplicaResponses)(nil), // 6: keelson.wire.v1.ReplicaResponses
-	(*QuarantinedStore)(nil), // 7: keelson.wire.v1.QuarantinedStore
-	(*Configuration)(nil),    // 8: keelson.wire.v1.Configuration
-	(*Member)(nil),           // 9: keelson.wire.v1.Member
-	(*Lineage)(nil),          // 10: keelson.wire.v1.Lineage
-	(*KeyRange)(nil),         // 11: keelson.wire.v1.KeyRange
-	(*Quarantine)(nil),       // 12: keelson.wire.v1.Quarantine
-	(*ClusterTime)(nil),      // 13: keelson.wire.v1.ClusterTime
-	(*StoreList)(nil),        // 14: keelson.wire.v1.StoreList
-	(*SuffixRequest)(nil),    // 15: keelson.wire.v1.SuffixRequest
-	(*MembershipReport)(nil), // 16: keelson.wire.v1.MembershipReport
-	(*SuffixResponse)(nil),   // 17: keelson.wire.v1.SuffixResponse
+	(*StoreAdmission)(nil),   // 3: keelson.wire.v1.StoreAdmission
+	(*ReplicaResponse)(nil),  // 4: keelson.wire.v1.ReplicaResponse
+	(*FollowerStatus)(nil),   // 5: keelson.wire.v1.FollowerStatus
+	(*ReplicaCommands)(nil),  // 6: keelson.wire.v1.ReplicaCommands
+	(*ReplicaResponses)(nil), // 7: keelson.wire.v1.ReplicaResponses
+	(*QuarantinedStore)(nil), // 8: keelson.wire.v1.QuarantinedStore
+	(*Configuration)(nil),    // 9: keelson.wire.v1.Configuration
+	(*Member)(nil),           // 10: keelson.wire.v1.Member
+	(*Lineage)(nil),          // 11: keelson.wire.v1.Lineage
+	(*KeyRange)(nil),         // 12: keelson.wire.v1.KeyRange
+	(*Quarantine)(nil),       // 13: keelson.wire.v1.Quarantine
+	(*ClusterTime)(nil),      // 14: keelson.wire.v1.ClusterTime
+	(*StoreList)(nil),        // 15: keelson.wire.v1.StoreList
+	(*SuffixRequest)(nil),    // 16: keelson.wire.v1.SuffixRequest
+	(*MembershipReport)(nil), // 17: keelson.wire.v1.MembershipReport
+	(*SuffixResponse)(nil),   // 18: keelson.wire.v1.SuffixResponse
 }
 var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	0,  // 0: keelson.wire.v1.ReplicaCommand.type:type_name -> keelson.wire.v1.CommandType
-	8,  // 1: keelson.wire.v1.ReplicaCommand.configuration:type_name -> keelson.wire.v1.Configuration
-	9,  // 2: keelson.wire.v1.ReplicaCommand.source:type_name -> keelson.wire.v1.Member
-	9,  // 3: keelson.wire.v1.ReplicaCommand.learners:type_name -> keelson.wire.v1.Member
-	10, // 4: keelson.wire.v1.ReplicaCommand.lineage:type_name -> keelson.wire.v1.Lineage
-	11, // 5: keelson.wire.v1.ReplicaCommand.key_ranges:type_name -> keelson.wire.v1.KeyRange
-	1,  // 6: keelson.wire.v1.ReplicaResponse.type:type_name -> keelson.wire.v1.ResponseType
-	8,  // 7: keelson.wire.v1.ReplicaResponse.configuration:type_name -> keelson.wire.v1.Configuration
-	4,  // 8: keelson.wire.v1.ReplicaResponse.followers:type_name -> keelson.wire.v1.FollowerStatus
-	12, // 9: keelson.wire.v1.ReplicaResponse.quarantine:type_name -> keelson.wire.v1.Quarantine
-	11, // 10: keelson.wire.v1.ReplicaResponse.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
-	9,  // 11: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
-	2,  // 12: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
-	13, // 13: keelson.wire.v1.ReplicaCommands.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	14, // 14: keelson.wire.v1.ReplicaCommands.store_list:type_name -> keelson.wire.v1.StoreList
-	15, // 15: keelson.wire.v1.ReplicaCommands.suffix_request:type_name -> keelson.wire.v1.SuffixRequest
-	3,  // 16: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
-	7,  // 17: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
-	16, // 18: keelson.wire.v1.ReplicaResponses.membership_report:type_name -> keelson.wire.v1.MembershipReport
-	17, // 19: keelson.wire.v1.ReplicaResponses.suffix_response:type_name -> keelson.wire.v1.SuffixResponse
-	3,  // 20: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 1: keelson.wire.v1.ReplicaCommand.configuration:type_name -> keelson.wire.v1.Configuration
+	10, // 2: keelson.wire.v1.ReplicaCommand.source:type_name -> keelson.wire.v1.Member
+	10, // 3: keelson.wire.v1.ReplicaCommand.learners:type_name -> keelson.wire.v1.Member
+	11, // 4: keelson.wire.v1.ReplicaCommand.lineage:type_name -> keelson.wire.v1.Lineage
+	12, // 5: keelson.wire.v1.ReplicaCommand.key_ranges:type_name -> keelson.wire.v1.KeyRange
+	3,  // 6: keelson.wire.v1.ReplicaCommand.admissions:type_name -> keelson.wire.v1.StoreAdmission
+	1,  // 7: keelson.wire.v1.ReplicaResponse.type:type_name -> keelson.wire.v1.ResponseType
+	9,  // 8: keelson.wire.v1.ReplicaResponse.configuration:type_name -> keelson.wire.v1.Configuration
+	5,  // 9: keelson.wire.v1.ReplicaResponse.followers:type_name -> keelson.wire.v1.FollowerStatus
+	13, // 10: keelson.wire.v1.ReplicaResponse.quarantine:type_name -> keelson.wire.v1.Quarantine
+	12, // 11: keelson.wire.v1.ReplicaResponse.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
+	10, // 12: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
+	2,  // 13: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
+	14, // 14: keelson.wire.v1.ReplicaCommands.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	15, // 15: keelson.wire.v1.ReplicaCommands.store_list:type_name -> keelson.wire.v1.StoreList
+	16, // 16: keelson.wire.v1.ReplicaCommands.suffix_request:type_name -> keelson.wire.v1.SuffixRequest
+	4,  // 17: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
+	8,  // 18: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
+	17, // 19: keelson.wire.v1.ReplicaResponses.membership_report:type_name -> keelson.wire.v1.MembershipReport
+	18, // 20: keelson.wire.v1.ReplicaResponses.suffix_response:type_name -> keelson.wire.v1.SuffixResponse
+	4,  // 21: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_command_proto_init() }
@@ -1260,7 +1339,7 @@ func file_keelson_wire_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_command_proto_rawDesc), len(file_keelson_wire_v1_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,8 @@ const (
 	Admission_ADMISSION_STORE_QUARANTINED Admission = 2
 	// The node must exit with HeartbeatResponse.error.
 	Admission_ADMISSION_REFUSED Admission = 3
+	// From cluster version 5 on: a copy of the directory was admitted after this active process, which must start again.
+	Admission_ADMISSION_RESTART_REQUIRED Admission = 4
 )
 
 // Enum value maps for Admission.
@@ -40,12 +42,14 @@ var (
 		1: "ADMISSION_ADMITTED",
 		2: "ADMISSION_STORE_QUARANTINED",
 		3: "ADMISSION_REFUSED",
+		4: "ADMISSION_RESTART_REQUIRED",
 	}
 	Admission_value = map[string]int32{
 		"ADMISSION_PENDING":           0,
 		"ADMISSION_ADMITTED":          1,
 		"ADMISSION_STORE_QUARANTINED": 2,
 		"ADMISSION_REFUSED":           3,
+		"ADMISSION_RESTART_REQUIRED":  4,
 	}
 )
 
@@ -139,6 +143,12 @@ type Heartbeat struct {
 	SyncDuration int64 `protobuf:"varint,148,opt,name=sync_duration,json=syncDuration,proto3" json:"sync_duration,omitempty"`
 	// Those of HeartbeatResponse.requested_marks that the process holds.
 	PeerMarks []*PeerMark `protobuf:"bytes,72,rep,name=peer_marks,json=peerMarks,proto3" json:"peer_marks,omitempty"`
+	// Until the node is active: the latest processes whose memory mark the WAL reaches, and this one.
+	MarkedIncarnations []uint64 `protobuf:"fixed64,73,rep,packed,name=marked_incarnations,json=markedIncarnations,proto3" json:"marked_incarnations,omitempty"`
+	// Until the node is active: its local evidence is DOUBT_LEVEL_SUSPECTED.
+	Suspected bool `protobuf:"varint,74,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	// The admission number that the replicas of an active node send.
+	AdmissionNumber uint64 `protobuf:"fixed64,75,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
 	// The latest HeartbeatResponse.run_id, or 0.
 	RunId         uint64 `protobuf:"fixed64,171,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -425,6 +435,27 @@ func (x *Heartbeat) GetPeerMarks() []*PeerMark {
 		return x.PeerMarks
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetMarkedIncarnations() []uint64 {
+	if x != nil {
+		return x.MarkedIncarnations
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetSuspected() bool {
+	if x != nil {
+		return x.Suspected
+	}
+	return false
+}
+
+func (x *Heartbeat) GetAdmissionNumber() uint64 {
+	if x != nil {
+		return x.AdmissionNumber
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetRunId() uint64 {
@@ -719,6 +750,8 @@ type HeartbeatResponse struct {
 	CleanStopCommitted bool `protobuf:"varint,60,opt,name=clean_stop_committed,json=cleanStopCommitted,proto3" json:"clean_stop_committed,omitempty"`
 	// The stores of the nodes that are down, without positions.
 	RequestedMarks []*PeerMark `protobuf:"bytes,72,rep,name=requested_marks,json=requestedMarks,proto3" json:"requested_marks,omitempty"`
+	// From cluster version 5 on: rises with each admitted process of the node, also across manager rebuilds.
+	AdmissionNumber uint64 `protobuf:"fixed64,73,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
 	// Names the time since the cluster's last cold start. It is only in memory, so a copy of the disks has another one.
 	// 0 unless the node is admitted.
 	RunId         uint64 `protobuf:"fixed64,171,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -875,6 +908,13 @@ func (x *HeartbeatResponse) GetRequestedMarks() []*PeerMark {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetAdmissionNumber() uint64 {
+	if x != nil {
+		return x.AdmissionNumber
+	}
+	return 0
+}
+
 func (x *HeartbeatResponse) GetRunId() uint64 {
 	if x != nil {
 		return x.RunId
@@ -956,8 +996,15 @@ type ReplicaAdmission struct {
 	CleanStop *CleanStop `protobuf:"bytes,3,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
 	// Every other replica ignores primaries below this number until it is sealed.
 	UnlistedNumber uint64 `protobuf:"fixed64,4,opt,name=unlisted_number,json=unlistedNumber,proto3" json:"unlisted_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Heartbeat.marked_incarnations has every process that can have used the store since the directory's last activation.
+	// Release 0.4.0 never sets it.
+	MarkIsCurrent bool `protobuf:"varint,5,opt,name=mark_is_current,json=markIsCurrent,proto3" json:"mark_is_current,omitempty"`
+	// StoreHistory.suspected.
+	Suspected bool `protobuf:"varint,6,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	// The store's replica ID in each of partitions. Release 0.4.0 omits them.
+	ReplicaIds    []uint64 `protobuf:"varint,7,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaAdmission) Reset() {
@@ -1016,6 +1063,27 @@ func (x *ReplicaAdmission) GetUnlistedNumber() uint64 {
 		return x.UnlistedNumber
 	}
 	return 0
+}
+
+func (x *ReplicaAdmission) GetMarkIsCurrent() bool {
+	if x != nil {
+		return x.MarkIsCurrent
+	}
+	return false
+}
+
+func (x *ReplicaAdmission) GetSuspected() bool {
+	if x != nil {
+		return x.Suspected
+	}
+	return false
+}
+
+func (x *ReplicaAdmission) GetReplicaIds() []uint64 {
+	if x != nil {
+		return x.ReplicaIds
+	}
+	return nil
 }
 
 // QuarantinedData describes files that a node has set aside.
@@ -1084,7 +1152,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xbb\v\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xb5\f\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1128,7 +1196,10 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\x12$\n" +
 	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\x128\n" +
 	"\n" +
-	"peer_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\tpeerMarks\x12\x16\n" +
+	"peer_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\tpeerMarks\x12/\n" +
+	"\x13marked_incarnations\x18I \x03(\x06R\x12markedIncarnations\x12\x1c\n" +
+	"\tsuspected\x18J \x01(\bR\tsuspected\x12)\n" +
+	"\x10admission_number\x18K \x01(\x06R\x0fadmissionNumber\x12\x16\n" +
 	"\x06run_id\x18\xab\x01 \x01(\x06R\x05runId\"y\n" +
 	"\bPeerMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
@@ -1149,7 +1220,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\vSampledRate\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xb2\x06\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xdd\x06\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1170,12 +1241,13 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\fleader_clock\x18W \x01(\v2\x1c.keelson.wire.v1.LeaderClockR\vleaderClock\x12N\n" +
 	"\x11replica_admission\x18; \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x10replicaAdmission\x120\n" +
 	"\x14clean_stop_committed\x18< \x01(\bR\x12cleanStopCommitted\x12B\n" +
-	"\x0frequested_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\x0erequestedMarks\x12\x16\n" +
+	"\x0frequested_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\x0erequestedMarks\x12)\n" +
+	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumber\x12\x16\n" +
 	"\x06run_id\x18\xab\x01 \x01(\x06R\x05runId\"\x87\x01\n" +
 	"\tCleanStop\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12doubted_partitions\x18\x02 \x03(\x06R\x11doubtedPartitions\x12)\n" +
-	"\x10next_incarnation\x18\x03 \x01(\x06R\x0fnextIncarnation\"\xb0\x01\n" +
+	"\x10next_incarnation\x18\x03 \x01(\x06R\x0fnextIncarnation\"\x97\x02\n" +
 	"\x10ReplicaAdmission\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\x06R\n" +
@@ -1183,17 +1255,22 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\anumbers\x18\x02 \x03(\x06R\anumbers\x129\n" +
 	"\n" +
 	"clean_stop\x18\x03 \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12'\n" +
-	"\x0funlisted_number\x18\x04 \x01(\x06R\x0eunlistedNumber\"\\\n" +
+	"\x0funlisted_number\x18\x04 \x01(\x06R\x0eunlistedNumber\x12&\n" +
+	"\x0fmark_is_current\x18\x05 \x01(\bR\rmarkIsCurrent\x12\x1c\n" +
+	"\tsuspected\x18\x06 \x01(\bR\tsuspected\x12\x1f\n" +
+	"\vreplica_ids\x18\a \x03(\x04R\n" +
+	"replicaIds\"\\\n" +
 	"\x0fQuarantinedData\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes*r\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes*\x92\x01\n" +
 	"\tAdmission\x12\x15\n" +
 	"\x11ADMISSION_PENDING\x10\x00\x12\x16\n" +
 	"\x12ADMISSION_ADMITTED\x10\x01\x12\x1f\n" +
 	"\x1bADMISSION_STORE_QUARANTINED\x10\x02\x12\x15\n" +
-	"\x11ADMISSION_REFUSED\x10\x03B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x11ADMISSION_REFUSED\x10\x03\x12\x1e\n" +
+	"\x1aADMISSION_RESTART_REQUIRED\x10\x04B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_heartbeat_proto_rawDescOnce sync.Once
@@ -1255,6 +1332,7 @@ func file_keelson_wire_v1_heartbeat_proto_init() {
 		return
 	}
 	file_keelson_wire_v1_clock_proto_init()
+	file_keelson_wire_v1_replica_proto_init()
 	file_keelson_wire_v1_store_list_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -267,9 +267,11 @@ type NodeRecord struct {
 	CleanStop   *CleanStop   `protobuf:"bytes,41,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
 	RestartWait *RestartWait `protobuf:"bytes,71,opt,name=restart_wait,json=restartWait,proto3" json:"restart_wait,omitempty"`
 	// Orders the drains by their start. It is 0 without a drain, and for one that an earlier release has started.
-	DrainRank     uint64 `protobuf:"varint,72,opt,name=drain_rank,json=drainRank,proto3" json:"drain_rank,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DrainRank uint64 `protobuf:"varint,72,opt,name=drain_rank,json=drainRank,proto3" json:"drain_rank,omitempty"`
+	// From cluster version 5 on: the HeartbeatResponse.admission_number of incarnation.
+	AdmissionNumber uint64 `protobuf:"fixed64,73,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -417,6 +419,13 @@ func (x *NodeRecord) GetRestartWait() *RestartWait {
 func (x *NodeRecord) GetDrainRank() uint64 {
 	if x != nil {
 		return x.DrainRank
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetAdmissionNumber() uint64 {
+	if x != nil {
+		return x.AdmissionNumber
 	}
 	return 0
 }
@@ -572,6 +581,9 @@ type StoreHistory struct {
 	Starts []*ProcessStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
 	// With former: final_high_water_mark lacks at most the last seconds in which the store was active.
 	HasRecentMark bool `protobuf:"varint,7,opt,name=has_recent_mark,json=hasRecentMark,proto3" json:"has_recent_mark,omitempty"`
+	// From cluster version 5 on: a suspected directory has been admitted, and no process has reported its activation since.
+	// That directory may have acknowledged entries that neither incarnation nor the high-water mark shows.
+	Suspected     bool `protobuf:"varint,8,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +663,13 @@ func (x *StoreHistory) GetStarts() []*ProcessStart {
 func (x *StoreHistory) GetHasRecentMark() bool {
 	if x != nil {
 		return x.HasRecentMark
+	}
+	return false
+}
+
+func (x *StoreHistory) GetSuspected() bool {
+	if x != nil {
+		return x.Suspected
 	}
 	return false
 }
@@ -1129,7 +1148,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
 	"adminCalls\x12?\n" +
 	"\n" +
-	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\x8b\x05\n" +
+	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xb6\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1151,7 +1170,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12?\n" +
 	"\frestart_wait\x18G \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\x12\x1d\n" +
 	"\n" +
-	"drain_rank\x18H \x01(\x04R\tdrainRankJ\x04\bF\x10G\"\xe0\x01\n" +
+	"drain_rank\x18H \x01(\x04R\tdrainRank\x12)\n" +
+	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumberJ\x04\bF\x10G\"\xe0\x01\n" +
 	"\vRestartWait\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\x11required_duration\x18\x02 \x01(\x03R\x10requiredDuration\x12)\n" +
@@ -1162,7 +1182,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
 	"SealedWait\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x120\n" +
-	"\x14end_contact_duration\x18\x02 \x01(\x03R\x12endContactDuration\"\x8f\x02\n" +
+	"\x14end_contact_duration\x18\x02 \x01(\x03R\x12endContactDuration\"\xad\x02\n" +
 	"\fStoreHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1170,7 +1190,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x06former\x18\x04 \x01(\bR\x06former\x121\n" +
 	"\x15final_high_water_mark\x18\x05 \x01(\x04R\x12finalHighWaterMark\x125\n" +
 	"\x06starts\x18\x06 \x03(\v2\x1d.keelson.wire.v1.ProcessStartR\x06starts\x12&\n" +
-	"\x0fhas_recent_mark\x18\a \x01(\bR\rhasRecentMark\"L\n" +
+	"\x0fhas_recent_mark\x18\a \x01(\bR\rhasRecentMark\x12\x1c\n" +
+	"\tsuspected\x18\b \x01(\bR\tsuspected\"L\n" +
 	"\fProcessStart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa5\x01\n" +

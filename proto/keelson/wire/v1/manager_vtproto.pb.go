@@ -235,6 +235,14 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdmissionNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AdmissionNumber))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.DrainRank != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainRank))
 		i--
@@ -518,6 +526,16 @@ func (m *StoreHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Suspected {
+		i--
+		if m.Suspected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.HasRecentMark {
 		i--
@@ -1139,6 +1157,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.DrainRank != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainRank))
 	}
+	if m.AdmissionNumber != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1214,6 +1235,9 @@ func (m *StoreHistory) SizeVT() (n int) {
 		}
 	}
 	if m.HasRecentMark {
+		n += 2
+	}
+	if m.Suspected {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2387,6 +2411,16 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionNumber", wireType)
+			}
+			m.AdmissionNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdmissionNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2827,6 +2861,26 @@ func (m *StoreHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRecentMark = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4809,6 +4863,16 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmissionNumber", wireType)
+			}
+			m.AdmissionNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdmissionNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5253,6 +5317,26 @@ func (m *StoreHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasRecentMark = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

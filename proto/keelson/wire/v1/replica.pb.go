@@ -143,6 +143,59 @@ func (EntryKind) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{1}
 }
 
+// DoubtLevel tells how likely it is that a log lacks entries that an earlier process has acknowledged. The values are ordered.
+type DoubtLevel int32
+
+const (
+	// The log reaches the exact position at which the previous process ended.
+	DoubtLevel_DOUBT_LEVEL_NONE DoubtLevel = 0
+	// There is no evidence either way, as after a reboot.
+	DoubtLevel_DOUBT_LEVEL_UNPROVEN DoubtLevel = 1
+	// The files are a copy, or the WAL ends before the memory mark.
+	DoubtLevel_DOUBT_LEVEL_SUSPECTED DoubtLevel = 2
+)
+
+// Enum value maps for DoubtLevel.
+var (
+	DoubtLevel_name = map[int32]string{
+		0: "DOUBT_LEVEL_NONE",
+		1: "DOUBT_LEVEL_UNPROVEN",
+		2: "DOUBT_LEVEL_SUSPECTED",
+	}
+	DoubtLevel_value = map[string]int32{
+		"DOUBT_LEVEL_NONE":      0,
+		"DOUBT_LEVEL_UNPROVEN":  1,
+		"DOUBT_LEVEL_SUSPECTED": 2,
+	}
+)
+
+func (x DoubtLevel) Enum() *DoubtLevel {
+	p := new(DoubtLevel)
+	*p = x
+	return p
+}
+
+func (x DoubtLevel) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DoubtLevel) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_wire_v1_replica_proto_enumTypes[2].Descriptor()
+}
+
+func (DoubtLevel) Type() protoreflect.EnumType {
+	return &file_keelson_wire_v1_replica_proto_enumTypes[2]
+}
+
+func (x DoubtLevel) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DoubtLevel.Descriptor instead.
+func (DoubtLevel) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{2}
+}
+
 type PeerMessageType int32
 
 const (
@@ -228,11 +281,11 @@ func (x PeerMessageType) String() string {
 }
 
 func (PeerMessageType) Descriptor() protoreflect.EnumDescriptor {
-	return file_keelson_wire_v1_replica_proto_enumTypes[2].Descriptor()
+	return file_keelson_wire_v1_replica_proto_enumTypes[3].Descriptor()
 }
 
 func (PeerMessageType) Type() protoreflect.EnumType {
-	return &file_keelson_wire_v1_replica_proto_enumTypes[2]
+	return &file_keelson_wire_v1_replica_proto_enumTypes[3]
 }
 
 func (x PeerMessageType) Number() protoreflect.EnumNumber {
@@ -241,7 +294,7 @@ func (x PeerMessageType) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PeerMessageType.Descriptor instead.
 func (PeerMessageType) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{3}
 }
 
 type Member struct {
@@ -946,9 +999,11 @@ type ReplicaState struct {
 	// Rises each time the data is discarded for a copy. 0 for a replica that has applied the whole log.
 	CopyEpoch uint64 `protobuf:"varint,4,opt,name=copy_epoch,json=copyEpoch,proto3" json:"copy_epoch,omitempty"`
 	// For a tombstone, base.configuration is the configuration that removed the replica.
-	Tombstone     bool        `protobuf:"varint,5,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
-	TableDropped  bool        `protobuf:"varint,6,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"`
-	Quarantine    *Quarantine `protobuf:"bytes,7,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	Tombstone    bool        `protobuf:"varint,5,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	TableDropped bool        `protobuf:"varint,6,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"`
+	Quarantine   *Quarantine `protobuf:"bytes,7,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	// From cluster version 5 on.
+	DoubtLevel    DoubtLevel `protobuf:"varint,20,opt,name=doubt_level,json=doubtLevel,proto3,enum=keelson.wire.v1.DoubtLevel" json:"doubt_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1085,13 @@ func (x *ReplicaState) GetQuarantine() *Quarantine {
 		return x.Quarantine
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetDoubtLevel() DoubtLevel {
+	if x != nil {
+		return x.DoubtLevel
+	}
+	return DoubtLevel_DOUBT_LEVEL_NONE
 }
 
 // Progress is stored atomically with a replica's data.
@@ -1279,9 +1341,11 @@ type PeerMessage struct {
 	// APPEND_ACCEPTED: set while the sender is in doubt.
 	DoubtToken uint64 `protobuf:"fixed64,26,opt,name=doubt_token,json=doubtToken,proto3" json:"doubt_token,omitempty"`
 	// APPEND_ACCEPTED: the sender has a damaged range. CHUNK_REFUSED: the range of chunk is damaged on the sender.
-	Damaged       bool `protobuf:"varint,27,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Damaged bool `protobuf:"varint,27,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// APPEND_ACCEPTED, CONFIRMED, COMMIT_REQUEST: the sender's HeartbeatResponse.admission_number.
+	AdmissionNumber uint64 `protobuf:"fixed64,40,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -1517,6 +1581,13 @@ func (x *PeerMessage) GetDamaged() bool {
 	return false
 }
 
+func (x *PeerMessage) GetAdmissionNumber() uint64 {
+	if x != nil {
+		return x.AdmissionNumber
+	}
+	return 0
+}
+
 // Chunk is the content of the key range [start_key, end_key) at one applied index.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1703,7 +1774,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\tclear_log\x18\x05 \x01(\bR\bclearLog\x12,\n" +
 	"\x12rewrite_last_index\x18\x06 \x01(\x04R\x10rewriteLastIndex\x12!\n" +
 	"\fstable_index\x18\a \x01(\x04R\vstableIndex\x12?\n" +
-	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\x96\x02\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xd4\x02\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +
@@ -1715,7 +1786,9 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\x12;\n" +
 	"\n" +
 	"quarantine\x18\a \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
-	"quarantine\"\xe1\x03\n" +
+	"quarantine\x12<\n" +
+	"\vdoubt_level\x18\x14 \x01(\x0e2\x1b.keelson.wire.v1.DoubtLevelR\n" +
+	"doubtLevel\"\xe1\x03\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -1735,7 +1808,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xe4\a\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\x8f\b\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1770,7 +1843,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\alineage\x18\x19 \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x1f\n" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
 	"doubtToken\x12\x18\n" +
-	"\adamaged\x18\x1b \x01(\bR\adamaged\"\xb7\x02\n" +
+	"\adamaged\x18\x1b \x01(\bR\adamaged\x12)\n" +
+	"\x10admission_number\x18( \x01(\x06R\x0fadmissionNumber\"\xb7\x02\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
@@ -1795,7 +1869,12 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x10ENTRY_KIND_SCRUB\x10\x03\x12\x13\n" +
 	"\x0fENTRY_KIND_HOLD\x10\x04\x12\x15\n" +
 	"\x11ENTRY_KIND_EXTENT\x10\x05\x12\x15\n" +
-	"\x11ENTRY_KIND_EXPIRY\x10\b*\xec\x04\n" +
+	"\x11ENTRY_KIND_EXPIRY\x10\b*W\n" +
+	"\n" +
+	"DoubtLevel\x12\x14\n" +
+	"\x10DOUBT_LEVEL_NONE\x10\x00\x12\x18\n" +
+	"\x14DOUBT_LEVEL_UNPROVEN\x10\x01\x12\x19\n" +
+	"\x15DOUBT_LEVEL_SUSPECTED\x10\x02*\xec\x04\n" +
 	"\x0fPeerMessageType\x12!\n" +
 	"\x1dPEER_MESSAGE_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_MESSAGE_TYPE_APPEND\x10\x01\x12%\n" +
@@ -1829,56 +1908,58 @@ func file_keelson_wire_v1_replica_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_replica_proto_rawDescData
 }
 
-var file_keelson_wire_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_keelson_wire_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_keelson_wire_v1_replica_proto_goTypes = []any{
 	(QuarantineReason)(0), // 0: keelson.wire.v1.QuarantineReason
 	(EntryKind)(0),        // 1: keelson.wire.v1.EntryKind
-	(PeerMessageType)(0),  // 2: keelson.wire.v1.PeerMessageType
-	(*Member)(nil),        // 3: keelson.wire.v1.Member
-	(*Configuration)(nil), // 4: keelson.wire.v1.Configuration
-	(*Fork)(nil),          // 5: keelson.wire.v1.Fork
-	(*Lineage)(nil),       // 6: keelson.wire.v1.Lineage
-	(*Quarantine)(nil),    // 7: keelson.wire.v1.Quarantine
-	(*Entry)(nil),         // 8: keelson.wire.v1.Entry
-	(*LogHold)(nil),       // 9: keelson.wire.v1.LogHold
-	(*ScrubRange)(nil),    // 10: keelson.wire.v1.ScrubRange
-	(*LogBase)(nil),       // 11: keelson.wire.v1.LogBase
-	(*LogRecord)(nil),     // 12: keelson.wire.v1.LogRecord
-	(*ReplicaState)(nil),  // 13: keelson.wire.v1.ReplicaState
-	(*Progress)(nil),      // 14: keelson.wire.v1.Progress
-	(*KeyRange)(nil),      // 15: keelson.wire.v1.KeyRange
-	(*PeerMessage)(nil),   // 16: keelson.wire.v1.PeerMessage
-	(*Chunk)(nil),         // 17: keelson.wire.v1.Chunk
-	(*Table)(nil),         // 18: keelson.wire.v1.Table
-	(*ClusterTime)(nil),   // 19: keelson.wire.v1.ClusterTime
+	(DoubtLevel)(0),       // 2: keelson.wire.v1.DoubtLevel
+	(PeerMessageType)(0),  // 3: keelson.wire.v1.PeerMessageType
+	(*Member)(nil),        // 4: keelson.wire.v1.Member
+	(*Configuration)(nil), // 5: keelson.wire.v1.Configuration
+	(*Fork)(nil),          // 6: keelson.wire.v1.Fork
+	(*Lineage)(nil),       // 7: keelson.wire.v1.Lineage
+	(*Quarantine)(nil),    // 8: keelson.wire.v1.Quarantine
+	(*Entry)(nil),         // 9: keelson.wire.v1.Entry
+	(*LogHold)(nil),       // 10: keelson.wire.v1.LogHold
+	(*ScrubRange)(nil),    // 11: keelson.wire.v1.ScrubRange
+	(*LogBase)(nil),       // 12: keelson.wire.v1.LogBase
+	(*LogRecord)(nil),     // 13: keelson.wire.v1.LogRecord
+	(*ReplicaState)(nil),  // 14: keelson.wire.v1.ReplicaState
+	(*Progress)(nil),      // 15: keelson.wire.v1.Progress
+	(*KeyRange)(nil),      // 16: keelson.wire.v1.KeyRange
+	(*PeerMessage)(nil),   // 17: keelson.wire.v1.PeerMessage
+	(*Chunk)(nil),         // 18: keelson.wire.v1.Chunk
+	(*Table)(nil),         // 19: keelson.wire.v1.Table
+	(*ClusterTime)(nil),   // 20: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
-	3,  // 0: keelson.wire.v1.Configuration.old_voters:type_name -> keelson.wire.v1.Member
-	3,  // 1: keelson.wire.v1.Configuration.new_voters:type_name -> keelson.wire.v1.Member
-	18, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
-	5,  // 3: keelson.wire.v1.Configuration.forks:type_name -> keelson.wire.v1.Fork
-	5,  // 4: keelson.wire.v1.Lineage.forks:type_name -> keelson.wire.v1.Fork
+	4,  // 0: keelson.wire.v1.Configuration.old_voters:type_name -> keelson.wire.v1.Member
+	4,  // 1: keelson.wire.v1.Configuration.new_voters:type_name -> keelson.wire.v1.Member
+	19, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
+	6,  // 3: keelson.wire.v1.Configuration.forks:type_name -> keelson.wire.v1.Fork
+	6,  // 4: keelson.wire.v1.Lineage.forks:type_name -> keelson.wire.v1.Fork
 	0,  // 5: keelson.wire.v1.Quarantine.reason:type_name -> keelson.wire.v1.QuarantineReason
 	1,  // 6: keelson.wire.v1.Entry.kind:type_name -> keelson.wire.v1.EntryKind
-	4,  // 7: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
-	8,  // 8: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
-	13, // 9: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
-	19, // 10: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	11, // 11: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
-	7,  // 12: keelson.wire.v1.ReplicaState.quarantine:type_name -> keelson.wire.v1.Quarantine
-	9,  // 13: keelson.wire.v1.Progress.log_holds:type_name -> keelson.wire.v1.LogHold
-	15, // 14: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
-	2,  // 15: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
-	8,  // 16: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
-	11, // 17: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
-	17, // 18: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
-	6,  // 19: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 7: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
+	9,  // 8: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
+	14, // 9: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
+	20, // 10: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	12, // 11: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
+	8,  // 12: keelson.wire.v1.ReplicaState.quarantine:type_name -> keelson.wire.v1.Quarantine
+	2,  // 13: keelson.wire.v1.ReplicaState.doubt_level:type_name -> keelson.wire.v1.DoubtLevel
+	10, // 14: keelson.wire.v1.Progress.log_holds:type_name -> keelson.wire.v1.LogHold
+	16, // 15: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
+	3,  // 16: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
+	9,  // 17: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
+	12, // 18: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
+	18, // 19: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
+	7,  // 20: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_replica_proto_init() }
@@ -1893,7 +1974,7 @@ func file_keelson_wire_v1_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_replica_proto_rawDesc), len(file_keelson_wire_v1_replica_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,

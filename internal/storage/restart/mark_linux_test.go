@@ -1,0 +1,77 @@
+package restart
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func getMarkFile(mark *Mark) *markFile {
+	return (*markFile)(unsafe.Add(unsafe.Pointer(mark), -int(unsafe.Offsetof(markFile{}.mark))))
+}
+
+// unmapMark has the effect of the process's exit.
+func unmapMark(t *testing.T, mark *Mark) {
+	testutil.RequireNoError(t, unix.MunmapPtr(unsafe.Pointer(getMarkFile(mark)), markFileSize))
+}
+
+func mustMapMark(t *testing.T, runtimeDirectory, storePath string) *Mark {
+	t.Helper()
+	mark, err := mapMark(runtimeDirectory, storePath)
+	testutil.RequireNoError(t, err)
+	return mark
+}
+
+func getPrivatePath(runtimeDirectory string) string {
+	return filepath.Join(runtimeDirectory, fmt.Sprint("keelson-", os.Geteuid()))
+}
+
+func TestMarkOutlivesProcessButNotBoot(t *testing.T) {
+	runtimeDirectory, storePath := t.TempDir(), t.TempDir()
+	mark := mustMapMark(t, runtimeDirectory, storePath)
+	mark.position.Store(4096)
+	if _, err := mapMark(runtimeDirectory, storePath); err == nil {
+		t.Fatal("a second process has mapped the mark, expected an error for its lock")
+	}
+	unmapMark(t, mark)
+	mark = mustMapMark(t, runtimeDirectory, storePath)
+	testutil.RequireValue(t, "the position after a crash", mark.position.Load(), 4096)
+	getMarkFile(mark).bootID.Add(1)
+	unmapMark(t, mark)
+	testutil.RequireValue(t, "the position after a reboot", mustMapMark(t, runtimeDirectory, storePath).position.Load(), 0)
+}
+
+func TestStartRemovesOnlyUnusedMarksOfDeletedStores(t *testing.T) {
+	runtimeDirectory, deletedPath, hiddenPath := t.TempDir(), t.TempDir(), t.TempDir()
+	unmapMark(t, mustMapMark(t, runtimeDirectory, t.TempDir()))
+	unmapMark(t, mustMapMark(t, runtimeDirectory, deletedPath))
+	mustMapMark(t, runtimeDirectory, hiddenPath)
+	testutil.RequireNoError(t, os.Remove(deletedPath))
+	testutil.RequireNoError(t, os.Remove(hiddenPath))
+	mustMapMark(t, runtimeDirectory, t.TempDir())
+	entries, err := os.ReadDir(getPrivatePath(runtimeDirectory))
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the number of marks", len(entries), 3)
+}
+
+func TestMarkNeedsPrivateDirectory(t *testing.T) {
+	for name, create := range map[string]func(path string) error{
+		"link": func(path string) error { return os.Symlink(t.TempDir(), path) },
+		"access for others": func(path string) error {
+			testutil.RequireNoError(t, os.Mkdir(path, 0o700))
+			return os.Chmod(path, 0o777)
+		},
+	} {
+		runtimeDirectory := t.TempDir()
+		testutil.RequireNoError(t, create(getPrivatePath(runtimeDirectory)))
+		if _, err := mapMark(runtimeDirectory, t.TempDir()); err == nil {
+			t.Errorf("%s: the mark was mapped, expected an error", name)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// The bounds file changes with every sync, so every tool that restores the log writes it. Unless the tool overwrites it in
+// place, the result has another identity than the one that the file records.
+
+const (
+	// originOffset is the offset of the record with the identity in the page. Release 0.4.0 ignores and clears it.
+	originOffset = 64
+	originSize   = 8
+	// originChecksumSeed replaces the log's identity, which a log without segments lacks.
+	originChecksumSeed identity = 0
+	// foreignIdentity is recorded for originCopy.
+	foreignIdentity = 1
+)
+
+// fileOrigin tells whether the bounds file is the one that has recorded its identity.
+type fileOrigin int
+
+const (
+	originUnknown fileOrigin = iota
+	originOriginal
+	originCopy
+)
+
+// IsCopy reports whether the log was copied, or MarkAsCopy was called, since the last MarkAsOriginal.
+func (l *Log) IsCopy() bool {
+	b := &l.segments.bounds
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.origin == originCopy
+}
+
+// MarkAsOriginal records the identity of the log's files. Only a full disk postpones that to a later sync.
+func (l *Log) MarkAsOriginal() error { return l.segments.recordOrigin(originOriginal) }
+
+// MarkAsCopy records an identity that no file has.
+func (l *Log) MarkAsCopy() error { return l.segments.recordOrigin(originCopy) }
+
+func (s *segmentSet) recordOrigin(origin fileOrigin) error {
+	b := &s.bounds
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.origin == origin {
+		return nil
+	}
+	b.origin = origin
+	if err := classifyAllocationError(s.saveBoundsLocked()); !errors.Is(err, ErrDiskFull) {
+		return err
+	}
+	return nil
+}
+
+func (s *segmentSet) findOrigin(page []byte) (fileOrigin, error) {
+	payload, isValid := originChecksumSeed.decodeRecord(page[originOffset:], boundsPosition)
+	if !isValid || len(payload) != originSize {
+		return originUnknown, nil
+	}
+	fileIdentity, err := s.fs.IdentifyFile(s.getPath(boundsName))
+	if binary.LittleEndian.Uint64(payload) != fileIdentity {
+		return originCopy, err
+	}
+	return originOriginal, err
+}
+
+func (b *boundsFile) encodeOriginLocked() {
+	recorded := b.fileIdentity
+	if b.origin == originCopy {
+		recorded = foreignIdentity
+	}
+	frame := b.page[originOffset:][:recordHeaderSize+originSize]
+	clear(frame)
+	if b.origin != originUnknown && recorded != 0 {
+		binary.LittleEndian.PutUint64(frame[recordHeaderSize:], recorded)
+		originChecksumSeed.encodeRecordHeader(frame, boundsPosition)
+	}
+}
