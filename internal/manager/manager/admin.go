@@ -39,22 +39,56 @@ type adminCall struct {
 // HandleAdmin runs a method of AdminService, except the four that concern manager members.
 func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, respond partition.Responder) {
 	l.now = now
-	if len(l.calls) >= maxCallCount {
-		respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: fmt.Sprintf("the manager has %d admin calls in progress", maxCallCount)})
+	call := l.startCall(invocation, respond)
+	if call == nil {
 		return
 	}
-	call := &adminCall{leader: l, session: invocation.Session, isMonitoring: slices.Contains(monitoringMethods, invocation.Method), respond: respond}
-	l.calls = append(l.calls, call)
-	if l.isLoaded {
+	dispatch := func() {
+		l.reconcileDirty()
 		l.dispatchInvocation(call, invocation)
+	}
+	if l.isLoaded {
+		dispatch()
 	} else {
-		// maxCallCount bounds these entries.
-		l.deferred = append(l.deferred, func() { l.dispatchInvocation(call, invocation) })
+		// The limit of the calls in progress bounds these entries.
+		l.deferred = append(l.deferred, dispatch)
 	}
 }
 
+// startCall returns a new call. If maxCallCount calls are in progress, it responds with an error and returns nil.
+func (l *Leader) startCall(invocation *wire.Invocation, respond partition.Responder) *adminCall {
+	if len(l.calls) >= maxCallCount {
+		message := fmt.Sprintf("the manager has %d admin calls in progress", maxCallCount)
+		respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: message})
+		return nil
+	}
+	call := &adminCall{
+		leader: l, session: invocation.Session, isMonitoring: slices.Contains(monitoringMethods, invocation.Method),
+		respond: respond,
+	}
+	l.calls = append(l.calls, call)
+	return call
+}
+
+// interruptCalls fails the calls in progress.
+func (l *Leader) interruptCalls() {
+	for _, call := range l.calls {
+		call.interruptCall()
+	}
+	l.calls = nil
+}
+
+// recordInspection passes a replica's answer to INSPECT to the calls that wait for one from p.
+func (l *Leader) recordInspection(p *partitionState, sender replicaMember, response *wire.ReplicaResponse) {
+	for _, call := range l.calls {
+		if call.inspected == p {
+			call.recordInspection(sender, response)
+		}
+	}
+}
+
+// dispatchInvocation starts the handler of call, or repeats its recorded result.
 func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation) {
-	l.reconcileDirty()
 	if record := l.adminCalls.findRecord(call.session); record.GetComplete() {
 		l.repeatCall(call, invocation, record)
 		return
@@ -62,7 +96,7 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 	body := invocation.Body
 	switch invocation.Method {
 	case "GetStatus":
-		call.respondWithResult(l.GetStatus(l.now))
+		call.respondWithResult(l.makeStatus())
 	case "GetTraffic":
 		invokeHandler(call, body, l.handleGetTraffic)
 	case "GetPartitionMap":
@@ -78,9 +112,9 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 	case "UpdateTable":
 		invokeHandler(call, body, l.handleUpdateTable)
 	case "FinishRestore":
-		invokeHandler(call, body, (*adminCall).finishRestore)
+		invokeHandler(call, body, l.finishRestore)
 	case "BindTable":
-		invokeHandler(call, body, (*adminCall).bindTable)
+		invokeHandler(call, body, l.bindTable)
 	case "DropTable":
 		invokeHandler(call, body, l.handleDropTable)
 	case "ListNodes":
@@ -127,7 +161,7 @@ func (l *Leader) repeatCall(call *adminCall, invocation *wire.Invocation, record
 	switch invocation.Method {
 	case "ForceRecover":
 		invokeHandler(call, invocation.Body, func(call *adminCall, request *keelsonv1.ForceRecoverRequest) {
-			call.repeatForceRecover(request, record.Body)
+			l.repeatForceRecover(call, request, record.Body)
 		})
 	case "AcceptTime":
 		l.awaitNodeClocks(call, record.Body)

@@ -62,7 +62,7 @@ func (l *Leader) recordCall(call *adminCall, record *wire.AdminCallRecord) {
 	record.SessionId = call.session.Id
 	record.Sequence = call.session.Sequence
 	l.adminCalls.addRecord(record)
-	if l.state.clusterVersion >= id.ClusterVersion2 {
+	if l.state.GetClusterVersion() >= id.ClusterVersion2 {
 		message := l.commands.getOpen().message
 		message.AdminCalls = append(message.AdminCalls, record)
 	}
@@ -71,12 +71,25 @@ func (l *Leader) recordCall(call *adminCall, record *wire.AdminCallRecord) {
 // IsCallComplete reports whether an attempt of a call that the Leader does not run itself has succeeded. That is unknown
 // until isLoaded is true.
 func (l *Leader) IsCallComplete(session *wire.Session) (isComplete, isLoaded bool) {
-	return l.adminCalls.findRecord(session).GetComplete(), l.isLoaded
+	return l.hasCompleteRecord(session), l.isLoaded
 }
+
+// hasCompleteRecord reports whether an attempt of the call of session has succeeded.
+func (l *Leader) hasCompleteRecord(session *wire.Session) bool {
+	return l.adminCalls.findRecord(session).GetComplete()
+}
+
+// loadCallRecords copies the records of State.
+func (l *Leader) loadCallRecords() { l.adminCalls = l.state.adminCalls.cloneLog() }
 
 // CompleteCall records the success of such a call, whose response is empty, and answers once the record is committed.
 func (l *Leader) CompleteCall(now time.Duration, session *wire.Session, respond partition.Responder) {
 	l.now = now
+	l.completeExternalCall(session, respond)
+}
+
+// completeExternalCall records the success of a call that the manager member has run.
+func (l *Leader) completeExternalCall(session *wire.Session, respond partition.Responder) {
 	call := &adminCall{leader: l, session: session, respond: respond}
 	l.calls = append(l.calls, call)
 	l.recordCall(call, &wire.AdminCallRecord{Complete: true})

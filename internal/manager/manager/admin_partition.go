@@ -14,12 +14,11 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-const (
-	// inspectionTimeout is how long a call waits for the replicas' answers.
-	inspectionTimeout = time.Second
-	// pinDuration is how long balancing leaves a partition alone after MovePrimary.
-	pinDuration = 10 * time.Minute
-)
+// inspectionTimeout is how long a call waits for the replicas' answers.
+const inspectionTimeout = time.Second
+
+// pinDuration is how long balancing leaves a partition alone after MovePrimary.
+const pinDuration = 10 * time.Minute
 
 // listKnownReplicas returns the replicas of the record or, if the configuration is unknown, of the inventories.
 func (p *partitionState) listKnownReplicas() []replicaMember {
@@ -42,20 +41,19 @@ func (p *partitionState) listKnownReplicas() []replicaMember {
 }
 
 // inspectReplicas calls done once every reachable replica of p has reported its status, or after inspectionTimeout.
-func (c *adminCall) inspectReplicas(p *partitionState, done func()) {
-	l := c.leader
-	deadline := c.leader.now + inspectionTimeout
-	c.inspected = p
+func (l *Leader) inspectReplicas(call *adminCall, p *partitionState, done func()) {
+	deadline := l.now + inspectionTimeout
+	call.inspected = p
 	for _, m := range p.listKnownReplicas() {
-		c.answers = append(c.answers, slot{replicaMember: m})
+		call.answers = append(call.answers, slot{replicaMember: m})
 		if l.isReachable(m) {
 			l.inspectReplica(p, m)
 		}
 	}
-	c.poll = func() {
+	call.poll = func() {
 		if p.table.isDropped {
-			c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q was dropped", p.table.info.Name)
-		} else if l.now >= deadline || !l.isAwaiting(c.answers) {
+			call.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q was dropped", p.table.info.Name)
+		} else if l.now >= deadline || !l.isAwaiting(call.answers) {
 			done()
 		}
 	}
@@ -77,7 +75,7 @@ func (l *Leader) handleDescribePartition(call *adminCall, request *keelsonv1.Des
 		index = keys.FindPartitionIndex(request.PartitionKey, t.info.PartitionCount)
 	}
 	if p := call.requirePartition(request.Table, index); p != nil {
-		call.inspectReplicas(p, func() { call.respondWithResult(l.describePartition(p, call.answers)) })
+		l.inspectReplicas(call, p, func() { call.respondWithResult(l.describePartition(p, call.answers)) })
 	}
 }
 

@@ -120,8 +120,7 @@ func (l *Leader) findQuarantineEntries(entryID string) (found []quarantineEntry)
 
 // refreshQuarantine calls done once every reachable node that holds quarantined data has sent a new inventory and every
 // other one has sent any, or after inspectionTimeout. isConfirmed tells whether a node has done so.
-func (c *adminCall) refreshQuarantine(done func(isConfirmed func(*node) bool)) {
-	l := c.leader
+func (l *Leader) refreshQuarantine(call *adminCall, done func(isConfirmed func(*node) bool)) {
 	deadline := l.now + inspectionTimeout
 	outdatedCounts := map[*node]int{}
 	for _, n := range l.nodes {
@@ -134,7 +133,7 @@ func (c *adminCall) refreshQuarantine(done func(isConfirmed func(*node) bool)) {
 	isConfirmed := func(n *node) bool {
 		return n.condition.isReachable && n.inventory.isReceived && n.quarantine.inventoryCount > outdatedCounts[n]
 	}
-	c.poll = func() {
+	call.poll = func() {
 		if l.now >= deadline || !slices.ContainsFunc(l.nodes, func(n *node) bool { return n.condition.isReachable && !isConfirmed(n) }) {
 			done(isConfirmed)
 		}
@@ -155,7 +154,7 @@ func (l *Leader) requestNewInventory(n *node) {
 }
 
 func (l *Leader) handleListQuarantine(call *adminCall) {
-	call.refreshQuarantine(func(isConfirmed func(*node) bool) {
+	l.refreshQuarantine(call, func(isConfirmed func(*node) bool) {
 		response := &keelsonv1.ListQuarantineResponse{}
 		for _, n := range l.nodes {
 			if n.isRegistered() && !isConfirmed(n) {
@@ -175,26 +174,25 @@ func (l *Leader) handleListQuarantine(call *adminCall) {
 }
 
 // requireQuarantine calls done with the entries of an ID on a reachable node, or fails the call.
-func (c *adminCall) requireQuarantine(entryID string, done func(entries []quarantineEntry)) {
-	l := c.leader
-	c.refreshQuarantine(func(isConfirmed func(*node) bool) {
+func (l *Leader) requireQuarantine(call *adminCall, entryID string, done func(entries []quarantineEntry)) {
+	l.refreshQuarantine(call, func(isConfirmed func(*node) bool) {
 		entries := l.findQuarantineEntries(entryID)
 		isIncomplete := slices.ContainsFunc(l.nodes, func(n *node) bool { return n.condition.isReachable && !isConfirmed(n) })
 		switch {
 		case len(entries) > 0 && isConfirmed(entries[0].node):
 			done(entries)
 		case len(entries) > 0 && !entries[0].node.condition.isReachable:
-			c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q, which holds %q, is %s", entries[0].Node, entryID, entries[0].node.describeState())
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q, which holds %q, is %s", entries[0].Node, entryID, entries[0].node.describeState())
 		case isIncomplete:
-			c.respondWithError(wire.Code_CODE_UNAVAILABLE, "a node has not listed its quarantined data within %s; repeat the call", inspectionTimeout)
+			call.respondWithError(wire.Code_CODE_UNAVAILABLE, "a node has not listed its quarantined data within %s; repeat the call", inspectionTimeout)
 		default:
-			c.respondWithError(wire.Code_CODE_NOT_FOUND, "no reachable node holds quarantined data with the ID %q; see `keelson quarantine list`", entryID)
+			call.respondWithError(wire.Code_CODE_NOT_FOUND, "no reachable node holds quarantined data with the ID %q; see `keelson quarantine list`", entryID)
 		}
 	})
 }
 
 func (l *Leader) handleDeleteQuarantine(call *adminCall, request *keelsonv1.DeleteQuarantineRequest) {
-	call.requireQuarantine(request.Id, func(entries []quarantineEntry) {
+	l.requireQuarantine(call, request.Id, func(entries []quarantineEntry) {
 		entry := entries[0]
 		if l.isRecoverySource(entry) {
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%q is the source of a forced recovery in progress", request.Id)

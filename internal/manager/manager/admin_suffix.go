@@ -38,24 +38,23 @@ func splitSuffixID(suffixID string) (nodeName, fileName string) {
 }
 
 // querySuffixes calls done with the response of n, or fails the call.
-func (c *adminCall) querySuffixes(n *node, request *wire.SuffixRequest, done func(*wire.SuffixResponse)) {
-	l := c.leader
+func (l *Leader) querySuffixes(call *adminCall, n *node, request *wire.SuffixRequest, done func(*wire.SuffixResponse)) {
 	request.Id = l.random.Uint64()
 	query := &suffixQuery{request: request}
-	c.suffixQuery = query
+	call.suffixQuery = query
 	startTime := l.now
-	c.poll = func() {
+	call.poll = func() {
 		// The response to an earlier copy of a deletion may have been lost.
 		isRepeatedDeletion := request.Operation == wire.SuffixOperation_SUFFIX_OPERATION_DELETE && query.sendCount > 1
 		switch response := query.response; {
 		case response.GetError() != "":
-			c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q cannot access its suffixes: %s", n.getName(), response.Error)
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q cannot access its suffixes: %s", n.getName(), response.Error)
 		case response.GetNotFound() && !isRepeatedDeletion:
-			c.respondWithError(wire.Code_CODE_NOT_FOUND, "node %q has no suffix %q; see `keelson suffix list`", n.getName(), request.Name)
+			call.respondWithError(wire.Code_CODE_NOT_FOUND, "node %q has no suffix %q; see `keelson suffix list`", n.getName(), request.Name)
 		case response != nil:
 			done(response)
 		case l.now >= startTime+suffixTimeout:
-			c.respondWithError(wire.Code_CODE_UNAVAILABLE, "node %q has not answered within %s; repeat the call", n.getName(), suffixTimeout)
+			call.respondWithError(wire.Code_CODE_UNAVAILABLE, "node %q has not answered within %s; repeat the call", n.getName(), suffixTimeout)
 		case l.now >= startTime+time.Duration(query.sendCount)*suffixResendInterval:
 			query.sendCount++
 			l.output.SendCommands(n.ID, &wire.ReplicaCommands{
@@ -78,16 +77,16 @@ func (l *Leader) recordSuffixResponse(response *wire.SuffixResponse) {
 }
 
 // querySuffixFile is querySuffixes for the file that suffixID names.
-func (c *adminCall) querySuffixFile(suffixID string, request *wire.SuffixRequest, done func(*wire.SuffixResponse)) {
+func (l *Leader) querySuffixFile(call *adminCall, suffixID string, request *wire.SuffixRequest, done func(*wire.SuffixResponse)) {
 	nodeName, fileName := splitSuffixID(suffixID)
 	request.Name = fileName
-	switch n := c.leader.findNode(nodeName); {
+	switch n := l.findNode(nodeName); {
 	case n == nil:
-		c.respondWithError(wire.Code_CODE_NOT_FOUND, "the ID %q does not start with a node's name and a colon; see `keelson suffix list`", suffixID)
+		call.respondWithError(wire.Code_CODE_NOT_FOUND, "the ID %q does not start with a node's name and a colon; see `keelson suffix list`", suffixID)
 	case !n.condition.isReachable:
-		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q, which %q names, is %s", nodeName, suffixID, n.describeState())
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q, which %q names, is %s", nodeName, suffixID, n.describeState())
 	default:
-		c.querySuffixes(n, request, done)
+		l.querySuffixes(call, n, request, done)
 	}
 }
 
@@ -114,7 +113,7 @@ func (l *Leader) handleListSuffixes(call *adminCall, request *keelsonv1.ListSuff
 	if holders[0].getName() == firstNodeName {
 		listRequest.Name = afterName
 	}
-	call.querySuffixes(holders[0], listRequest, func(response *wire.SuffixResponse) {
+	l.querySuffixes(call, holders[0], listRequest, func(response *wire.SuffixResponse) {
 		for _, file := range response.Files {
 			page.Suffixes = append(page.Suffixes, l.describeSuffix(holders[0], file))
 		}
@@ -140,7 +139,7 @@ func (l *Leader) describeSuffix(n *node, file *wire.SuffixFile) *keelsonv1.Suffi
 
 func (l *Leader) handleGetSuffix(call *adminCall, request *keelsonv1.GetSuffixRequest) {
 	read := &wire.SuffixRequest{Operation: wire.SuffixOperation_SUFFIX_OPERATION_READ, StartIndex: request.StartIndex}
-	call.querySuffixFile(request.Id, read, func(response *wire.SuffixResponse) {
+	l.querySuffixFile(call, request.Id, read, func(response *wire.SuffixResponse) {
 		page := &keelsonv1.GetSuffixResponse{}
 		for _, entry := range response.Entries {
 			if response.HasMore {
@@ -179,7 +178,7 @@ func decodeSuffixEntry(entry *wire.Entry) (partition.Batch, error) {
 
 func (l *Leader) handleDeleteSuffix(call *adminCall, request *keelsonv1.DeleteSuffixRequest) {
 	deletion := &wire.SuffixRequest{Operation: wire.SuffixOperation_SUFFIX_OPERATION_DELETE}
-	call.querySuffixFile(request.Id, deletion, func(*wire.SuffixResponse) {
+	l.querySuffixFile(call, request.Id, deletion, func(*wire.SuffixResponse) {
 		l.options.Logger.Info("deleted a saved suffix", "id", request.Id)
 		call.respondWithResult(&keelsonv1.DeleteSuffixResponse{})
 	})

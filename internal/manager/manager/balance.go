@@ -46,7 +46,7 @@ func (l *Leader) balanceCluster() {
 // updateRackCount finds the partitions that a new or returned rack can spread further.
 func (l *Leader) updateRackCount() {
 	previous := l.balancer.rackCount
-	l.balancer.rackCount = placement.CountEligibleRacks(l.loads)
+	l.countRacks()
 	for _, t := range l.tables {
 		if replicaCount := int(t.info.ReplicaCount); min(previous, replicaCount) != min(l.balancer.rackCount, replicaCount) {
 			l.markTableDirty(t)
@@ -101,3 +101,6 @@ func (l *Leader) requestPrimaryMove(p *partitionState, target id.Node) {
 	l.updateHealth(p)
 	l.markDirty(p)
 }
+
+// countRacks sets the number of racks over which partitions should spread.
+func (l *Leader) countRacks() { l.balancer.rackCount = placement.CountEligibleRacks(l.loads) }

@@ -37,17 +37,9 @@ func (s *State) AnchorClusterTime(now time.Duration) {
 	}
 }
 
-// leaderClock is the cluster's time during one term.
-type leaderClock struct {
-	*clustertime.Estimator
-	// proposed is the latest reading that the Leader has put in a command, at proposalTime.
-	proposed     *wire.ClusterTime
-	proposalTime time.Duration
-}
-
 func (l *Leader) loadClock() {
 	l.state.AnchorClusterTime(l.now)
-	l.clock.Estimator = clustertime.NewEstimator(l.now, l.commands.leaderID, l.state.time.clock, l.findClockOrigin(), l.options.ClockStepDelay)
+	l.estimator = clustertime.NewEstimator(l.now, l.commands.leaderID, l.state.time.clock, l.findClockOrigin(), l.options.ClockStepDelay)
 }
 
 // findClockOrigin can change during a term, when a rebuilt manager learns the cluster version from a node.
@@ -65,7 +57,7 @@ func (l *Leader) findClockOrigin() clustertime.Origin {
 // addPendingReading takes the stored time of a node of this cluster whose admission has to wait.
 func (l *Leader) addPendingReading(heartbeat *wire.Heartbeat, admission wire.Admission) {
 	if admission == wire.Admission_ADMISSION_PENDING && heartbeat.ClusterId == l.state.identity.ClusterID {
-		l.clock.AddReading(l.now, heartbeat.Clock.GetClusterTime())
+		l.estimator.AddReading(l.now, heartbeat.Clock.GetClusterTime())
 	}
 }
 
@@ -87,24 +79,24 @@ func (l *Leader) listClockSources() []id.Node {
 // addClockSample takes the clocks in an admitted heartbeat.
 func (l *Leader) addClockSample(n *node, heartbeat *wire.Heartbeat) {
 	n.clockReading = heartbeat.Clock.GetClusterTime()
-	if l.clock.AddSample(l.now, n.ID, heartbeat.Clock) {
+	if l.estimator.AddSample(l.now, n.ID, heartbeat.Clock) {
 		l.updateClock()
 	}
 }
 
 func (l *Leader) updateClock() {
-	l.clock.SetOrigin(l.findClockOrigin())
-	l.clock.SetLegacyNodes(slices.ContainsFunc(l.nodes, func(n *node) bool {
+	l.estimator.SetOrigin(l.findClockOrigin())
+	l.estimator.SetLegacyNodes(slices.ContainsFunc(l.nodes, func(n *node) bool {
 		return n.isRegistered() && n.hasHeartbeat && max(n.maxClusterVersion, l.proposedClusterVersion) < id.ClusterVersion4
 	}))
-	l.clock.UpdateClock(l.now, l.listClockSources(), len(l.tables) > 0)
+	l.estimator.UpdateClock(l.now, l.listClockSources(), len(l.tables) > 0)
 	l.commitTime()
 }
 
 // commitTime commits each pending, accepted or settled step at once, and otherwise the time at an interval.
 func (l *Leader) commitTime() {
-	reading := l.clock.EncodeReading(l.now)
-	previous := l.clock.proposed
+	reading := l.estimator.EncodeReading(l.now)
+	previous := l.proposed
 	if reading == nil {
 		return
 	}
@@ -112,15 +104,15 @@ func (l *Leader) commitTime() {
 		(reading.PendingStep == 0) != (previous.PendingStep == 0) || reading.SettleTime != previous.SettleTime ||
 		reading.IsStepBeforeGap != previous.IsStepBeforeGap ||
 		convertTime(id.Time(reading.PendingStep-previous.PendingStep)).Abs() > clustertime.StepThreshold
-	if !isChanged && l.now < l.clock.proposalTime+timeCommitInterval {
+	if !isChanged && l.now < l.proposalTime+timeCommitInterval {
 		return
 	}
 	if previous != nil && reading.Revision != previous.Revision {
-		step := convertTime(id.Time(reading.Time-previous.Time)) - (l.now - l.clock.proposalTime)
+		step := convertTime(id.Time(reading.Time-previous.Time)) - (l.now - l.proposalTime)
 		l.options.Logger.Warn("the cluster's time has stepped", "step", step.Round(time.Millisecond).String())
 	}
-	l.clock.proposed = reading
-	l.clock.proposalTime = l.now
+	l.proposed = reading
+	l.proposalTime = l.now
 	l.commands.getOpen().message.ClusterTime = reading
 }
 
@@ -130,13 +122,13 @@ func convertTime(difference id.Time) time.Duration {
 
 // describeTime adds the cluster's time to the response to an admitted heartbeat.
 func (l *Leader) describeTime(heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
-	l.clock.DescribeTime(l.now, heartbeat.Clock, response)
+	l.estimator.DescribeTime(l.now, heartbeat.Clock, response)
 	response.ClusterTime = l.encodeCommittedReading()
 }
 
 // encodeCommittedReading returns the cluster's time for a node, or nil while a step or its settling is not committed.
 func (l *Leader) encodeCommittedReading() *wire.ClusterTime {
-	reading, committed := l.clock.EncodeReading(l.now), l.state.time.reading
+	reading, committed := l.estimator.EncodeReading(l.now), l.state.time.reading
 	if committed != nil && (reading.GetRevision() != committed.Revision || reading.GetSettleTime() != committed.SettleTime ||
 		!isPresentTimeCommitted(reading, committed)) {
 		return nil
@@ -155,14 +147,14 @@ func isPresentTimeCommitted(reading, committed *wire.ClusterTime) bool {
 
 func (l *Leader) handleAcceptTime(call *adminCall, request *keelsonv1.AcceptTimeRequest) {
 	l.updateClock()
-	step, succeeded := l.clock.AcceptStep(l.now, l.listClockSources())
+	step, succeeded := l.estimator.AcceptStep(l.now, l.listClockSources())
 	if !succeeded {
 		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "no majority of the registered nodes has reported clocks that agree within %v; "+
 			"start or remove the nodes that are down, and correct the wrong clocks", clustertime.StepThreshold)
 		return
 	}
 	if request.Settle {
-		l.clock.SettleSteps()
+		l.estimator.SettleSteps()
 	}
 	l.commitTime()
 	l.awaitNodeClocks(call, call.recordResult(&keelsonv1.AcceptTimeResponse{StepSeconds: convertTime(step).Seconds()}))
@@ -175,7 +167,7 @@ func (l *Leader) awaitNodeClocks(call *adminCall, body []byte) {
 		index := slices.IndexFunc(l.nodes, func(n *node) bool {
 			// Releases before 0.3.0 report no SettleTime, so a lower one is no reason to wait.
 			return n.condition.isReachable && n.clockReading != nil &&
-				(n.clockReading.Revision < l.clock.proposed.GetRevision() || n.clockReading.SettleTime > l.clock.proposed.GetSettleTime())
+				(n.clockReading.Revision < l.proposed.GetRevision() || n.clockReading.SettleTime > l.proposed.GetSettleTime())
 		})
 		if index < 0 {
 			call.finishCall(&wire.Response{Body: body})
@@ -187,15 +179,15 @@ func (l *Leader) awaitNodeClocks(call *adminCall, body []byte) {
 
 // describeClocks adds the cluster's time to status, and the problems of wall clocks.
 func (l *Leader) describeClocks(problems *problem.List, status *keelsonv1.GetStatusResponse) {
-	reading := l.clock.EncodeReading(l.now)
+	reading := l.estimator.EncodeReading(l.now)
 	status.ClusterTime = reading.GetTime()
 	status.UnsettledClockStepSeconds = convertTime(id.Time(reading.GetUnsettledStep())).Seconds()
-	if l.clock.HasUnmeasuredGap(l.now) && len(l.tables) > 0 {
+	if l.estimator.HasUnmeasuredGap(l.now) && len(l.tables) > 0 {
 		problems.Addf(problem.Clock, "The length of the last outage is unknown, so writes with a time to live are refused, and "+
 			"workflows may wait. A majority of the registered nodes must run with correct clocks. Correct the clocks, and start "+
 			"or remove the nodes that are down.")
 	}
-	if step := convertTime(l.clock.GetPendingStep()); step != 0 {
+	if step := convertTime(l.estimator.GetPendingStep()); step != 0 {
 		status.PendingClockStepSeconds = step.Seconds()
 		direction := "ahead of"
 		if step < 0 {
@@ -208,12 +200,12 @@ func (l *Leader) describeClocks(problems *problem.List, status *keelsonv1.GetSta
 		problems.Addf(problem.Clock, "Most nodes' clocks are %v %s the cluster's time, which %s use. It steps to them in %v. "+
 			"If they are wrong, correct them first. If they are right, `keelson cluster accept-time` ends the wait, "+
 			"and with --settle also that of expiry.",
-			step.Abs().Round(time.Second), direction, users, l.clock.GetRemainingDelay().Round(time.Second))
+			step.Abs().Round(time.Second), direction, users, l.estimator.GetRemainingDelay().Round(time.Second))
 		return
 	}
 	var names []string
 	for _, source := range l.listClockSources() {
-		if l.clock.HasWrongClock(source) {
+		if l.estimator.HasWrongClock(source) {
 			names = append(names, l.getNode(source).getName())
 		}
 	}

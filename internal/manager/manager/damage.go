@@ -128,7 +128,7 @@ func (l *Leader) handleDiscardLostRanges(call *adminCall, request *keelsonv1.Dis
 		call.refuseDuringRestore(p)
 		return
 	}
-	call.inspectReplicas(p, func() {
+	l.inspectReplicas(call, p, func() {
 		lost, undecided := l.findLostRanges(p, call.answers)
 		response := &keelsonv1.DiscardLostRangesResponse{Ranges: formatRanges(lost)}
 		switch {
@@ -141,11 +141,11 @@ func (l *Leader) handleDiscardLostRanges(call *adminCall, request *keelsonv1.Dis
 		case request.ExpectedPlan != nil && !slices.Equal(response.Ranges, request.ExpectedPlan.Ranges):
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"the lost ranges of partition %s have changed since they were listed, and none was discarded; repeat the command", p.getName())
-		case l.state.clusterVersion < id.ClusterVersion2 && hasOwnRecords(p, lost):
+		case l.state.GetClusterVersion() < id.ClusterVersion2 && hasOwnRecords(p, lost):
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"the lost ranges of partition %s hold its sessions, counters or schedule, without which release 0.1.0 would repeat requests and "+
 					"activation numbers; run `keelson cluster finalize-upgrade` first", p.getName())
-		case request.KeepItemsNode != "" && l.state.clusterVersion < id.ClusterVersion2:
+		case request.KeepItemsNode != "" && l.state.GetClusterVersion() < id.ClusterVersion2:
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "release 0.1.0 cannot keep items; run `keelson cluster finalize-upgrade` first")
 		case !l.canKeepItems(p, request):
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,

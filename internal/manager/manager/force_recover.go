@@ -36,9 +36,9 @@ func (l *Leader) handleForceRecover(call *adminCall, request *keelsonv1.ForceRec
 	case request.Source != "" && !request.OnlyIfNeeded && l.findObsoleteReplica(p, l.findNode(request.Source)) != nil:
 		l.recoverFromObsoleteReplica(call, p, request)
 	case request.Source == "" || l.findNode(request.Source) != nil:
-		call.inspectReplicas(p, func() { l.recoverFromSurvivors(call, p, request) })
+		l.inspectReplicas(call, p, func() { l.recoverFromSurvivors(call, p, request) })
 	default:
-		call.requireQuarantine(request.Source, func(entries []quarantineEntry) { l.recoverFromQuarantine(call, p, request, entries) })
+		l.requireQuarantine(call, request.Source, func(entries []quarantineEntry) { l.recoverFromQuarantine(call, p, request, entries) })
 	}
 }
 
@@ -100,7 +100,7 @@ func (l *Leader) recoverFromObsoleteReplica(call *adminCall, p *partitionState, 
 	obsolete := *l.findObsoleteReplica(p, l.findNode(request.Source))
 	call.answers = []slot{{replicaMember: obsolete}}
 	l.inspectReplica(p, obsolete)
-	call.inspectReplicas(p, func() {
+	l.inspectReplicas(call, p, func() {
 		response := call.answers[0].response
 		switch lost, _ := l.findLostRanges(p, call.answers[1:]); {
 		case len(lost) == 0 && p.hasQuorum(func(m replicaMember) bool { return l.canVote(p, m) }) && !l.isBlockedByRebuilds(p, call.answers[1:]):
@@ -239,7 +239,7 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 		for _, m := range abandoned {
 			l.abandonReplica(p, m)
 		}
-		call.respondAfterAbandonment(p, response, call.recordResult(response))
+		l.respondAfterAbandonment(call, p, response, call.recordResult(response))
 		return
 	}
 	call.respondWithResult(response)

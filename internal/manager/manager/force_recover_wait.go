@@ -15,15 +15,14 @@ import (
 const abandonCallTimeout = 5 * time.Second
 
 // respondAfterAbandonment sends body, the encoding of recovery, once no reachable replica serves the abandoned history of p.
-func (c *adminCall) respondAfterAbandonment(p *partitionState, recovery *keelsonv1.ForceRecoverResponse, body []byte) {
-	l := c.leader
+func (l *Leader) respondAfterAbandonment(call *adminCall, p *partitionState, recovery *keelsonv1.ForceRecoverResponse, body []byte) {
 	deadline := l.now + abandonCallTimeout
-	c.poll = func() {
+	call.poll = func() {
 		switch names := l.listUnconfirmedNodes(p, recovery.AbandonedNodes); {
 		case len(names) == 0 || p.table.isDropped:
-			c.finishCall(&wire.Response{Body: body})
+			call.finishCall(&wire.Response{Body: body})
 		case l.now >= deadline:
-			c.respondWithError(wire.Code_CODE_UNAVAILABLE, "the recovery of partition %s has started, but the abandoned replicas on %s "+
+			call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the recovery of partition %s has started, but the abandoned replicas on %s "+
 				"have not confirmed their quarantine within %s and may still serve; stop those nodes", p.getName(), formatNames(names), abandonCallTimeout)
 		}
 	}
@@ -43,12 +42,12 @@ func (l *Leader) listUnconfirmedNodes(p *partitionState, abandonedNames []string
 }
 
 // repeatForceRecover answers a further attempt of a call whose recorded result is body.
-func (c *adminCall) repeatForceRecover(request *keelsonv1.ForceRecoverRequest, body []byte) {
+func (l *Leader) repeatForceRecover(call *adminCall, request *keelsonv1.ForceRecoverRequest, body []byte) {
 	var recovery keelsonv1.ForceRecoverResponse
-	t := c.leader.findTable(request.Table)
+	t := l.findTable(request.Table)
 	if recovery.UnmarshalVT(body) != nil || !recovery.Started || t == nil || int(request.Partition) >= len(t.partitions) {
-		c.finishCall(&wire.Response{Body: body})
+		call.finishCall(&wire.Response{Body: body})
 		return
 	}
-	c.respondAfterAbandonment(&t.partitions[request.Partition], &recovery, body)
+	l.respondAfterAbandonment(call, &t.partitions[request.Partition], &recovery, body)
 }

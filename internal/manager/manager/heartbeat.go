@@ -47,13 +47,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 	if mayDelete {
 		l.commands.getOpen() // A superseded Leader commits nothing.
 	}
-	n.respondToHandover = nil
-	if n.isStopping {
-		n.respondToHandover = respond
-		if !slices.Contains(l.stopping, n) {
-			l.stopping = append(l.stopping, n)
-		}
-	}
+	l.trackHandover(n, respond)
 	// Only a commit proves that this Leader's marks are the latest, so a new process waits for its registration.
 	l.commands.runAfterCommit(func() {
 		if mayDelete && n.record.Incarnation == heartbeat.Incarnation {
@@ -131,9 +125,13 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 }
 
 func (l *Leader) commitHighWaterMarks() {
-	if l.now < l.nextHighWaterMarks {
-		return
+	if l.now >= l.nextHighWaterMarks {
+		l.commitAllHighWaterMarks()
 	}
+}
+
+// commitAllHighWaterMarks commits the marks without waiting for the end of markInterval.
+func (l *Leader) commitAllHighWaterMarks() {
 	l.nextHighWaterMarks = l.now + markInterval
 	for _, n := range l.nodes {
 		l.commitHighWaterMark(n)
@@ -148,5 +146,16 @@ func (l *Leader) commitHighWaterMark(n *node) {
 		message.HighWaterMarks = append(message.HighWaterMarks, &wire.StoreHighWaterMark{
 			NodeId: n.record.Id, StoreId: n.record.StoreId, Position: n.record.HighWaterMark, RestartWait: wait,
 		})
+	}
+}
+
+// trackHandover keeps the responder of the latest heartbeat of n while the node is stopping.
+func (l *Leader) trackHandover(n *node, respond HeartbeatResponder) {
+	n.respondToHandover = nil
+	if n.isStopping {
+		n.respondToHandover = respond
+		if !slices.Contains(l.stopping, n) {
+			l.stopping = append(l.stopping, n)
+		}
 	}
 }

@@ -18,9 +18,10 @@ const (
 	// inventoryRate and rebuildInventoryRate bound the requests in one tick.
 	inventoryRate        = 4
 	rebuildInventoryRate = 32
-	// inspectionNumber marks the answers to INSPECT commands. No configuration has it.
-	inspectionNumber id.ConfigurationNumber = 0
 )
+
+// inspectionNumber marks the answers to INSPECT commands. No configuration has it.
+const inspectionNumber id.ConfigurationNumber = 0
 
 // inventory tracks the requests for a node's list of replicas. The zero value requests one at once. Inventories find
 // what no record knows: obsolete replicas, the replicas of dropped tables, and all tables after a manager rebuild.
@@ -132,9 +133,5 @@ func (l *Leader) handleInspection(p *partitionState, sender replicaMember, respo
 	if p.repairPriority != 0 && response.Primary {
 		p.weightClass = computeWeightClass(response)
 	}
-	for _, call := range l.calls {
-		if call.inspected == p {
-			call.recordInspection(sender, response)
-		}
-	}
+	l.recordInspection(p, sender, response)
 }

@@ -10,19 +10,23 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
-	// tickInterval paces the work that no failover waits for: expiry, marks, inventories and balance.
-	tickInterval = 100 * time.Millisecond
 	// maxDeferredCount bounds the inputs that wait for the Leader's first command.
 	maxDeferredCount = 16384
 	// maxReconcileCount and maxLoadCount bound the partitions that one Flush handles, so that its caller can send
 	// the heartbeats of the consensus protocol in between.
 	maxReconcileCount = 2048
 	maxLoadCount      = 16384
+)
+
+const (
+	// tickInterval paces the work that no failover waits for: expiry, marks, inventories and balance.
+	tickInterval = 100 * time.Millisecond
 	// never is a time before any input.
 	never = -1000 * time.Hour
 )
@@ -40,8 +44,14 @@ type Leader struct {
 	random  *rand.Rand
 	now     time.Duration
 
-	commands commandLog
-	clock    leaderClock
+	commands  commandLog
+	estimator *clustertime.Estimator
+	// proposed is the latest reading that the Leader has put in a command, at proposalTime.
+	proposed     *wire.ClusterTime
+	proposalTime time.Duration
+	observer     Observer
+	// isStoreAwaited reports whether a manager rebuild waits for a store.
+	isStoreAwaited func(store uint64) bool
 	// deferred holds the inputs that arrive before isLoaded is set.
 	deferred           []func()
 	isLoaded           bool
@@ -108,6 +118,7 @@ func NewLeader(now time.Duration, state *State, options Options, output Output, 
 		nodesByID: map[id.Node]*node{}, tablesByID: map[id.Table]*table{},
 		window: attemptWindow{timeoutCounts: map[nodePair]int{}},
 	}
+	l.observer, l.isStoreAwaited = l, l.IsStoreAwaited
 	l.RaiseClusterVersion(cmp.Or(options.ClusterVersion, id.NewestClusterVersion))
 	l.commands.runAfterCommit(l.loadState)
 	return l
@@ -118,9 +129,19 @@ func (l *Leader) loadState() {
 	l.loadTime = l.now
 	l.loadStoreList()
 	l.loadClock()
-	l.adminCalls = l.state.adminCalls.cloneLog()
+	l.loadCallRecords()
 	l.isBootstrapped = l.state.isBootstrapped
 	l.droppedTables = maps.Clone(l.state.droppedTables)
+	l.loadNodes()
+	l.countRacks()
+	l.balancer.nextTime = l.now + l.options.BalanceDelay
+	for _, tableID := range slices.Sorted(maps.Keys(l.state.tables)) {
+		l.addTable(l.state.tables[tableID].TableRecord)
+	}
+}
+
+// loadNodes copies the node records of State.
+func (l *Leader) loadNodes() {
 	for _, nodeID := range slices.Sorted(maps.Keys(l.state.nodes)) {
 		n := l.getNode(nodeID)
 		n.record = proto.CloneOf(l.state.nodes[nodeID])
@@ -131,11 +152,6 @@ func (l *Leader) loadState() {
 		l.refreshNode(n)
 		n.reachableSince = never
 		n.flaps = flapBackoff{}
-	}
-	l.balancer.rackCount = placement.CountEligibleRacks(l.loads)
-	l.balancer.nextTime = l.now + l.options.BalanceDelay
-	for _, tableID := range slices.Sorted(maps.Keys(l.state.tables)) {
-		l.addTable(l.state.tables[tableID].TableRecord)
 	}
 }
 
@@ -198,7 +214,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		l.fireTimers()
 		l.advanceWindow()
 		l.advanceStalls()
-		l.rateController.refillCredit(now, len(l.nodes))
+		l.refillCredit()
 		l.reconcileDirty()
 		l.scheduleRepairs()
 		isTick := now >= l.nextTick
@@ -206,6 +222,9 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 			l.handleTick()
 		}
 		l.advanceStoreList(isTick)
+		if isTick {
+			l.maybeEndRebuildWait()
+		}
 		for _, t := range l.tables {
 			l.placePartitions(t)
 		}
@@ -218,7 +237,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		}
 	}
 	l.commands.proposeCommands(now, l.output)
-	l.sendCommands()
+	l.sendCommands(l.countUsedSlots(), l.encodeCommittedReading)
 	if len(l.timers) > 0 {
 		deadline = min(deadline, l.timers[0].time)
 	}
@@ -227,10 +246,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 
 func (l *Leader) handleTick() {
 	l.nextTick = l.now + tickInterval
-	for _, n := range l.nodes {
-		l.updateSlowVerdict(n)
-		l.refreshNode(n)
-	}
+	l.refreshNodes()
 	l.commitHighWaterMarks()
 	l.updateDownStores()
 	l.updateClock()
@@ -241,12 +257,7 @@ func (l *Leader) handleTick() {
 }
 
 // Stop ends the term and fails the admin calls in progress.
-func (l *Leader) Stop() {
-	for _, call := range l.calls {
-		call.interruptCall()
-	}
-	l.calls = nil
-}
+func (l *Leader) Stop() { l.interruptCalls() }
 
 func (l *Leader) markDirty(p *partitionState) {
 	if !p.isDirty {

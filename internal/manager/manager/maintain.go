@@ -204,7 +204,7 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaRespo
 	}
 	why := reasonMove
 	// New settings leave a part of the window free, so that a failover never queues behind a large table.
-	if target == 0 && p.hasOutdatedSettings() && len(l.window.waiting[0]) == 0 && l.countFreeSlots() > placementBatchSize {
+	if target == 0 && p.hasOutdatedSettings() && l.hasSpareSlots(placementBatchSize+1) {
 		target, why = p.primary, reasonSettings
 	}
 	if target != 0 {

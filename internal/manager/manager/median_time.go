@@ -7,6 +7,6 @@ import (
 
 // handleGetMedianTime lets a backup tell one wrong clock from a step of most clocks.
 func (l *Leader) handleGetMedianTime(call *adminCall, request *wire.GetMedianTimeRequest) {
-	medianTime := l.clock.FindMedianTime(l.now, convertTime(id.Time(request.MaxSampleAge)), l.listClockSources())
+	medianTime := l.estimator.FindMedianTime(l.now, convertTime(id.Time(request.MaxSampleAge)), l.listClockSources())
 	call.respondWithResult(&wire.GetMedianTimeResponse{Time: int64(medianTime)})
 }

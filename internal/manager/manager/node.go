@@ -199,6 +199,11 @@ func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
 		l.deferred = append(l.deferred, func() { l.SetAlive(l.now, nodeID, alive) })
 		return
 	}
+	l.recordLiveness(nodeID, alive)
+}
+
+// recordLiveness commits a verdict of the failure detector that differs from the node's record.
+func (l *Leader) recordLiveness(nodeID id.Node, alive bool) {
 	if n := l.nodesByID[nodeID]; n != nil && n.isRegistered() && n.record.Down == alive {
 		n.record.Down = !alive
 		if n.record.Down {

@@ -17,9 +17,10 @@ const (
 	// registrationTimeout is the time in which every running node registers with a new Leader. A rebuild waits for it
 	// unless every store on a reliable list has answered.
 	registrationTimeout = 2 * time.Second
-	// maxFormattedNameCount bounds the nodes that one sentence names. The status has all awaited nodes in a field.
-	maxFormattedNameCount = 40
 )
+
+// maxFormattedNameCount bounds the nodes that one sentence names. The status has all awaited nodes in a field.
+const maxFormattedNameCount = 40
 
 // rebuildWait is the first phase of a manager rebuild, which promotes nothing and publishes no routing. It collects
 // what the nodes know about each other, until every store has answered or the operator has named it as missing. The
@@ -252,7 +253,7 @@ func (l *Leader) listNodeCountBlockers(request *keelsonv1.ContinueRebuildRequest
 }
 
 func (l *Leader) maybeEndRebuildWait() {
-	if len(l.listRebuildBlockers(&keelsonv1.ContinueRebuildRequest{})) == 0 {
+	if !l.isOutdated && l.isRebuildWaiting() && len(l.listRebuildBlockers(&keelsonv1.ContinueRebuildRequest{})) == 0 {
 		l.endRebuildWait()
 	}
 }
@@ -304,7 +305,8 @@ func (l *Leader) endRebuildWait() {
 	}
 	l.storeList.missingStores = l.listMissingStores()
 	l.publishStoreList(l.buildStoreList(quorumSets))
-	*w = rebuildWait{endTime: l.now}
+	w.list, w.routing, w.answers, w.configuredStores = nil, nil, nil, nil
+	w.endTime = l.now
 }
 
 // listMissingStores returns the missing stores of earlier rebuilds and the expected stores that have not answered, except
@@ -337,4 +339,9 @@ func formatNames(names []string) string {
 		return strings.Join(names, ", ")
 	}
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxFormattedNameCount], ", "), len(names)-maxFormattedNameCount)
+}
+
+// IsStoreAwaited reports whether a rebuild waits for nodes, and its newest list names store.
+func (l *Leader) IsStoreAwaited(store uint64) bool {
+	return slices.ContainsFunc(l.rebuildWait.list.GetStores(), func(listed *wire.ListedStore) bool { return listed.StoreId == store })
 }

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// The interval between two sends of an unanswered command doubles from minResendInterval to maxResendInterval.
-	minResendInterval = 200 * time.Millisecond
-	maxResendInterval = 2 * time.Second
 	// The time for a promoted replica to become ready doubles with each failure from minPromoteTimeout to
 	// maxPromoteTimeout.
 	minPromoteTimeout = time.Second
@@ -31,6 +28,14 @@ const (
 	failureMemory = 30 * time.Second
 )
 
+// Observer receives the measurements by which copies and moves are paced.
+type Observer interface {
+	RecordPlannedDuration(duration time.Duration)
+	// RecordCompletedCopy is called when the learner of p becomes a voter.
+	RecordCompletedCopy(p *partitionState)
+}
+
+// reason is why an attempt began.
 type reason string
 
 const (
@@ -289,7 +294,7 @@ func (a *attempt) getRecoveryCount(p *partitionState) uint32 {
 func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	l.logStep(p, "primary ready")
 	if a.reason.isPlanned() {
-		l.rateController.recordDuration(l.now - a.startTime)
+		l.observer.RecordPlannedDuration(l.now - a.startTime)
 	}
 	t := p.task
 	next := p.partitionRecord
@@ -309,7 +314,7 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	if slices.Contains(next.voters, next.learner) {
 		next.clearLearner()
 		message.CopyCount++
-		l.repairs.recordCompletion(l.now, p)
+		l.observer.RecordCompletedCopy(p)
 		t.copy = copyProgress{}
 		t.copyEvidenceExpiry = l.now + redundancyLifetime
 	}

@@ -16,8 +16,10 @@ const (
 	// such copies are queued, a node takes briefCopyFactor times Options.CopiesPerNode.
 	briefCopyDuration = 500 * time.Millisecond
 	briefCopyFactor   = 8
-	repairListCount   = (int(id.MaxInitialReplica) + 1) * weightClassCount
 )
+
+// repairListCount is the number of repair priorities.
+const repairListCount = (int(id.MaxInitialReplica) + 1) * weightClassCount
 
 // repairQueue holds the partitions that wait for a learner. Those with the fewest live voters go first, and among them
 // the tables share the learners equally. A table of a few large partitions therefore never waits for one of many small ones.
@@ -48,7 +50,18 @@ func (t *tableRepairs) isEmpty() bool {
 	return !slices.ContainsFunc(t.lists[:], func(list []*partitionState) bool { return len(list) > 0 })
 }
 
-func (q *repairQueue) recordCompletion(now time.Duration, p *partitionState) {
+// refillCredit adds the credit for copies and moves that has accrued since the last call.
+func (l *Leader) refillCredit() { l.rateController.refillCredit(l.now, len(l.nodes)) }
+
+// RecordPlannedDuration implements reconfigure.Observer.
+func (l *Leader) RecordPlannedDuration(duration time.Duration) {
+	l.rateController.recordDuration(duration)
+}
+
+// RecordCompletedCopy implements reconfigure.Observer.
+func (l *Leader) RecordCompletedCopy(p *partitionState) {
+	q := &l.repairs
+	now := l.now
 	startTime := p.task.copy.startTime
 	if startTime == 0 {
 		return // An earlier Leader started the copy.

@@ -11,10 +11,12 @@ const (
 	// A partition's weight is its size plus weightPerEntry for each entry of its primary's log, which holds the recent
 	// writes. Class 0 ends at minClassWeight, and each further class at four times the weight.
 	weightPerEntry, minClassWeight = 16 << 10, 1 << 20
-	weightClassCount               = 10
 	// maxWeightRequestCount bounds the inspections of one pass over the repairQueue.
 	maxWeightRequestCount = 256
 )
+
+// weightClassCount is the number of weight classes within one count of live voters.
+const weightClassCount = 10
 
 // computeWeightClass takes a primary's answer to INSPECT.
 func computeWeightClass(status *wire.ReplicaResponse) uint8 {

@@ -71,21 +71,22 @@ func (l *Leader) queueCommand(n *node, command *wire.ReplicaCommand) {
 }
 
 // sendCommands needs no deadline of its own: Flush runs at once while partitions are dirty, and at every tick.
-func (l *Leader) sendCommands() {
+func (l *Leader) sendCommands(attemptCount int, encodeTime func() *wire.ClusterTime) {
 	if len(l.dirty) > 0 && l.now < l.replicaCommands.urgent.startTime+maxBatchDelay {
 		return
 	}
-	l.sendBatch(&l.replicaCommands.urgent)
-	if l.CountAttempts() < busyAttemptCount || l.now >= l.replicaCommands.lazy.startTime+maxLazyDelay {
-		l.sendBatch(&l.replicaCommands.lazy)
+	l.sendBatch(&l.replicaCommands.urgent, encodeTime)
+	if attemptCount < busyAttemptCount || l.now >= l.replicaCommands.lazy.startTime+maxLazyDelay {
+		l.sendBatch(&l.replicaCommands.lazy, encodeTime)
 	}
 }
 
-func (l *Leader) sendBatch(batch *nodeBatch) {
+func (l *Leader) sendBatch(batch *nodeBatch, encodeTime func() *wire.ClusterTime) {
 	for _, n := range batch.nodes {
 		for replicaCommands := range slices.Chunk(n.replicaCommands, maxCommandCount) {
 			l.output.SendCommands(n.ID, &wire.ReplicaCommands{
-				Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, ReplicaCommands: replicaCommands, ClusterTime: l.encodeCommittedReading(),
+				Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, ReplicaCommands: replicaCommands,
+				ClusterTime: encodeTime(),
 			})
 		}
 		n.replicaCommands = nil

@@ -7,6 +7,12 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+const (
+	// The interval between two sends of an unanswered command doubles from minResendInterval to maxResendInterval.
+	minResendInterval = 200 * time.Millisecond
+	maxResendInterval = 2 * time.Second
+)
+
 // resender paces the repetitions of one command.
 type resender struct {
 	sendTime  time.Duration

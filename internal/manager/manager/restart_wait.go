@@ -26,6 +26,11 @@ const (
 // are not down then count as heard at the start of the term, and the others at their verdictTimes. Those before
 // followerTime are only upper bounds: the member was not following the log yet.
 func (l *Leader) InheritObservations(verdictTimes map[id.Node]time.Duration, followerTime time.Duration) {
+	l.inheritVerdicts(verdictTimes, followerTime)
+}
+
+// inheritVerdicts implements Leader.InheritObservations.
+func (l *Leader) inheritVerdicts(verdictTimes map[id.Node]time.Duration, followerTime time.Duration) {
 	l.followerTime = followerTime
 	l.inheritsObservations = true
 	l.verdictTimes = verdictTimes
@@ -64,7 +69,7 @@ func (l *Leader) recordObservation(n *node, heartbeat *wire.Heartbeat) {
 		return
 	}
 	n.observedMonotonicTime = monotonicTime
-	if sendTime, found := l.clock.GetEarliestSendTime(heartbeat.Clock); found {
+	if sendTime, found := l.estimator.GetEarliestSendTime(heartbeat.Clock); found {
 		n.observationTime = max(n.observationTime, min(l.now, sendTime))
 	}
 }

@@ -45,3 +45,11 @@ func (l *Leader) isSlowerThanPeers(n *node) bool {
 	}
 	return 2*fasterCount > peerCount
 }
+
+// refreshNodes updates the parts of the nodes' conditions that depend on the time.
+func (l *Leader) refreshNodes() {
+	for _, n := range l.nodes {
+		l.updateSlowVerdict(n)
+		l.refreshNode(n)
+	}
+}

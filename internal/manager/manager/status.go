@@ -22,12 +22,17 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 		return nil
 	}
 	l.now = now
+	return l.makeStatus()
+}
+
+// makeStatus describes the cluster.
+func (l *Leader) makeStatus() *keelsonv1.GetStatusResponse {
 	status := &keelsonv1.GetStatusResponse{
 		ClusterId: fmt.Sprintf("%016x", l.state.identity.ClusterID), Generation: fmt.Sprintf("%x", uint64(l.getGeneration())),
 		TableCount: uint32(len(l.tables) + len(l.drops)), ReconfigurationsTotal: l.state.reconfigurationCount, CopiesTotal: l.state.copyCount,
 		CopiesQueued: uint32(l.repairs.countQueued()), PartitionsRebuilding: uint32(l.countRebuilding()), NodeFailuresTotal: l.state.nodeFailureCount,
-		RebuildRequired: l.isOutdated || l.highestGeneration > l.getGeneration(), SecondsSinceFailover: (now - max(l.failoverTime, l.loadTime)).Seconds(),
-		ClusterVersion: uint32(l.state.clusterVersion),
+		RebuildRequired: l.isOutdated || l.highestGeneration > l.getGeneration(), SecondsSinceFailover: (l.now - max(l.failoverTime, l.loadTime)).Seconds(),
+		ClusterVersion: uint32(l.state.GetClusterVersion()),
 	}
 	for _, n := range l.nodes {
 		if n.record.Removed || !n.isRegistered() && len(n.partitions) == 0 {

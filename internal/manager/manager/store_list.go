@@ -37,6 +37,8 @@ type storeListState struct {
 	missingStores []*wire.ListedStore
 	// recoveries runs ahead of published.
 	recoveries map[id.Partition]*wire.ForcedRecovery
+	// recoveryRevision counts the forced recoveries that this Leader has added.
+	recoveryRevision uint64
 	// takenSequence is the highest sequence of a node's list that this Leader's state lacks.
 	takenSequence uint64
 
@@ -56,9 +58,9 @@ type storeListState struct {
 
 // storeListInputs changes with most changes of the list's content, and is cheap to compute.
 type storeListInputs struct {
-	nodeVersion, tableRevision uint64
-	tableCount, droppedCount   int
-	clusterVersion             id.ClusterVersion
+	nodeVersion, tableRevision, recoveryRevision uint64
+	tableCount, droppedCount                     int
+	clusterVersion                               id.ClusterVersion
 }
 
 // indexedList is a list with its lookup tables. Neither is modified. The methods accept nil.
@@ -152,7 +154,7 @@ func (l *Leader) trackRecovery(p *partitionState, next *partitionRecord) {
 	s.recoveries[p.id] = &wire.ForcedRecovery{
 		Partition: uint64(p.id), RecoveryCount: next.recoveryCount, Number: uint64(max(next.number, next.pendingNumber)),
 	}
-	s.comparedInputs = storeListInputs{}
+	s.recoveryRevision++
 }
 
 // isBlockedByStoreList reports whether p must not be reconfigured yet: a rebuild still waits for nodes, or the
@@ -179,17 +181,19 @@ func (l *Leader) advanceStoreList(isTick bool) {
 		l.sendStoreList()
 	}
 	if l.isRebuildWaiting() {
-		if isTick {
-			l.maybeEndRebuildWait()
-		}
-	} else if s.published == s.confirmed || s.committed == s.published.getList().GetVersion() && l.now >= s.progressTime+storeListInterval {
+		return
+	}
+	if s.published == s.confirmed || s.committed == s.published.getList().GetVersion() && l.now >= s.progressTime+storeListInterval {
 		l.maybePublishStoreList()
 	}
 }
 
 func (l *Leader) maybePublishStoreList() {
 	s := &l.storeList
-	inputs := storeListInputs{l.state.nodeVersion, l.tableRevision, len(l.tables), len(l.droppedTables) - len(l.drops), l.proposedClusterVersion}
+	inputs := storeListInputs{
+		l.state.GetNodeVersion(), l.tableRevision, s.recoveryRevision,
+		len(l.tables), len(l.droppedTables) - len(l.drops), l.proposedClusterVersion,
+	}
 	if inputs == s.comparedInputs && l.now < s.compareTime+storeListInterval {
 		return
 	}

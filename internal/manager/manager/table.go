@@ -136,7 +136,7 @@ func (l *Leader) makeRevision() uint64 {
 // few creations in flight, so that a failover never queues behind a large table. A new Leader continues the work.
 func (l *Leader) placePartitions(t *table) {
 	count := min(t.voterlessCount, placementBatchSize)
-	if count == 0 || !l.isTableListed(t) || len(l.window.waiting[0]) > 0 || l.countFreeSlots() < count {
+	if count == 0 || !l.isTableListed(t) || !l.hasSpareSlots(count) {
 		return
 	}
 	unplaced := t.listNextUnplaced(count)

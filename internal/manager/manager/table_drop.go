@@ -155,7 +155,7 @@ func (l *Leader) beginDrop(t *table) {
 	l.drops = append(l.drops, drop)
 	// At version 1 only the tombstones tell a later Leader of the drop.
 	message := l.commands.getOpen().message
-	if l.state.clusterVersion >= id.ClusterVersion2 {
+	if l.state.GetClusterVersion() >= id.ClusterVersion2 {
 		message.Tables = append(message.Tables, &wire.TableRecord{Table: t.info, Discovered: t.isDiscovered, Dropping: true})
 	}
 	l.commands.runAfterCommit(func() { drop.isCommitted = true })
@@ -227,8 +227,7 @@ func (l *Leader) advanceDrop(d *tableDrop) {
 		l.drops = slices.DeleteFunc(l.drops, func(other *tableDrop) bool { return other == d })
 		l.options.Logger.Info("table dropped", "table", d.table.info.Name)
 		// No disk that is rolled back to before its tombstone may be admitted once the name is free.
-		l.nextHighWaterMarks = l.now
-		l.commitHighWaterMarks()
+		l.commitAllHighWaterMarks()
 		l.dropTable(id.Table(d.table.info.Id))
 		return
 	}

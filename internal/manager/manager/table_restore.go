@@ -8,31 +8,31 @@ import (
 )
 
 // finishRestore lets a table serve. The node that coordinates its restore calls it once every partition is complete.
-func (c *adminCall) finishRestore(restored *wire.Table) {
-	t := c.requireCurrentTable(restored.Name)
+func (l *Leader) finishRestore(call *adminCall, restored *wire.Table) {
+	t := call.requireCurrentTable(restored.Name)
 	switch {
 	case t == nil:
 		return
 	case t.info.Id != restored.Id:
-		c.respondWithError(wire.Code_CODE_NOT_FOUND, "the restored table %010x has been dropped", restored.Id)
+		call.respondWithError(wire.Code_CODE_NOT_FOUND, "the restored table %010x has been dropped", restored.Id)
 		return
 	case t.info.Settings.GetRestoring():
 		info := proto.CloneOf(t.info)
 		info.Settings.Restoring = false
-		info.Revision = c.leader.makeRevision()
+		info.Revision = l.makeRevision()
 		info.SettingsRevision = info.Revision
-		c.leader.replaceTableInfo(t, info)
+		l.replaceTableInfo(t, info)
 	}
-	c.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
+	call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
 }
 
 // bindTable records the table on which a backup call acts, so that a delayed attempt cannot reach a later one with its name.
 // The result has the type of CreateTable's, because a restore uses both methods in one session.
-func (c *adminCall) bindTable(request *keelsonv1.CreateTableRequest) {
-	if c.leader.findTable(request.Name) == nil {
-		c.finishCall(&wire.Response{}) // It is not recorded, because a CreateTable can follow.
-	} else if t := c.requireCurrentTable(request.Name); t != nil {
-		c.respondWithResult(&keelsonv1.CreateTableResponse{Table: t.describeTable()})
+func (l *Leader) bindTable(call *adminCall, request *keelsonv1.CreateTableRequest) {
+	if l.findTable(request.Name) == nil {
+		call.finishCall(&wire.Response{}) // It is not recorded, because a CreateTable can follow.
+	} else if t := call.requireCurrentTable(request.Name); t != nil {
+		call.respondWithResult(&keelsonv1.CreateTableResponse{Table: t.describeTable()})
 	}
 }
 

@@ -93,4 +93,11 @@ func (l *Leader) advanceWindow() {
 }
 
 // CountAttempts returns the number of reconfigurations in flight at the last Flush.
-func (l *Leader) CountAttempts() int { return len(l.window.slots) }
+func (l *Leader) CountAttempts() int { return l.countUsedSlots() }
+
+func (l *Leader) countUsedSlots() int { return len(l.window.slots) }
+
+// hasSpareSlots reports whether no failover waits, and work that no client waits for may take count slots.
+func (l *Leader) hasSpareSlots(count int) bool {
+	return len(l.window.waiting[0]) == 0 && l.countFreeSlots() >= count
+}

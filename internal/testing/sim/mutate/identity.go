@@ -77,7 +77,7 @@ var _ = registerMutants([]mutant{
 		{"manager/manager/node.go", "n.IsUninspected = !n.inventory.isReceived", "n.IsUninspected = false"},
 	}},
 	{name: "listed-store-has-no-vote", test: "TestListedStoreKeepsItsNameInManagerRebuild", testPackage: "manager/manager", edits: []edit{
-		{admissionPath, "return listed.StoreId == store", "return false"},
+		{rebuildWaitPath, "GetStores(), func(listed *wire.ListedStore) bool { return listed.StoreId == store", "GetStores(), func(listed *wire.ListedStore) bool { return false"},
 	}},
 	{name: "member-retired-without-quorum", test: "TestMajorityKeepsItsIDsAfterRunningOnEmptyDisks", testPackage: "manager/consensus", edits: []edit{
 		{"manager/consensus/membership.go", "isJoining && m.hasQuorumWithout(slot)", "isJoining"},
