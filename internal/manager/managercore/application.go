@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/manager/manager"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -12,7 +12,7 @@ import (
 type application struct{ *Member }
 
 func (a application) Restore(group *wire.Group, snapshot []byte) error {
-	a.state = manager.NewState(manager.Identity{
+	a.state = state.NewState(state.Identity{
 		ClusterID: group.ClusterId, Generation: id.Generation(group.Generation), Rebuilt: group.Rebuilt,
 	})
 	a.nodes = nodeList{}

@@ -9,7 +9,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing/relay"
-	"github.com/dilworth-freight/keelson/internal/manager/manager"
+	"github.com/dilworth-freight/keelson/internal/manager/leader"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -33,7 +33,7 @@ const (
 type leadership struct {
 	number      uint64
 	startTime   time.Duration
-	leader      *manager.Leader
+	leader      *leader.Leader
 	subscribers relay.Subscribers
 	flushAt     time.Duration
 	routingAt   time.Duration
@@ -93,7 +93,7 @@ func (m *Member) startLeading(number uint64) {
 	m.term.paddedUntil = map[id.Node]time.Duration{}
 	options := m.config.Options
 	options.ClusterVersion = m.consensus.GetClusterVersion()
-	m.term.leader = manager.NewLeader(m.now, m.state, options, leaderOutput{m}, m.config.Random)
+	m.term.leader = leader.NewLeader(m.now, m.state, options, leaderOutput{m}, m.config.Random)
 	if m.predecessor.isCurrent(m.now) {
 		m.verdictTimes.recordVerdicts(m.now, m.getNodes())
 		m.term.leader.InheritObservations(m.verdictTimes.byNode, m.predecessor.start+liveness.MaxContactGap)
@@ -226,7 +226,7 @@ func (m *Member) replaceLostRelays(term *leadership) {
 	term.lostRelayRacks = nil
 }
 
-// leaderOutput is the Member as a manager.Output.
+// leaderOutput is the Member as a view.Output.
 type leaderOutput struct{ *Member }
 
 func (o leaderOutput) Propose(command []byte) { o.consensus.Propose(command) }

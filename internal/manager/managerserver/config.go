@@ -8,7 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/manager/manager"
+	"github.com/dilworth-freight/keelson/internal/manager/admin"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 )
 
@@ -33,7 +34,7 @@ type Config struct {
 	DefaultReplicaCount   int
 	InitialNodeCount      int
 
-	// ReplaceDelay, ClockStepDelay, BalanceDelay and CopiesPerNode are as in manager.Options.
+	// ReplaceDelay, ClockStepDelay, BalanceDelay and CopiesPerNode are as in view.Options.
 	ReplaceDelay   time.Duration
 	ClockStepDelay time.Duration
 	BalanceDelay   time.Duration
@@ -60,13 +61,13 @@ func (c *Config) completeFields() error {
 	case len(slices.Compact(slices.Sorted(slices.Values(c.Peers)))) != len(c.Peers):
 		return fmt.Errorf("the manager list %v repeats an address", c.Peers)
 	case c.DefaultPartitionCount != 0:
-		return manager.ValidateTableShape(c.DefaultPartitionCount, c.DefaultReplicaCount)
+		return admin.ValidateTableShape(c.DefaultPartitionCount, c.DefaultReplicaCount)
 	}
 	return nil
 }
 
-func (c *Config) getOptions() manager.Options {
-	return manager.Options{
+func (c *Config) getOptions() view.Options {
+	return view.Options{
 		BootstrapPartitionCount: c.DefaultPartitionCount, BootstrapReplicaCount: c.DefaultReplicaCount,
 		BootstrapNodeCount: c.InitialNodeCount, ReplaceDelay: c.ReplaceDelay, BalanceDelay: c.BalanceDelay, ClockStepDelay: c.ClockStepDelay,
 		CopiesPerNode: c.CopiesPerNode,

@@ -8,8 +8,8 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/consensus"
-	"github.com/dilworth-freight/keelson/internal/manager/manager"
 	"github.com/dilworth-freight/keelson/internal/manager/managercore"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -90,7 +90,7 @@ func (m *managerMachine) startProcess(started *process) {
 	var err error
 	m.member, err = managercore.New(started.getTime(), managercore.Config{
 		Address: m.address, Peers: w.listManagerAddresses(), CheckpointBytes: w.managerCheckpointBytes, CreationVersion: w.creationVersion,
-		Options: manager.Options{
+		Options: view.Options{
 			BootstrapPartitionCount: w.partitionCount, BootstrapReplicaCount: w.replicaCount,
 			ReplaceDelay: w.replaceDelay, BalanceDelay: w.balanceDelay, ClockStepDelay: w.getClockStepDelay(),
 		},

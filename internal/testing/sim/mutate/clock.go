@@ -21,7 +21,7 @@ var _ = registerMutants([]mutant{
 		{"node/nodecore/clock.go", "c.stored = record.ClusterTime", "c.stored = nil"},
 	}},
 	{name: "time-not-committed", test: "TestCommittedTimeCoversIdleNodes", edits: []edit{
-		{"manager/manager/clock.go", "l.commands.getOpen().message.ClusterTime = reading", ""},
+		{"manager/nodes/clock.go", "ck.term.Commands.GetOpen().Message.ClusterTime = reading", ""},
 	}},
 	{name: "delayed-sample-is-exact", test: "TestPausesAreNoStep", edits: []edit{
 		{estimatorPath, "max(added.lower, wallTime-id.Time(report.LeaderClock.MonotonicTime))", "added.lower"},
@@ -48,7 +48,7 @@ var _ = registerMutants([]mutant{
 		{estimatorPath, "isConfirmed := median.isNarrow() && ", "isConfirmed := "},
 	}},
 	{name: "down-nodes-have-no-vote", test: "TestClockAloneWithManagerFiresNoTimer", edits: []edit{
-		{"manager/manager/clock.go", "n.isRegistered() || !n.record.Removed && len(n.partitions) > 0", "n.isRegistered() && !n.record.Down"},
+		{"manager/nodes/clock.go", "n.IsRegistered() || !n.Record.Removed && len(n.Partitions) > 0", "n.IsRegistered() && !n.Record.Down"},
 	}},
 	{name: "cold-start-gains-minute", test: "TestColdStartWithClocksSlightlyAheadExpiresNothing", edits: []edit{
 		{estimatorPath, "median.lower <= e.maxGapOffset", "median.lower <= e.maxGapOffset+ConvertDuration(time.Minute)"},

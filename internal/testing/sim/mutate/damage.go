@@ -17,7 +17,7 @@ var damageMutants = []mutant{
 		"dataplane/shard/shard.go", "if !primary.IsDamaged() {", "if true {",
 	}}},
 	{name: "damaged-primary-stays", test: "TestDamagedPrimaryHandsOverToIntactVoter", edits: []edit{{
-		"manager/manager/maintain.go", "len(status.DamagedRanges) > 0", "false",
+		"manager/scheduler/maintain.go", "len(status.DamagedRanges) > 0", "false",
 	}}},
 	{name: "repair-without-replay", test: "TestRepairReplaysWritesThatOvertakeItsChunk", edits: []edit{{
 		"dataplane/replica/repair.go", "Chunk.Data, attempt.mutations)", "Chunk.Data, nil)",
@@ -55,11 +55,11 @@ var damageMutants = []mutant{
 		"dataplane/replica/follower.go", "f.consistentMatch = 0", "",
 	}}},
 	{name: "last-intact-voter-dropped", test: "TestLastIntactVoterIsNotDrained", edits: []edit{
-		{"manager/manager/maintain.go", " && p.keepsUndamagedVoter(voters, status)", ""},
+		{"manager/scheduler/maintain.go", " && keepsUndamagedVoter(p, voters, status)", ""},
 		{"dataplane/replica/follower.go", "if f.isDamaged && p.isLearner(f) {", "if false {"},
 	}},
 	{name: "discard-despite-silent-voter", test: "TestRangeOfSilentVoterIsNotDiscarded", edits: []edit{{
-		"manager/manager/damage.go", "case len(undecided) > 0 && (len(lost) > 0 || !l.hasPrimary(p)):", "case false:",
+		"manager/admin/damage.go", "case len(undecided) > 0 && (len(lost) > 0 || !ph.nodes.HasPrimary(p)):", "case false:",
 	}}},
 	{name: "divergence-ignored", test: "TestScrubRepairsDivergedRange", edits: []edit{{
 		damagePath, "r.addDamage(r.damage.scrubRange)", "",

@@ -18,7 +18,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/shard/shard.go", "config.Host.PrepareDiscard = s.prepareDiscard", "",
 	}}},
 	{name: "items-kept-from-any-primary", test: "TestOlderItemsOfRebuiltVoterCanBeKept", edits: []edit{{
-		"manager/manager/damage.go", "l.getNode(p.primary).getName() == request.KeepItemsNode", "true",
+		"manager/admin/damage.go", "ph.nodes.GetNode(p.Primary).GetName() == request.KeepItemsNode", "true",
 	}}},
 	{name: "activation-counter-restarts", test: numberDiscardTest, testPackage: "dataplane/activation", edits: []edit{{
 		reindexPath, "if isAffected(kindNumberLimit) {", "if false {",

@@ -3,7 +3,7 @@ package main
 // These mutants remove the rules of replication and reconfiguration.
 var _ = registerMutants([]mutant{
 	{name: "select-by-index", edits: []edit{{
-		"manager/manager/promotion.go", "cmp.Compare(a.LastNumber, b.LastNumber), ", "",
+		"manager/view/task.go", "cmp.Compare(a.LastNumber, b.LastNumber), ", "",
 	}}},
 	{name: "seal-not-durable", edits: []edit{{
 		"dataplane/replica/commands.go", "r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED", "r.sendResponse(wire.ResponseType_RESPONSE_TYPE_SEALED",
@@ -21,16 +21,17 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/confirm.go", "uint64 { return f.confirmedRound }", "uint64 { return c.round }",
 	}}},
 	{name: "finalize-superseded", test: "TestSupersededChangeIsNeverFinalized", edits: []edit{
-		{"manager/manager/partition.go", "type task struct {", "type task struct {\nsuperseded *attempt\nsupersededRecord partitionRecord"},
-		{"manager/manager/reconfigure.go", "number := l.takeNumber(&next)", `number := l.takeNumber(&next)
-			if t := l.getTask(p); t.attempt != nil && t.attempt.primary.replica != 0 { t.superseded, t.supersededRecord = t.attempt, p.partitionRecord }`},
-		{"manager/manager/response.go", "case number != p.number:", `case response.Type == wire.ResponseType_RESPONSE_TYPE_READY && p.task != nil &&
-				p.task.superseded != nil && number == p.task.supersededRecord.pendingNumber && number != p.number:
-				p.task.supersededRecord.counter = p.counter
-				l.writeRecord(p, p.task.supersededRecord)
-				p.task.attempt, p.task.superseded = p.task.superseded, nil
-				p.task.attempt.isReady = true
-			case number != p.number:`},
+		{"manager/view/task.go", "type Task struct {", `type Task struct {
+Superseded *Attempt
+SupersededRecord state.PartitionRecord`},
+		{"manager/reconfigure/reconfigure.go", "number := rc.term.TakeNumber(&next)", "number := rc.term.TakeNumber(&next)\n\t\t\tif t := rc.work.GetTask(p); t.Attempt != nil && t.Attempt.Primary.Replica != 0 { t.Superseded, t.SupersededRecord = t.Attempt, p.PartitionRecord }"},
+		{"manager/leader/response.go", "case number != p.Number:", `case response.Type == wire.ResponseType_RESPONSE_TYPE_READY && p.Task != nil &&
+				p.Task.Superseded != nil && number == p.Task.SupersededRecord.PendingNumber && number != p.Number:
+				p.Task.SupersededRecord.Counter = p.Counter
+				l.tables.WriteRecord(p, p.Task.SupersededRecord)
+				p.Task.Attempt, p.Task.Superseded = p.Task.Superseded, nil
+				p.Task.Attempt.IsReady = true
+			case number != p.Number:`},
 	}},
 	{name: "promote-twice", test: "TestRestartedPrimaryRefusesRepeatedPromotion", edits: []edit{{
 		"dataplane/replica/commands.go", "if number != r.promotable ||", "if number != r.promised ||",
@@ -42,11 +43,11 @@ var _ = registerMutants([]mutant{
 		case r.isTombstone || r.id != replicaID:`,
 	}}},
 	{name: "rebuild-old-only", test: "TestRebuildNeedsQuorumOfNewVoters", edits: []edit{
-		{"manager/manager/rebuild.go", "(joint == nil || hasMajority(joint, matches))", "len(joint) >= 0"},
-		{"manager/manager/partition.go", " && (!p.isJoint || hasMajority(p.pendingVoters, matches))", ""},
+		{"manager/state/record.go", "(joint == nil || HasMajority(joint, matches))", "len(joint) >= 0"},
+		{"manager/view/partition.go", " && (!p.IsJoint || state.HasMajority(p.PendingVoters, matches))", ""},
 	}},
 	{name: "rebuild-forgets-new", test: "TestRebuildCompletesInterruptedChange", edits: []edit{{
-		"manager/manager/rebuild.go", "next.voters, c.pendingVoters = getRequiredVoters(", "next.voters, _ = getRequiredVoters(",
+		"manager/reconfigure/discover.go", "next.Voters, c.PendingVoters = state.GetRequiredVoters(", "next.Voters, _ = state.GetRequiredVoters(",
 	}}},
 	{name: "generation-without-nonce", test: "TestRebuildsThatHearDifferentNodesReuseNoNumber", edits: []edit{{
 		"base/id/id.go", " | Generation(nonce&(1<<NonceBits-1))", "",
@@ -69,7 +70,7 @@ var _ = registerMutants([]mutant{
 	}}},
 	{name: "no-old-disk-check", edits: []edit{
 		{"node/agent/admission.go", "position > a.identity.RecoveredPosition", "false"},
-		{"manager/manager/store_history.go", "position < mark", "position < mark && false"},
+		{"manager/nodes/store_history.go", "position < mark", "position < mark && false"},
 	}},
 	{name: "no-peer-mark-check", edits: []edit{{
 		"node/agent/admission.go", "position > a.identity.RecoveredPosition", "false",

@@ -1,14 +1,14 @@
 package main
 
 const (
-	storeListPath       = "manager/manager/store_list.go"
-	storeListQuorumPath = "manager/manager/store_list_quorum.go"
-	rebuildWaitPath     = "manager/manager/rebuild_wait.go"
+	storeListPath       = "manager/recovery/store_list.go"
+	storeListQuorumPath = "manager/recovery/store_list_quorum.go"
+	rebuildWaitPath     = "manager/recovery/rebuild_wait.go"
 )
 
 // newManagerMutant returns a mutant with one edit, which a test of the manager's Leader detects.
 func newManagerMutant(name, test string, change edit) mutant {
-	return mutant{name: name, test: test, testPackage: "manager/manager", edits: []edit{change}}
+	return mutant{name: name, test: test, testPackage: "manager/leader", edits: []edit{change}}
 }
 
 var _ = registerMutants([]mutant{
@@ -21,43 +21,43 @@ var _ = registerMutants([]mutant{
 	{name: "store-list-acknowledged-early", test: "TestStoreListIsAcknowledgedOnlyOnceSavedAndNeverRegresses", testPackage: "node/agent", edits: []edit{
 		{"node/agent/store_list.go", "s.saveTime = a.now", "s.saved = list.Version"},
 	}},
-	{name: "quarantine-listing-hides-store-list", test: "TestQuarantineListingKeepsAnswersOfRebuild", testPackage: "manager/manager", edits: []edit{
-		{"manager/manager/admin_quarantine.go", "MembershipRequested: l.isRebuildWaiting(),", ""},
+	{name: "quarantine-listing-hides-store-list", test: "TestQuarantineListingKeepsAnswersOfRebuild", testPackage: "manager/leader", edits: []edit{
+		{"manager/recovery/inventory.go", "the node's answer.\n\t\t\tMembershipRequested: sc.lists.IsRebuildWaiting(),", ""},
 	}},
 	newManagerMutant("unlisted-store-gets-replicas", "TestNewStoreGetsReplicasOnlyAfterMajorityHasList",
-		edit{storeListPath, "l.storeList.confirmed.hasStore(store) && ", ""}),
+		edit{"manager/view/store_list.go", "sl.Confirmed.HasStore(store) && ", ""}),
 	newManagerMutant("store-list-confirmed-by-minority", "TestNewStoreGetsReplicasOnlyAfterMajorityHasList",
 		edit{storeListQuorumPath, "hasMajorities || len(blockingNodes) == 0 &&", "hasMajorities || len(blockingNodes) >= 0 &&"}),
 	newManagerMutant("store-list-confirmed-by-new-stores", "TestNewStoresDoNotConfirmTheirOwnList",
 		edit{storeListPath, "if len(quorumSets) == 1 && proto.Equal(quorumSets[0], makeStoreSet(list)) {", "if true {"}),
 	newManagerMutant("unlisted-table-placed", "TestNewTableWaitsForMajority",
-		edit{"manager/manager/table.go", "|| !l.isTableListed(t) ", ""}),
+		edit{"manager/scheduler/table_creation.go", "|| !bl.lists.IsTableListed(t) ", ""}),
 	newManagerMutant("unlisted-recovery-promoted", "TestForcedRecoveryAndDropWaitForReachableStores",
-		edit{storeListPath, "return p.recoveryCount != 0 && p.incarnation == 0 &&", "return false &&"}),
+		edit{"manager/view/store_list.go", "return p.RecoveryCount != 0 && p.Incarnation == 0 &&", "return false &&"}),
 	newManagerMutant("unlisted-drop-answered", "TestForcedRecoveryAndDropWaitForReachableStores",
-		edit{"manager/manager/table_drop.go", "if l.isDropListed(tableID) {", "if true {"}),
+		edit{"manager/admin/table.go", "if th.lists.IsDropListed(tableID) {", "if true {"}),
 	newManagerMutant("outdated-store-list-replaces-newer", "TestLeaderWithoutLatestListAsksForRebuildOnlyAtVersion2",
 		edit{storeListQuorumPath, "case id.ClusterVersion(version.ClusterVersion) < id.ClusterVersion2:", "case true:"}),
 	newManagerMutant("rebuild-without-wait", "TestRebuildWaitsForEveryListedStore",
-		edit{storeListPath, "return l.isRebuildWaiting()", "return false"}),
+		edit{"manager/view/store_list.go", "return sl.IsRebuildWaiting()", "return false"}),
 	newManagerMutant("rebuild-counts-erased-store", "TestRebuildWaitsForEveryListedStore",
-		edit{rebuildWaitPath, "found && n.holdsStore(store)", "found"}),
+		edit{rebuildWaitPath, "found && n.HoldsStore(store)", "found"}),
 	newManagerMutant("rebuild-counts-damaged-list", "TestRebuildNeedsNoListOnNewStoreOfErasedNode",
 		edit{rebuildWaitPath, "answer.isListAbsent && ", ""}),
 	newManagerMutant("rebuild-counts-old-store", "TestRebuildCountsNoOldStoreWithoutList",
-		edit{rebuildWaitPath, " && w.hasSilentPredecessor(store)", ""}),
+		edit{rebuildWaitPath, " && rb.hasSilentPredecessor(store)", ""}),
 	newManagerMutant("rebuild-without-majority", "TestRebuildFollowsMajorityToNewestList",
-		edit{rebuildWaitPath, "!request.AllowMinority && !l.hasAnswerMajorities()", "false"}),
+		edit{rebuildWaitPath, "!request.AllowMinority && !rb.hasAnswerMajorities()", "false"}),
 	newManagerMutant("rebuild-ignores-listed-recoveries", "TestRebuildKnowsForcedRecoveryTablesAndDropsOfMissingNodes",
 		edit{rebuildWaitPath, "range list.Recoveries", "range list.Recoveries[:0]"}),
 	newManagerMutant("rebuild-leaves-abandoned-primary", "TestWaitingRebuildDeposesAbandonedPrimary",
-		edit{"manager/manager/leader.go", "l.sealAbandonedReplicas()", ""}),
+		edit{"manager/leader/leader.go", "l.rebuilder.SealAbandonedReplicas()", ""}),
 	newManagerMutant("rebuild-ignores-listed-tables", "TestRebuildKnowsForcedRecoveryTablesAndDropsOfMissingNodes",
-		edit{rebuildWaitPath, "range w.list.GetTables()", "range w.list.GetTables()[:0]"}),
+		edit{rebuildWaitPath, "range rb.list.GetTables()", "range rb.list.GetTables()[:0]"}),
 	newManagerMutant("rebuild-ignores-listed-drops", "TestRebuildKnowsForcedRecoveryTablesAndDropsOfMissingNodes",
-		edit{rebuildWaitPath, "range w.list.GetDroppedTables()", "range w.list.GetDroppedTables()[:0]"}),
+		edit{rebuildWaitPath, "range rb.list.GetDroppedTables()", "range rb.list.GetDroppedTables()[:0]"}),
 	newManagerMutant("rebuild-ignores-configured-stores", "TestRebuildAtVersion1WaitsForConfiguredStoresAndRecordsRecovery",
-		edit{rebuildWaitPath, "return append(expected, w.configuredStores...)", "return expected"}),
+		edit{rebuildWaitPath, "return append(expected, rb.configuredStores...)", "return expected"}),
 	newManagerMutant("rebuild-forgets-reported-recovery", "TestRebuildAtVersion1WaitsForConfiguredStoresAndRecordsRecovery",
 		edit{rebuildWaitPath, "latest.RecoveryCount != 0 {", "latest == nil {"}),
 })

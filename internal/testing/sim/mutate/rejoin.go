@@ -18,8 +18,8 @@ var _ = registerMutants([]mutant{
 	{name: "delete-discards-unsaved-suffix", test: "TestLostWriteIsNotDeletedWithObsoleteReplica", edits: []edit{{
 		"dataplane/replica/commands.go", " && r.deferCommand(command) {", " && false {",
 	}}},
-	{name: "other-store-extends-doubt-wait", test: "TestHolderThatStartsOnAnotherStoreExtendsNoWait", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/doubt.go", "n.storeHeartbeatTimes[m.store]", "n.heartbeatTime",
+	{name: "other-store-extends-doubt-wait", test: "TestHolderThatStartsOnAnotherStoreExtendsNoWait", testPackage: "manager/leader", edits: []edit{{
+		"manager/nodes/restart_wait.go", "n.StoreHeartbeatTimes[m.Store]", "n.HeartbeatTime",
 	}}},
 	{name: "member-change-repeated", test: "TestDelayedAttemptOfMemberChangeTakesNoEffect", edits: []edit{{
 		"manager/managercore/admin.go", "case !isComplete:", "case !isComplete || true:",

@@ -3,7 +3,7 @@ package main
 // The rules for replicas in doubt, for the manager members' high-water marks, and for quarantine.
 var _ = registerMutants([]mutant{
 	{name: "failover-rests-on-doubt", test: "TestFailoverWaitsForRestartedHolder", edits: []edit{{
-		"manager/manager/doubt.go", " && !findSlot(a.slots, m).response.InDoubt", "",
+		"manager/promotion/doubt.go", " && !view.FindAnswer(a.Answers, m).Response.InDoubt", "",
 	}}},
 	{name: "doubt-wait-counts-pause", test: "TestPauseOfManagerIsNoSilenceOfHolder", edits: []edit{{
 		"node/agent/heartbeat.go", "min(now-m.contactTime, liveness.MaxContactGap)", "now - m.contactTime",
@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/doubt.go", "cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))", "cleanStop != nil",
 	}}},
 	{name: "clean-stop-ignored", test: "TestFailoverAfterCleanStopsRecordsNoFork", edits: []edit{{
-		"manager/manager/restart.go", "if n.hasStopped() && n.record.StoreId == heartbeat.StoreId {", "if false {",
+		"manager/nodes/restart.go", "if n.HasStopped() && n.Record.StoreId == heartbeat.StoreId {", "if false {",
 	}}},
 	{name: "match-index-survives-rollback", test: "TestRolledBackFollowerCatchesUpWithIdlePrimary", edits: []edit{{
 		"dataplane/replica/doubt.go", "if f.match > heldIndex {", "if false {",
@@ -24,7 +24,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/lineage.go", "!promotion.Unverified && ", "",
 	}}},
 	{name: "no-fork-after-removal", test: "TestRemovalOfHolderEndsWaitAndRecordsFork", edits: []edit{{
-		"manager/manager/doubt.go", "return !isCovered(m) && l.getNode(m.node).condition.isRemoved", "return !isCovered(m) && false",
+		"manager/promotion/doubt.go", "return !isCovered(m) && se.nodes.GetNode(m.Node).Condition.IsRemoved", "return !isCovered(m) && false",
 	}}},
 	{name: "fork-not-inherited", test: "TestLostWriteIsNotReplacedByCopy", edits: []edit{{
 		"dataplane/replica/lineage.go", "return previous.GetForks()", "return nil",
@@ -39,13 +39,13 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/copy.go", "return number == 0 || ", "return true || ",
 	}}},
 	{name: "quarantined-voter-stays", test: "TestLostWriteIsNotOverwritten", edits: []edit{{
-		"manager/manager/quarantine.go", "return p.isMissing(m) && l.isReachable(m)", "return false",
+		"manager/scheduler/maintain.go", "return p.IsMissing(m) && mt.nodes.IsReachable(m)", "return false",
 	}}},
 	{name: "abandoned-quorum-serves", test: "TestAbandonedQuorumStopsServingWhenItIsReachable", edits: []edit{{
-		"manager/manager/quarantine.go", "findSlot(t.abandonedReplicas, m) == nil {", "false {",
+		"manager/reconfigure/abandon.go", "view.FindAnswer(t.AbandonedReplicas, m) == nil {", "false {",
 	}}},
 	{name: "rebuild-lets-abandoned-primary-serve", test: "TestRebuildDeposesAbandonedPrimary", edits: []edit{{
-		"manager/manager/rebuild_history.go", "range l.listAbandonedResponses(p) {", "range l.listAbandonedResponses(p)[:0] {",
+		"manager/recovery/rebuild.go", "range rb.lists.ListAbandonedResponses(p) {", "range rb.lists.ListAbandonedResponses(p)[:0] {",
 	}}},
 	{name: "unlisted-replica-acknowledges", test: "TestRestartedNodeDoesNotSupportAbandonedPrimary", edits: []edit{{
 		"dataplane/replica/doubt.go", "if !isListed {", "if !isListed && false {",

@@ -5,15 +5,15 @@ var _ = registerMutants([]mutant{
 	{name: "one-way-node-stays-alive", testPackage: "cluster/liveness", test: "TestNodeThatOnlySendsIsDeclaredDead", edits: []edit{{
 		"cluster/liveness/detector.go", "state.oneWayTime != 0 && now >= state.oneWayTime", "false",
 	}}},
-	{name: "failed-primary-stays-source", testPackage: "manager/manager", test: "TestFailoverSkipsTwoLogsThatCannotBeFetched", edits: []edit{
-		{"manager/manager/pair.go", "if failed.source == source {", "if failed.source == source && failed.primary != source {"},
-		{"manager/manager/reconfigure.go", "start = min(start, t.attempt.startTime)", ""},
+	{name: "failed-primary-stays-source", testPackage: "manager/leader", test: "TestFailoverSkipsTwoLogsThatCannotBeFetched", edits: []edit{
+		{"manager/promotion/pair.go", "if failed.Source == source {", "if failed.Source == source && failed.Primary != source {"},
+		{"manager/reconfigure/reconfigure.go", "start = min(start, t.Attempt.StartTime)", ""},
 	}},
 	{name: "unsaved-store-list-reported", testPackage: "node/agent", test: "TestRebuildGetsOnlySavedStoreList", edits: []edit{{
 		"node/agent/store_list.go", "StoreList: a.storeList.savedList}", "StoreList: a.storeList.accepted}",
 	}}},
 	{name: "inherited-verdict-ends-wait", test: "TestNewLeaderWaitsForHolderThatHasJustDied", edits: []edit{{
-		"manager/manager/doubt.go", "max(n.observationTime, l.verdictTimes[n.ID])", "n.observationTime",
+		"manager/nodes/restart_wait.go", "max(n.ObservationTime, rt.verdictTimes[n.ID])", "n.ObservationTime",
 	}}},
 	{name: "delayed-samples-accept-time", testPackage: "cluster/clustertime", test: "TestDelayedSamplesAcceptNoTime", edits: []edit{{
 		"cluster/clustertime/estimator.go", "if !found || !median.isNarrow() {", "if !found {",
@@ -21,8 +21,8 @@ var _ = registerMutants([]mutant{
 	{name: "lagging-follower-is-caught-up", testPackage: "dataplane/replica", test: "TestFollowerWithoutEntriesOfEarlierTermIsNotCaughtUp", edits: []edit{{
 		"dataplane/replica/follower.go", " && f.match >= p.changeIndex &&", " &&",
 	}}},
-	{name: "unpromotable-voter-awaited", testPackage: "manager/manager", test: "TestFailoverProposesAgainForReplicasAdmittedAfterProposal", edits: []edit{{
-		"manager/manager/promotion.go", " && l.hasUnpromotableVoter(p, a) {", " && false {",
+	{name: "unpromotable-voter-awaited", testPackage: "manager/leader", test: "TestFailoverProposesAgainForReplicasAdmittedAfterProposal", edits: []edit{{
+		"manager/reconfigure/promote.go", " && rc.selector.HasUnpromotableVoter(p, a) {", " && false {",
 	}}},
 	{name: "delayed-message-informs-node", testPackage: "node/agent", test: "TestMessageForEarlierProcessLeavesNodeUninformed", edits: []edit{{
 		"node/agent/agent.go", "Uninformed: !a.isInformed", "Uninformed: a.managers.term == 0",

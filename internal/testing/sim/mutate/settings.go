@@ -9,9 +9,9 @@ var _ = registerMutants([]mutant{
 		activationPath + "outbox.go", " || primary.isPaused", "",
 	}}},
 	{name: "settings-change-reconfigures-nothing", focus: "settings", edits: []edit{{
-		"manager/manager/maintain.go", "target, why = p.primary, reasonSettings", "",
+		"manager/scheduler/maintain.go", "target, why = p.Primary, view.ReasonSettings", "",
 	}}},
 	{name: "settings-change-during-promotion-ignored", focus: "settings", edits: []edit{{
-		"manager/manager/reconfigure.go", "a.table.SettingsRevision", "p.table.info.SettingsRevision",
+		"manager/reconfigure/reconfigure.go", "a.Table.SettingsRevision", "p.Table.Info.SettingsRevision",
 	}}},
 })

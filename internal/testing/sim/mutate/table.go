@@ -2,19 +2,19 @@ package main
 
 var _ = registerMutants([]mutant{
 	{name: "drop-without-tombstone-quorum", test: "TestDropWaitsForTombstonesOnQuorum", edits: []edit{
-		{"manager/manager/table_drop.go", "return d.isForced && !isAwaited", "return true"},
+		{"manager/recovery/table_drop.go", "return d.IsForced && !isAwaited", "return true"},
 	}},
 	{name: "create-during-drop", test: "TestDropWaitsForTombstonesOnQuorum", edits: []edit{
-		{"manager/manager/admin_table.go", "case l.findDrop(request.Name) != nil:", "case false:"},
+		{"manager/admin/table.go", "case th.dropper.FindDrop(request.Name) != nil:", "case false:"},
 	}},
 	{name: "drop-not-recorded", test: "TestNextLeaderCompletesDrop", edits: []edit{
-		{"manager/manager/table_drop.go", "Dropping: true", "Dropping: false"},
+		{"manager/recovery/table_drop.go", "Dropping: true", "Dropping: false"},
 	}},
 	{name: "admin-answer-without-quorum", test: "TestLeaderWithoutQuorumDeniesNoTable", edits: []edit{
-		{"manager/manager/admin.go", "if !c.isMonitoring || response.Code != wire.Code_CODE_OK {", "if false {"},
+		{"manager/admin/call.go", "if !c.isMonitoring || response.Code != wire.Code_CODE_OK {", "if false {"},
 	}},
 	{name: "admin-call-not-recorded", test: "TestDelayedAttemptOfDropTakesNoEffect", edits: []edit{
-		{"manager/manager/admin_deduplication.go", "message.AdminCalls = append(message.AdminCalls, record)", "_ = message"},
+		{"manager/admin/deduplication.go", "message.AdminCalls = append(message.AdminCalls, record)", "_ = message"},
 	}},
 	{name: "unknown-entry-accepted", test: "TestUnreadableEntryIsNotAcknowledged", testPackage: "dataplane/replica", edits: []edit{
 		{"dataplane/replica/format.go", "for _, entry := range message.Entries {", "for _, entry := range message.Entries[:0] {"},

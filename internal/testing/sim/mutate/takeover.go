@@ -2,35 +2,35 @@ package main
 
 // The waits of a failover in doubt, and the choice of its source.
 var _ = registerMutants([]mutant{
-	{name: "new-leader-skips-doubt-wait", test: "TestNewLeaderWaitsForHolderThatRunsOnAnotherStore", testPackage: "manager/manager", edits: []edit{
-		{"manager/manager/doubt.go", "max(l.loadTime, n.storeHeartbeatTimes[m.store])", "n.storeHeartbeatTimes[m.store]"},
+	{name: "new-leader-skips-doubt-wait", test: "TestNewLeaderWaitsForHolderThatRunsOnAnotherStore", testPackage: "manager/leader", edits: []edit{
+		{"manager/nodes/restart_wait.go", "max(rt.term.LoadTime, n.StoreHeartbeatTimes[m.Store])", "n.StoreHeartbeatTimes[m.Store]"},
 	}},
-	{name: "doubt-prefers-shorter-log", test: "TestFailoverInDoubtStartsFromMostAdvancedLog", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/pair.go", "if !x.isVerified && !y.isVerified {", "if false {",
+	{name: "doubt-prefers-shorter-log", test: "TestFailoverInDoubtStartsFromMostAdvancedLog", testPackage: "manager/leader", edits: []edit{{
+		"manager/promotion/pair.go", "if !x.IsVerified && !y.IsVerified {", "if false {",
 	}}},
-	{name: "every-death-observed", test: "TestUnobservedRestartWaitsForHolder", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/restart_wait.go", " && l.isEndObserved(n):", ":",
+	{name: "every-death-observed", test: "TestUnobservedRestartWaitsForHolder", testPackage: "manager/leader", edits: []edit{{
+		"manager/nodes/restart_wait.go", " && rt.isEndObserved(n):", ":",
 	}}},
 	{name: "verdict-dates-mark", test: "TestRollbackAfterManagerLinkCutWaitsForHolder", edits: []edit{{
-		"manager/manager/restart_wait.go", "return n.hasStopped() || ", "return n.hasStopped() || n.record.Down || ",
+		"manager/nodes/restart_wait.go", "return n.HasStopped() || ", "return n.HasStopped() || n.Record.Down || ",
 	}}},
 	{name: "peer-mark-not-forwarded", test: "TestHolderForwardsMarkOfCutOffNode", edits: []edit{{
-		"manager/manager/heartbeat.go", "l.raisePeerMarks(heartbeat.PeerMarks)", "",
+		"manager/leader/heartbeat.go", "l.registry.RaisePeerMarks(heartbeat.PeerMarks)", "",
 	}}},
 	{name: "delayed-append-ends-doubt", test: "TestDelayedAppendDoesNotEndDoubt", edits: []edit{
 		{"dataplane/replica/doubt.go", "if message.DoubtToken == r.host.doubtToken {", "{"},
 		{"dataplane/replica/doubt.go", "id.Index(message.HintIndex)", "id.Index(max(message.HintIndex, message.CommitIndex))"},
 	}},
-	{name: "restart-ends-restart-wait", test: "TestFurtherRestartKeepsDeadline", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/restart_wait.go", "wait.RequiredDuration = remaining", "wait.RequiredDuration = 0 * remaining",
+	{name: "restart-ends-restart-wait", test: "TestFurtherRestartKeepsDeadline", testPackage: "manager/leader", edits: []edit{{
+		"manager/nodes/restart_wait.go", "wait.RequiredDuration = remaining", "wait.RequiredDuration = 0 * remaining",
 	}}},
-	{name: "served-process-keeps-deadline", test: "TestUnobservedRestartAfterServiceStartsNewWait", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/restart_wait.go", " && l.isEndObserved(n):", " && (l.isEndObserved(n) || remaining > 0):",
+	{name: "served-process-keeps-deadline", test: "TestUnobservedRestartAfterServiceStartsNewWait", testPackage: "manager/leader", edits: []edit{{
+		"manager/nodes/restart_wait.go", " && rt.isEndObserved(n):", " && (rt.isEndObserved(n) || remaining > 0):",
 	}}},
-	{name: "sealed-wait-survives-promotion", test: "TestUnfinalizedPromotionContinuesNoWait", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/promotion.go", "if len(p.sealedWaits) > 0 {", "if false {",
+	{name: "sealed-wait-survives-promotion", test: "TestUnfinalizedPromotionContinuesNoWait", testPackage: "manager/leader", edits: []edit{{
+		"manager/reconfigure/promote.go", "if len(p.SealedWaits) > 0 {", "if false {",
 	}}},
-	{name: "sealed-wait-without-mark", test: "TestSealedWaitIsCommittedWithHighWaterMark", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/sealed_wait.go", "l.commitHighWaterMark(n)", "",
+	{name: "sealed-wait-without-mark", test: "TestSealedWaitIsCommittedWithHighWaterMark", testPackage: "manager/leader", edits: []edit{{
+		"manager/promotion/sealed_wait.go", "se.registry.CommitHighWaterMark(n)", "",
 	}}},
 })

@@ -1,0 +1,376 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
+	"github.com/dilworth-freight/keelson/internal/manager/recovery"
+	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A forced recovery makes the chosen copies the only voters. An ordinary failover then continues the most advanced log,
+// which every read quorum of the record includes, and repairs restore the replica count. Every other copy is
+// quarantined.
+
+// recoveryCountBits is the width of a recovery count in a version.
+const recoveryCountBits = 16
+
+// RecoveryHandler answers the calls that accept a loss: a forced recovery, and a rebuild without some nodes.
+type RecoveryHandler struct {
+	term              *view.Term
+	work              *view.WorkQueue
+	lists             *view.StoreLists
+	nodes             *view.NodeSet
+	tables            *view.TableSet
+	sender            *view.Sender
+	reconfigurer      *reconfigure.Reconfigurer
+	publisher         *recovery.Publisher
+	rebuilder         *recovery.Rebuilder
+	calls             *Calls
+	partitionHandler  *PartitionHandler
+	quarantineHandler *QuarantineHandler
+}
+
+func NewRecoveryHandler(
+	term *view.Term, work *view.WorkQueue, lists *view.StoreLists, nodeSet *view.NodeSet, tables *view.TableSet,
+	sender *view.Sender, reconfigurer *reconfigure.Reconfigurer, publisher *recovery.Publisher,
+	rebuilder *recovery.Rebuilder, calls *Calls, partitionHandler *PartitionHandler,
+	quarantineHandler *QuarantineHandler,
+) *RecoveryHandler {
+	return &RecoveryHandler{
+		term: term, work: work, lists: lists, nodes: nodeSet, tables: tables, sender: sender,
+		reconfigurer: reconfigurer, publisher: publisher, rebuilder: rebuilder, calls: calls,
+		partitionHandler: partitionHandler, quarantineHandler: quarantineHandler,
+	}
+}
+
+func (rh *RecoveryHandler) handleForceRecover(call *Call, request *keelsonv1.ForceRecoverRequest) {
+	p := call.requirePartition(request.Table, request.Partition)
+	switch {
+	case p == nil:
+	case rh.term.IsRebuildStarting():
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+	case p.Table.Info.Settings.GetRestoring():
+		// The restore would not notice a loss of rows after its last pass.
+		call.refuseDuringRestore(p)
+	case rh.isAwaitingInventories(p):
+		call.poll = func() {
+			call.poll = nil
+			rh.handleForceRecover(call, request)
+		}
+	case request.Source != "" && !request.OnlyIfNeeded &&
+		rh.partitionHandler.findObsoleteReplica(p, rh.nodes.FindNode(request.Source)) != nil:
+		rh.recoverFromObsoleteReplica(call, p, request)
+	case request.Source == "" || rh.nodes.FindNode(request.Source) != nil:
+		rh.calls.inspectReplicas(call, p, func() { rh.recoverFromSurvivors(call, p, request) })
+	default:
+		rh.quarantineHandler.requireQuarantine(call, request.Source,
+			func(entries []QuarantineEntry) { rh.recoverFromQuarantine(call, p, request, entries) })
+	}
+}
+
+// recoverFromSurvivors recovers from every consistent replica that has answered, or only from that on request.Source.
+func (rh *RecoveryHandler) recoverFromSurvivors(call *Call, p *view.Partition, request *keelsonv1.ForceRecoverRequest) {
+	canVote := func(m state.Member) bool {
+		isAbsent := view.FindAnswer(call.answers, m).GetResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT
+		// The next SEAL creates an initial member that has neither a replica nor a tombstone.
+		return rh.nodes.IsReachable(m) &&
+			(!isAbsent || m.Replica.IsInitial() && view.FindAnswer(call.answers, m).Response.ReplicaId == 0)
+	}
+	// Voters that reach the manager but not each other have a quorum and never get a primary.
+	// Neither do voters whose stores have all lost their data.
+	isStuck := (request.Source != "" || !hasConsistentAnswer(call.answers)) && p.Health.IsUnavailable() &&
+		p.Task != nil && p.Task.FailureCount > 0
+	if p.HasQuorum(canVote) && !isStuck || len(p.Voters) == 0 && !p.Table.IsDiscovered {
+		if request.OnlyIfNeeded {
+			call.respondWithResult(&keelsonv1.ForceRecoverResponse{Unneeded: true})
+		} else {
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"partition %s has not lost its quorum, so it recovers by itself", p.GetName())
+		}
+		return
+	}
+	if request.Source == "" && rh.nodes.IsAwaiting(call.answers) {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"a replica of partition %s is up but did not answer within %s; repeat the call, or name a source", p.GetName(), inspectionTimeout)
+		return
+	}
+	survivors := slices.DeleteFunc(slices.Clone(call.answers), func(s view.Answer) bool {
+		isSelected := request.Source == "" || rh.nodes.GetNode(s.Node) == rh.nodes.FindNode(request.Source)
+		return !isSelected || s.Response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS || !s.Response.Consistent
+	})
+	if request.Source != "" && len(survivors) == 0 {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"node %q has not reported a consistent replica of partition %s", request.Source, p.GetName())
+		return
+	}
+	slices.SortStableFunc(survivors, func(a, b view.Answer) int { return view.CompareLogs(b.Response, a.Response) })
+	if len(p.Voters) == 0 && len(survivors) > 0 {
+		// After a rebuild the replicas can belong to several histories. Those of the others would only be quarantined.
+		recoveryCount := survivors[0].Response.Configuration.GetRecoveryCount()
+		survivors = slices.DeleteFunc(survivors,
+			func(s view.Answer) bool { return s.Response.Configuration.GetRecoveryCount() != recoveryCount })
+	}
+	rh.recoverPartition(call, p, request, survivors[:min(len(survivors), int(id.MaxInitialReplica))])
+}
+
+// recoverFromObsoleteReplica recovers from a replaced voter, if the partition is unavailable or has lost a key range.
+func (rh *RecoveryHandler) recoverFromObsoleteReplica(
+	call *Call, p *view.Partition, request *keelsonv1.ForceRecoverRequest,
+) {
+	obsolete := *rh.partitionHandler.findObsoleteReplica(p, rh.nodes.FindNode(request.Source))
+	call.answers = []view.Answer{{Member: obsolete}}
+	rh.sender.InspectReplica(p, obsolete)
+	rh.calls.inspectReplicas(call, p, func() {
+		response := call.answers[0].Response
+		switch lost, _ := rh.partitionHandler.findLostRanges(p, call.answers[1:]); {
+		case len(lost) == 0 && p.HasQuorum(func(m state.Member) bool { return rh.nodes.CanVote(p, m) }) &&
+			!rh.partitionHandler.isBlockedByRebuilds(p, call.answers[1:]):
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"partition %s has lost neither its quorum nor a key range", p.GetName())
+		case response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS || !response.Consistent:
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"the replaced replica of partition %s on node %q is incomplete or did not answer", p.GetName(), request.Source)
+		default:
+			rh.recoverPartition(call, p, request, call.answers[:1])
+		}
+	})
+}
+
+// recoverFromQuarantine recovers from a quarantined replica. The copy in a quarantined store first becomes one.
+func (rh *RecoveryHandler) recoverFromQuarantine(
+	call *Call, p *view.Partition, request *keelsonv1.ForceRecoverRequest, entries []QuarantineEntry,
+) {
+	index := slices.IndexFunc(entries,
+		func(entry QuarantineEntry) bool { return id.Partition(entry.replica.GetPartition()) == p.ID })
+	if index < 0 || !entries[index].Consistent || p.Table.IsDropped {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%q holds no complete copy of partition %s",
+			request.Source, p.GetName())
+		return
+	}
+	entry := entries[index]
+	n := entry.holder
+	source := view.Answer{Member: state.Member{Node: n.ID, Store: n.Condition.Store, Replica: id.Replica(entry.replica.ReplicaId)}, Response: entry.replica}
+	if entry.Kind == kindStore {
+		source.Response = rh.importReplica(call, p, entry, request.Confirm)
+		if source.Response == nil {
+			return
+		}
+	}
+	rh.recoverPartition(call, p, request, []view.Answer{source})
+}
+
+// importReplica returns the quarantined replica that the node has read from the store of entry. Until there is one, it
+// answers a confirmed call and returns nil, and returns the store's own report for a dry run.
+func (rh *RecoveryHandler) importReplica(
+	call *Call, p *view.Partition, entry QuarantineEntry, isConfirmed bool,
+) *wire.ReplicaResponse {
+	n := entry.holder
+	existing := n.ListQuarantinedReplicas()[p.ID]
+	isImport := existing.GetQuarantine().GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED &&
+		existing.ReplicaId == entry.replica.ReplicaId &&
+		(view.CompareLogs(existing, entry.replica) <= 0 || existing.LastIndex == entry.replica.RecoverableIndex)
+	isOnNode := func(m state.Member) bool { return m.Node == n.ID && n.HoldsStore(m.Store) }
+	switch {
+	case isImport && existing.Consistent:
+		return existing
+	case !isConfirmed:
+		planned := proto.CloneOf(entry.replica)
+		planned.LastIndex = entry.LastIndex
+		return planned
+	case !isImport && (existing != nil || slices.ContainsFunc(p.ListMembers(), isOnNode)):
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"node %q holds another copy of partition %s, and has room for one only; "+
+				"drain the node, or delete that copy if it is quarantined", entry.Node, p.GetName())
+	default:
+		rh.sender.QueueCommand(n, &wire.ReplicaCommand{
+			Type: wire.CommandType_COMMAND_TYPE_IMPORT, Partition: uint64(p.ID), ReplicaId: entry.replica.ReplicaId,
+			Source: &wire.Member{StoreId: uint64(entry.store)},
+		})
+		// An inventory shows the result, also if the replica turns out to be unreadable.
+		n.Inventory.NextTime = min(n.Inventory.NextTime, rh.term.Now+scheduler.PollInterval)
+		// The answer is not recorded, since a repeated call is to get another.
+		body, err := (&keelsonv1.ForceRecoverResponse{SurvivingNodes: []string{entry.Node}, LastIndex: entry.LastIndex, Importing: true}).MarshalVT()
+		if err != nil {
+			panic("encode admin response: " + err.Error())
+		}
+		call.finishCall(&wire.Response{Body: body})
+	}
+	return nil
+}
+
+// recoverPartition describes the recovery from survivors, the most advanced first, and starts it if request confirms
+// it.
+func (rh *RecoveryHandler) recoverPartition(
+	call *Call, p *view.Partition, request *keelsonv1.ForceRecoverRequest, survivors []view.Answer,
+) {
+	// Each generation starts above the counts of the earlier ones, which the survivors may not have seen.
+	firstCount := uint32(rh.term.GetGeneration()>>id.NonceBits) << (recoveryCountBits - id.EpochBits)
+	next := state.PartitionRecord{Counter: p.Counter, Number: p.Number, RecoveryCount: max(p.RecoveryCount, firstCount), Change: state.NoChange}
+	response := &keelsonv1.ForceRecoverResponse{Started: request.Confirm, TableId: p.Table.DescribeTable().Id}
+	for _, s := range survivors {
+		next.Voters = append(next.Voters, s.Member)
+		next.RecoveryCount = max(next.RecoveryCount, s.Response.Configuration.GetRecoveryCount(),
+			s.Response.Quarantine.GetRecoveryCount())
+		response.LastIndex = max(response.LastIndex, s.Response.LastIndex)
+	}
+	next.RecoveryCount++
+	abandoned := slices.DeleteFunc(slices.Clone(listKnownReplicas(p)),
+		func(m state.Member) bool { return slices.Contains(next.Voters, m) })
+	response.SurvivingNodes = rh.nodes.ListNames(next.Voters)
+	response.AbandonedNodes = rh.nodes.ListNames(slices.DeleteFunc(slices.Clone(abandoned), func(m state.Member) bool {
+		return isDispensableCopy(p, view.FindAnswer(call.answers, m), survivors)
+	}))
+	response.Warning = rh.describeLoss(p, request, response)
+	if names := rh.listUnreportedHolders(p, response); len(names) > 0 {
+		response.AbandonedNodes = append(response.AbandonedNodes, names...)
+		response.Warning += fmt.Sprintf(" The rebuilt manager has no report from a disk of these nodes, which may "+
+			"hold the latest replica: %s.",
+			view.FormatNames(names))
+	}
+	if len(p.Voters) == 0 && len(survivors) > 0 &&
+		survivors[0].Response.Configuration.GetRecoveryCount() != rh.lists.FindLatestHistory(p).RecoveryCount {
+		response.Warning = "An earlier forced recovery has abandoned these survivors, so every write since then is " +
+			"lost. " + response.Warning
+	}
+	if lost, _ := rh.partitionHandler.findLostRanges(p, survivors); len(lost) > 0 {
+		response.Warning = fmt.Sprintf("%d key ranges are damaged on every survivor, and calls for them will fail. ",
+			len(lost)) + response.Warning
+		response.LostRanges = formatRanges(lost)
+	}
+	if expected := request.ExpectedPlan; expected != nil && !matchesPlan(response, expected) {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"the recovery of partition %s has changed since it was planned, and has not started: the plan had %s, "+
+				"and now it has %s",
+			p.GetName(), summarizePlan(expected), summarizePlan(response))
+		return
+	}
+	if request.Confirm && next.Voters == nil {
+		target := rh.chooseEmptyTarget(p)
+		if !request.AllowEmpty || target == nil {
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"partition %s has no surviving replica; recovering it as an empty "+
+					"partition needs allow_empty and a node that is up.%s", p.GetName(), rh.describeOtherSources(p,
+					request))
+			return
+		}
+		next.Voters = []state.Member{{Node: target.ID, Store: rh.nodes.GetNode(target.ID).Condition.Store, Replica: 1}}
+	}
+	if request.Confirm {
+		rh.term.Options.Logger.Warn("forced recovery", "partition", p.GetName(), "voters",
+			rh.nodes.ListNames(next.Voters), "recovery_count", next.RecoveryCount)
+		rh.work.GetTask(p).FailureCount = 0
+		p.Task.FailedPrimaries = nil
+		next.EditChange().IsRestartingEmpty = len(survivors) == 0
+		requireMostAdvancedSurvivor(&next, survivors)
+		rh.reconfigurer.ProposeRecord(p, next,
+			&view.Attempt{Reason: view.ReasonRecover, Preferred: next.Voters[0].Node})
+		for _, m := range abandoned {
+			rh.reconfigurer.AbandonReplica(p, m)
+		}
+		rh.respondAfterAbandonment(call, p, response, call.recordResult(response))
+		return
+	}
+	call.respondWithResult(response)
+}
+
+// isDispensableCopy reports whether s, which may be nil, has answered that its copy is incomplete, and has nothing that
+// a recovery from survivors could use. Without a survivor, a learner has no source with which to finish.
+func isDispensableCopy(p *view.Partition, s *view.Answer, survivors []view.Answer) bool {
+	response := s.GetResponse()
+	switch {
+	case response == nil || response.Consistent || response.Quarantine != nil:
+		return false
+	case len(survivors) == 0:
+		return !slices.Contains(p.Voters, s.Member)
+	default:
+		return view.CompareLogs(response, survivors[0].Response) <= 0
+	}
+}
+
+// requireMostAdvancedSurvivor makes next a joint change from survivors[0] to all survivors, if those that are behind it
+// would be a quorum. Any Leader then needs its log for a promotion.
+func requireMostAdvancedSurvivor(next *state.PartitionRecord, survivors []view.Answer) {
+	isBehind := func(m state.Member) bool {
+		return view.CompareLogs(view.FindAnswer(survivors, m).Response, survivors[0].Response) < 0
+	}
+	if len(survivors) > 0 && state.HasMajority(next.Voters, isBehind) {
+		c := next.EditChange()
+		c.IsJoint = true
+		c.PendingVoters = next.Voters
+		next.Voters = []state.Member{survivors[0].Member}
+	}
+}
+
+// matchesPlan reports whether actual keeps and abandons the copies of expected. A survivor's log may have grown.
+func matchesPlan(actual, expected *keelsonv1.ForceRecoverResponse) bool {
+	hasSameNames := func(a, b []string) bool {
+		return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+	}
+	return actual.TableId == expected.TableId && actual.LastIndex >= expected.LastIndex &&
+		hasSameNames(actual.SurvivingNodes, expected.SurvivingNodes) &&
+		hasSameNames(actual.AbandonedNodes, expected.AbandonedNodes) &&
+		slices.Equal(actual.LostRanges, expected.LostRanges)
+}
+
+func summarizePlan(plan *keelsonv1.ForceRecoverResponse) string {
+	return fmt.Sprintf("%.500s",
+		fmt.Sprintf("survivors %q with last index %d, abandoned nodes %q, %d lost ranges and table ID %q",
+			plan.SurvivingNodes, plan.LastIndex, plan.AbandonedNodes, len(plan.LostRanges), plan.TableId))
+}
+
+func (rh *RecoveryHandler) describeLoss(
+	p *view.Partition, request *keelsonv1.ForceRecoverRequest, recovery *keelsonv1.ForceRecoverResponse,
+) string {
+	if len(recovery.SurvivingNodes) == 0 {
+		return "No consistent replica survives. The partition restarts empty, without its items and workflows." + rh.describeOtherSources(p, request)
+	}
+	return fmt.Sprintf("Writes that reached none of the surviving replicas are lost, even if they were "+
+		"acknowledged; the survivors end at "+
+		"log index %d. Workflow steps in those writes can run again. The abandoned replicas are quarantined once "+
+		"the manager reaches them; "+
+		"until then a quorum of them can still answer clients, so stop their nodes if they are only cut off.%s",
+		recovery.LastIndex, rh.describeOtherSources(p, request))
+}
+
+// describeOtherSources returns sentences, after a space, that name the quarantined and obsolete copies of p, or "".
+func (rh *RecoveryHandler) describeOtherSources(p *view.Partition, request *keelsonv1.ForceRecoverRequest) string {
+	var sources []string
+	for _, n := range rh.nodes.All {
+		for _, entry := range rh.quarantineHandler.ListQuarantineEntries(n) {
+			if id.Partition(entry.replica.GetPartition()) == p.ID && entry.Consistent && entry.Id != request.Source {
+				sources = append(sources, fmt.Sprintf("%s (last index %d)", entry.Id, entry.LastIndex))
+			}
+		}
+	}
+	obsolete := rh.partitionHandler.describeObsoleteSources(p, request.Source)
+	if len(sources) == 0 {
+		return obsolete
+	}
+	slices.SortFunc(sources, cmp.Compare)
+	return fmt.Sprintf(" Quarantined copies that can be the source instead: %q.", sources) + obsolete
+}
+
+// chooseEmptyTarget returns a random node that has no known replica of p.
+func (rh *RecoveryHandler) chooseEmptyTarget(p *view.Partition) *placement.Node {
+	known := listKnownReplicas(p)
+	candidates := slices.DeleteFunc(slices.Clone(rh.nodes.Loads), func(n *placement.Node) bool {
+		return !n.Eligible || rh.nodes.GetNode(n.ID).HasQuarantinedReplica(p) ||
+			p.Task != nil && state.ContainsNode(p.Task.ObsoleteReplicas, n.ID) ||
+			slices.ContainsFunc(known, func(m state.Member) bool { return m.Node == n.ID && !rh.nodes.IsLost(m) })
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	return candidates[rh.term.Random.IntN(len(candidates))]
+}

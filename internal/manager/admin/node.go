@@ -1,0 +1,245 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	maxBlockerCount     = 10
+	defaultBatchPercent = 5
+)
+
+// NodeHandler answers the calls that list, drain, remove and upgrade nodes.
+type NodeHandler struct {
+	term     *view.Term
+	nodes    *view.NodeSet
+	tables   *view.TableSet
+	repairer *scheduler.Repairer
+}
+
+func NewNodeHandler(
+	term *view.Term, nodeSet *view.NodeSet, tables *view.TableSet, repairer *scheduler.Repairer,
+) *NodeHandler {
+	return &NodeHandler{term: term, nodes: nodeSet, tables: tables, repairer: repairer}
+}
+
+func (nh *NodeHandler) ListNodes() *keelsonv1.ListNodesResponse {
+	response := &keelsonv1.ListNodesResponse{}
+	for _, n := range nh.nodes.All {
+		if !n.IsRegistered() && len(n.Partitions) == 0 {
+			continue
+		}
+		info := &keelsonv1.NodeInfo{
+			Name: n.GetName(), Rack: n.Rack, Address: n.Record.Address, HttpAddress: n.Record.HttpAddress,
+			State:    n.DescribeState(),
+			Draining: n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE, Drained: nh.isDrainComplete(n, n.Record.Drain),
+			DiskFull:     n.IsFull,
+			ReplicaCount: uint32(len(n.Partitions)), PrimaryCount: uint32(nh.nodes.CountPrimaries(n)),
+			PeerCount: uint32(n.CountPeers()),
+			UsedBytes: n.UsedBytes, SoftwareVersion: n.SoftwareVersion,
+			StoreId: fmt.Sprintf("%016x", n.Record.StoreId), Incarnation: fmt.Sprintf("%016x", n.Record.Incarnation),
+		}
+		if !n.Condition.IsReachable {
+			info.DownSeconds = (nh.term.Now - n.UnreachableSince).Seconds()
+		}
+		response.Nodes = append(response.Nodes, info)
+	}
+	slices.SortFunc(response.Nodes, func(a, b *keelsonv1.NodeInfo) int { return cmp.Compare(a.Name, b.Name) })
+	return response
+}
+
+func (nh *NodeHandler) handleDrainNode(call *Call, request *keelsonv1.DrainNodeRequest) {
+	n := call.requireNode(request.Node)
+	if n == nil {
+		return
+	}
+	mode := wire.DrainMode_DRAIN_MODE_REPLICAS
+	if request.KeepReplicas {
+		mode = wire.DrainMode_DRAIN_MODE_PRIMARIES
+	}
+	if request.PollOnly && n.IsRegistered() && n.Record.Drain != mode {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"another command or a manager rebuild has ended or changed the drain of node %q", request.Node)
+		return
+	}
+	nh.setDrainMode(n, mode)
+	response := &keelsonv1.DrainNodeResponse{ReplicaCount: uint32(len(n.Partitions)), PrimaryCount: uint32(nh.nodes.CountPrimaries(n))}
+	for _, p := range n.Partitions {
+		if blocker := nh.explainDrainBlocker(p, n); blocker != "" {
+			response.Blockers = append(response.Blockers, blocker)
+			if len(response.Blockers) == maxBlockerCount {
+				break
+			}
+		}
+	}
+	response.Complete = nh.isDrainComplete(n, mode)
+	call.respondWithResult(response)
+}
+
+func (nh *NodeHandler) isDrainComplete(n *view.Node, mode wire.DrainMode) bool {
+	if mode == wire.DrainMode_DRAIN_MODE_PRIMARIES && n.PrimaryCount == 0 && nh.nodes.CountPrimaries(n) == 0 {
+		return !slices.ContainsFunc(n.Partitions, func(p *view.Partition) bool {
+			return p.Table.Info.ReplicaCount == 1 && n.Condition.IsReachable || nh.explainDrainBlocker(p, n) != ""
+		})
+	}
+	return mode != wire.DrainMode_DRAIN_MODE_NONE && len(n.Partitions) == 0
+}
+
+func (nh *NodeHandler) setDrainMode(n *view.Node, mode wire.DrainMode) {
+	switch {
+	case n.Record.Drain == mode || !n.IsRegistered():
+		return
+	case mode == wire.DrainMode_DRAIN_MODE_NONE:
+		n.Record.DrainRank = 0
+	case n.Record.Drain == wire.DrainMode_DRAIN_MODE_NONE:
+		latest := slices.MaxFunc(nh.nodes.All,
+			func(a, b *view.Node) int { return cmp.Compare(a.Record.DrainRank, b.Record.DrainRank) })
+		n.Record.DrainRank = latest.Record.DrainRank + 1
+	}
+	n.Record.Drain = mode
+	nh.nodes.WriteNode(n)
+}
+
+// explainDrainBlocker returns why p keeps the drain of n from completing, or "" if only time is needed.
+func (nh *NodeHandler) explainDrainBlocker(p *view.Partition, n *view.Node) string {
+	if n.Record.Drain == wire.DrainMode_DRAIN_MODE_PRIMARIES &&
+		(p.Table.Info.ReplicaCount > 1 || !n.Condition.IsReachable) {
+		// A node whose drain began earlier may stop at any time. One whose drain began later waits for this one.
+		isStaying := func(m state.Member) bool {
+			other := nh.nodes.GetNode(m.Node)
+			isLater := n.Record.DrainRank != 0 && other.Record.DrainRank > n.Record.DrainRank
+			return other != n && nh.nodes.IsComplete(p, m) && !other.IsStopping &&
+				(!other.Condition.IsDraining || isLater)
+		}
+		if !n.Condition.IsReachable || p.HasQuorum(isStaying) {
+			return ""
+		}
+		return fmt.Sprintf("partition %s needs %s for its quorum: %s", p.GetName(), n.GetName(),
+			nh.nodes.DescribeVoters(p))
+	}
+	if !p.HasQuorum(nh.nodes.IsReachable) {
+		return fmt.Sprintf("partition %s has no quorum: %s", p.GetName(), nh.nodes.DescribeVoters(p))
+	}
+	if replaced, needsCopy := nh.repairer.FindDeficit(p); needsCopy && !p.HasLearner() &&
+		nh.repairer.ChooseRepairTarget(p, replaced, math.MaxInt) == nil {
+		return fmt.Sprintf("partition %s has no node to move to: every other node holds one of its replicas, or is "+
+			"down, draining or full", p.GetName())
+	}
+	return ""
+}
+
+func (nh *NodeHandler) handleUndrainNode(call *Call, request *keelsonv1.UndrainNodeRequest) {
+	if n := call.requireNode(request.Node); n != nil {
+		nh.setDrainMode(n, wire.DrainMode_DRAIN_MODE_NONE)
+		call.respondWithResult(&keelsonv1.UndrainNodeResponse{})
+	}
+}
+
+func (nh *NodeHandler) handleRemoveNode(call *Call, request *keelsonv1.RemoveNodeRequest) {
+	n := call.requireNode(request.Node)
+	if n == nil {
+		return
+	}
+	if n.IsRegistered() && !n.Record.Down && !n.IsStalled && len(n.Partitions) > 0 {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q is %s and holds %d replicas; drain it first",
+			n.GetName(), n.DescribeState(), len(n.Partitions))
+		return
+	}
+	if nh.tables.CountRebuilding() > 0 && !request.Force {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"%d partitions have an unknown configuration and may need node %q", nh.tables.CountRebuilding(), n.GetName())
+		return
+	}
+	for _, p := range n.Partitions {
+		isNeeded := slices.ContainsFunc(p.ListMembers(),
+			func(m state.Member) bool { return m.Node == n.ID && m != p.Learner && nh.nodes.MayReturn(m) })
+		if !request.Force && isNeeded &&
+			!p.HasQuorum(func(m state.Member) bool { return m.Node != n.ID && nh.nodes.CanVote(p, m) }) {
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"partition %s has no quorum without node %q (%s); a removed node can never return its data",
+				p.GetName(), n.GetName(), nh.nodes.DescribeVoters(p))
+			return
+		}
+	}
+	n.Record.Removed = true
+	nh.nodes.WriteNode(n)
+	call.respondWithResult(&keelsonv1.RemoveNodeResponse{})
+}
+
+// handlePlanUpgrade fills batches first-fit in rack order. Nodes of one rack rarely share a partition, so most batches
+// are a part of one rack.
+func (nh *NodeHandler) handlePlanUpgrade(call *Call, request *keelsonv1.PlanUpgradeRequest) {
+	if request.BatchPercent > 100 {
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "batch_percent is %d; it must be at most 100",
+			request.BatchPercent)
+		return
+	}
+	nodes := slices.DeleteFunc(slices.Clone(nh.nodes.All), func(n *view.Node) bool { return !n.IsRegistered() })
+	// One node outside the batch takes the replicas of tables with one replica.
+	sizeLimit := max(1, min(len(nodes)*int(cmp.Or(request.BatchPercent, defaultBatchPercent))/100,
+		nh.nodes.CountEligibleNodes()-1))
+	slices.SortFunc(nodes, func(a, b *view.Node) int {
+		return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.GetName(), b.GetName()))
+	})
+	response := &keelsonv1.PlanUpgradeResponse{}
+	batchIndexes := map[*view.Node]int{}
+	for _, n := range nodes {
+		if request.TargetVersion != "" && n.SoftwareVersion == request.TargetVersion {
+			continue
+		}
+		findBroken := func(batchIndex int) int {
+			return slices.IndexFunc(n.Partitions, func(p *view.Partition) bool {
+				if p.Table.Info.ReplicaCount == 1 {
+					return n.Condition.IsReachable && !slices.ContainsFunc(nodes,
+						func(other *view.Node) bool { return other != n && other.Eligible })
+				}
+				return n.Condition.IsReachable && !p.HasQuorum(func(m state.Member) bool {
+					index, isPlanned := batchIndexes[nh.nodes.GetNode(m.Node)]
+					return m.Node != n.ID && nh.nodes.IsComplete(p, m) && (!isPlanned || index != batchIndex)
+				})
+			})
+		}
+		if broken := findBroken(-1); broken >= 0 {
+			p := n.Partitions[broken]
+			response.Blockers = append(response.Blockers, fmt.Sprintf("partition %s needs %s for its quorum: %s.%s",
+				p.GetName(), n.GetName(), nh.nodes.DescribeVoters(p), nh.describeDrainedNodes()))
+			continue
+		}
+		index := 0
+		for index < len(response.Batches) &&
+			(len(response.Batches[index].Nodes) >= sizeLimit || findBroken(index) >= 0) {
+			index++
+		}
+		if index == len(response.Batches) {
+			response.Batches = append(response.Batches, &keelsonv1.UpgradeBatch{})
+		}
+		response.Batches[index].Nodes = append(response.Batches[index].Nodes, n.GetName())
+		batchIndexes[n] = index
+	}
+	call.respondWithResult(response)
+}
+
+// describeDrainedNodes returns a sentence, after a space, that names the nodes that only a drain keeps from taking
+// replicas; or "".
+func (nh *NodeHandler) describeDrainedNodes() string {
+	var names []string
+	for _, n := range nh.nodes.All {
+		if c := &n.Condition; c.IsReachable && c.IsDraining && !c.IsFull {
+			names = append(names, n.GetName())
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	slices.Sort(names)
+	return fmt.Sprintf(" These nodes take no replica until `keelson node undrain`: %s.", view.FormatNames(names))
+}

@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const (
+	// maxNamedNodeCount bounds the nodes that one problem names.
+	maxNamedNodeCount = 5
+	// maxNodeProblemCount bounds the problems of one kind that the status takes from heartbeats.
+	maxNodeProblemCount = 10
+)
+
+func (re *Reporter) addClusterProblems(problems *problem.List, status *keelsonv1.GetStatusResponse) {
+	problems.Add(problem.Upgrade, re.listUpgradeWarnings()...)
+	problems.Add(problem.NodesNeeded, re.dropper.ListDropWarnings()...)
+	problems.Add(problem.NodesNeeded, re.publisher.ListStoreListWarnings()...)
+	if re.term.IsOutdated {
+		problems.Add(problem.ManagerState,
+			"The manager's state is older than the replicas', so it reconfigures nothing. "+
+				"Stop all manager members, start them with empty data directories, and run `keelson manager rebuild`.")
+	} else if status.RebuildRequired {
+		problems.Addf(problem.ManagerState, "A node has seen manager generation %x, which is above this manager's %s. "+
+			"Stop any other manager of this cluster, then run `keelson manager rebuild`.", uint64(re.term.HighestGeneration), status.Generation)
+	}
+	if re.term.IsRebuildStarting() || status.PartitionsRebuilding > 0 {
+		problems.Addf(problem.ManagerState,
+			"A manager rebuild is in progress; the configuration of %d known partitions is not recovered yet.",
+			status.PartitionsRebuilding)
+	} else if !re.term.IsBootstrapped && re.term.Options.BootstrapPartitionCount > 0 {
+		problems.Addf(problem.NodesNeeded, "The default table is created once %d nodes are up; %d are.",
+			max(re.term.Options.BootstrapNodeCount,
+				re.term.Options.BootstrapReplicaCount), re.nodes.CountEligibleNodes())
+	}
+	if re.stalls.AreStallsWidespread() {
+		problems.Addf(problem.Overload,
+			"Primaries have stalled on many nodes, so the cluster or its network is probably overloaded. "+
+				"At most %d are replaced at a time.", reconfigure.MaxWidespreadStallCount)
+	}
+	if status.CopiesQueued > 0 && status.CopiesActive == 0 {
+		problems.Addf(problem.RepairBlocked,
+			"%d partitions need a copy, and none is in progress. They may lack a quorum or a node to copy to.%s",
+			status.CopiesQueued, re.nodeHandler.describeDrainedNodes())
+	}
+	var tableNames []string
+	for _, t := range re.tables.All {
+		if t.RackDependentCount > 0 {
+			tableNames = append(tableNames, t.Info.Name)
+		}
+	}
+	if len(tableNames) > 0 {
+		problems.Addf(problem.RackSpread,
+			"%d partitions would lose their quorum with one rack. Tables with such partitions: %s.",
+			status.PartitionsOnTooFewRacks, formatSample(tableNames))
+	}
+}
+
+// formatSample sorts names, and gives their number and the first few.
+func formatSample(names []string) string {
+	slices.Sort(names)
+	return fmt.Sprintf("%d, including %q", len(names), names[:min(len(names), maxNamedNodeCount)])
+}
+
+// lacksEarlierStore reports whether partitions still list another store of n that its directory does not hold.
+func lacksEarlierStore(n *view.Node) bool {
+	return len(n.Record.PreviousStores) > 0 && len(n.QuarantinedStores) == 0 &&
+		slices.ContainsFunc(n.Partitions, func(p *view.Partition) bool {
+			return slices.ContainsFunc(p.Voters,
+				func(m state.Member) bool { return m.Node == n.ID && !n.HoldsStore(m.Store) })
+		})
+}
+
+func (re *Reporter) addNodeProblems(problems *problem.List) {
+	addMatchingNodes := func(kind problem.Kind, description string, matches func(*view.Node) bool) {
+		var names []string
+		for _, n := range re.nodes.All {
+			if n.IsRegistered() && !n.Record.Down && matches(n) {
+				names = append(names, n.GetName())
+			}
+		}
+		if len(names) > 0 {
+			problems.Addf(kind, "Nodes with %s: %s.", description, formatSample(names))
+		}
+	}
+	addMatchingNodes(problem.DiskFull, "a full disk", func(n *view.Node) bool { return n.IsFull })
+	addMatchingNodes(problem.Quarantine,
+		"a full disk and a quarantined store, which may take the space that their repair needs",
+		func(n *view.Node) bool { return n.IsFull && len(n.QuarantinedStores) > 0 })
+	addMatchingNodes(problem.DiskSlow, "a stalled disk", func(n *view.Node) bool { return n.IsStalled })
+	addMatchingNodes(problem.DiskSlow, "a disk that is much slower than those of their peers",
+		func(n *view.Node) bool { return n.IsSlow })
+	addMatchingNodes(problem.StoreReplaced,
+		"a directory that lacks their replicas, because a disk was replaced or a volume is not mounted",
+		lacksEarlierStore)
+
+	counts := map[string]int{}
+	for _, n := range re.nodes.All {
+		for index, warning := range n.Warnings {
+			kind := problem.Other
+			if index < len(n.WarningKinds) {
+				kind = problem.Kind(n.WarningKinds[index])
+			}
+			if added := kind.MakeProblem(n.GetName() + ": " + warning); n.Condition.IsReachable {
+				if counts[added.Kind]++; counts[added.Kind] <= maxNodeProblemCount {
+					*problems = append(*problems, added)
+				}
+			}
+		}
+	}
+	for _, kind := range problem.ListKinds() {
+		if omittedCount := counts[string(kind)] - maxNodeProblemCount; omittedCount > 0 {
+			problems.Addf(kind, "Nodes report %d further problems of the kind %q.", omittedCount, kind)
+		}
+	}
+}
+
+func (re *Reporter) listUpgradeWarnings() []string {
+	if re.term.State.GetClusterVersion() >= id.NewestClusterVersion {
+		return nil
+	}
+	return []string{fmt.Sprintf("The upgrade is not finalized: the cluster has version %d, and lacks the "+
+		"protections that need version %d. "+
+		"Run `keelson cluster finalize-upgrade` once every server runs this release.", re.term.State.GetClusterVersion(), id.NewestClusterVersion)}
+}

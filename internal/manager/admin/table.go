@@ -1,0 +1,226 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/recovery"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// maxPartitionCount bounds the partitions of all tables together.
+	maxPartitionCount = 1 << 20
+	// maxNodeReplicaCount bounds the mean number of replicas on a node after the creation of a table.
+	maxNodeReplicaCount = 50_000
+	maxTableCount       = 1024
+)
+
+var tableNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+
+// TableHandler answers the calls that create, list, change and drop tables.
+type TableHandler struct {
+	term      *view.Term
+	lists     *view.StoreLists
+	nodes     *view.NodeSet
+	tables    *view.TableSet
+	dropper   *recovery.Dropper
+	publisher *recovery.Publisher
+	calls     *Calls
+}
+
+func NewTableHandler(
+	term *view.Term, lists *view.StoreLists, nodeSet *view.NodeSet, tables *view.TableSet, dropper *recovery.Dropper,
+	publisher *recovery.Publisher, calls *Calls,
+) *TableHandler {
+	return &TableHandler{
+		term: term, lists: lists, nodes: nodeSet, tables: tables, dropper: dropper, publisher: publisher, calls: calls,
+	}
+}
+
+// ValidateTableShape returns an error if a table cannot have these counts of partitions and replicas.
+func ValidateTableShape(partitionCount, replicaCount int) error {
+	var partitionErr, replicaErr error
+	if partitionCount < 1 || partitionCount > maxPartitionCount {
+		partitionErr = fmt.Errorf("partition count is %d; it must be from 1 to %d", partitionCount, maxPartitionCount)
+	}
+	if replicaCount != 1 && (replicaCount < 3 || replicaCount > int(id.MaxInitialReplica)) {
+		replicaErr = fmt.Errorf("replica count is %d; it must be from 3 to %d, or 1 for development", replicaCount,
+			id.MaxInitialReplica)
+	}
+	return errors.Join(partitionErr, replicaErr)
+}
+
+func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateTableRequest) {
+	if tableID := id.Table(th.calls.records.FindRecord(call.session).GetTableId()); tableID != 0 {
+		th.awaitListedTable(call, tableID)
+		return
+	}
+	partitionCount := int(request.PartitionCount)
+	replicaCount := cmp.Or(int(request.ReplicaCount), view.DefaultReplicaCount)
+	totalPartitionCount := partitionCount
+	totalReplicaCount := partitionCount * replicaCount
+	for _, t := range th.tables.All {
+		totalPartitionCount += len(t.Partitions)
+		totalReplicaCount += len(t.Partitions) * int(t.Info.ReplicaCount)
+	}
+	shapeErr := ValidateTableShape(partitionCount, replicaCount)
+	nodeCount := th.nodes.CountEligibleNodes()
+	settings := makeInitialSettings(request, th.term.State.GetClusterVersion())
+	switch {
+	case !tableNamePattern.MatchString(request.Name):
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
+			"table name %.80q must have 1 to 64 letters, digits, '_', '.' or '-', and start with a letter or digit", request.Name)
+	case shapeErr != nil:
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", shapeErr)
+	case th.term.IsRebuildStarting():
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+	case th.dropper.FindDrop(request.Name) != nil:
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "table %q is being dropped", request.Name)
+	case th.tables.FindTable(request.Name) != nil:
+		call.respondWithError(wire.Code_CODE_ALREADY_EXISTS, "table %q already exists", request.Name)
+	case nodeCount < replicaCount:
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"%d replicas need as many nodes, but only %d are up and not draining", replicaCount, nodeCount)
+	case len(th.tables.All) >= maxTableCount:
+		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the cluster has reached its limit of %d tables",
+			maxTableCount)
+	case totalPartitionCount > maxPartitionCount:
+		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED,
+			"the cluster would have %d partitions; the limit is %d", totalPartitionCount, maxPartitionCount)
+	case totalReplicaCount > nodeCount*maxNodeReplicaCount:
+		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "each node would have %d replicas; the limit is %d",
+			totalReplicaCount/nodeCount, maxNodeReplicaCount)
+	case call.acceptSettings(settings, th.term.State.GetClusterVersion()):
+		t := th.tables.CreateTable(request.Name, uint32(partitionCount), uint32(replicaCount), settings)
+		th.calls.recordCall(call, &wire.AdminCallRecord{TableId: t.Info.Id})
+		th.awaitListedTable(call, id.Table(t.Info.Id))
+	}
+}
+
+// awaitListedTable answers a CreateTable call once no manager rebuild can miss the table.
+func (th *TableHandler) awaitListedTable(call *Call, tableID id.Table) {
+	call.poll = func() {
+		if t := th.tables.ByID[tableID]; t == nil {
+			call.respondWithError(wire.Code_CODE_NOT_FOUND, "the new table %010x has been dropped", uint64(tableID))
+		} else if th.lists.IsTableListed(t) {
+			call.respondWithResult(&keelsonv1.CreateTableResponse{Table: t.DescribeTable()})
+		} else if warnings := th.publisher.ListStoreListWarnings(); len(warnings) > 0 {
+			call.respondWithError(wire.Code_CODE_INTERRUPTED, "the creation of table %q has begun and waits. %s",
+				t.Info.Name, warnings[0])
+		}
+	}
+}
+
+func (th *TableHandler) handleListTables(call *Call) {
+	if th.term.IsRebuildStarting() {
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+		return
+	}
+	call.respondWithResult(th.ListTables())
+}
+
+func (th *TableHandler) ListTables() *keelsonv1.ListTablesResponse {
+	response := &keelsonv1.ListTablesResponse{}
+	for _, t := range th.tables.All {
+		response.Tables = append(response.Tables, t.DescribeTable())
+	}
+	for _, drop := range th.dropper.Drops {
+		response.Tables = append(response.Tables, drop.Table.DescribeTable())
+	}
+	slices.SortFunc(response.Tables, func(a, b *keelsonv1.TableInfo) int { return cmp.Compare(a.Name, b.Name) })
+	return response
+}
+
+func (th *TableHandler) handleSetReplicas(call *Call, request *keelsonv1.SetReplicasRequest) {
+	t := call.requireCurrentTable(request.Table)
+	if t == nil || !call.requireTableID(t, request.TableId) {
+		return
+	}
+	if err := ValidateTableShape(len(t.Partitions), int(request.ReplicaCount)); err != nil {
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		return
+	}
+	if nodeCount := th.nodes.CountEligibleNodes(); request.ReplicaCount > t.Info.ReplicaCount &&
+		nodeCount < int(request.ReplicaCount) {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"%d replicas need as many nodes, but only %d are up and not draining", request.ReplicaCount, nodeCount)
+		return
+	}
+	if request.ReplicaCount != t.Info.ReplicaCount {
+		info := proto.CloneOf(t.Info)
+		info.ReplicaCount = request.ReplicaCount
+		info.Revision = th.tables.MakeRevision()
+		th.tables.ReplaceTableInfo(t, info)
+	}
+	call.respondWithResult(&keelsonv1.SetReplicasResponse{Table: t.DescribeTable()})
+}
+
+func (th *TableHandler) handleDropTable(call *Call, request *keelsonv1.DropTableRequest) {
+	if request.Table == "" {
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "the name of the table to drop is empty")
+		return
+	}
+	// An earlier attempt has resolved the name, which may belong to another table by now.
+	tableID := id.Table(th.calls.records.FindRecord(call.session).GetTableId())
+	if tableID == 0 {
+		t := th.resolveDropTarget(call, request)
+		if t == nil {
+			return
+		}
+		tableID = id.Table(t.Info.Id)
+		th.calls.recordCall(call, &wire.AdminCallRecord{TableId: t.Info.Id})
+		if !t.IsDropped {
+			th.dropper.BeginDrop(t)
+		}
+	}
+	call.poll = func() {
+		drop := th.dropper.FindDropByID(tableID)
+		if drop == nil {
+			if th.lists.IsDropListed(tableID) {
+				call.respondWithResult(&keelsonv1.DropTableResponse{})
+			}
+			return
+		}
+		drop.IsForced = drop.IsForced || request.Force
+		if problem := th.dropper.DescribeBlockedDrop(drop); problem != "" {
+			call.respondWithError(wire.Code_CODE_INTERRUPTED, "%s", problem)
+		}
+	}
+}
+
+// resolveDropTarget returns the table that request may drop, or fails the call and returns nil.
+func (th *TableHandler) resolveDropTarget(call *Call, request *keelsonv1.DropTableRequest) *view.Table {
+	if th.term.IsRebuildStarting() {
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+		return nil
+	}
+	var t *view.Table
+	if drop := th.dropper.FindDrop(request.Table); drop != nil {
+		t = drop.Table
+	} else {
+		t = call.requireTable(request.Table)
+	}
+	if t == nil || !call.requireTableID(t, request.TableId) {
+		return nil
+	}
+	if t.IsDropped || request.Force {
+		return t
+	}
+	for index := range t.Partitions {
+		if p := &t.Partitions[index]; !th.dropper.CanFence(p) {
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "table %q was not dropped: %s", t.Info.Name,
+				th.dropper.DescribeUnfenceable(p))
+			return nil
+		}
+	}
+	return t
+}

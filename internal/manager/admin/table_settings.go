@@ -1,0 +1,125 @@
+package admin
+
+import (
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A table's settings are part of each configuration. A primary therefore has them before it serves, they are constant
+// during its term, and a manager rebuild recovers them. A change reconfigures each partition with the same primary.
+
+// minNodeBytesPerSecond lets a table pay for the largest page in about a minute.
+const minNodeBytesPerSecond = 64 << 10
+
+func (th *TableHandler) handleUpdateTable(call *Call, request *keelsonv1.UpdateTableRequest) {
+	t := call.requireCurrentTable(request.Table)
+	if t == nil || !call.requireTableID(t, request.TableId) {
+		return
+	}
+	settings := &keelsonv1.TableSettings{}
+	proto.Merge(settings, t.Info.Settings)
+	source, target := request.Settings.ProtoReflect(), settings.ProtoReflect()
+	for _, name := range request.Fields {
+		field := target.Descriptor().Fields().ByName(protoreflect.Name(name))
+		switch {
+		case field == nil:
+			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
+				"fields has %.80q, which is no field of TableSettings", name)
+			return
+		case name == "restoring" || name == "origin":
+			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields has %q, which only a restore sets", name)
+			return
+		case name == "business_key_scope":
+			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
+				"fields has %q, which is fixed at the table's creation", name)
+			return
+		case source.Has(field):
+			target.Set(field, source.Get(field))
+		default:
+			target.Clear(field)
+		}
+	}
+	switch {
+	case len(request.Fields) == 0:
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields is empty; it must name each setting to change")
+	case proto.Equal(settings, view.GetSettings(t.Info)):
+		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.DescribeTable()})
+	case call.acceptSettings(settings, th.term.State.GetClusterVersion()):
+		info := proto.CloneOf(t.Info)
+		info.Settings = settings
+		info.Revision = th.tables.MakeRevision()
+		info.SettingsRevision = info.Revision
+		th.tables.ReplaceTableInfo(t, info)
+		th.term.Options.Logger.Info("table settings changed", "table", info.Name, "settings", settings.String())
+		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.DescribeTable()})
+	}
+}
+
+// requireCurrentTable is requireTable for a change. Early in a rebuild, the manager may know only an outdated revision,
+// which the change would make the newest.
+func (c *Call) requireCurrentTable(name string) *view.Table {
+	if c.calls.term.IsRebuildStarting() {
+		c.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering the tables' settings from the nodes")
+		return nil
+	}
+	return c.requireTable(name)
+}
+
+// makeInitialSettings returns the settings of a new table. A restored table keeps its original's business keys, and the
+// default table those of earlier releases.
+func makeInitialSettings(request *keelsonv1.CreateTableRequest, version id.ClusterVersion) *keelsonv1.TableSettings {
+	if version < id.ClusterVersion4 || request.Name == routing.DefaultTableName || request.Settings.GetOrigin() != nil {
+		return request.Settings
+	}
+	settings := &keelsonv1.TableSettings{BusinessKeyScope: request.Name}
+	proto.Merge(settings, request.Settings)
+	return settings
+}
+
+// acceptSettings reports whether a table may have settings, which may be nil. Otherwise it responds with the reason.
+func (c *Call) acceptSettings(settings *keelsonv1.TableSettings, version id.ClusterVersion) bool {
+	// Every configuration of every partition has a copy of the settings.
+	const maxSettingsBytes = 1 << 10
+	if size := proto.Size(settings); size > maxSettingsBytes {
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "settings has %d bytes; the limit is %d bytes", size,
+			maxSettingsBytes)
+		return false
+	}
+	if rate := settings.GetNodeBytesPerSecond(); rate != 0 && rate < minNodeBytesPerSecond {
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
+			"node_bytes_per_second is %d; it must be 0 or at least %d", rate, minNodeBytesPerSecond)
+		return false
+	}
+	if epoch := settings.GetOrigin().GetVersionEpoch(); epoch >= partition.VersionEpochLimit {
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
+			"origin.version_epoch is %d; it must be below %d", epoch, partition.VersionEpochLimit)
+		return false
+	}
+	requiredVersion := id.ClusterVersion3
+	if settings.GetBusinessKeyScope() != "" {
+		requiredVersion = id.ClusterVersion4
+	}
+	if proto.Size(settings) > 0 && version < requiredVersion {
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"the table's settings need cluster version %d, but it is %d; run `keelson cluster finalize-upgrade`", requiredVersion, version)
+		return false
+	}
+	if err := errors.Join(
+		limits.ValidateTTL("default_ttl", settings.GetDefaultTtl()),
+		limits.ValidateTTL("workflow_retention", settings.GetWorkflowRetention()),
+	); err != nil {
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,175 @@
+package leader
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// benchmarkCluster answers every command at once and keeps no replica state. It measures the manager's own time: the
+// Leader, State.Apply, the encoding of commands and the decoding of responses.
+type benchmarkCluster struct {
+	b                        *testing.B
+	now                      time.Duration
+	state                    *state.State
+	leader                   *Leader
+	proposals                [][]byte
+	replicaCommands          []*wire.ReplicaCommands
+	managerTime, longestCall time.Duration
+}
+
+const benchmarkNodeCount, benchmarkRackCount = 1000, 25
+
+func (c *benchmarkCluster) Propose(command []byte) { c.proposals = append(c.proposals, command) }
+
+func (c *benchmarkCluster) SendCommands(_ id.Node, replicaCommands *wire.ReplicaCommands) {
+	_, err := replicaCommands.MarshalVT()
+	testutil.RequireNoError(c.b, err)
+	c.replicaCommands = append(c.replicaCommands, replicaCommands)
+}
+
+func (c *benchmarkCluster) measureWork(work func()) {
+	start := time.Now()
+	work()
+	elapsed := time.Since(start)
+	c.managerTime, c.longestCall = c.managerTime+elapsed, max(c.longestCall, elapsed)
+}
+
+// answerCommands relies on a node's store ID being its node ID.
+func answerCommands(replicaCommands *wire.ReplicaCommands) *wire.ReplicaResponses {
+	replicaResponses := &wire.ReplicaResponses{NodeId: replicaCommands.StoreId, StoreId: replicaCommands.StoreId, InventoryId: replicaCommands.InventoryId}
+	for _, command := range replicaCommands.ReplicaCommands {
+		response := &wire.ReplicaResponse{Partition: command.Partition, Number: command.Number, Promised: command.Number, ReplicaId: command.ReplicaId}
+		switch command.Type {
+		case wire.CommandType_COMMAND_TYPE_SEAL:
+			response.Type, response.Consistent, response.Promotable = wire.ResponseType_RESPONSE_TYPE_SEALED, true, true
+			response.Configuration = command.Configuration
+		case wire.CommandType_COMMAND_TYPE_PROMOTE:
+			response.Type = wire.ResponseType_RESPONSE_TYPE_READY
+		default:
+			response.Type, response.Primary, response.Finalized = wire.ResponseType_RESPONSE_TYPE_STATUS, true, true
+		}
+		replicaResponses.ReplicaResponses = append(replicaResponses.ReplicaResponses, response)
+	}
+	return replicaResponses
+}
+
+// runUntilIdle exchanges messages, without advancing the time, until there are none.
+func (c *benchmarkCluster) runUntilIdle() {
+	var deadline time.Duration
+	flush := func() { deadline = c.leader.Flush(c.now) }
+	for c.measureWork(flush); len(c.proposals)+len(c.replicaCommands) > 0 || deadline <= c.now; c.measureWork(flush) {
+		proposals, replicaCommands := c.proposals, c.replicaCommands
+		c.proposals, c.replicaCommands = nil, nil
+		for _, batch := range replicaCommands {
+			if c.leader.nodes.GetNode(id.Node(batch.StoreId)).Record.Down {
+				continue
+			}
+			encoded, err := answerCommands(batch).MarshalVT()
+			testutil.RequireNoError(c.b, err)
+			c.measureWork(func() {
+				replicaResponses := &wire.ReplicaResponses{}
+				testutil.RequireNoError(c.b, replicaResponses.UnmarshalVT(encoded))
+				c.leader.HandleResponses(c.now, replicaResponses)
+			})
+		}
+		c.measureWork(func() {
+			for _, command := range proposals {
+				testutil.RequireNoError(c.b, c.state.Apply(command))
+			}
+		})
+	}
+	if count := c.leader.GetStatus(c.now).PartitionsWithoutPrimary; count > 0 {
+		c.b.Fatalf("%d partitions have no primary", count)
+	}
+}
+
+func (c *benchmarkCluster) startLeader() {
+	c.leader = NewLeader(c.now, c.state, view.Options{BalanceDelay: time.Hour}, c, rand.New(rand.NewPCG(c.state.Sequence, 1)))
+	c.runUntilIdle()
+}
+
+func startBenchmarkCluster(b *testing.B, partitionCount int) *benchmarkCluster {
+	c := &benchmarkCluster{b: b, now: time.Second, state: state.NewState(state.Identity{ClusterID: testClusterID, Generation: testGeneration})}
+	c.startLeader()
+	for index := range uint64(benchmarkNodeCount) {
+		c.leader.HandleHeartbeat(c.now, &wire.Heartbeat{
+			NodeId: index + 1, StoreId: index + 1, Incarnation: 1, Active: true,
+			Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index%benchmarkRackCount),
+		}, func(*wire.HeartbeatResponse) {})
+	}
+	c.runUntilIdle()
+	c.managerTime, c.longestCall = 0, 0
+	c.measureWork(func() { c.leader.tables.CreateTable("default", uint32(partitionCount), 3, nil) })
+	c.runUntilIdle()
+	return c
+}
+
+// BenchmarkScale measures each operation at several numbers of partitions. Run it with -cpu 1 -benchtime 5x.
+func BenchmarkScale(b *testing.B) {
+	for _, partitionCount := range []int{25_000, 100_000, 1_000_000} {
+		b.Run(fmt.Sprintf("partitions=%d", partitionCount), func(b *testing.B) {
+			c := startBenchmarkCluster(b, partitionCount)
+			b.Logf("the creation took %v, and its longest call %v", c.managerTime, c.longestCall)
+			rack := 0
+			for _, primaryCount := range []int{1000, 4000, 16_000, 40_000} {
+				if primaryCount <= partitionCount/benchmarkRackCount {
+					c.runBenchmark(b, fmt.Sprintf("failover=%d", primaryCount), func() {
+						c.failOver(rack, primaryCount)
+						rack = (rack + 1) % benchmarkRackCount
+					})
+				}
+			}
+			c.runBenchmark(b, "takeover", c.startLeader)
+			var snapshot []byte
+			c.runBenchmark(b, "capture", func() { c.measureWork(func() { c.state.Capture() }) })
+			c.runBenchmark(b, "snapshot", func() { c.measureWork(func() { snapshot, _ = c.state.Capture().Encode() }) })
+			c.runBenchmark(b, "restore", func() {
+				c.measureWork(func() { testutil.RequireNoError(c.b, state.NewState(c.state.Identity).Restore(snapshot)) })
+			})
+		})
+	}
+}
+
+func (c *benchmarkCluster) runBenchmark(b *testing.B, name string, operation func()) {
+	b.Run(name, func(b *testing.B) {
+		runtime.GC()
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		c.b, c.managerTime, c.longestCall = b, 0, 0
+		before := c.state.ReconfigurationCount
+		for b.Loop() {
+			operation()
+		}
+		b.ReportMetric(float64(c.managerTime.Nanoseconds())/float64(b.N), "ns/op")
+		b.ReportMetric(float64(c.longestCall.Milliseconds()), "longest-call-ms")
+		b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
+		b.ReportMetric(float64(c.state.ReconfigurationCount-before)/float64(b.N), "failovers/op")
+	})
+}
+
+// failOver fails nodes of one rack that hold about primaryCount primaries. Their return is not measured.
+func (c *benchmarkCluster) failOver(rack, primaryCount int) {
+	var victims []*view.Node
+	for index := rack; primaryCount > 0 && index < benchmarkNodeCount; index += benchmarkRackCount {
+		victims, primaryCount = append(victims, c.leader.nodes.All[index]), primaryCount-c.leader.nodes.All[index].PrimaryCount
+	}
+	for _, n := range victims {
+		c.measureWork(func() { c.leader.SetAlive(c.now, n.ID, false) })
+	}
+	c.runUntilIdle()
+	managerTime, longestCall := c.managerTime, c.longestCall
+	for _, n := range victims {
+		c.leader.SetAlive(c.now, n.ID, true)
+	}
+	c.runUntilIdle()
+	c.managerTime, c.longestCall = managerTime, longestCall
+}

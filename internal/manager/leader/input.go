@@ -1,0 +1,92 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// SetAlive passes on the failure detector's verdict.
+func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
+	l.term.Now = now
+	if !l.isLoaded {
+		// A verdict is not repeated, so it is exempt from maxDeferredCount.
+		l.deferred = append(l.deferred, func() { l.SetAlive(l.term.Now, nodeID, alive) })
+		return
+	}
+	l.registry.RecordLiveness(nodeID, alive)
+}
+
+// HandleAdmin runs a method of AdminService, except the four that concern manager members.
+func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, respond partition.Responder) {
+	l.term.Now = now
+	call := l.calls.StartCall(invocation, respond)
+	if call == nil {
+		return
+	}
+	dispatch := func() {
+		l.reconcileDirty()
+		l.dispatcher.DispatchInvocation(call, invocation)
+	}
+	if l.isLoaded {
+		dispatch()
+	} else {
+		// The limit of the calls in progress bounds these entries.
+		l.deferred = append(l.deferred, dispatch)
+	}
+}
+
+// IsCallComplete reports whether an attempt of a call that the Leader does not run itself has succeeded. That is
+// unknown until isLoaded is true.
+func (l *Leader) IsCallComplete(session *wire.Session) (isComplete, isLoaded bool) {
+	return l.calls.HasCompleteRecord(session), l.isLoaded
+}
+
+// CompleteCall records the success of such a call, whose response is empty, and answers once the record is committed.
+func (l *Leader) CompleteCall(now time.Duration, session *wire.Session, respond partition.Responder) {
+	l.term.Now = now
+	l.calls.CompleteExternalCall(session, respond)
+}
+
+// GetStatus returns the cluster's status, or nil before the Leader's first command is applied.
+func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
+	if !l.isLoaded {
+		return nil
+	}
+	l.term.Now = now
+	return l.reporter.MakeStatus()
+}
+
+// GetIncarnation is State.GetIncarnation, ahead of the commands in flight.
+func (l *Leader) GetIncarnation(nodeID id.Node) uint64 { return l.registry.FindIncarnation(nodeID) }
+
+// RaiseClusterVersion commits version, which the member's directory has stored, if it is higher than the last one.
+func (l *Leader) RaiseClusterVersion(version id.ClusterVersion) {
+	l.term.ProposeClusterVersion(version)
+}
+
+// ListNodesBelow returns the names of the running nodes that do not support version. isKnown is false until each
+// running node has sent a heartbeat to this Leader.
+func (l *Leader) ListNodesBelow(version id.ClusterVersion) (names []string, isKnown bool) {
+	names, isKnown = l.registry.ListRunningNodesBelow(version)
+	return names, isKnown && l.isLoaded
+}
+
+// ListNeededNodesBelow returns the names of the nodes that are not known to support version, and that are voters of a
+// partition whose other voters cannot form a quorum now. A raise of the version would keep those partitions down.
+func (l *Leader) ListNeededNodesBelow(version id.ClusterVersion) (names []string) {
+	return l.registry.ListNeededVotersBelow(version)
+}
+
+// InheritObservations tells a new Leader that its predecessor handled the nodes' heartbeats until just now. The nodes
+// that are not down then count as heard at the start of the term, and the others at their verdictTimes. Those before
+// followerTime are only upper bounds: the member was not following the log yet.
+func (l *Leader) InheritObservations(verdictTimes map[id.Node]time.Duration, followerTime time.Duration) {
+	l.restarts.InheritVerdicts(verdictTimes, followerTime)
+}
+
+// CountAttempts returns the number of reconfigurations in flight at the last Flush.
+func (l *Leader) CountAttempts() int { return l.window.CountUsedSlots() }

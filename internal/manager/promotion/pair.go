@@ -1,0 +1,181 @@
+package promotion
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/nodes"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+)
+
+// The source and the primary of a promotion are chosen together: the primary must be able to continue the source's log,
+// and any link between two nodes can be cut. A pair that has failed is tried again only after all others.
+
+// maxSourceFailureCount primaries that have failed with one source, which may be one of them, show that the source is
+// cut off. After one failure, that primary is as likely to be the cause.
+const maxSourceFailureCount = 2
+
+// Selector chooses a promotion from the answers to SEAL, and decides how long it waits for further ones.
+type Selector struct {
+	term     *view.Term
+	work     *view.WorkQueue
+	nodes    *view.NodeSet
+	tables   *view.TableSet
+	sender   *view.Sender
+	restarts *nodes.RestartTracker
+	registry *nodes.Registry
+}
+
+func NewSelector(
+	term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet, tables *view.TableSet, sender *view.Sender,
+	restarts *nodes.RestartTracker, registry *nodes.Registry,
+) *Selector {
+	return &Selector{
+		term: term, work: work, nodes: nodeSet, tables: tables, sender: sender, restarts: restarts, registry: registry,
+	}
+}
+
+// Pair is a possible promotion. source is primary, or has a more advanced log.
+type Pair struct {
+	Source, Primary *view.Answer
+	// IsVerified is false if the log of source may lack committed entries.
+	IsVerified bool
+}
+
+// PairChoice is the result of ChoosePair.
+type PairChoice struct {
+	// pair is zero if no promotion is possible now.
+	Pair
+	// HasSource is true if any log covers a read quorum.
+	HasSource bool
+	// DelayedSource is the most advanced source that needs a longer wait for holders, or nil. deadline is the earliest
+	// end of any such wait.
+	DelayedSource *view.Answer
+	Deadline      time.Duration
+}
+
+func (se *Selector) ChoosePair(p *view.Partition, a *view.Attempt) (choice PairChoice) {
+	for index := range a.Answers {
+		source := &a.Answers[index]
+		if !se.isUsableLog(p, source) || !p.HasQuorum(MatchCovered(a, source)) {
+			continue
+		}
+		choice.HasSource = true
+		// In a forced recovery the operator has accepted the loss, and no term of the recovered configuration has
+		// begun.
+		isVerified := a.Reason == view.ReasonRecover || se.isVerified(p, a, source)
+		if !isVerified {
+			if deadline := se.updateDoubtDeadline(p, a, source, p.Voters, p.GetJointVoters()); se.term.Now < deadline {
+				choice.addDelayedSource(source, deadline)
+				continue
+			}
+		}
+		for _, m := range p.GetNewVoters() {
+			candidate := Pair{source, view.FindAnswer(a.Answers, m), isVerified}
+			if se.canContinueLog(candidate.Primary, source) &&
+				(choice.Primary == nil || se.comparePairs(p, a, candidate, choice.Pair) < 0) {
+				choice.Pair = candidate
+			}
+		}
+	}
+	return choice
+}
+
+func (c *PairChoice) addDelayedSource(source *view.Answer, deadline time.Duration) {
+	if c.DelayedSource == nil || deadline < c.Deadline {
+		c.Deadline = deadline
+	}
+	if c.DelayedSource == nil || view.CompareLogs(source.Response, c.DelayedSource.Response) > 0 {
+		c.DelayedSource = source
+	}
+}
+
+// isUsableLog reports whether s is a sealed voter that can serve its log.
+func (se *Selector) isUsableLog(p *view.Partition, s *view.Answer) bool {
+	isVoter := slices.Contains(p.Voters, s.Member) || slices.Contains(p.PendingVoters, s.Member)
+	return isVoter && s.IsSealed() && se.nodes.IsReachable(s.Member)
+}
+
+// canContinueLog reports whether primary can be promoted with source.
+func (se *Selector) canContinueLog(primary, source *view.Answer) bool {
+	return primary.IsSealed() && primary.Response.Promotable && primary.Response.Consistent &&
+		se.nodes.IsReachable(primary.Member) &&
+		(primary == source || canFetchFrom(primary, source))
+}
+
+// canFetchFrom reports whether the log of source is more advanced than that of target, and starts before the end of it.
+func canFetchFrom(target, source *view.Answer) bool {
+	return view.CompareLogs(target.Response, source.Response) < 0 &&
+		target.Response.LastIndex >= source.Response.BaseIndex
+}
+
+// comparePairs orders the better promotion first.
+func (se *Selector) comparePairs(p *view.Partition, a *view.Attempt, x, y Pair) int {
+	t := p.Task
+	isTarget := func(c Pair) bool {
+		return a.Reason.IsPlanned() && c.Primary.Node == a.Preferred && se.nodes.GetNode(a.Preferred).CanLead()
+	}
+	// Any entry beyond an unverified log may be committed, so only failures outrank a longer log.
+	safetyOrder := view.OrderTrueFirst(x.IsVerified, y.IsVerified)
+	if !x.IsVerified && !y.IsVerified {
+		safetyOrder = view.CompareLogs(y.Source.Response, x.Source.Response)
+	}
+	return cmp.Or(
+		view.OrderTrueFirst(isTarget(x), isTarget(y)),
+		FindFailedPair(t, x)-FindFailedPair(t, y),
+		view.OrderTrueFirst(!isCutOff(t, x.Source.Node), !isCutOff(t, y.Source.Node)),
+		view.OrderTrueFirst(!isCutOff(t, x.Primary.Node), !isCutOff(t, y.Primary.Node)),
+		safetyOrder,
+		// A node that has failed as the primary may be cut off from the others.
+		compareFailures(t, x.Source.Node, y.Source.Node),
+		se.compareCandidates(p, a, x.Primary, y.Primary),
+		view.CompareLogs(y.Source.Response, x.Source.Response),
+	)
+}
+
+// FindFailedPair returns the index of c in t.FailedPairs, or -1.
+func FindFailedPair(t *view.Task, c Pair) int {
+	return slices.IndexFunc(t.FailedPairs,
+		func(f view.FailedPair) bool { return f.Source == c.Source.Node && f.Primary == c.Primary.Node })
+}
+
+func CountPairFailures(t *view.Task, c Pair) int {
+	if index := FindFailedPair(t, c); index >= 0 {
+		return t.FailedPairs[index].Count
+	}
+	return 0
+}
+
+func isCutOff(t *view.Task, source id.Node) bool {
+	count := 0
+	for _, failed := range t.FailedPairs {
+		if failed.Source == source {
+			count++
+		}
+	}
+	return count >= maxSourceFailureCount
+}
+
+// compareFailures orders the nodes that have not failed first, and the one that failed last at the end.
+func compareFailures(t *view.Task, a, b id.Node) int {
+	return slices.Index(t.FailedPrimaries, a) - slices.Index(t.FailedPrimaries, b)
+}
+
+// compareCandidates orders the better primary first.
+func (se *Selector) compareCandidates(p *view.Partition, a *view.Attempt, x, y *view.Answer) int {
+	nodeX := se.nodes.GetNode(x.Node)
+	nodeY := se.nodes.GetNode(y.Node)
+	return cmp.Or(
+		// Failures outrank every preference, so that repeated attempts try each candidate, the source included.
+		compareFailures(p.Task, x.Node, y.Node),
+		view.OrderTrueFirst(nodeX.CanLead(), nodeY.CanLead()),
+		view.OrderTrueFirst(!x.Response.Damaged, !y.Response.Damaged),
+		view.OrderTrueFirst(x.Node == a.Preferred, y.Node == a.Preferred),
+		view.OrderTrueFirst(!nodeX.IsFull, !nodeY.IsFull),
+		view.OrderTrueFirst(!nodeX.IsUnreliable(se.term.Now), !nodeY.IsUnreliable(se.term.Now)),
+		view.CompareLogs(y.Response, x.Response),
+		nodeX.PrimaryCount-nodeY.PrimaryCount,
+	)
+}

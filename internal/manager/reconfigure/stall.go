@@ -1,0 +1,113 @@
+package reconfigure
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+)
+
+const (
+	// StallValidity is the time for which a STALLED response holds. The primary repeats it twice as often.
+	StallValidity = time.Second
+	// maxStallDelay bounds the time between two replacements of a stalled primary.
+	maxStallDelay = 8 * time.Second
+	// Stalls are widespread if minStalledNodeCount nodes, and one in stalledNodeDivisor, have a stalled primary.
+	minStalledNodeCount = 8
+	stalledNodeDivisor  = 10
+	// They count as widespread for widespreadDuration afterwards, in which the backlog of an overload drains.
+	widespreadDuration = 5 * time.Second
+	// MaxWidespreadStallCount bounds the replacements in flight while stalls are widespread.
+	MaxWidespreadStallCount = 32
+)
+
+// StallLimiter slows the replacement of stalled primaries when the likely cause is overload, which a new primary does
+// not cure (journal/overload-collapse.md). If replacements do help, they end quickly and the limit hardly delays them.
+type StallLimiter struct {
+	term  *view.Term
+	work  *view.WorkQueue
+	nodes *view.NodeSet
+
+	// StalledNodes lists the nodes with a valid STALLED response.
+	StalledNodes    []*view.Node
+	widespreadUntil time.Duration
+	// replacing lists the partitions whose replacement has begun and that have no primary yet.
+	replacing []replacement
+	// waiting lists the partitions that the limit has held back, oldest first.
+	waiting []*view.Partition
+}
+
+func NewStallLimiter(term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet) *StallLimiter {
+	return &StallLimiter{term: term, work: work, nodes: nodeSet}
+}
+
+type replacement struct {
+	partition *view.Partition
+	startTime time.Duration
+}
+
+func (st *StallLimiter) RecordStall(p *view.Partition) {
+	n := st.nodes.GetNode(p.Primary)
+	if !n.HasStalledPrimary {
+		st.StalledNodes = append(st.StalledNodes, n)
+		n.HasStalledPrimary = true
+	}
+	st.work.GetTask(p).StallTime = st.term.Now
+	n.StallTime = st.term.Now
+	if len(st.StalledNodes) >= max(minStalledNodeCount, len(st.nodes.All)/stalledNodeDivisor) {
+		st.widespreadUntil = st.term.Now + widespreadDuration
+	}
+}
+
+// IsStalled reports whether the primary makes no progress although a quorum has been reachable for a while.
+func (st *StallLimiter) IsStalled(p *view.Partition) bool {
+	t := p.Task
+	isEstablished := func(m state.Member) bool {
+		return st.nodes.IsReachable(m) && st.nodes.GetNode(m.Node).ReachableSince+StallValidity <= t.StallTime
+	}
+	return st.term.Now < t.StallTime+StallValidity && state.HasMajority(p.Voters, isEstablished) &&
+		(t.FailureCount == 0 ||
+			st.term.Now >= t.FailureTime+retry.DoubleDelay(StallValidity/2, t.FailureCount, maxStallDelay))
+}
+
+func (st *StallLimiter) AreStallsWidespread() bool { return st.term.Now < st.widespreadUntil }
+
+func (rc *Reconfigurer) ReplaceStalledPrimary(p *view.Partition) {
+	if rc.stalls.AreStallsWidespread() && len(rc.stalls.replacing) >= MaxWidespreadStallCount {
+		if !p.IsStallWaiting {
+			rc.stalls.waiting = append(rc.stalls.waiting, p)
+			p.IsStallWaiting = true
+		}
+		return
+	}
+	if rc.window.countUsableSlots(GetFailureRank(p)) <= 0 {
+		rc.window.enqueueForSlot(p)
+		return
+	}
+	rc.stalls.replacing = append(rc.stalls.replacing, replacement{p, rc.term.Now})
+	rc.RecordFailure(p, p.Primary)
+	rc.ProposeRecord(p, p.PartitionRecord, &view.Attempt{Reason: view.ReasonStall})
+}
+
+// AdvanceStalls expires STALLED responses, and passes the slots of finished replacements on.
+func (st *StallLimiter) AdvanceStalls() {
+	st.StalledNodes = slices.DeleteFunc(st.StalledNodes, func(n *view.Node) bool {
+		n.HasStalledPrimary = st.term.Now < n.StallTime+StallValidity
+		return !n.HasStalledPrimary
+	})
+	st.replacing = slices.DeleteFunc(st.replacing, func(r replacement) bool {
+		return r.partition.PendingNumber == 0 || r.partition.Table.IsDropped ||
+			st.term.Now >= r.startTime+maxSlotDuration
+	})
+	count := len(st.waiting)
+	if st.AreStallsWidespread() {
+		count = max(0, min(count, MaxWidespreadStallCount-len(st.replacing)))
+	}
+	for _, p := range st.waiting[:count] {
+		p.IsStallWaiting = false
+		st.work.MarkDirty(p)
+	}
+	st.waiting = st.waiting[count:]
+}

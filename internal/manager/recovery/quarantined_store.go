@@ -1,0 +1,190 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// maxVerificationGap is the time for which the deletion of a store can be impossible before its verifications are void.
+const maxVerificationGap = 10 * time.Second
+
+// StoreCollector decides which quarantined stores a node may delete.
+type StoreCollector struct {
+	term       *view.Term
+	tables     *view.TableSet
+	redundancy *scheduler.RedundancyTracker
+}
+
+func NewStoreCollector(
+	term *view.Term, tables *view.TableSet, redundancy *scheduler.RedundancyTracker,
+) *StoreCollector {
+	return &StoreCollector{term: term, tables: tables, redundancy: redundancy}
+}
+
+// RecordQuarantinedStores takes the stores of an inventory.
+func RecordQuarantinedStores(n *view.Node, reported []*wire.QuarantinedStore) {
+	for _, store := range reported {
+		if known := findQuarantinedStore(n, id.Store(store.StoreId)); known != nil {
+			known.QuarantinedStore = store
+		} else {
+			n.QuarantinedStores = append(n.QuarantinedStores, &view.QuarantinedStore{QuarantinedStore: store})
+		}
+	}
+}
+
+func findQuarantinedStore(n *view.Node, store id.Store) *view.QuarantinedStore {
+	for _, quarantined := range n.QuarantinedStores {
+		if id.Store(quarantined.StoreId) == store {
+			return quarantined
+		}
+	}
+	return nil
+}
+
+// DeleteQuarantinedStore makes n delete a store on the operator's command, and reports whether n has that store. The
+// request lasts as long as the Leader and the node's process.
+func (co *StoreCollector) DeleteQuarantinedStore(n *view.Node, store id.Store) bool {
+	quarantined := findQuarantinedStore(n, store)
+	if quarantined != nil {
+		quarantined.IsDeletionRequested = true
+	}
+	return quarantined != nil
+}
+
+// UpdateQuarantinedStores forgets the stores that heartbeat no longer lists, and requests the contents of new ones.
+func (co *StoreCollector) UpdateQuarantinedStores(n *view.Node, heartbeat *wire.Heartbeat) {
+	n.QuarantinedStoreIDs = heartbeat.QuarantinedStoreIds
+	n.QuarantinedStores = slices.DeleteFunc(n.QuarantinedStores, func(store *view.QuarantinedStore) bool {
+		return !slices.Contains(heartbeat.QuarantinedStoreIds, store.StoreId)
+	})
+	// Release 0.1.0, whose heartbeats have no sequence, never describes its stores.
+	if len(n.QuarantinedStores) < len(heartbeat.QuarantinedStoreIds) && heartbeat.Sequence != 0 {
+		n.Inventory.NextTime = min(n.Inventory.NextTime, co.term.Now+InventoryTimeout)
+	}
+}
+
+// explainOperatorQuarantine returns why only the operator may delete a replica of a quarantined store, or "".
+func (co *StoreCollector) explainOperatorQuarantine(replica *wire.ReplicaResponse) string {
+	partition := id.Partition(replica.Partition)
+	promised := id.ConfigurationNumber(replica.Promised)
+	switch p := co.tables.FindPartition(partition); {
+	case co.tables.Dropped[partition.GetTable()]:
+		return ""
+	case replica.Quarantine != nil:
+		return "it was quarantined before its store was"
+	case p == nil:
+		return "the manager does not know its table"
+	case replica.Configuration.GetRecoveryCount() != p.RecoveryCount:
+		return "a forced recovery may have abandoned its writes"
+	case isBeyondFork(replica, p.Redundancy.Forks):
+		return "it may hold acknowledged writes that the partition has lost"
+	case promised != id.InitialNumber && promised.GetGeneration() != co.term.GetGeneration():
+		return "it took no part in the manager rebuild"
+	default:
+		return ""
+	}
+}
+
+// ExplainQuarantinedReplica returns why a replica of a quarantined store is kept, or "" if nothing needs it.
+func (co *StoreCollector) ExplainQuarantinedReplica(replica *wire.ReplicaResponse) string {
+	if reason := co.explainOperatorQuarantine(replica); reason != "" {
+		return reason
+	}
+	if p := co.tables.FindPartition(id.Partition(replica.Partition)); p != nil &&
+		!co.redundancy.MayHaveIntactVoters(p, scheduler.CountFullRedundancy(p)) {
+		return "its partition is not fully redundant"
+	}
+	return ""
+}
+
+// listDependentPartitions returns the partitions that must be fully redundant before store is deleted. isDeletable is
+// false if that would not suffice at present.
+func (co *StoreCollector) listDependentPartitions(
+	n *view.Node, store *view.QuarantinedStore,
+) (partitions []*view.Partition, isDeletable bool) {
+	if co.term.IsRebuildStarting() || co.tables.CountRebuilding() > 0 || n.IsMember(id.Store(store.StoreId)) ||
+		len(store.Replicas) > 0 && MayHaveDiverged(n, store.QuarantinedStore) {
+		return nil, false
+	}
+	for _, replica := range store.Replicas {
+		if co.ExplainQuarantinedReplica(replica) != "" {
+			return nil, false
+		}
+		if p := co.tables.FindPartition(id.Partition(replica.Partition)); p != nil {
+			partitions = append(partitions, p)
+		}
+	}
+	if !store.Incomplete {
+		return partitions, true
+	}
+	// The unreadable part of the WAL may describe a replica of any partition, in any state.
+	if !slices.Contains(n.Record.PreviousStores, store.StoreId) ||
+		slices.ContainsFunc(co.tables.All, func(t *view.Table) bool { return t.UnderReplicatedCount > 0 }) {
+		return nil, false
+	}
+	for _, t := range co.tables.All {
+		for index := range t.Partitions {
+			if p := &t.Partitions[index]; p.RecoveryCount != 0 && !slices.Contains(partitions, p) {
+				return nil, false
+			}
+		}
+	}
+	return partitions, true
+}
+
+// ListObsoleteStores returns the quarantined stores that n may delete now.
+func (co *StoreCollector) ListObsoleteStores(n *view.Node) (stores []uint64) {
+	for _, store := range n.QuarantinedStores {
+		partitions, isDeletable := co.listDependentPartitions(n, store)
+		lacksEvidence := func(p *view.Partition) bool {
+			return !co.redundancy.IsFullyRedundant(p) || !store.Verified[p.ID]
+		}
+		if store.IsDeletionRequested || isDeletable && !slices.ContainsFunc(partitions, lacksEvidence) {
+			stores = append(stores, store.StoreId)
+		}
+	}
+	return stores
+}
+
+// RequestStoreEvidence asks for the statuses and verifications on which a later ListObsoleteStores rests.
+func (co *StoreCollector) RequestStoreEvidence(n *view.Node) {
+	for _, store := range n.QuarantinedStores {
+		partitions, isDeletable := co.listDependentPartitions(n, store)
+		if store.Verified == nil || co.term.Now > store.DeletableTime+maxVerificationGap {
+			store.Verified = map[id.Partition]bool{}
+		}
+		if isDeletable {
+			store.DeletableTime = co.term.Now
+		}
+		for _, p := range partitions {
+			co.redundancy.RequestRedundancy(p)
+			switch {
+			case !co.redundancy.IsFullyRedundant(p):
+			case co.redundancy.IsDataVerified(p):
+				store.Verified[p.ID] = true
+			case !store.Verified[p.ID]:
+				co.redundancy.RequestVerification(p)
+			}
+		}
+	}
+}
+
+// MayHaveDiverged reports whether a quarantined store may have writes that the directory which continued under its ID
+// lacked. After a rollback that nobody could detect, it is then the only holder of acknowledged ones.
+func MayHaveDiverged(n *view.Node, store *wire.QuarantinedStore) bool {
+	if len(store.ActivatedIncarnations) == 0 {
+		return false // Release 0.1.0 wrote it, or it was never active.
+	}
+	starts := n.FindHistory(store.StoreId).GetStarts()
+	for index, start := range slices.Backward(starts) {
+		if slices.Contains(store.ActivatedIncarnations, start.Incarnation) {
+			return index+1 < len(starts) && starts[index+1].Position < store.EndPosition
+		}
+	}
+	return true
+}

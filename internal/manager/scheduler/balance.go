@@ -1,0 +1,115 @@
+package scheduler
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// idleBalanceInterval is the time between two balancing passes that find nothing to do.
+const idleBalanceInterval = time.Second
+
+// Balancer places new partitions, and evens out the nodes' replicas and primaries.
+type Balancer struct {
+	term         *view.Term
+	work         *view.WorkQueue
+	lists        *view.StoreLists
+	nodes        *view.NodeSet
+	tables       *view.TableSet
+	window       *reconfigure.Window
+	repairQueue  *RepairQueue
+	reconfigurer *reconfigure.Reconfigurer
+	repairer     *Repairer
+}
+
+func NewBalancer(
+	term *view.Term, work *view.WorkQueue, lists *view.StoreLists, nodeSet *view.NodeSet, tables *view.TableSet,
+	window *reconfigure.Window, repairQueue *RepairQueue, reconfigurer *reconfigure.Reconfigurer, repairer *Repairer,
+) *Balancer {
+	return &Balancer{
+		term: term, work: work, lists: lists, nodes: nodeSet, tables: tables, window: window, repairQueue: repairQueue,
+		reconfigurer: reconfigurer, repairer: repairer,
+	}
+}
+
+// BalanceCluster starts moves of replicas and primaries towards even counts. It uses at most half of each node's
+// copies, which leaves the rest for repairs.
+func (bl *Balancer) BalanceCluster() {
+	// Repairs take each credit at once, so credit accumulates only while none waits for it.
+	if bl.term.Now < bl.work.BalanceTime || bl.term.IsRebuildStarting() ||
+		bl.repairQueue.rateController.credit < bl.repairQueue.rateController.getBurstCredit()/2 {
+		return
+	}
+	bl.repairer.updateRackCount()
+	var nodes []*placement.Node
+	isCopying := false
+	for _, n := range bl.nodes.All {
+		if n.Eligible && !n.IsInFlapBackoff(bl.term.Now) {
+			nodes = append(nodes, &n.Node)
+			isCopying = isCopying || n.CopyCount > 0
+		}
+	}
+	moveCount := placement.BalanceReplicas(nodes, mover{bl}, (bl.term.Options.CopiesPerNode+1)/2,
+		int(bl.repairQueue.rateController.credit), bl.term.Random)
+	moveCount += placement.BalancePrimaries(nodes, mover{bl},
+		int(bl.repairQueue.rateController.credit*primaryMovesPerCredit), bl.term.Random)
+	if moveCount == 0 && !isCopying {
+		bl.work.BalanceTime = bl.term.Now + idleBalanceInterval
+	}
+}
+
+// mover implements placement.Mover.
+type mover struct{ balancer *Balancer }
+
+func (m mover) ListMovable(load *placement.Node) iter.Seq2[id.Partition, []*placement.Node] {
+	bl := m.balancer
+	return func(yield func(id.Partition, []*placement.Node) bool) {
+		partitions := bl.nodes.GetNode(load.ID).Partitions
+		var nodes []*placement.Node
+		start := bl.term.Random.IntN(max(len(partitions), 1))
+		for offset := range partitions {
+			p := partitions[(start+offset)%len(partitions)]
+			if p.Task != nil || p.RepairPriority != 0 ||
+				p.Health != (view.Health{State: keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY}) {
+				continue
+			}
+			nodes = bl.nodes.ListLoads(nodes[:0], p.Voters)
+			index := slices.IndexFunc(nodes, func(n *placement.Node) bool { return n.ID == p.Primary })
+			nodes[0], nodes[index] = nodes[index], nodes[0]
+			if !yield(p.ID, nodes) {
+				return
+			}
+		}
+	}
+}
+
+func (m mover) MoveReplica(partition id.Partition, from, to *placement.Node) {
+	p := m.balancer.tables.FindPartition(partition)
+	// A node that has not listed its replicas may hold an obsolete one, which the learner would overwrite.
+	if to.IsUninspected || m.balancer.nodes.GetNode(to.ID).HasQuarantinedReplica(p) {
+		return
+	}
+	replaced := p.Voters[slices.IndexFunc(p.Voters, func(voter state.Member) bool { return voter.Node == from.ID })]
+	m.balancer.repairer.addLearner(p, to.ID, replaced.Replica, true)
+}
+
+func (m mover) MovePrimary(partition id.Partition, to *placement.Node) {
+	m.balancer.repairQueue.rateController.spendCredit(m.balancer.term.Now, 1.0/primaryMovesPerCredit)
+	m.balancer.RequestPrimaryMove(m.balancer.tables.FindPartition(partition), to.ID)
+}
+
+func (bl *Balancer) RequestPrimaryMove(p *view.Partition, target id.Node) {
+	t := bl.work.GetTask(p)
+	t.MoveTarget = target
+	t.MoveDeadline = bl.term.Now + MoveTimeout
+	t.PollTime = view.Never
+	bl.tables.UpdateHealth(p)
+	bl.work.MarkDirty(p)
+}

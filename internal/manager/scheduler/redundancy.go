@@ -1,0 +1,126 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Every automatic deletion of a partition's data rests on this file. The record alone is no evidence: a new Leader
+// does not know which voters are copying, and a voter can be reachable for the manager but not for its primary.
+
+// RedundancyTracker collects the evidence that a partition's voters have all its data.
+type RedundancyTracker struct {
+	term  *view.Term
+	work  *view.WorkQueue
+	nodes *view.NodeSet
+}
+
+func NewRedundancyTracker(term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet) *RedundancyTracker {
+	return &RedundancyTracker{term: term, work: work, nodes: nodeSet}
+}
+
+// recordRedundancy evaluates the status of the finalized primary of the current configuration.
+func (rd *RedundancyTracker) recordRedundancy(p *view.Partition, status *wire.ReplicaResponse) {
+	intactCount := state.CountMembers(p.Voters, func(m state.Member) bool {
+		return rd.isIntact(p, m) &&
+			(m == p.GetPrimaryMember() || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
+				return state.DecodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
+			}))
+	})
+	// The first status of a configuration precedes the timeout after which its primary reports a voter as unresponsive.
+	isFirst := p.Redundancy.Expiry == 0
+	p.Redundancy = view.Redundancy{
+		Expiry: rd.term.Now + view.RedundancyLifetime, IntactCount: uint8(intactCount),
+		HasDamage:      rd.hasRepairableDamage(status),
+		IsDataVerified: !status.NeedsVerification, Forks: status.Configuration.GetForks(),
+	}
+	for _, f := range status.Followers {
+		bit := getVoterBit(p, state.DecodeMember(f.Member))
+		if f.Unresponsive || isFirst && f.MatchIndex == 0 {
+			p.Redundancy.UnresponsiveMask |= bit
+		}
+		if f.Idle {
+			p.Redundancy.IdleMask |= bit
+		}
+	}
+}
+
+// getVoterBit returns the bit of m in the masks of redundancy, or 0 if m is no voter.
+func getVoterBit(p *view.Partition, m state.Member) uint16 {
+	if index := slices.Index(p.Voters, m); index >= 0 {
+		return 1 << index
+	}
+	return 0
+}
+
+func isVoterIdle(p *view.Partition, m state.Member) bool {
+	return p.Redundancy.IdleMask&getVoterBit(p, m) != 0
+}
+
+// isUnresponsive reports whether the latest status showed that the voter m does not answer the primary.
+func isUnresponsive(p *view.Partition, m state.Member) bool {
+	return p.Redundancy.UnresponsiveMask&getVoterBit(p, m) != 0
+}
+
+// hasRepairableDamage ignores a voter whose store is lost. The primary's last knowledge of it never changes, and it
+// does not count as intact anyway.
+func (rd *RedundancyTracker) hasRepairableDamage(status *wire.ReplicaResponse) bool {
+	return status.Damaged || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
+		return f.Damaged && !f.Learner && !rd.nodes.IsLost(state.DecodeMember(f.Member))
+	})
+}
+
+// isIntact reports whether the voter m is reachable and has all its data.
+func (rd *RedundancyTracker) isIntact(p *view.Partition, m state.Member) bool {
+	return rd.nodes.IsComplete(p, m)
+}
+
+// MayHaveIntactVoters reports whether p is serving and at least count voters are intact, as far as the Leader knows.
+func (rd *RedundancyTracker) MayHaveIntactVoters(p *view.Partition, count int) bool {
+	return !rd.term.IsOutdated && p.PendingNumber == 0 && p.Sequence <= rd.term.Commands.AppliedSequence &&
+		rd.nodes.HasPrimary(p) &&
+		state.CountMembers(p.Voters, func(m state.Member) bool { return rd.isIntact(p, m) }) >= count
+}
+
+// hasIntactVoters is MayHaveIntactVoters, confirmed by a recent status of the primary.
+func (rd *RedundancyTracker) hasIntactVoters(p *view.Partition, count int) bool {
+	return rd.MayHaveIntactVoters(p, count) && rd.term.Now < p.Redundancy.Expiry &&
+		int(p.Redundancy.IntactCount) >= count && !p.Redundancy.HasDamage
+}
+
+func CountFullRedundancy(p *view.Partition) int {
+	return max(int(p.Table.Info.ReplicaCount), len(p.Voters))
+}
+
+// IsFullyRedundant reports whether p has all its voters, and a recent status shows each of them intact. If it is false,
+// call RequestRedundancy and ask again later.
+func (rd *RedundancyTracker) IsFullyRedundant(p *view.Partition) bool {
+	return rd.hasIntactVoters(p, CountFullRedundancy(p))
+}
+
+// IsDataVerified reports whether all data of p has just been read without damage, by its primary or for the copy of a
+// new voter. If it is false, call RequestVerification and ask again later.
+func (rd *RedundancyTracker) IsDataVerified(p *view.Partition) bool {
+	return p.Redundancy.IsDataVerified && rd.term.Now < p.Redundancy.Expiry ||
+		p.Task != nil && rd.term.Now < p.Task.CopyEvidenceExpiry
+}
+
+func (rd *RedundancyTracker) RequestVerification(p *view.Partition) {
+	t := rd.work.GetTask(p)
+	t.NeedsVerification = true
+	t.NeedsStatus = true
+	rd.work.MarkDirty(p)
+}
+
+// RequestRedundancy asks the primary for a status if that could make or keep IsFullyRedundant true. It asks before the
+// status expires, because the deletion of a store needs those of all its partitions at one time.
+func (rd *RedundancyTracker) RequestRedundancy(p *view.Partition) {
+	if rd.MayHaveIntactVoters(p, CountFullRedundancy(p)) &&
+		(!rd.IsFullyRedundant(p) || rd.term.Now > p.Redundancy.Expiry-view.RedundancyLifetime/2) {
+		rd.work.GetTask(p).NeedsStatus = true
+		rd.work.MarkDirty(p)
+	}
+}

@@ -1,0 +1,202 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+)
+
+// sourceLimitFactor times the limit of a node's learners bounds its partitions that have a learner. A copy reads from
+// only one of the voters.
+const sourceLimitFactor = 4
+
+// Repairer finds the partitions that lack a replica, and starts and cancels their copies.
+type Repairer struct {
+	term         *view.Term
+	work         *view.WorkQueue
+	nodes        *view.NodeSet
+	tables       *view.TableSet
+	sender       *view.Sender
+	repairQueue  *RepairQueue
+	reconfigurer *reconfigure.Reconfigurer
+
+	// rackCount is the number of racks over which partitions should spread.
+	rackCount int
+}
+
+func NewRepairer(
+	term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet, tables *view.TableSet, sender *view.Sender,
+	repairQueue *RepairQueue, reconfigurer *reconfigure.Reconfigurer,
+) *Repairer {
+	return &Repairer{
+		term: term, work: work, nodes: nodeSet, tables: tables, sender: sender, repairQueue: repairQueue,
+		reconfigurer: reconfigurer,
+	}
+}
+
+// FindDeficit reports whether p needs a new replica, and which voter that replaces. It replaces none if the partition
+// has too few voters.
+func (rp *Repairer) FindDeficit(p *view.Partition) (replaced state.Member, needsCopy bool) {
+	replicaCount := int(p.Table.Info.ReplicaCount)
+	if len(p.Voters) > replicaCount {
+		return state.Member{}, false
+	}
+	if index := slices.IndexFunc(p.Voters, rp.nodes.IsAbandoned); index >= 0 {
+		return p.Voters[index], true
+	}
+	if len(p.Voters) < replicaCount {
+		return state.Member{}, true
+	}
+	var buffer [id.MaxInitialReplica]*placement.Node
+	nodes := buffer[:0]
+	for _, m := range p.Voters {
+		n := rp.nodes.GetNode(m.Node)
+		if n.Condition.EvacuatesReplica(p) {
+			return m, true
+		}
+		nodes = append(nodes, &n.Node)
+	}
+	if index := placement.FindCrowded(nodes, rp.rackCount); index >= 0 {
+		return p.Voters[index], true
+	}
+	return state.Member{}, false
+}
+
+// canStartCopy reports whether p is serving, has no change in progress, and has sources that are not too busy.
+func (rp *Repairer) canStartCopy(p *view.Partition, copyLimit int) bool {
+	if p.Change != state.NoChange || p.Sequence > rp.term.Commands.AppliedSequence || p.Health.IsUnavailable() {
+		return false
+	}
+	return !slices.ContainsFunc(p.Voters, func(m state.Member) bool {
+		n := rp.nodes.GetNode(m.Node)
+		return n.Condition.IsReachable && n.Condition.Store == m.Store && !n.Condition.EvacuatesReplica(p) &&
+			n.SourceCount >= sourceLimitFactor*copyLimit
+	})
+}
+
+// ChooseRepairTarget returns the node for a replica of p that replaces the voter replaced, or nil.
+func (rp *Repairer) ChooseRepairTarget(p *view.Partition, replaced state.Member, copyLimit int) *placement.Node {
+	var kept, excluded []*placement.Node
+	for _, m := range p.Voters {
+		if n := rp.nodes.GetNode(m.Node); m != replaced && !rp.nodes.IsLost(m) {
+			kept = append(kept, &n.Node)
+		} else if n.HoldsStore(m.Store) {
+			excluded = append(excluded, &n.Node)
+		}
+	}
+	if p.Task != nil {
+		excluded = rp.nodes.ListLoads(excluded, p.Task.ObsoleteReplicas)
+	}
+	excluded = rp.nodes.ListQuarantineNodes(excluded, p)
+	if p.Task != nil && p.Task.SilentLearner != 0 {
+		// The node of a silent learner gets another attempt only if no other node can ever take the replica.
+		others := append(slices.Clip(excluded), &rp.nodes.GetNode(p.Task.SilentLearner).Node)
+		if placement.ChooseTarget(rp.nodes.Loads, kept, others, math.MaxInt) != nil {
+			excluded = others
+		}
+	}
+	return placement.ChooseTarget(rp.nodes.Loads, kept, excluded, copyLimit)
+}
+
+func (rp *Repairer) startRepair(p *view.Partition, copyLimit int) bool {
+	replaced, needsCopy := rp.FindDeficit(p)
+	if !needsCopy {
+		p.RepairPriority = 0
+		return true
+	}
+	target := rp.ChooseRepairTarget(p, replaced, copyLimit)
+	if target == nil {
+		return false
+	}
+	if index := slices.IndexFunc(p.Voters, func(m state.Member) bool { return m.Node == target.ID }); index >= 0 {
+		replaced = p.Voters[index]
+	} else if replaced.Replica != 0 && !rp.nodes.IsAbandoned(replaced) &&
+		!rp.nodes.GetNode(replaced.Node).Condition.EvacuatesReplica(p) &&
+		placement.CountInRack(rp.nodes.ListLoads(nil, p.Voters), target.Rack, nil) > 0 {
+		return false // The move is for rack spread, and the unused rack has no eligible node now.
+	}
+	rp.addLearner(p, target.ID, replaced.Replica, false)
+	return true
+}
+
+func (rp *Repairer) addLearner(p *view.Partition, target id.Node, replaced id.Replica, isBalancing bool) {
+	rp.repairQueue.rateController.spendCredit(rp.term.Now, 1)
+	next := p.PartitionRecord
+	learner := state.Member{Node: target, Store: rp.nodes.GetNode(target).Condition.Store, Replica: id.Replica(rp.term.TakeNumber(&next))}
+	c := next.EditChange()
+	c.Learner = learner
+	c.Replaced = replaced
+	c.IsBalancing = isBalancing
+	t := rp.work.GetTask(p)
+	t.Copy = view.CopyProgress{StartTime: rp.term.Now}
+	t.PollTime = view.Never
+	p.RepairPriority = 0
+	rp.tables.WriteRecord(p, next)
+}
+
+// isLearnerUseful is false if the learner cannot finish, or if the reason for its copy has gone.
+func (rp *Repairer) isLearnerUseful(p *view.Partition) bool {
+	target := rp.nodes.GetNode(p.Learner.Node)
+	if rp.nodes.IsAbandoned(p.Learner) || target.Condition.EvacuatesReplica(p) || target.IsFull ||
+		target.HasQuarantinedReplica(p) || rp.isLearnerSilent(p) ||
+		p.Task != nil && p.Task.Copy.IsLost {
+		return false
+	}
+	_, needsCopy := rp.FindDeficit(p)
+	if p.IsBalancing && needsCopy {
+		// A balancing copy must not delay a repair while its own node is down.
+		return rp.nodes.IsReachable(p.Learner)
+	}
+	return needsCopy || p.IsBalancing && len(p.Voters) == int(p.Table.Info.ReplicaCount)
+}
+
+// isLearnerSilent reports whether the primary has not reached the learner for Options.ReplaceDelay.
+func (rp *Repairer) isLearnerSilent(p *view.Partition) bool {
+	return p.Task != nil && p.Task.Copy.SilentSince != 0 &&
+		rp.term.Now >= p.Task.Copy.SilentSince+rp.term.Options.ReplaceDelay
+}
+
+func (rp *Repairer) cancelLearner(p *view.Partition) {
+	t := rp.work.GetTask(p)
+	next := p.PartitionRecord
+	if rp.isLearnerSilent(p) {
+		rp.reconfigurer.RecordFailure(p, p.Learner.Node)
+		t.SilentLearner = p.Learner.Node
+	}
+	t.ObsoleteReplicas = append(t.ObsoleteReplicas, p.Learner)
+	t.Copy = view.CopyProgress{}
+	t.NeedsStatus = true
+	t.PollTime = view.Never
+	t.Status = nil
+	t.CancelledLearner = p.Learner
+	next.ClearLearner()
+	rp.tables.WriteRecord(p, next)
+}
+
+// CountRacks sets the number of racks over which partitions should spread.
+func (rp *Repairer) CountRacks() { rp.rackCount = placement.CountEligibleRacks(rp.nodes.Loads) }
+
+// updateRackCount finds the partitions that a new or returned rack can spread further.
+func (rp *Repairer) updateRackCount() {
+	previous := rp.rackCount
+	rp.CountRacks()
+	for _, t := range rp.tables.All {
+		if replicaCount := int(t.Info.ReplicaCount); min(previous, replicaCount) != min(rp.rackCount, replicaCount) {
+			rp.work.MarkTableDirty(t)
+		}
+	}
+}
+
+// IsRepairBlockedBy reports whether p lacks a replica that only a quarantined one keeps n from taking.
+func (rp *Repairer) IsRepairBlockedBy(p *view.Partition, n *view.Node) bool {
+	if p.Health.IsUnavailable() || len(p.Voters) == 0 || !n.Eligible || !n.HasQuarantinedReplica(p) || p.HasLearner() {
+		return false
+	}
+	replaced, needsCopy := rp.FindDeficit(p)
+	return needsCopy && rp.ChooseRepairTarget(p, replaced, math.MaxInt) == nil
+}

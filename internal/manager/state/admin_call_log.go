@@ -1,0 +1,52 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// maxAdminRecordCount bounds the admin calls that the manager remembers.
+const maxAdminRecordCount = 4096
+
+type adminCallID struct{ sessionID, sequence uint64 }
+
+// AdminCallLog remembers the latest admin calls that changed something. A client repeats a call through another node
+// when one is silent, and that node can still forward the first attempt after the client has made further calls.
+type AdminCallLog struct {
+	records map[adminCallID]*wire.AdminCallRecord
+	// ids lists the keys of records, oldest first.
+	ids []adminCallID
+}
+
+func (c *AdminCallLog) FindRecord(session *wire.Session) *wire.AdminCallRecord {
+	return c.records[adminCallID{session.GetId(), session.GetSequence()}]
+}
+
+func (c *AdminCallLog) AddRecord(record *wire.AdminCallRecord) {
+	callID := adminCallID{record.SessionId, record.Sequence}
+	if c.records == nil {
+		c.records = map[adminCallID]*wire.AdminCallRecord{}
+	}
+	if c.records[callID] == nil {
+		c.ids = append(c.ids, callID)
+	}
+	c.records[callID] = record
+	if len(c.ids) > maxAdminRecordCount {
+		delete(c.records, c.ids[0])
+		c.ids = c.ids[1:]
+	}
+}
+
+func (c *AdminCallLog) listRecords() []*wire.AdminCallRecord {
+	var records []*wire.AdminCallRecord
+	for _, callID := range c.ids {
+		records = append(records, c.records[callID])
+	}
+	return records
+}
+
+func (c *AdminCallLog) CloneLog() AdminCallLog {
+	return AdminCallLog{maps.Clone(c.records), slices.Clone(c.ids)}
+}

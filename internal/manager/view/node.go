@@ -1,0 +1,263 @@
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// stallPenalty is the initial time for which a node that failed as a primary is avoided.
+	stallPenalty = 30 * time.Second
+	// maxFlapBackoffExponent bounds how often a FlapBackoff's penalty doubles.
+	maxFlapBackoffExponent = 5
+	// flapBackoffMemory is the time after a penalty's end in which the next one is longer.
+	flapBackoffMemory = 5 * time.Minute
+)
+
+// maxFormattedNameCount bounds the nodes that one sentence names. The status has all awaited nodes in a field.
+const maxFormattedNameCount = 40
+
+// Node is the Leader's view of a machine.
+type Node struct {
+	placement.Node
+	// Record is empty for a node that a configuration names but that has not registered in this generation.
+	Record                 *wire.NodeRecord
+	CommittedHighWaterMark uint64
+	// Partitions lists every partition whose record names the node.
+	Partitions []*Partition
+	// SourceCount is the number of its partitions that have a learner.
+	SourceCount int
+	// commands are for the store in record. hasUrgentCommand is true while commandQueue.urgent lists the node.
+	ReplicaCommands  []*wire.ReplicaCommand
+	hasUrgentCommand bool
+
+	// The fields of the latest heartbeat. Before the first one, a registered node is assumed to be active.
+	HasHeartbeat                            bool
+	IsActive, IsStopping, IsStalled, IsFull bool
+	UsedBytes                               uint64
+	Warnings, WarningKinds                  []string
+	Traffic                                 *wire.TrafficReport
+	SoftwareVersion                         string
+	MaxClusterVersion                       id.ClusterVersion
+	HeartbeatTime, StoppingSince            time.Duration
+	// SyncDuration is as in the heartbeat. IsSlow is the verdict of updateSlowVerdict, whose cause began at SlowSince.
+	SyncDuration, SlowSince time.Duration
+	IsSlow                  bool
+	// Claims are the processes that contradict the record; see decideClaim.
+	Claims []*Claim
+	// QuarantinedStoreIDs are as in the heartbeat, and QuarantinedStores those that an inventory has described.
+	QuarantinedStoreIDs []uint64
+	QuarantinedStores   []*QuarantinedStore
+	// PeerContactEnd is the time of the next report of the last peer that has heard the node while it was down.
+	PeerContactEnd time.Duration
+	// AwaitsDownVoters is as in the heartbeat. MayExit is true once the stopping process has been told so.
+	AwaitsDownVoters, MayExit bool
+	// RespondToHandover answers the latest heartbeat of a stopping node.
+	RespondToHandover HeartbeatResponder
+
+	Condition        Condition
+	ReachableSince   time.Duration
+	UnreachableSince time.Duration
+	Flaps, stalls    FlapBackoff
+	// ReadyTime is the time of the node's latest READY or SEALED response.
+	ReadyTime time.Duration
+	// StallTime is the time of its latest STALLED response. HasStalledPrimary is true while stallLimiter lists it.
+	StallTime         time.Duration
+	HasStalledPrimary bool
+	Inventory         Inventory
+	StoreList         NodeStoreList
+	Quarantine        QuarantineList
+	// ObservationTime is the time at which the node sent the latest heartbeat that the manager has handled, or never.
+	// ObservedMonotonicTime is the process's own clock at that time, or 0.
+	ObservationTime, ObservedMonotonicTime time.Duration
+	// ClockReading is the cluster's time in the latest admitted heartbeat, or nil.
+	ClockReading *wire.ClusterTime
+	// CommittedContactDuration is that of the record's RestartWait in State.
+	CommittedContactDuration int64
+	// StoreHeartbeatTimes holds the start of the silence of each store that the node has left under this Leader.
+	StoreHeartbeatTimes map[id.Store]time.Duration
+}
+
+// Condition holds every property of a node on which the reconciliation of a partition depends.
+type Condition struct {
+	Store       id.Store
+	Incarnation uint64
+	// A reachable node executes commands.
+	IsReachable bool
+	// A leaving node hands over its primaries.
+	IsLeaving bool
+	// A draining node hands over the replicas of tables with one replica too.
+	IsDraining bool
+	// An evacuating node hands over all its replicas.
+	isEvacuating bool
+	// An expired node has been unreachable for Options.ReplaceDelay.
+	IsExpired bool
+	IsFull    bool
+	IsSlow    bool
+	IsRemoved bool
+}
+
+// EvacuatesReplica reports whether the node hands over its replica of p. The primary of a partition with one replica
+// moves only with that replica.
+func (c *Condition) EvacuatesReplica(p *Partition) bool {
+	return c.isEvacuating || c.IsDraining && p.Table.Info.ReplicaCount == 1
+}
+
+// acceptsReplicas reports whether the node gets new replicas once its store is listed.
+func (c *Condition) acceptsReplicas() bool { return c.IsReachable && !c.IsLeaving && !c.IsFull }
+
+// FlapBackoff is a penalty that doubles when its cause recurs.
+type FlapBackoff struct {
+	end      time.Duration
+	exponent int
+}
+
+func (d *FlapBackoff) addPenalty(now, penalty time.Duration) {
+	if d.end != 0 && now < d.end+flapBackoffMemory {
+		d.exponent = min(d.exponent+1, maxFlapBackoffExponent)
+	} else {
+		d.exponent = 0
+	}
+	d.end = now + penalty<<d.exponent
+}
+
+func (n *Node) IsRegistered() bool { return n.Record.StoreId != 0 && !n.Record.Removed }
+
+func (n *Node) HoldsStore(store id.Store) bool {
+	return n.Record.StoreId == uint64(store) && !n.Record.Removed
+}
+
+func (n *Node) CanLead() bool { return n.Condition.IsReachable && !n.Condition.IsLeaving }
+
+// IsInFlapBackoff reports whether the node is slow, or has recently returned or failed as a primary. Balancing leaves
+// it out.
+func (n *Node) IsInFlapBackoff(now time.Duration) bool {
+	return n.IsSlow || now < max(n.Flaps.end, n.stalls.end)
+}
+
+// IsUnreliable is IsInFlapBackoff, except after a single restart. Such a node gets a primary only if no other can take
+// it.
+func (n *Node) IsUnreliable(now time.Duration) bool {
+	return n.IsSlow || n.Flaps.exponent > 0 && now < n.Flaps.end || now < n.stalls.end
+}
+
+func (n *Node) GetName() string {
+	if name := cmp.Or(n.Record.Name, n.StoreList.NodeName); name != "" {
+		return name
+	}
+	return fmt.Sprintf("unregistered-%016x", uint64(n.ID))
+}
+
+func (n *Node) DescribeState() string {
+	switch {
+	case n.Record.Removed:
+		return "removed"
+	case n.Record.Down || !n.IsRegistered():
+		return "down"
+	case !n.IsActive:
+		return "starting"
+	case n.IsStalled:
+		return "stalled"
+	case n.IsStopping:
+		return "stopping"
+	default:
+		return "up"
+	}
+}
+
+// Claim is a process whose heartbeats contradict a node's record.
+type Claim struct {
+	Incarnation uint64
+	Since       time.Duration
+	// Mark is the store's high-water mark when the claim began. The claimant's own responses may have raised it since.
+	Mark uint64
+	// RegisteredHeartbeatCount is the number of heartbeats of the recorded process since the claim began.
+	RegisteredHeartbeatCount int
+}
+
+// QuarantinedStore is a store that the directory of a node's current process has set aside.
+type QuarantinedStore struct {
+	*wire.QuarantinedStore
+	// IsDeletionRequested is true if the operator has asked for the deletion.
+	IsDeletionRequested bool
+	// Verified holds the partitions whose data has been read for the deletion. Those reads end at different times.
+	Verified map[id.Partition]bool
+	// DeletableTime is the latest time at which the deletion lacked only evidence.
+	DeletableTime time.Duration
+}
+
+// Inventory tracks the requests for a node's list of replicas. The zero value requests one at once. Inventories find
+// what no record knows: obsolete replicas, the replicas of dropped tables, and all tables after a manager rebuild.
+type Inventory struct {
+	RequestID  uint64
+	NextTime   time.Duration
+	IsReceived bool
+}
+
+// NodeStoreList is the Leader's view of the list on one node.
+type NodeStoreList struct {
+	// Version is that of the latest heartbeat. It is nil if the node runs release 0.1.0.
+	Version *wire.StoreListVersion
+	// SentVersion was last sent at SendTime.
+	SentVersion *wire.StoreListVersion
+	SendTime    time.Duration
+	// NodeName is the name in the lost manager's list, for a node that has not registered since.
+	NodeName string
+}
+
+// QuarantineList holds the quarantined replicas of a node's latest inventory.
+type QuarantineList struct {
+	Store    id.Store
+	Replicas map[id.Partition]*wire.ReplicaResponse
+	// InventoryCount counts the inventories.
+	InventoryCount int
+	// Files and HasSuffixes are as in the latest heartbeat.
+	Files       []*wire.QuarantinedData
+	HasSuffixes bool
+}
+
+// HasStopped reports whether the recorded process has stopped its replicas for good.
+func (n *Node) HasStopped() bool {
+	return n.Record.CleanStop != nil && n.Record.CleanStop.Incarnation == n.Record.Incarnation
+}
+
+func (n *Node) FindHistory(store uint64) *wire.StoreHistory {
+	for _, history := range n.Record.StoreHistories {
+		if history.StoreId == store {
+			return history
+		}
+	}
+	return nil
+}
+
+// IsMember reports whether any partition's record names a store of n.
+func (n *Node) IsMember(store id.Store) bool {
+	return slices.ContainsFunc(n.Partitions, func(p *Partition) bool { return p.HasMember(n.ID, store) })
+}
+
+// ListQuarantinedReplicas returns nil if the list belongs to a store that the node no longer runs on.
+func (n *Node) ListQuarantinedReplicas() map[id.Partition]*wire.ReplicaResponse {
+	if !n.HoldsStore(n.Quarantine.Store) {
+		return nil
+	}
+	return n.Quarantine.Replicas
+}
+
+func (n *Node) HasQuarantinedReplica(p *Partition) bool {
+	return n.ListQuarantinedReplicas()[p.ID] != nil
+}
+
+func FormatNames(names []string) string {
+	if len(names) <= maxFormattedNameCount {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxFormattedNameCount], ", "),
+		len(names)-maxFormattedNameCount)
+}

@@ -1,0 +1,287 @@
+package view
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// NodeSet holds the nodes, and answers which replicas can vote, lead or return.
+type NodeSet struct {
+	term  *Term
+	work  *WorkQueue
+	lists *StoreLists
+
+	ByID map[id.Node]*Node
+	All  []*Node
+	// Loads[i] is &All[i].Node.
+	Loads []*placement.Node
+}
+
+func NewNodeSet(term *Term, work *WorkQueue, lists *StoreLists) *NodeSet {
+	return &NodeSet{term: term, work: work, lists: lists, ByID: map[id.Node]*Node{}}
+}
+
+// GetNode returns the node with an ID, and adds an unregistered one if necessary.
+func (ns *NodeSet) GetNode(nodeID id.Node) *Node {
+	n := ns.ByID[nodeID]
+	if n == nil {
+		n = &Node{
+			Node: placement.Node{ID: nodeID}, Record: &wire.NodeRecord{Id: uint64(nodeID)},
+			HeartbeatTime: ns.term.Now, ObservationTime: Never, UnreachableSince: ns.term.Now, ReadyTime: Never,
+		}
+		ns.ByID[nodeID] = n
+		ns.All = append(ns.All, n)
+		ns.Loads = append(ns.Loads, &n.Node)
+	}
+	return n
+}
+
+// PenalizeNode records that n failed as a primary. Failures during a penalty have the same cause and do not extend it.
+func (ns *NodeSet) PenalizeNode(n *Node) {
+	if ns.term.Now >= n.stalls.end {
+		n.stalls.addPenalty(ns.term.Now, stallPenalty)
+	}
+}
+
+func (ns *NodeSet) WriteNode(n *Node) {
+	message := ns.term.Commands.GetOpen().Message
+	message.Nodes = append(message.Nodes, proto.CloneOf(n.Record))
+	n.Rack = n.Record.Rack
+	n.CommittedHighWaterMark = n.Record.HighWaterMark
+	ns.RefreshNode(n)
+}
+
+// RefreshNode recomputes the node's condition, and marks its partitions if that has changed.
+func (ns *NodeSet) RefreshNode(n *Node) {
+	next := Condition{
+		Store: id.Store(n.Record.StoreId), Incarnation: n.Record.Incarnation, IsRemoved: n.Record.Removed,
+		IsFull: n.IsFull, IsSlow: n.IsSlow,
+		IsReachable:  n.IsRegistered() && !n.Record.Down && n.IsActive && !n.IsStalled && !n.HasStopped(),
+		IsLeaving:    n.IsStopping || n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
+		IsDraining:   n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
+		isEvacuating: n.Record.Drain == wire.DrainMode_DRAIN_MODE_REPLICAS,
+	}
+	previous := n.Condition
+	switch {
+	case next.IsReachable && (!previous.IsReachable || next.Incarnation != previous.Incarnation):
+		if n.ReachableSince != 0 {
+			n.Flaps.addPenalty(ns.term.Now, ns.term.Options.BalanceDelay)
+		}
+		n.ReachableSince = max(ns.term.Now, 1)
+		n.Inventory = Inventory{}
+	case !next.IsReachable && previous.IsReachable:
+		n.UnreachableSince = ns.term.Now
+		if !n.IsInFlapBackoff(ns.term.Now) {
+			// It may be restarting. A damped node does not count, so flapping cannot postpone balancing forever.
+			ns.work.BalanceTime = ns.term.Now + ns.term.Options.BalanceDelay
+		}
+	}
+	if previous.IsFull && !next.IsFull {
+		ns.PenalizeNode(n)
+	}
+	next.IsExpired = !next.IsReachable && ns.term.Now-n.UnreachableSince >= ns.term.Options.ReplaceDelay
+	n.Eligible = next.acceptsReplicas() && ns.lists.IsStoreListed(next.Store)
+	ns.work.IsRepairDue = ns.work.IsRepairDue || n.IsUninspected && n.Inventory.IsReceived
+	n.IsUninspected = !n.Inventory.IsReceived
+	if next == previous {
+		return
+	}
+	n.Condition = next
+	ns.work.IsRepairDue = true
+	if ns.term.Now > ns.term.LoadTime {
+		ns.term.Options.Logger.Info("node changed", "node", n.GetName(), "state", n.DescribeState(), "draining",
+			next.IsLeaving,
+			"expired", next.IsExpired, "slow", next.IsSlow, "partition_count", len(n.Partitions))
+	}
+	for _, p := range n.Partitions {
+		ns.work.MarkDirty(p)
+	}
+}
+
+// IsReachable reports whether the replica m executes commands.
+func (ns *NodeSet) IsReachable(m state.Member) bool {
+	c := &ns.GetNode(m.Node).Condition
+	return c.IsReachable && c.Store == m.Store
+}
+
+// IsLost reports whether the node of the replica m is removed or runs on another store. See also MayReturn.
+func (ns *NodeSet) IsLost(m state.Member) bool {
+	c := &ns.GetNode(m.Node).Condition
+	return c.IsRemoved || c.Store != 0 && c.Store != m.Store
+}
+
+// IsAbandoned reports whether the replica m is lost, or has been unreachable for Options.ReplaceDelay.
+func (ns *NodeSet) IsAbandoned(m state.Member) bool {
+	return ns.IsLost(m) || ns.GetNode(m.Node).Condition.IsExpired
+}
+
+func (ns *NodeSet) FindNode(name string) *Node {
+	if n := ns.ByID[id.HashNodeName(name)]; n != nil && (n.IsRegistered() || len(n.Partitions) > 0) {
+		return n
+	}
+	// The status shows an unregistered node under a name that is derived from its ID.
+	if index := slices.IndexFunc(ns.All, func(n *Node) bool { return n.Record.Name == "" && n.GetName() == name }); index >= 0 {
+		return ns.All[index]
+	}
+	return nil
+}
+
+func (ns *NodeSet) ListNames(members []state.Member) []string {
+	names := make([]string, len(members))
+	for index, m := range members {
+		names[index] = ns.GetNode(m.Node).GetName()
+	}
+	return names
+}
+
+// HasPrimary reports whether the process that was promoted for the current configuration is still reachable.
+func (ns *NodeSet) HasPrimary(p *Partition) bool {
+	if p.Incarnation == 0 || p.Task != nil && p.Task.IsDeposed {
+		return false
+	}
+	c := &ns.GetNode(p.Primary).Condition
+	return c.IsReachable && c.Incarnation == p.Incarnation
+}
+
+// IsComplete reports whether the replica m is reachable and has all its data.
+func (ns *NodeSet) IsComplete(p *Partition, m state.Member) bool {
+	return ns.IsReachable(m) && !p.isCopying(m)
+}
+
+func (ns *NodeSet) CountComplete(p *Partition) int {
+	return state.CountMembers(p.Voters, func(m state.Member) bool { return ns.IsComplete(p, m) })
+}
+
+// CountEligibleNodes includes the nodes whose stores are about to be listed.
+func (ns *NodeSet) CountEligibleNodes() int {
+	count := 0
+	for _, n := range ns.All {
+		if n.Condition.acceptsReplicas() {
+			count++
+		}
+	}
+	return count
+}
+
+// CountPrimaries returns the number of current configurations whose primary is the node's running process.
+func (ns *NodeSet) CountPrimaries(n *Node) int {
+	count := 0
+	for _, p := range n.Partitions {
+		if p.Primary == n.ID && ns.HasPrimary(p) {
+			count++
+		}
+	}
+	return count
+}
+
+// DescribeVoters lists the state of each voter, such as "node-1 is up, node-2 is down".
+func (ns *NodeSet) DescribeVoters(p *Partition) string {
+	var parts []string
+	for _, m := range p.ListMembers() {
+		if m != p.Learner {
+			parts = append(parts, ns.GetNode(m.Node).GetName()+" is "+ns.DescribeMember(p, m))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (ns *NodeSet) DescribeMember(p *Partition, m state.Member) string {
+	n := ns.GetNode(m.Node)
+	switch state := n.DescribeState(); {
+	case ns.IsLost(m):
+		return "lost"
+	case state == "up" && p.IsMissing(m) && n.HasQuarantinedReplica(p):
+		return "quarantined"
+	case state == "up" && p.IsMissing(m):
+		return "missing"
+	case state == "up" && p.isCopying(m):
+		return "copying"
+	case state == "up" && n.Condition.IsLeaving:
+		return "draining"
+	default:
+		return state
+	}
+}
+
+// CanVote reports whether the voter m can be part of a quorum now.
+func (ns *NodeSet) CanVote(p *Partition, m state.Member) bool {
+	return ns.IsReachable(m) && !p.IsMissing(m)
+}
+
+// IsAwaiting reports whether a reachable replica has not answered.
+func (ns *NodeSet) IsAwaiting(slots []Answer) bool {
+	return slices.ContainsFunc(slots, func(s Answer) bool { return s.Response == nil && ns.IsReachable(s.Member) })
+}
+
+// ListLoads appends the nodes of members to nodes.
+func (ns *NodeSet) ListLoads(nodes []*placement.Node, members []state.Member) []*placement.Node {
+	for _, m := range members {
+		nodes = append(nodes, &ns.GetNode(m.Node).Node)
+	}
+	return nodes
+}
+
+// MayReturn reports whether the replica m votes again if a directory with the whole history of its store is started.
+func (ns *NodeSet) MayReturn(m state.Member) bool {
+	n := ns.GetNode(m.Node)
+	isPrevious := slices.Contains(n.Record.PreviousStores, uint64(m.Store))
+	return !n.Record.Removed && (!isPrevious || n.FindHistory(uint64(m.Store)).GetFormer())
+}
+
+// dependsOnOneRack reports whether a replicated partition has so many voters in one rack that the others are no quorum.
+func (ns *NodeSet) dependsOnOneRack(p *Partition) bool {
+	if len(p.Voters) < DefaultReplicaCount {
+		return false
+	}
+	racks := make([]string, 0, 2*id.MaxInitialReplica)
+	for _, m := range p.Voters {
+		racks = append(racks, ns.GetNode(m.Node).Record.Rack)
+	}
+	slices.Sort(racks)
+	spareCount := len(racks) - quorum.CountMajority(len(racks))
+	for index, rack := range racks[spareCount:] {
+		// After a manager rebuild, the rack of a silent node is unknown.
+		if rack == racks[index] && rack != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// ListQuarantineNodes appends the nodes that cannot take a replica of p because they hold a quarantined one.
+func (ns *NodeSet) ListQuarantineNodes(nodes []*placement.Node, p *Partition) []*placement.Node {
+	for _, n := range ns.All {
+		if len(n.Quarantine.Replicas) > 0 && n.HasQuarantinedReplica(p) {
+			nodes = append(nodes, &n.Node)
+		}
+	}
+	return nodes
+}
+
+// AwaitsConnectedVoters reports whether the node of m is stopping and needs evidence that the other voters answer their
+// primary.
+func (ns *NodeSet) AwaitsConnectedVoters(m state.Member) bool {
+	n := ns.GetNode(m.Node)
+	return n.IsStopping && n.AwaitsDownVoters && !n.Record.Down
+}
+
+func (ns *NodeSet) RecordNodeNames(stores []*wire.ListedStore) {
+	for _, listed := range stores {
+		ns.GetNode(id.HashNodeName(listed.NodeName)).StoreList.NodeName = listed.NodeName
+	}
+}
+
+// CanMovePrimary reports whether p has a quorum, and a possible primary on another node than from.
+func (ns *NodeSet) CanMovePrimary(p *Partition, from id.Node) bool {
+	return p.HasQuorum(ns.IsReachable) && slices.ContainsFunc(p.Voters, func(m state.Member) bool {
+		return m.Node != from && ns.IsComplete(p, m) && ns.GetNode(m.Node).CanLead()
+	})
+}
