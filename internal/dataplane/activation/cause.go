@@ -60,16 +60,6 @@ func (d *digest) encodeSum() []byte {
 	return sum[:]
 }
 
-func usesCauses(primary *primaryState) bool { return primary.GetClusterVersion() >= id.ClusterVersion2 }
-
-// drawCause returns a random cause, or nil at cluster version 1.
-func (s *Service) drawCause(primary *primaryState) []byte {
-	if !usesCauses(primary) {
-		return nil
-	}
-	return s.drawRandomCause()
-}
-
 func (s *Service) drawRandomCause() []byte {
 	cause := make([]byte, causeBytes)
 	if _, err := io.ReadFull(s.config.Entropy, cause); err != nil {
@@ -82,10 +72,10 @@ func (s *Service) drawRandomCause() []byte {
 func (s *Service) findStepCause(step *task, result *keelsonv1.TaskResult) []byte {
 	workflow := step.instance
 	switch {
-	case len(result.Effects)+len(result.Timers) == 0 || !usesCauses(workflow.primary):
+	case len(result.Effects)+len(result.Timers) == 0:
 		return nil
 	case step.call != nil:
-		return s.drawCause(workflow.primary)
+		return s.drawRandomCause()
 	default:
 		return s.findMessageCause(workflow, step.timer, step.cause, step.messageTime)
 	}
@@ -116,8 +106,7 @@ func (s *Service) deriveLegacyTimerCause(workflow *instance, timer dueTimer) []b
 
 // findTransferCause returns the cause that the receiver stores with a message of another workflow.
 func (s *Service) findTransferCause(primary *primaryState, sender instanceKey, message *wire.StoredMessage) []byte {
-	if !usesCauses(primary) || message.Cause != nil {
-		// The sender may reach cluster version 2 first. Without its cause, a repeated message would get other keys.
+	if message.Cause != nil {
 		return message.Cause
 	}
 	// An outbox record has no time. Its content tells it from another one that reuses its version after a rollback.
@@ -125,11 +114,7 @@ func (s *Service) findTransferCause(primary *primaryState, sender instanceKey, m
 		addStrings(message.Method).addBytes(message.Payload).encodeSum()
 }
 
-// deriveTimerCause returns nil if stepCause is nil.
 func (s *Service) deriveTimerCause(stepCause []byte, workflow instanceKey, change *keelsonv1.TimerChange) []byte {
-	if stepCause == nil {
-		return nil
-	}
 	return s.beginDigest("timer").addBytes(stepCause).addStrings(workflow.workflowType, workflow.workflowID, change.Method, change.Name).
 		addNumber(uint64(change.DueTime)).encodeSum()
 }
@@ -148,7 +133,7 @@ func (c occurrenceCounter) finishDigest(d *digest) []byte {
 	return d.addNumber(occurrence).encodeSum()
 }
 
-// makeEffectRecords returns the outbox records of a step's effects. If stepCause is nil, they have no keys or causes.
+// makeEffectRecords returns the outbox records of a step's effects.
 // isDrawn means that stepCause is random and not stored with a message or a timer.
 func (s *Service) makeEffectRecords(workflow *instance, stepCause []byte, isDrawn bool, effects []*keelsonv1.Effect) []wire.StoredMessage {
 	var occurrences occurrenceCounter
@@ -161,12 +146,11 @@ func (s *Service) makeEffectRecords(workflow *instance, stepCause []byte, isDraw
 	for index, effect := range effects {
 		stored := &records[index]
 		*stored = wire.StoredMessage{Method: effect.Method, Payload: effect.Payload, DelayMs: effect.DelayMs, Version: version, EffectIndex: uint32(index)}
-		if stepCause != nil && effect.Sink == "" {
+		if effect.Sink == "" {
 			stored.ConfigurationNumber = uint64(workflow.primary.GetNumber())
 			stored.HasUniqueCause = isDrawn
 		}
 		switch {
-		case stepCause == nil:
 		case effect.BusinessKey != "":
 			d := s.beginDigest("business key").addStrings(key.workflowType, key.workflowID, effect.Sink, effect.BusinessKey)
 			if scope := workflow.primary.GetTable().GetSettings().GetBusinessKeyScope(); scope != "" {
@@ -181,29 +165,7 @@ func (s *Service) makeEffectRecords(workflow *instance, stepCause []byte, isDraw
 				s.beginDigest("message").addBytes(stepCause).addStrings(effect.WorkflowType, effect.WorkflowId, effect.Method).addNumber(effect.DelayMs))
 		}
 	}
-	if stepCause == nil {
-		s.offsetLegacyIndexes(key, isDrawn, effects, records)
-	}
 	return records
-}
-
-// offsetLegacyIndexes makes it improbable that a step which reuses a version after a rollback reuses a key of format 1.
-// Every release takes that key from the record's version and index, and a sink's effects need the index for nothing else.
-func (s *Service) offsetLegacyIndexes(workflow instanceKey, isDrawn bool, effects []*keelsonv1.Effect, records []wire.StoredMessage) {
-	const indexLimit = 1 << 24 // A key has at most 40 characters.
-	content := s.beginDigest("legacy index").addStrings(workflow.workflowType, workflow.workflowID)
-	if isDrawn {
-		content.addBytes(s.drawRandomCause())
-	}
-	for _, effect := range effects {
-		content.addStrings(effect.Sink).addBytes(effect.Payload)
-	}
-	offset := binary.BigEndian.Uint32(content.encodeSum())
-	for index, effect := range effects {
-		if effect.Sink != "" {
-			records[index].EffectIndex = (offset + uint32(index)) % indexLimit
-		}
-	}
 }
 
 // formatIdempotencyKey returns the key that a sink receives. Only the format of cluster version 1 contains hyphens.

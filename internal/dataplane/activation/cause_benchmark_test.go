@@ -14,6 +14,6 @@ func BenchmarkKeyOfCall(b *testing.B) {
 	effects := makeEffects(string(make([]byte, 100))).Effects
 	b.ReportAllocs()
 	for b.Loop() {
-		s.makeEffectRecords(workflow, s.drawCause(workflow.primary), true, effects)
+		s.makeEffectRecords(workflow, s.drawRandomCause(), true, effects)
 	}
 }

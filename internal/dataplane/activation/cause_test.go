@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -82,13 +81,11 @@ func TestKeysAndCausesFollowTheStorageFormat(t *testing.T) {
 func TestRecordsOfVersion1DeriveCauses(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
-	f.primary.ClusterVersion = id.ClusterVersion1
 	storeTime := int(f.primary.Time)
 	f.setTimer("timer", time.Second, false)
-	f.expectCode(f.runCall("a", &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{Sink: "sink", BusinessKey: "invoice"}}}), wire.Code_CODE_HANDLER_FAILED)
 	f.submitRequest(makeSend("a", ""))
 	f.submitRequest(makeSend("a", ""))
-	f.primary.ClusterVersion = id.ClusterVersion2
+	f.convertMessagesToFormat1(kindInbox, kindTimer)
 	expectCause := func(sent sentTask, cause string) {
 		f.expectKeys(sent, makeEffects("x"), hashFields("effect", cause, testType, sent.WorkflowId, "sink", "x", 0))
 	}

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -91,7 +90,7 @@ func TestPauseHoldsAllWorkExceptCalls(t *testing.T) {
 
 func TestRestoredSequencesIgnoreNumbersOfOriginal(t *testing.T) {
 	const originalNumber, restoredNumber, restoredVersion = 900, 2, 128<<partition.VersionIndexBits | 3
-	record := senderSequence{originalNumber, 50, 0, false}.encodeRecord(id.NewestClusterVersion)
+	record := senderSequence{originalNumber, 50, 0, false}.encodeRecord()
 	record = restoreSenderRecord(record)
 	testutil.RequireEqual(t, senderSequence{restoredNumber, restoredVersion, 0, false}.isAfter(decodeSenderSequence(record)), true)
 	testutil.RequireEqual(t, senderSequence{0, 50, 0, false}.isAfter(decodeSenderSequence(record)), false)

@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -25,7 +24,7 @@ import (
 // An inbox can hold 10 GB, which no log entry can copy. When a workflow ends, its inbox records and delayed messages
 // therefore stay under their keys, and the control record moves the start of the live keys past them. A single message
 // is copied to kindDeadLetter. The ID of a dead letter is its kind and its key suffix, in hexadecimal. The inbox's
-// suffixes start again when the control record is deleted, so from cluster version 4 on their IDs begin with the message's time.
+// suffixes start again when the control record is deleted, so their IDs begin with the message's time.
 
 const deadLetterTimeSeparator = "-"
 
@@ -62,12 +61,8 @@ func (s *Service) storeDeadLetter(workflow *instance, batch *partition.Batch, ne
 }
 
 // abandonMessages removes the timers, and turns the inbox and the delayed messages, except consumedTimer, into dead
-// letters. batch must not have changed any timer, and checkEnd must have succeeded.
+// letters. batch must not have changed any timer, and tryReadTimers must have succeeded.
 func (s *Service) abandonMessages(workflow *instance, batch *partition.Batch, next *control, consumedTimer string) {
-	if copiesDeadLetters(workflow.primary) {
-		s.copyDeadLetters(workflow, batch, next, consumedTimer)
-		return
-	}
 	messageCount := next.inboxTail - next.inboxHead
 	timers, isLoaded := s.listTimers(workflow)
 	partition.AssertLoaded(isLoaded)
@@ -150,7 +145,7 @@ func (s *Service) listDeadLetters(workflow *instance, afterID string) (letters [
 			message := &wire.StoredMessage{}
 			decodeRecord(value, message)
 			letterID := hex.EncodeToString(append([]byte{byte(remaining.kind)}, key[len(remaining.prefix):]...))
-			if remaining.kind == kindInbox && workflow.primary.GetClusterVersion() >= id.ClusterVersion4 {
+			if remaining.kind == kindInbox {
 				letterID = formatDeadLetterTime(message) + letterID
 			}
 			letters = append(letters, &keelsonv1.DeadLetter{

@@ -3,7 +3,6 @@ package activation
 import (
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -198,7 +197,7 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		stored.FailureCount++
 		stored.LastError = truncateError(failure)
 		retries := s.loadPool(primary, key.destination, true)
-		stored.PoolFailed = retries.failureCount >= maxPoolFailures && primary.GetClusterVersion() >= id.ClusterVersion3
+		stored.PoolFailed = retries.failureCount >= maxPoolFailures
 		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, s.computeOutboxBackoff(source, stored.FailureCount))
 		s.countFailure(source, retries)
 	case mustYield:

@@ -1,15 +1,13 @@
 package activation
 
 import (
+	"bytes"
 	"fmt"
-	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -94,78 +92,63 @@ func TestEffectCountIsCorrectedAfterDiscard(t *testing.T) {
 	testutil.RequireValue(t, "the undelivered effects", f.service.GetStats().UndeliveredEffects, 1)
 }
 
-// newFixtureWithMessagesAtVersion1 sends workflow "a" the inputs, and then a delayed message.
-func newFixtureWithMessagesAtVersion1(t *testing.T, inputs ...string) *fixture {
-	f := newFixture(t)
-	f.primary.ClusterVersion = id.ClusterVersion1
-	for _, input := range inputs {
-		f.expectCode(f.submitRequest(makeSend("a", input)), wire.Code_CODE_OK)
-	}
-	f.sendDelayed("delayed", time.Hour)
-	return f
-}
-
-func TestCancelKeepsDeadLettersAtVersion1(t *testing.T) {
-	f := newFixtureWithMessagesAtVersion1(t, "first", "second")
-	f.expectCode(f.invokeMethod(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a"}), wire.Code_CODE_OK)
-	f.expectDeadLetters("first second delayed")
-	testutil.RequireValue(t, "the stored kinds, of which release 0.1.0 runs none", f.listKinds(), "clx")
-}
-
-func TestCompletionKeepsDeadLettersAtVersion1(t *testing.T) {
-	for _, test := range []struct {
-		inputs   []string
-		expected string
-	}{{[]string{"first", "second"}, "second delayed"}, {nil, ""}} {
-		f := newFixtureWithMessagesAtVersion1(t, test.inputs...)
-		if test.inputs == nil {
-			f.advanceTime(time.Hour)
+// rewriteRecords replaces each record of kind by the result of rewrite, and starts a new primary.
+func (f *fixture) rewriteRecords(kind keys.Kind, rewrite func(value []byte) []byte) {
+	f.primary.Commit()
+	f.primary.SetCold(false)
+	var batch partition.Batch
+	f.primary.TryScan(partition.Query{Range: f.primary.GetRange()}, func(key, value []byte) bool {
+		if keys.Kind(key[keys.MeasurePrefix(key)-1]) == kind {
+			batch.Put(key, rewrite(bytes.Clone(value)))
 		}
-		f.addWorker(1)
-		f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Disposition: keelsonv1.Disposition_DISPOSITION_COMPLETE})
-		f.expectDeadLetters(test.expected)
+		return true
+	})
+	f.primary.SetCold(true)
+	f.primary.Propose(batch, nil)
+	f.failOver(true)
+	f.tasks, f.deliveries = nil, nil
+}
+
+// convertMessagesToFormat1 removes the fields that release 0.1.0 did not store.
+func (f *fixture) convertMessagesToFormat1(kinds ...keys.Kind) {
+	for _, kind := range kinds {
+		f.rewriteRecords(kind, func(value []byte) []byte {
+			stored := &wire.StoredMessage{}
+			decodeRecord(value, stored)
+			return makeBodyResponse(&wire.StoredMessage{
+				Method: stored.Method, Payload: stored.Payload, Time: stored.Time, Version: stored.Version, EffectIndex: stored.EffectIndex,
+			}).Body
+		})
 	}
 }
 
-func TestWorkflowWithLargeInboxDoesNotEndAtVersion1(t *testing.T) {
-	input := strings.Repeat("x", maxCopiedBytes/2)
-	f := newFixtureWithMessagesAtVersion1(t, input, input, input)
-	cancellation := &keelsonv1.CancelRequest{Type: testType, Id: "a"}
-	f.expectCode(f.invokeMethod(MethodCancel, cancellation), wire.Code_CODE_FAILED_PRECONDITION)
-	f.addWorker(1)
-	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Disposition: keelsonv1.Disposition_DISPOSITION_COMPLETE})
-	description := f.describeWorkflow("a")
-	testutil.RequireValue(t, "the inbox count", description.InboxCount, 3)
-	testutil.RequireValue(t, "whether the last error names the remedy", strings.Contains(description.LastError, "finalize-upgrade"), true)
-	f.primary.ClusterVersion = id.ClusterVersion2
-	f.expectCode(f.invokeMethod(MethodCancel, cancellation), wire.Code_CODE_OK)
-	testutil.RequireValue(t, "the dead letter count", f.describeWorkflow("a").DeadLetterCount, 4)
+// convertListingToFormat2 keeps only the status of the control record.
+func (f *fixture) convertListingToFormat2() {
+	f.rewriteRecords(kindListing, func(value []byte) []byte {
+		if keelsonv1.WorkflowStatus(value[0]) == statusDeleted {
+			return []byte{byte(statusRunning)}
+		}
+		return value[:1]
+	})
 }
 
-func TestRollbackReusesNoIdempotencyKeyAtVersion1(t *testing.T) {
-	// Each fixture uses the same versions.
-	findKey := func(seed byte, request *wire.Request, payload string) string {
-		f := newFixture(t)
-		f.primary.ClusterVersion, f.service.config.Entropy = id.ClusterVersion1, rand.NewChaCha8([32]byte{seed})
-		f.addWorker(1)
-		f.submitRequest(request)
-		f.finishTask(f.takeTask(), makeSinkResult(payload))
-		f.advanceTime(0)
-		return f.deliveries[0].Effects[0].IdempotencyKey
-	}
-	testutil.RequireValue(t, "whether two calls share a key", findKey(1, makeCall("a", ""), "x") == findKey(2, makeCall("a", ""), "x"), false)
-	messageKey := findKey(1, makeSend("a", ""), "x")
-	testutil.RequireValue(t, "whether two payloads share a key", findKey(2, makeSend("a", ""), "y") == messageKey, false)
-	testutil.RequireValue(t, "the key of a repeated step", findKey(2, makeSend("a", ""), "x"), messageKey)
-}
-
-func TestMessageOfRolledBackSenderArrivesAtVersion1(t *testing.T) {
+func TestEffectOfFormat1KeepsItsKey(t *testing.T) {
 	f := newFixture(t)
-	f.primary.ClusterVersion = id.ClusterVersion1
-	f.transferMessages(0, &wire.StoredMessage{Method: "method", Payload: []byte("before the rollback"), Version: 20})
-	var violation error
-	if inboxCount := f.transferMessages(0, &wire.StoredMessage{Method: "method", Payload: []byte("after it"), Version: 10}); inboxCount != 2 {
-		violation = fmt.Errorf("the inbox has %d messages, expected 2", inboxCount)
-	}
-	knownbug.ExpectFailure(t, violation)
+	f.addWorker(1)
+	f.submitRequest(makeCall("a", ""))
+	sent := f.takeTask()
+	expected := fmt.Sprintf("%016x-%x-0", uint64(f.primary.GetID()), f.primary.GetNextVersion())
+	f.finishTask(sent, makeSinkResult("x"))
+	f.convertMessagesToFormat1(kindEffect)
+	f.advanceTime(0)
+	testutil.RequireValue(t, "the idempotency key", f.deliveries[0].Effects[0].IdempotencyKey, expected)
+}
+
+func TestTimerOfFormat1KeepsDelayWhenStoredTimeIsCorrected(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.setTimer("a", time.Hour, false)
+	f.convertMessagesToFormat1(kindTimer)
+	f.stepTime(-year)
+	f.expectTaskAfter(time.Hour)
 }

@@ -23,9 +23,9 @@ const erasurePoolKind poolKind = 0xfd
 const (
 	// jobOfSenderList + partition key holds the suffix of the first kindSender record that has no jobOfSender.
 	jobOfSenderList = 'p'
-	// jobOfEarlierRequests replaces jobOfRequests from cluster version 4 on. Its value begins with the version of the purge.
+	// jobOfEarlierRequests + partition key holds the version of the purge, and the first request ID whose reply is not erased.
 	jobOfEarlierRequests = 'q'
-	// jobOfRequests + partition key holds the first request ID whose reply is not erased.
+	// jobOfRequests is the same without the version. Only format 3 has it.
 	jobOfRequests = 'r'
 	// jobOfSessions + the bound of kv.EraseSessions has no value.
 	jobOfSessions = 's'
@@ -54,11 +54,8 @@ func (s *Service) storeErasureJobs(primary *primaryState, batch *partition.Batch
 		batch.Put(append(append(makeErasurePrefix(primary), jobOfSenderList), partitionKey...), []byte(nextSenderSuffix))
 	}
 	if nextRequestID != "" {
-		jobType, header := byte(jobOfRequests), []byte(nil)
-		if primary.GetClusterVersion() >= id.ClusterVersion4 {
-			jobType, header = jobOfEarlierRequests, binary.BigEndian.AppendUint64(nil, primary.GetNextVersion())
-		}
-		batch.Put(append(append(makeErasurePrefix(primary), jobType), partitionKey...), header, []byte(nextRequestID))
+		purgeVersion := binary.BigEndian.AppendUint64(nil, primary.GetNextVersion())
+		batch.Put(append(append(makeErasurePrefix(primary), jobOfEarlierRequests), partitionKey...), purgeVersion, []byte(nextRequestID))
 	}
 	bound := s.config.Items.GetSessionBound(primary.Primary)
 	batch.Put(binary.BigEndian.AppendUint64(append(makeErasurePrefix(primary), jobOfSessions), uint64(bound)))

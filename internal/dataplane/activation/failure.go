@@ -50,10 +50,10 @@ func (c *control) getWakeAge(isRun bool) id.Time {
 	}
 }
 
-// setBackoffEnd leaves the backoff of the other kind unchanged, from cluster version 4 on.
-func (c *control) setBackoffEnd(isRun bool, endAge id.Time, clusterVersion id.ClusterVersion) {
+// setBackoffEnd leaves the backoff of the other kind unchanged.
+func (c *control) setBackoffEnd(isRun bool, endAge id.Time) {
 	switch {
-	case !c.resident || clusterVersion < id.ClusterVersion4:
+	case !c.resident:
 		c.wakeTime, c.runWakeTime = endAge, 0
 	case isRun:
 		c.runWakeTime = endAge
@@ -120,7 +120,7 @@ func (s *Service) recordFailure(failed *task, details failure) {
 	if !details.isLoss {
 		wakeAge += convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
 	}
-	next.setBackoffEnd(isRun, wakeAge, primary.GetClusterVersion())
+	next.setBackoffEnd(isRun, wakeAge)
 	if !details.isLoss && next.failureCount >= details.maxAttempts {
 		s.parkWorkflow(workflow, &next)
 	} else {

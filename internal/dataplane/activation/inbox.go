@@ -12,9 +12,6 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// maxInboxPointDeletes is the inbox length above which one range deletion discards it.
-const maxInboxPointDeletes = 64
-
 func (s *Service) handleSend(primary *primaryState, request *wire.Request, respond partition.Responder) error {
 	body := request.Send
 	delay := body.Delay.AsDuration()
@@ -39,7 +36,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	workflow := s.loadInstance(primary, instanceKey{body.Type, body.Id})
 	batch := s.beginBatch()
 	next := workflow.control
-	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: s.drawCause(primary)}
+	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: s.drawRandomCause()}
 	if next.hasEnded() {
 		s.config.Items.RejectOperation(primary.Primary, &operation, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, makeEndedError(workflow).Error()), respond)
 	} else if err := s.storeSentMessage(workflow, batch, &next, message, delay); err != nil {
@@ -140,7 +137,7 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 		}
 		result.AcceptedCount++
 	}
-	if record := sender.encodeRecord(primary.GetClusterVersion()); !bytes.Equal(record, stored) {
+	if record := sender.encodeRecord(); !bytes.Equal(record, stored) {
 		batch.Put(senderKey, record)
 	}
 	s.commitMessages(workflow, batch, next, kv.RespondAfter(makeBodyResponse(result), respond))
@@ -216,14 +213,4 @@ func (s *Service) findOldestMessage(workflow *instance) (next work, isLoaded boo
 func (s *Service) removeFirstMessage(workflow *instance, batch *partition.Batch, next *control) {
 	batch.Delete(s.makeInboxKey(workflow, next.inboxHead))
 	next.inboxHead++
-}
-
-func (s *Service) discardInbox(workflow *instance, batch *partition.Batch, next *control) {
-	if next.inboxTail-next.inboxHead > maxInboxPointDeletes {
-		batch.DeleteRange(bytes.Clone(s.makeInboxKey(workflow, next.inboxHead)), s.makeInboxKey(workflow, next.inboxTail))
-		next.inboxHead = next.inboxTail
-	}
-	for next.inboxHead < next.inboxTail {
-		s.removeFirstMessage(workflow, batch, next)
-	}
 }

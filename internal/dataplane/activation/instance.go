@@ -370,8 +370,6 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	started.clocks = readClocks(workflow.primary)
 	message.Time = int64(started.clocks.presentTime)
 	message.Table = workflow.primary.GetTable().GetName()
-	message.AcceptsBusinessKeys = usesCauses(workflow.primary)
-	message.AcceptsExpiry = workflow.primary.GetClusterVersion() >= id.ClusterVersion3
 	state := s.readState(workflow)
 	started.instance = workflow
 	started.worker = workflow.member.worker

@@ -35,9 +35,6 @@ func (s *Service) handleInvocation(primary *primaryState, request *wire.Request,
 	case MethodCancel:
 		return invokeHandler(body, func(decoded *keelsonv1.CancelRequest) error {
 			return s.changeWorkflow(primary, request, decoded, respond, func(workflow *instance, batch *partition.Batch) error {
-				if err := s.checkEnd(workflow); err != nil {
-					return err
-				}
 				s.cancelWorkflow(workflow, batch, decoded.Delete)
 				return nil
 			})

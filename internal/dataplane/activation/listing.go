@@ -11,7 +11,7 @@ import (
 // statusDeleted is in listings and descriptions. The control record has statusRunning, like that of a new workflow.
 const statusDeleted = keelsonv1.WorkflowStatus_WORKFLOW_STATUS_DELETED
 
-// listingValue is the value of a kindListing record: the status as one byte, then from cluster version 3 on the end time as
+// listingValue is the value of a kindListing record: the status as one byte, then the end time as
 // a varint and a byte 1 for dead letters. Trailing zero values are omitted.
 type listingValue struct {
 	status         keelsonv1.WorkflowStatus
@@ -43,17 +43,14 @@ func (c *control) getVisibleStatus() keelsonv1.WorkflowStatus {
 }
 
 // makeListingValue returns a value without an end time.
-func makeListingValue(primary *primaryState, current control) listingValue {
-	if primary.GetClusterVersion() < id.ClusterVersion3 {
-		return listingValue{status: current.status}
-	}
+func makeListingValue(current control) listingValue {
 	return listingValue{status: current.getVisibleStatus(), hasDeadLetters: current.deadLetterCount > 0}
 }
 
 // putListing appends the listing entry of a workflow whose control record is current.
 func (s *Service) putListing(primary *primaryState, batch *partition.Batch, key instanceKey, current control) {
-	value := makeListingValue(primary, current)
-	if current.hasEnded() && primary.GetClusterVersion() >= id.ClusterVersion3 {
+	value := makeListingValue(current)
+	if current.hasEnded() {
 		value.endTime = primary.GetLifetimeStart()
 		// While that time is unknown, the entry has none, and the next scan adds it.
 		s.scheduleRetention(primary, max(value.endTime, 1))

@@ -78,25 +78,23 @@ func TestFailingTimerParksAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestFullInboxRefusesAndCancelEmptiesItAtVersion1(t *testing.T) {
+func TestFullInboxRefusesAndCancelEmptiesIt(t *testing.T) {
 	f := newFixture(t)
-	f.primary.ClusterVersion = id.ClusterVersion1
 	for range MaxInboxMessages {
 		f.submitRequest(makeSend("a", ""))
 	}
 	f.expectCode(f.submitRequest(makeSend("a", "")), wire.Code_CODE_RESOURCE_EXHAUSTED)
 	f.expectCode(f.invokeMethod(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a"}), wire.Code_CODE_OK)
-	testutil.RequireValue(f, "the stored kinds", f.listKinds(), "clx")
+	testutil.RequireValue(f, "the stored kinds", f.listKinds(), "cil")
 	f.expectCode(f.submitRequest(makeSend("a", "")), wire.Code_CODE_FAILED_PRECONDITION)
 	f.expectCode(f.invokeMethod(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a", Delete: true}), wire.Code_CODE_OK)
-	testutil.RequireValue(f, "the stored kinds after the deletion", f.listKinds(), "clx")
+	testutil.RequireValue(f, "the stored kinds after the deletion", f.listKinds(), "cil")
 	testutil.RequireValue(f, "the dead letter count", f.describeWorkflow("a").DeadLetterCount, MaxInboxMessages)
 	f.expectCode(f.submitRequest(makeSend("a", "")), wire.Code_CODE_OK)
 }
 
-func TestDeletionWithoutDeadLettersLeavesNoRecordAtVersion1(t *testing.T) {
+func TestDeletionWithoutDeadLettersLeavesNoRecord(t *testing.T) {
 	f := newFixture(t)
-	f.primary.ClusterVersion = id.ClusterVersion1
 	f.addWorker(1)
 	f.submitRequest(makeSend("a", ""))
 	f.finishTask(f.takeTask(), makeState("1"))

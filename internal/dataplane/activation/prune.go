@@ -4,23 +4,16 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // After a discard, the primary deletes the entries of the schedule and the listing whose records are gone. The cursor of
-// that scan is beside that of reindex.go, where releases 0.2.0 and 0.3.0 ignore it. Its value starts with the kind of an
+// that scan is beside that of reindex.go. Its value starts with the kind of an
 // entry, so it is also valid in a restored table.
 
 func makePruneKey(primary *primaryState) []byte { return append(makeReindexKey(primary), 'p') }
-
-func storePruneCursor(primary *primaryState, batch *partition.Batch) {
-	if primary.GetClusterVersion() >= id.ClusterVersion2 {
-		batch.Put(makePruneKey(primary), []byte{byte(kindListing)})
-	}
-}
 
 func (s *Service) startPruning(primary *primaryState) {
 	if !primary.isPruning {

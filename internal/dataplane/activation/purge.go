@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -46,10 +45,6 @@ func validatePurge(primary *primaryState, body *keelsonv1.PurgeRequest) error {
 func (s *Service) handlePurge(primary *primaryState, request *wire.Request, body *keelsonv1.PurgeRequest, respond partition.Responder) error {
 	if err := validatePurge(primary, body); err != nil {
 		return err
-	}
-	if primary.GetClusterVersion() < id.ClusterVersion3 {
-		respond(kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, "a purge needs cluster version 3; run `keelson cluster finalize-upgrade`"))
-		return nil
 	}
 	scan := &purgeScan{partitionKey: body.PartitionKey}
 	s.continuePurge(primary, request, body, scan, func(response *wire.Response) {

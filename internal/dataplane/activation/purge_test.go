@@ -199,9 +199,7 @@ func TestDeliveryFromBeforePurgeRemovesNoLaterEffect(t *testing.T) {
 	testutil.RequireEqual(t, string(f.deliveries[1].Effects[0].Payload), "later")
 }
 
-func TestPurgeIsRefusedWithoutKeyOrBeforeClusterVersion3(t *testing.T) {
+func TestPurgeIsRefusedWithoutKey(t *testing.T) {
 	f := newFixture(t)
 	f.expectCode(f.startPurge(""), wire.Code_CODE_INVALID_ARGUMENT)
-	f.primary.ClusterVersion = id.ClusterVersion2
-	f.expectCode(f.startPurge("a"), wire.Code_CODE_FAILED_PRECONDITION)
 }

@@ -5,7 +5,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -36,15 +35,11 @@ func setChangeHash(operation *kv.Operation, primary *primaryState, invocation *w
 		message.Set(message.Descriptor().Fields().ByName("table"), protoreflect.ValueOfString(table))
 		return kv.HashBody(&wire.Invocation{Method: invocation.Method, Body: makeBodyResponse(renamed).Body})
 	}
-	encodingHash := kv.HashBody(invocation)
-	operation.BodyHash = encodingHash
-	if primary.GetClusterVersion() >= id.ClusterVersion4 {
-		operation.BodyHash = computeHash("")
-	}
+	operation.BodyHash = computeHash("")
 	origin := primary.GetTable().GetSettings().GetOrigin()
 	operation.MayHaveUnknownHash = origin != nil && origin.OriginalTableName == ""
 	operation.IsEquivalentHash = func(storedHash uint64) bool {
-		return storedHash == encodingHash || storedHash == computeHash("") || storedHash == computeHash(routing.DefaultTableName) ||
+		return storedHash == kv.HashBody(invocation) || storedHash == computeHash("") || storedHash == computeHash(routing.DefaultTableName) ||
 			storedHash == computeHash(origin.GetOriginalTableName())
 	}
 }

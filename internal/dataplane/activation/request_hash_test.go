@@ -1,12 +1,14 @@
 package activation
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -30,20 +32,21 @@ func TestRepeatedSendMayOmitZeroDelay(t *testing.T) {
 
 func TestRepeatedCancelMayNameTableDifferently(t *testing.T) {
 	for _, test := range []struct {
-		firstVersion            id.ClusterVersion
+		isOfFormat3             bool
 		firstTable, secondTable string
 	}{
-		{id.ClusterVersion3, "", "default"},
-		{id.ClusterVersion3, "default", ""},
-		{id.ClusterVersion3, "orders", "orders"},
-		{id.ClusterVersion4, "orders", "restored"},
+		{true, "", "default"},
+		{true, "default", ""},
+		{true, "orders", "orders"},
+		{false, "orders", "restored"},
 	} {
 		f := newFixture(t)
-		f.primary.ClusterVersion = test.firstVersion
 		f.submitRequest(makeSend("a", ""))
 		request := &keelsonv1.CancelRequest{Table: test.firstTable, Type: testType, Id: "a", RequestId: "request"}
 		f.expectCode(f.invokeMethod(MethodCancel, request), wire.Code_CODE_OK)
-		f.primary.ClusterVersion = id.ClusterVersion4
+		if test.isOfFormat3 {
+			f.convertRequestHashToFormat3(request)
+		}
 		request.Table = test.secondTable
 		f.expectCode(f.invokeMethod(MethodCancel, request), wire.Code_CODE_OK)
 		request.Delete = true
@@ -57,11 +60,10 @@ func TestRepeatedCancelOfVersion3MayNameRestoredTable(t *testing.T) {
 		"":       {wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_OUTCOME_UNKNOWN},
 	} {
 		f := newFixture(t)
-		f.primary.ClusterVersion = id.ClusterVersion3
 		f.submitRequest(makeSend("a", ""))
 		request := &keelsonv1.CancelRequest{Table: "orders", Type: testType, Id: "a", RequestId: "request"}
 		f.expectCode(f.invokeMethod(MethodCancel, request), wire.Code_CODE_OK)
-		f.primary.ClusterVersion = id.ClusterVersion4
+		f.convertRequestHashToFormat3(request)
 		f.changeSettings(&keelsonv1.TableSettings{Origin: &keelsonv1.TableOrigin{OriginalTableId: 1, OriginalTableName: originalName}})
 		request.Table = "restored"
 		f.expectCode(f.invokeMethod(MethodCancel, request), expected[0])
@@ -74,4 +76,15 @@ func TestRepeatedCancelOfVersion3MayNameRestoredTable(t *testing.T) {
 		request.Delete = false
 		f.expectCode(f.invokeMethod(MethodCancel, request), wire.Code_CODE_INVALID_ARGUMENT)
 	}
+}
+
+// convertRequestHashToFormat3 stores the result of request again, with the hash of its encoding and without a version.
+func (f *fixture) convertRequestHashToFormat3(request *keelsonv1.CancelRequest) {
+	hash := kv.HashBody(&wire.Invocation{Method: MethodCancel, Body: makeBodyResponse(request).Body})
+	f.rewriteRecords(keys.KindRequest, func(value []byte) []byte {
+		stored := &wire.Response{}
+		decodeRecord(value[8:], stored)
+		stored.RecordVersion = 0
+		return append(binary.BigEndian.AppendUint64(nil, hash), makeBodyResponse(stored).Body...)
+	})
 }

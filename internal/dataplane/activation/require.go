@@ -128,7 +128,7 @@ func (s *Service) tryReadResult(finished *task, result *keelsonv1.TaskResult) bo
 	workflow := finished.instance
 	primary := workflow.primary
 	if finished == workflow.run {
-		return result.Error != "" || s.tryReadEnd(workflow)
+		return result.Error != "" || s.tryReadTimers(workflow)
 	}
 	isLoaded := finished.call == nil || s.tryReadCallResult(workflow, finished.call)
 	if len(result.Conditions)+len(result.Mutations)+len(result.Timers)+len(result.Effects) > 0 {
@@ -140,9 +140,7 @@ func (s *Service) tryReadResult(finished *task, result *keelsonv1.TaskResult) bo
 	if result.State == nil && hasChanges(result) {
 		isLoaded = s.tryReadState(workflow) && isLoaded
 	}
-	if result.Disposition == keelsonv1.Disposition_DISPOSITION_COMPLETE {
-		isLoaded = s.tryReadEnd(workflow) && isLoaded
-	} else if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
+	if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
 		isLoaded = s.tryReadTimers(workflow) && isLoaded
 	} else if workflow.control.timerCount > 0 {
 		for _, change := range result.Timers {

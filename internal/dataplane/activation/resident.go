@@ -149,11 +149,6 @@ func (s *Service) finishRun(run *task, message string) {
 	s.resetRunLossCounts(workflow)
 	workflow.run = nil
 	s.fenceActivation(workflow, ReasonEnded)
-	if message == "" {
-		if err := s.checkEnd(workflow); err != nil {
-			message = err.Error()
-		}
-	}
 	if message != "" {
 		isStable := s.config.Now()-run.since >= stableRunDuration
 		s.recordFailure(run, failure{message: message, maxAttempts: maxAttempts, isOfRun: true, restartsCount: isStable})

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -84,9 +83,8 @@ func TestRetentionCountsRemainingDeadLettersAfterEachSlice(t *testing.T) {
 func TestRetentionOfWorkflowFromEarlierReleaseStartsWhenItIsFound(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
-	f.primary.ClusterVersion = id.ClusterVersion2
 	f.completeWorkflow("a")
-	f.primary.ClusterVersion = id.ClusterVersion3
+	f.convertListingToFormat2()
 	f.changeSettings(&keelsonv1.TableSettings{WorkflowRetention: durationpb.New(testRetention), WorkflowsPaused: true})
 	f.advanceTime(2 * testRetention)
 	f.changeSettings(&keelsonv1.TableSettings{WorkflowRetention: durationpb.New(testRetention)})

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -33,9 +32,6 @@ func makeSenderJobPrefix(primary *primaryState) []byte {
 // makeSenderJobs returns a batch that stores the jobs for one page of the kindSender records of partitionKey, from
 // firstSuffix on. nextSuffix is empty after the last page.
 func makeSenderJobs(primary *primaryState, partitionKey, firstSuffix string) (batch partition.Batch, nextSuffix string, isLoaded bool) {
-	if primary.GetClusterVersion() < id.ClusterVersion4 {
-		return nil, "", true
-	}
 	// With the version, the success of an earlier purge's request deletes no job of a later purge.
 	jobPrefix := appendID(binary.BigEndian.AppendUint64(makeSenderJobPrefix(primary), primary.GetNextVersion()), partitionKey)
 	prefix := keys.AppendKeyPrefix(nil, primary.GetID().GetTable(), partitionKey, kindSender)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -55,14 +54,6 @@ func TestPurgeAsksEverySenderUntilItHasErased(t *testing.T) {
 		f.failOver(false)
 		testutil.RequireValue(t, "the count of requests of the next primary", len(f.answerErasures("")), 0)
 	}
-}
-
-func TestPurgeAsksNoSenderBeforeClusterVersion4(t *testing.T) {
-	f := newFixture(t)
-	f.primary.ClusterVersion = id.ClusterVersion3
-	f.receiveFromSenders(1)
-	f.purgeKey("a")
-	testutil.RequireValue(t, "the count of requests", len(f.answerErasures("")), 0)
 }
 
 // rangeDeletionRecorder collects the range deletions of proposed batches.

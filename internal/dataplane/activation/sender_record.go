@@ -3,7 +3,6 @@ package activation
 import (
 	"slices"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -97,7 +96,7 @@ func (r *senderRecord) addMessage(sequence senderSequence) {
 }
 
 // encodeRecord omits the oldest marks beyond maxSenderMarks. It returns nil for a missing record.
-func (r *senderRecord) encodeRecord(clusterVersion id.ClusterVersion) []byte {
+func (r *senderRecord) encodeRecord() []byte {
 	if len(r.marks) == 0 {
 		return nil
 	}
@@ -105,17 +104,14 @@ func (r *senderRecord) encodeRecord(clusterVersion id.ClusterVersion) []byte {
 	if highest.isRestored {
 		highest.number = 0
 	}
-	record := highest.encodeRecord(clusterVersion)
-	switch {
-	case clusterVersion < id.ClusterVersion2:
-		return record
-	case r.isTruncated || len(r.marks) > maxSenderMarks:
+	record := highest.encodeRecord()
+	if r.isTruncated || len(r.marks) > maxSenderMarks {
 		record = append(record, truncatedMarks)
-	default:
+	} else {
 		record = append(record, completeMarks)
 	}
 	for _, mark := range r.marks[:min(len(r.marks), maxSenderMarks)] {
-		record = append(append(record, mark.encodeRecord(clusterVersion)...), 0)
+		record = append(append(record, mark.encodeRecord()...), 0)
 		if mark.isRestored {
 			record[len(record)-1] = 1
 		}
@@ -157,5 +153,5 @@ func restoreSenderRecord(record []byte) []byte {
 		restored.marks[index].isRestored = mark.number != 0
 	}
 	slices.SortFunc(restored.marks, func(a, b senderSequence) int { return b.compareTerms(a) })
-	return restored.encodeRecord(id.NewestClusterVersion)
+	return restored.encodeRecord()
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
@@ -105,7 +104,7 @@ func TestOnlyMessagesOfStoredWorkHaveReceipts(t *testing.T) {
 func TestRollbackAfterRestoreHidesNoMessage(t *testing.T) {
 	var original senderRecord
 	original.addMessage(senderSequence{number: 90, version: 50})
-	encoded := original.encodeRecord(id.NewestClusterVersion)
+	encoded := original.encodeRecord()
 	encoded = restoreSenderRecord(encoded)
 	// A pending message of the backup, a new one, and one that reuses a version after a rollback.
 	for _, sequence := range []senderSequence{{0, 51, 0, false}, {5, recoveredVersion + 20, 0, false}, {6, recoveredVersion + 10, 0, false}} {
@@ -113,7 +112,7 @@ func TestRollbackAfterRestoreHidesNoMessage(t *testing.T) {
 			record := decodeSenderRecord(encoded)
 			testutil.RequireValue(t, fmt.Sprint("the status of ", sequence), record.classifyMessage(sequence), expected)
 			record.addMessage(sequence)
-			encoded = record.encodeRecord(id.NewestClusterVersion)
+			encoded = record.encodeRecord()
 		}
 	}
 }
@@ -197,7 +196,7 @@ func TestUnacknowledgedMessagesBelowRestoredRecordOfEarlierReleaseAreRepetitions
 }
 
 func TestRestoreOfSenderRecordsKeepsOtherRows(t *testing.T) {
-	record := senderSequence{number: 5, version: 10}.encodeRecord(id.NewestClusterVersion)
+	record := senderSequence{number: 5, version: 10}.encodeRecord()
 	makeRows := func(senderValue []byte) (rows partition.Batch) {
 		for _, workflowID := range []string{"a", "b"} {
 			key := keys.AppendKeyPrefix(nil, 1, workflowID, kindSender)

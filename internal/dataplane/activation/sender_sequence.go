@@ -53,11 +53,8 @@ func (s senderSequence) isAfter(other senderSequence) bool {
 	return cmp.Or(cmp.Compare(s.version, other.version), cmp.Compare(s.effectIndex, other.effectIndex)) > 0
 }
 
-func (s senderSequence) encodeRecord(clusterVersion id.ClusterVersion) []byte {
+func (s senderSequence) encodeRecord() []byte {
 	record := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, s.version), s.effectIndex)
-	if clusterVersion < id.ClusterVersion2 {
-		return record
-	}
 	return binary.BigEndian.AppendUint64(record, uint64(s.number))
 }
 

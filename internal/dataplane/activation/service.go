@@ -221,6 +221,7 @@ func NewService(config Config) *Service {
 		deferredDeadline: NoDeadline,
 		resumeDeadline:   NoDeadline,
 	}
+	s.taskMessage.AcceptsBusinessKeys, s.taskMessage.AcceptsExpiry = true, true
 	s.taskBatch.Tasks = []*keelsonv1.Task{&s.taskMessage}
 	return s
 }
@@ -237,11 +238,6 @@ func (s *Service) StartPrimary(primary partition.Primary) {
 	s.loadQueues(state, keys.AppendPartitionPrefix(nil, primary.GetRange(), kindSchedule))
 	s.startRetention(state)
 	s.auditEffectCount(state, false)
-	if primary.GetClusterVersion() < id.ClusterVersion3 {
-		for cause := range StuckSteps {
-			s.restartStuckScan(state, cause)
-		}
-	}
 }
 
 // StopPrimary implements partition.Observer. It fences every activation of the partition.

@@ -195,11 +195,6 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult, evaluatio
 	if changed && next.hasEnded() {
 		return makeEndedError(workflow)
 	}
-	if result.Disposition == keelsonv1.Disposition_DISPOSITION_COMPLETE {
-		if err := s.checkEnd(workflow); err != nil {
-			return err
-		}
-	}
 	if len(result.Conditions)+len(result.Mutations) > 0 {
 		_, err := s.config.Items.EvaluateChanges(primary.Primary, evaluationTime, batch,
 			workflow.key.workflowID, result.Conditions, result.Mutations)

@@ -14,7 +14,7 @@ import (
 // A primary knows whether its partition has a parked workflow, and whether it has a stuck outbox, without a counter. For
 // each cause it keeps a cursor on the first such entry of the listing or the schedule. When that entry is resolved, a scan
 // moves the cursor to the next one, or ends the report. A marker in the schedule makes every later primary scan; it finds
-// the marker without an additional read. Below cluster version 3 there are no markers, so every primary scans once.
+// the marker without an additional read.
 
 // StuckCause is part of the storage format.
 type StuckCause byte
@@ -35,7 +35,7 @@ const (
 	stuckPoolKind poolKind = 0xfc
 	// stuckFailureCount failures take 1.5 s, which is longer than a failover.
 	stuckFailureCount = 5
-	// stuckCheckInterval applies to outboxes, whose entries move with each attempt, and to a marker that awaits the upgrade.
+	// stuckCheckInterval applies to outboxes, whose entries move with each attempt, and to a marker that waits for capacity.
 	stuckCheckInterval = time.Second
 )
 
@@ -76,7 +76,7 @@ func (s *Service) markStuck(primary *primaryState, batch *partition.Batch, cause
 	} else if bytes.Compare(entry, state.cursor) < 0 {
 		state.cursor = entry
 	}
-	if !state.hasMarker && primary.GetClusterVersion() >= id.ClusterVersion3 {
+	if !state.hasMarker {
 		state.hasMarker = true
 		batch.Put(makeStuckMarker(primary, cause))
 	}
@@ -124,7 +124,7 @@ func (s *Service) scanStuckSlice(primary *primaryState, cause StuckCause) {
 func saveStuckMarker(primary *primaryState, cause StuckCause, isStuck bool) {
 	state := &primary.stuck[cause]
 	code, _ := primary.CheckDeleteCapacity()
-	if isStuck && state.hasMarker || code != wire.Code_CODE_OK || primary.GetClusterVersion() < id.ClusterVersion3 {
+	if isStuck && state.hasMarker || code != wire.Code_CODE_OK {
 		return
 	}
 	var batch partition.Batch

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -57,32 +56,27 @@ func (f *fixture) deleteWorkflow(workflowID string) {
 }
 
 func TestParkedWorkflowsAreReportedUntilTheLastIsResolved(t *testing.T) {
-	for _, initialVersion := range []id.ClusterVersion{id.ClusterVersion2, id.ClusterVersion3} {
-		f := newFixture(t)
-		f.primary.ClusterVersion = initialVersion
-		expectCount := f.trackReports(StuckParked)
-		f.addWorker(1, parkAtFirstFailure)
-		for index := range 2 * queueBatchSize {
-			f.runCall(fmt.Sprint("healthy-", index), makeState("s"))
-		}
-		expectCount("without a failure", 0)
-		f.parkWorkflow("z")
-		f.parkWorkflow("a")
-		expectCount("after the failures", 1)
-		f.failOver(true)
-		expectCount("after a failover", 1)
-		f.primary.ClusterVersion = id.ClusterVersion3
-		expectCount("after the upgrade", 1)
-		testutil.RequireEqual(t, f.formatList(&keelsonv1.ListRequest{Stuck: true}), "a PARKED PARKED, z PARKED PARKED")
-		testutil.RequireEqual(t, f.formatList(&keelsonv1.ListRequest{Stuck: true, Type: "other"}), "")
-		f.deleteWorkflow("a")
-		expectCount("with one workflow left", 1)
-		f.failOver(true)
-		expectCount("after the second failover", 1)
-		f.expectCode(f.invokeMethod(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: "z", SkipMessage: true}), wire.Code_CODE_OK)
-		expectCount("after the retry", 0)
-		testutil.RequireValue(t, "whether the schedule has a marker", strings.ContainsRune(f.listKinds(), rune(kindSchedule)), false)
+	f := newFixture(t)
+	expectCount := f.trackReports(StuckParked)
+	f.addWorker(1, parkAtFirstFailure)
+	for index := range 2 * queueBatchSize {
+		f.runCall(fmt.Sprint("healthy-", index), makeState("s"))
 	}
+	expectCount("without a failure", 0)
+	f.parkWorkflow("z")
+	f.parkWorkflow("a")
+	expectCount("after the failures", 1)
+	f.failOver(true)
+	expectCount("after a failover", 1)
+	testutil.RequireEqual(t, f.formatList(&keelsonv1.ListRequest{Stuck: true}), "a PARKED PARKED, z PARKED PARKED")
+	testutil.RequireEqual(t, f.formatList(&keelsonv1.ListRequest{Stuck: true, Type: "other"}), "")
+	f.deleteWorkflow("a")
+	expectCount("with one workflow left", 1)
+	f.failOver(true)
+	expectCount("after the second failover", 1)
+	f.expectCode(f.invokeMethod(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: "z", SkipMessage: true}), wire.Code_CODE_OK)
+	expectCount("after the retry", 0)
+	testutil.RequireValue(t, "whether the schedule has a marker", strings.ContainsRune(f.listKinds(), rune(kindSchedule)), false)
 }
 
 func TestStuckEffectsAreReportedUntilTheyAreDelivered(t *testing.T) {
@@ -152,10 +146,9 @@ func TestDeletedWorkflowWithDeadLettersIsListedAsDeleted(t *testing.T) {
 
 func TestDeadLettersOfVersion2AreListed(t *testing.T) {
 	f := newFixture(t)
-	f.primary.ClusterVersion = id.ClusterVersion2
 	f.submitRequest(makeSend("a", ""))
 	f.submitRequest(makeSend("b", ""))
 	f.deleteWorkflow("b")
-	f.primary.ClusterVersion = id.NewestClusterVersion
+	f.convertListingToFormat2()
 	testutil.RequireEqual(t, f.formatList(&keelsonv1.ListRequest{Stuck: true}), "b DELETED DEAD_LETTERS")
 }

@@ -67,11 +67,6 @@ func (r timeReading) setDelay(primary *primaryState, timer *wire.StoredMessage, 
 // overtakes no earlier message.
 func (r timeReading) setDate(primary *primaryState, timer *wire.StoredMessage, date id.Time) {
 	earliest := min(r.time, primary.GetTime())
-	if !usesCauses(primary) {
-		// A primary of release 0.1.0 reads only the index.
-		timer.Time = int64(max(date, earliest))
-		return
-	}
 	timer.Time = int64(max(date-(primary.GetPresentTime()-primary.GetTime()), earliest))
 	if id.Time(timer.Time) != date {
 		timer.MinAge = dateMarker
@@ -137,7 +132,7 @@ func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredM
 	primary := workflow.primary
 	previous := dueTimer{id.Time(timer.Time), name}
 	recordTimeOffset(primary)
-	if timer.Cause == nil && usesCauses(primary) {
+	if timer.Cause == nil {
 		timer.Cause = s.deriveLegacyTimerCause(workflow, previous)
 	}
 	if date, isDate := findDate(timer); isDate {
@@ -172,7 +167,7 @@ func saveTimeOffset(primary *primaryState) {
 // recordTimeOffset precedes each use of the time for a timer. It may propose a batch.
 func recordTimeOffset(primary *primaryState) {
 	offset := getTimeOffset(primary)
-	if offset <= primary.sweep.highestOffset+offsetTolerance || !usesCauses(primary) {
+	if offset <= primary.sweep.highestOffset+offsetTolerance {
 		return
 	}
 	primary.sweep.highestOffset = offset
@@ -181,11 +176,10 @@ func recordTimeOffset(primary *primaryState) {
 	}
 }
 
-// startSweepAfterStepBack does nothing at cluster version 1, where a primary of release 0.1.0 may take over.
 func (s *Service) startSweepAfterStepBack(primary *primaryState) {
 	offset := getTimeOffset(primary)
 	decrease := primary.sweep.highestOffset - offset
-	if decrease <= offsetTolerance/2 || primary.sweep.isRunning || primary.GetTimeUncertainty() > 0 || !usesCauses(primary) {
+	if decrease <= offsetTolerance/2 || primary.sweep.isRunning || primary.GetTimeUncertainty() > 0 {
 		return
 	}
 	if decrease <= offsetTolerance {

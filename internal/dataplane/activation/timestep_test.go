@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -58,16 +57,6 @@ func TestWrongStepBackAndItsCorrectionFireNoTimerEarly(t *testing.T) {
 	f.advanceTime(time.Minute)
 	f.stepTime(year)
 	f.expectTaskAfter(59 * time.Minute)
-}
-
-func TestTimerOfVersion1KeepsDelayWhenStoredTimeIsCorrected(t *testing.T) {
-	f := newFixture(t)
-	f.addWorker(1)
-	f.primary.ClusterVersion = id.ClusterVersion1
-	f.setTimer("a", time.Hour, false)
-	f.primary.ClusterVersion = id.ClusterVersion2
-	f.stepTime(-year)
-	f.expectTaskAfter(time.Hour)
 }
 
 func TestStepForwardDuringStepKeepsDelay(t *testing.T) {

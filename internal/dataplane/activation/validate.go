@@ -103,7 +103,7 @@ func validateResult(workflow *instance, result *keelsonv1.TaskResult) error {
 	size := 0
 	keyBytes := 3 * (len(workflow.key.workflowType) + len(workflow.key.workflowID))
 	for index, effect := range result.Effects {
-		if err := errors.Join(validateEffect(effect), validateBusinessKey(workflow.primary, effect)); err != nil {
+		if err := errors.Join(validateEffect(effect), validateBusinessKey(effect)); err != nil {
 			return fmt.Errorf("effect %d: %w", index, err)
 		}
 		size += keyBytes + effect.SizeVT() + 2*len(effect.WorkflowId)
@@ -131,14 +131,12 @@ func validateEffect(effect *keelsonv1.Effect) error {
 	return errors.Join(validateMessage(effect.WorkflowType, effect.WorkflowId, effect.Method, effect.Payload), validateDelay(effect.DelayMs))
 }
 
-func validateBusinessKey(primary *primaryState, effect *keelsonv1.Effect) error {
+func validateBusinessKey(effect *keelsonv1.Effect) error {
 	switch {
 	case effect.BusinessKey == "":
 		return nil
 	case effect.Sink == "":
 		return errors.New("a message for a workflow cannot have a business key")
-	case !usesCauses(primary):
-		return errors.New("a business key needs cluster version 2; run `keelson cluster finalize-upgrade`")
 	default:
 		return limits.ValidateKey("business key", effect.BusinessKey)
 	}

@@ -11,7 +11,7 @@ var _ = registerMutants([]mutant{
 	{name: "key-from-log-position", test: restoreTest, edits: []edit{{causePath, "if effect.IdempotencyKey == nil {", "if true {"}}},
 	{name: "stored-cause-ignored", test: restoreTest, edits: []edit{{causePath, "case step.call != nil:", "case true:"}}},
 	{name: "message-cause-redrawn", test: restoreTest, edits: []edit{
-		{causePath, `s.beginDigest("message").addBytes(stepCause)`, `s.beginDigest("message").addBytes(s.drawCause(workflow.primary))`},
+		{causePath, `s.beginDigest("message").addBytes(stepCause)`, `s.beginDigest("message").addBytes(s.drawRandomCause())`},
 	}},
 	{name: "equal-effects-share-key", test: "TestKeysAndCausesFollowTheStorageFormat", testPackage: "dataplane/activation", edits: []edit{
 		{causePath, "c[content]++", ""},
