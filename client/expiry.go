@@ -7,8 +7,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/limits"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -54,9 +52,4 @@ func ConvertItem(message *keelsonv1.Item) Item {
 		item.ExpireTime = expireTime.AsTime()
 	}
 	return item
-}
-
-// wouldIgnoreExpiry reports whether write, which may be nil, has an expiry time that the connected release does not know.
-func (c *connection) wouldIgnoreExpiry(write *keelsonv1.WriteRequest) bool {
-	return id.ClusterVersion(c.conn.GetWireVersion()) < id.ClusterVersion3 && limits.HasExpiry(write.GetMutations())
 }

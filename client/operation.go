@@ -129,12 +129,6 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 	if connected == nil {
 		return o.connectTarget(target)
 	}
-	if connected.wouldIgnoreExpiry(o.request.Write) {
-		return true, o.makeError(ErrConditionFailed, limits.ErrExpiryUnsupported.Error())
-	}
-	if o.request.ReadOnly && id.ClusterVersion(connected.conn.GetWireVersion()) == id.ClusterVersion1 {
-		return true, o.makeError(ErrInvalidArgument, "a Call requires a requestId while its primary runs release 0.1.0")
-	}
 	if limiter := connected.limiters.findLimiter(o); limiter != nil && limiter.isActive.Load() && !o.retry.IsUncertain() {
 		return o.sendWithSlot(target, connected, now, limiter)
 	}

@@ -8,6 +8,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
@@ -43,7 +44,7 @@ var storagePackages = []string{"storage/datadir", "storage/medium", "storage/sto
 // impureImports are forbidden in pure packages, with their subpackages.
 var impureImports = []string{
 	"net", "os", "sync", "syscall", "crypto/rand", "hash/maphash", "io/ioutil", "golang.org/x/sync",
-	"golang.org/x/sys", "github.com/cockroachdb/pebble",
+	"golang.org/x/sys",
 }
 
 var clockFunctions = []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
@@ -203,10 +204,17 @@ func TestPurityCheckDetectsStorageCallInNodeCore(t *testing.T) {
 func TestPublicPackagesLinkNoServerDependency(t *testing.T) {
 	for _, name := range []string{"client", "workflow", "workflow/workflowtest"} {
 		for _, dependency := range getPackage(t, name).Deps {
-			if hasPathPrefix(dependency, "github.com/cockroachdb/pebble", "go.etcd.io/raft", "github.com/prometheus") {
+			if hasPathPrefix(dependency, "go.etcd.io/raft", "github.com/prometheus") {
 				t.Errorf("package %s depends on %s", name, dependency)
 			}
 		}
+	}
+}
+
+func TestOnlyMigrationToolNeedsPebble(t *testing.T) {
+	content, err := os.ReadFile("../../go.mod")
+	if err != nil || strings.Contains(string(content), "cockroachdb/pebble") {
+		t.Fatalf("go.mod requires Pebble or is unreadable (%v), expected Pebble only in tools/migrate/go.mod", err)
 	}
 }
 

@@ -85,14 +85,14 @@ func (p *Process) ListDataFiles(pattern string) []string {
 	return paths
 }
 
-// ListStoreFiles is ListDataFiles without the files of Pebble's quarantine.
+// ListStoreFiles is ListDataFiles without quarantined files.
 func (p *Process) ListStoreFiles(pattern string) []string {
 	return slices.DeleteFunc(p.ListDataFiles(pattern), func(path string) bool { return strings.Contains(path, ".quarantine/") })
 }
 
-// ListRowFiles returns the paths of the files that hold the rows of either engine, without those that damage has set aside.
+// ListRowFiles returns the paths of the files that hold the rows, without those that damage has set aside.
 func (p *Process) ListRowFiles() []string {
-	return append(p.ListStoreFiles("*.run"), p.ListStoreFiles("*.sst")...)
+	return p.ListStoreFiles("*.run")
 }
 
 // FlipBit inverts one bit of the byte at offset in the file at path. The file's process may be running.

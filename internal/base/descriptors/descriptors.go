@@ -3,11 +3,10 @@ package descriptors
 
 const maxLimit = 1 << 20
 
-// Budget is the number of descriptors for each use that can grow. Together they leave at least 3/16 of the limit to
+// Budget is the number of descriptors for each use that can grow. Together they leave at least 5/16 of the limit to
 // peers, the WAL and short-lived files.
 type Budget struct {
-	// A node has both kinds of files while it converts its store.
-	RunFiles, PebbleFiles int
+	RunFiles int
 	// ClientConnections and Handshakes are accepted connections of the native protocol.
 	ClientConnections, Handshakes int
 	HTTPConnections               int
@@ -17,7 +16,7 @@ type Budget struct {
 func GetBudget() Budget {
 	count := getLimit()
 	return Budget{
-		RunFiles: count / 4, PebbleFiles: min(count/8, 16384),
+		RunFiles:          count / 4,
 		ClientConnections: min(count/4, 16384), Handshakes: min(count/16, 1024), HTTPConnections: min(count/8, 4096),
 	}
 }

@@ -6,7 +6,7 @@ type ClusterVersion uint32
 
 // The cluster versions.
 const (
-	// ClusterVersion1 is that of release 0.1.0, which can be reinstalled while a cluster has it.
+	// ClusterVersion1 is that of release 0.1.0.
 	ClusterVersion1 ClusterVersion = 1
 	ClusterVersion2 ClusterVersion = 2
 	// ClusterVersion3 stores the applied data as runs instead of Pebble.
@@ -16,6 +16,9 @@ const (
 	// ClusterVersion5 is that of release 0.5.0.
 	ClusterVersion5 ClusterVersion = 5
 
+	// OldestClusterVersion is the lowest version at which a server runs. Lower ones occur only in stored records, in
+	// backups, and in the directories that keelson-migrate converts.
+	OldestClusterVersion = ClusterVersion4
 	NewestClusterVersion = ClusterVersion5
 )
 

@@ -19,7 +19,7 @@ type MemoryVersionStore struct{ Version id.ClusterVersion }
 
 // GetClusterVersion implements VersionStore.
 func (s *MemoryVersionStore) GetClusterVersion() id.ClusterVersion {
-	return max(s.Version, id.ClusterVersion1)
+	return max(s.Version, id.OldestClusterVersion)
 }
 
 // SaveClusterVersion implements VersionStore.

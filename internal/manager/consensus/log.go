@@ -76,6 +76,9 @@ func (r *Recovery) VisitRecord(start id.Position, data []byte) error {
 	return nil
 }
 
+// HasGroup reports whether the member has joined a cluster.
+func (r *Recovery) HasGroup() bool { return len(r.snapshot) > 0 }
+
 func (r *Recovery) addRecord(data []byte) error {
 	var fragment wire.Fragment
 	if err := fragment.UnmarshalVT(data); err != nil {

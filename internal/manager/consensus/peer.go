@@ -102,7 +102,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	from.nodesReachable = message.NodesReachable
 	from.contactUntil = now + reachableTimeout
 	from.warnings = message.Warnings
-	from.maxClusterVersion = id.DecodeClusterVersion(message.MaxClusterVersion)
+	from.maxClusterVersion = id.ClusterVersion(message.MaxClusterVersion)
 	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
 	m.mergeHighWaterMarks(message.HighWaterMarks, "member "+message.Address)
 	sameGroup := m.compareGroup(message)
@@ -174,7 +174,7 @@ func (m *Member) newMessage() *wire.ConsensusMessage {
 	message := &wire.ConsensusMessage{
 		Address: m.config.Address, MemberId: m.id, Group: m.group, HighWaterMarks: m.GetHighWaterMarks(),
 		NodesReachable: m.election.nodesReachable, Warnings: m.warnings,
-		ClusterVersion: m.GetClusterVersion().EncodeField(), MaxClusterVersion: uint32(id.NewestClusterVersion),
+		ClusterVersion: uint32(m.GetClusterVersion()), MaxClusterVersion: uint32(id.NewestClusterVersion),
 	}
 	if status := m.raft.BasicStatus(); status.RaftState == raft.StateLeader {
 		message.LeaderTerm = status.GetTerm()

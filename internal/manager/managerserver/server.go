@@ -58,6 +58,9 @@ func Run(ctx context.Context, config Config) error {
 		config: config, clock: monotonic.NewClock(0), directory: directory, registry: prometheus.NewRegistry(),
 		urgentEvents: make(chan event, maxEventCount), events: make(chan event, maxEventCount), stopped: make(chan struct{}),
 	}
+	if err := s.adoptEmptyDirectory(); err != nil {
+		return err
+	}
 	return s.servePorts(ctx)
 }
 

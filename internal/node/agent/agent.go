@@ -279,7 +279,7 @@ func newHighWaterMarkResponse(request *wire.HighWaterMarkRequest, position id.Po
 func (a *Agent) setSender(message *wire.ControlMessage) *wire.ControlMessage {
 	message.ClusterId = a.identity.ClusterID
 	message.NodeId = uint64(a.node)
-	message.ClusterVersion = a.identity.ClusterVersion.EncodeField()
+	message.ClusterVersion = uint32(a.identity.ClusterVersion)
 	return message
 }
 

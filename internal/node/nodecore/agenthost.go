@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -28,9 +27,6 @@ func (h agentHost) SetNodeAddress(node id.Node, address string) {
 func (h agentHost) GetDiagnostics() agent.Diagnostics {
 	problems := h.driver.ListProblems()
 	h.addDamageProblems(&problems)
-	if h.rollbackGuard.isEnabled.Load() && h.GetClusterVersion() == id.ClusterVersion1 {
-		problems.Add(problem.Quarantine, rollbackGuardWarning)
-	}
 	return agent.Diagnostics{Problems: problems, Traffic: h.driver.GetTraffic(), Quarantined: h.listQuarantinedFiles()}
 }
 
@@ -55,7 +51,6 @@ func (h agentHost) DeleteQuarantinedStore(store id.Store) {
 		if err := h.directory.DeleteQuarantinedStore(store); err != nil {
 			h.logger.Error("deleting a quarantined store failed", "store", fmt.Sprintf("%016x", uint64(store)), "error", err)
 		}
-		h.updateRollbackGuard()
 		return nil
 	})
 }

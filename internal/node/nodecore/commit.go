@@ -51,9 +51,7 @@ type durabilityWaiter struct {
 
 // BeginSync precedes a call of SyncBatch on the WAL. Syncs do not overlap.
 func (n *Node) BeginSync() {
-	if n.GetClusterVersion() >= id.ClusterVersion4 {
-		n.log.EnableStartCheck()
-	}
+	n.log.EnableStartCheck()
 	n.commit.requestedEnd = n.log.GetEnd()
 	n.setAdmissionEnd(n.commit.requestedEnd)
 	n.commit.syncStart.Store(int64(n.driver.GetTime()))
@@ -81,10 +79,6 @@ func (n *Node) FinishSync(durable id.Position, syncErr error) error {
 	commit.durable.Store(uint64(durable))
 	commit.recordSync(start, n.driver.GetTime())
 	n.setAdmissionEnd(durable)
-	if n.rollbackGuard.isOutdated.Load() {
-		// This precedes the response that confirms a quarantine or its deletion.
-		n.updateRollbackGuard()
-	}
 	n.announceDurable(durable)
 	n.scheduleDurableWaiters()
 	if n.isCheckpointDue(durable) {

@@ -96,7 +96,6 @@ type Directory interface {
 	GetIdentity() datadir.Identity
 	JoinCluster(clusterID uint64, generation id.Generation) error
 	RaiseFormatVersion(version id.ClusterVersion) error
-	SetRollbackGuard(isEnabled bool) error
 	SaveStoreList(list *wire.StoreList) error
 	ReadStoreList() (*wire.StoreList, error)
 	QuarantineStore() error

@@ -26,7 +26,6 @@ func (e replicaEnvironment) SendResponse(response *wire.ReplicaResponse) {
 
 func (e replicaEnvironment) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
 	s := e.shard
-	s.node.rollbackGuard.observeRecord(record)
 	// FinishSync must see the shard as waiting before the record can be synced.
 	s.writtenEnd.Store(math.MaxUint64)
 	start, end = s.node.log.Append(record)

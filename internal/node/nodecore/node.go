@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
@@ -62,15 +61,14 @@ type Node struct {
 	// isImporting is set while a storeImport runs.
 	isImporting atomic.Bool
 	// hasSuffixes is set if the directory has had a saved suffix since the process started.
-	hasSuffixes   atomic.Bool
-	commit        groupCommit
-	space         spaceState
-	checkpoints   checkpointer
-	eraser        eraser
-	damage        damageTracker
-	rollbackGuard rollbackGuard
-	control       controlState
-	clock         clockState
+	hasSuffixes atomic.Bool
+	commit      groupCommit
+	space       spaceState
+	checkpoints checkpointer
+	eraser      eraser
+	damage      damageTracker
+	control     controlState
+	clock       clockState
 	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
 	peerHighWaterMarks   sync.Map
 	copyPacer            copyPacer
@@ -86,7 +84,6 @@ func New(config Config) *Node {
 		id: id.HashNodeName(config.Identity.Name), storeID: identity.StoreID,
 	}
 	n.copyPacer.maxReceiveRate, n.copyPacer.sumLatencies = float64(config.Limits.CopyBytesPerSecond), n.sumLatencies
-	n.rollbackGuard.partitions = map[id.Partition]bool{}
 	n.clusterID.Store(identity.ClusterID)
 	n.clusterVersion.Store(uint32(identity.FormatVersion))
 	return n
@@ -115,17 +112,6 @@ func (n *Node) StopNode(cause error) { n.driver.StopNode(cause) }
 // FindShard returns the shard that holds a partition.
 func (n *Node) FindShard(partitionID id.Partition) *Shard {
 	return n.shards[shard.FindIndex(partitionID, len(n.shards))]
-}
-
-// FindReplicaRange is replica.Host.FindRange for a caller that is not in a shard. isKnown is false until the node is
-// active, because only the admission shows that the WAL lists all replicas.
-func (n *Node) FindReplicaRange(partitionID id.Partition) (keyRange keys.Range, isKnown bool) {
-	if !n.IsActive() {
-		return keys.Range{}, false
-	}
-	s := n.FindShard(partitionID)
-	s.runAction(func() { keyRange = s.FindRange(partitionID) })
-	return keyRange, true
 }
 
 // HandleStop prepares the directory for the next process, after cause has stopped this one. If it returns nil, the

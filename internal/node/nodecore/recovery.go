@@ -33,7 +33,6 @@ func (n *Node) Recover() error {
 	if err := n.recoverReplicas(); err != nil {
 		return err
 	}
-	n.updateRollbackGuard()
 	if err := n.createAgent(); err != nil {
 		return err
 	}
@@ -49,7 +48,6 @@ func (n *Node) replayRecord(start id.Position, data []byte) error {
 		return fmt.Errorf("%w: record at position %d: %w", wal.ErrCorrupt, start, err)
 	}
 	n.clock.replayRecord(record)
-	n.rollbackGuard.observeRecord(record)
 	n.FindShard(id.Partition(record.Partition)).Replay(start, record)
 	return nil
 }

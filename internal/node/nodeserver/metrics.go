@@ -58,10 +58,6 @@ func newMetrics(n *node) *metrics {
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.ScrubbedEntries }))
 	addDamageMetrics(n, addGauge, addCounter)
 	addEngineMetrics(n, addGauge, addCounter)
-	addGauge("keelson_conversion_remaining_partitions", "Partitions whose data is not in format 3 yet.",
-		func() float64 { return float64(n.engine.GetProgress().RemainingCount) })
-	addCounter("keelson_conversion_copied_bytes_total", "Bytes of the rows that were copied into format 3.",
-		func() float64 { return float64(n.engine.GetProgress().CopiedBytes) })
 	addCounter("keelson_checkpoints_total", "Store flushes followed by WAL recycling.", func() float64 { return float64(n.core.CountCheckpoints()) })
 	addCounter("keelson_batch_cycles_total", "Cycles of the event loop that were delayed to gather more requests.",
 		func() float64 { return float64(n.loop.pacedCycleCount.Load()) })
@@ -80,7 +76,7 @@ func newMetrics(n *node) *metrics {
 
 func addEngineMetrics(n *node, addGauge, addCounter func(name, help string, getValue func() float64)) {
 	read := func(selectValue func(runengine.Statistics) int64) func() float64 {
-		return func() float64 { return float64(selectValue(n.engine.GetRunStatistics())) }
+		return func() float64 { return float64(selectValue(n.engine.GetStatistics())) }
 	}
 	type statistics = runengine.Statistics
 	addCounter("keelson_store_committed_bytes_total", "Bytes of the keys and values that left the write buffer.",

@@ -34,9 +34,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
-	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
-	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
+	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -69,7 +68,7 @@ type node struct {
 	log       *wal.Log
 	logReads  wait.StallDetector
 	database  *store.DB
-	engine    *conversion.Engine
+	engine    *runengine.Engine
 
 	shards    []*shardRunner
 	loop      *eventLoop
@@ -103,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validateFields(); err != nil {
 		return err
 	}
-	tuning.ConfigureHeap(config.getHeapBytes() - config.getStoreBytes()*pebbleengine.ManualMemoryPercent/100)
+	tuning.ConfigureHeap(config.getHeapBytes())
 	directory, err := datadir.Open(config.DataDirectory, datadir.RoleNode, config.Name)
 	if err != nil {
 		return err

@@ -8,8 +8,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/node/quarantinedstore"
-	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -23,11 +23,14 @@ func (d *nodeDirectory) ScanQuarantinedLog(storeID id.Store, visit func(record [
 }
 
 func (d *nodeDirectory) OpenQuarantinedData(storeID id.Store) (quarantinedstore.Data, error) {
+	if err := d.CheckStoreFormat(storeID); err != nil {
+		return nil, err
+	}
 	data := &quarantinedData{failed: make(chan struct{})}
 	err := data.runCall(func() (err error) {
 		data.database, _, err = openStore(d.GetPathOfStore(storeID), engine.Options{
 			MemoryBytes: quarantinedMemoryBytes, IsReadOnly: true, OnFailure: data.handleFailure, Logger: d.node.logger,
-		}, conversion.Options{})
+		}, runengine.Options{})
 		if err == nil {
 			data.shard = data.database.NewShard()
 		}

@@ -2,10 +2,10 @@ package nodeserver
 
 import (
 	"context"
+	"path/filepath"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
-	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
@@ -45,21 +45,17 @@ func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	n.database, n.engine, err = openStore(d.GetStorePath(), engine.Options{
 		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.loop.pacer.GetBackgroundCores, Logger: n.logger,
 		OnDamage: n.core.HandleDamage,
-	}, conversion.Options{
-		IsRunsEnabled: d.GetIdentity().FormatVersion >= id.ClusterVersion3,
-		FindRange:     n.core.FindReplicaRange, HasSpace: d.space.HasSpace,
-		Runs: runengine.Options{
-			IsConfirmed: n.core.IsActive, Tuning: runengine.Tuning{JitterSeed: uint64(n.id), MaxFileBytes: d.maxFileBytes},
-		},
+	}, runengine.Options{
+		IsConfirmed: n.core.IsActive, Tuning: runengine.Tuning{JitterSeed: uint64(n.id), MaxFileBytes: d.maxFileBytes},
 	})
 	return nodeDatabase{n.database}, err
 }
 
-// openStore opens the applied data in a store's directory, in any format.
-func openStore(directory string, common engine.Options, options conversion.Options) (*store.DB, *conversion.Engine, error) {
-	var opened *conversion.Engine
+// openStore opens the applied data in a store's directory.
+func openStore(directory string, common engine.Options, options runengine.Options) (*store.DB, *runengine.Engine, error) {
+	var opened *runengine.Engine
 	database, err := store.Open(store.Options{Options: common}, func(common engine.Options) (_ engine.Engine, err error) {
-		opened, err = conversion.Open(directory, common, options)
+		opened, err = runengine.Open(filepath.Join(directory, datadir.RunsName), common, options)
 		return opened, err
 	})
 	return database, opened, err
@@ -92,12 +88,8 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 	return nil
 }
 
-// RaiseFormatVersion also ends the connections of servers that cannot read version, and enables its format.
+// RaiseFormatVersion also ends the connections of servers that cannot read version.
 func (d *nodeDirectory) RaiseFormatVersion(version id.ClusterVersion) error {
 	d.node.mesh.RequireWireVersion(uint32(version))
-	err := d.Directory.RaiseFormatVersion(version)
-	if err == nil && version >= id.ClusterVersion3 {
-		d.node.engine.EnableRuns()
-	}
-	return err
+	return d.Directory.RaiseFormatVersion(version)
 }

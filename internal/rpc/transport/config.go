@@ -21,7 +21,7 @@ import (
 
 // The range of wire versions that this build speaks.
 const (
-	MinWireVersion = 1
+	MinWireVersion = uint32(id.OldestClusterVersion)
 	MaxWireVersion = uint32(id.NewestClusterVersion)
 )
 

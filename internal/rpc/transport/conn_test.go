@@ -84,16 +84,18 @@ func TestHandshakeRefusalNamesTheCause(t *testing.T) {
 		hello             *wire.Hello
 		credentials       *security.Config
 	}{
-		{"cluster ID mismatch", plainAddress, &wire.Hello{Role: wire.Role_ROLE_NODE, ClusterId: 2, MaxVersion: 1}, nil},
+		{"cluster ID mismatch", plainAddress, &wire.Hello{Role: wire.Role_ROLE_NODE, ClusterId: 2, MaxVersion: MinWireVersion}, nil},
 		{"no common wire version", plainAddress, &wire.Hello{Role: wire.Role_ROLE_NODE, MinVersion: 8, MaxVersion: 9}, nil},
-		{"role 9 of the dialling end is invalid", plainAddress, &wire.Hello{Role: 9, MaxVersion: 1}, nil},
-		{"a token requires TLS", plainAddress, &wire.Hello{Role: wire.Role_ROLE_CLIENT, Token: "t", MaxVersion: 1}, nil},
-		{"the server does not use TLS", plainAddress, &wire.Hello{Role: wire.Role_ROLE_CLIENT, MaxVersion: 1}, admin},
-		{"this port requires TLS", securedAddress, &wire.Hello{Role: wire.Role_ROLE_CLIENT, MaxVersion: 1}, nil},
-		{"unknown authority", securedAddress, &wire.Hello{Role: wire.Role_ROLE_CLIENT, MaxVersion: 1}, foreign},
-		{"permission denied", securedAddress, &wire.Hello{Role: wire.Role_ROLE_NODE, MaxVersion: 1}, admin},
-		{"permission denied", securedAddress, &wire.Hello{Role: wire.Role_ROLE_MANAGER, MaxVersion: 1}, admin},
-		{"permission denied", securedAddress, &wire.Hello{Role: wire.Role_ROLE_WORKER, MaxVersion: 1}, admin},
+		{"no common wire version", plainAddress, &wire.Hello{Role: wire.Role_ROLE_CLIENT, MinVersion: 1, MaxVersion: 3}, nil},
+		{"run keelson-migrate", plainAddress, &wire.Hello{Role: wire.Role_ROLE_NODE, ClusterId: 1, ClusterVersion: 3, MaxVersion: 4}, nil},
+		{"role 9 of the dialling end is invalid", plainAddress, &wire.Hello{Role: 9, MaxVersion: MinWireVersion}, nil},
+		{"a token requires TLS", plainAddress, &wire.Hello{Role: wire.Role_ROLE_CLIENT, Token: "t", MaxVersion: MinWireVersion}, nil},
+		{"the server does not use TLS", plainAddress, &wire.Hello{Role: wire.Role_ROLE_CLIENT, MaxVersion: MinWireVersion}, admin},
+		{"this port requires TLS", securedAddress, &wire.Hello{Role: wire.Role_ROLE_CLIENT, MaxVersion: MinWireVersion}, nil},
+		{"unknown authority", securedAddress, &wire.Hello{Role: wire.Role_ROLE_CLIENT, MaxVersion: MinWireVersion}, foreign},
+		{"permission denied", securedAddress, &wire.Hello{Role: wire.Role_ROLE_NODE, MaxVersion: MinWireVersion}, admin},
+		{"permission denied", securedAddress, &wire.Hello{Role: wire.Role_ROLE_MANAGER, MaxVersion: MinWireVersion}, admin},
+		{"permission denied", securedAddress, &wire.Hello{Role: wire.Role_ROLE_WORKER, MaxVersion: MinWireVersion}, admin},
 	} {
 		_, err := dialWithHello(t.Context(), test.address, Config{Security: test.credentials}.applyDefaults(), test.hello)
 		if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), test.expected) {

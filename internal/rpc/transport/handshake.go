@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -80,13 +81,17 @@ func checkCompatibility(dialler, acceptor *wire.Hello) error {
 	return nil
 }
 
-// checkServerVersion refuses a server that cannot read the formats of the other end's cluster version. Clients and
-// workers of any wire version remain compatible.
+// checkServerVersion refuses a server that cannot read the formats of the other end's cluster version, and one of release
+// 0.4.0 whose cluster is still at an earlier version. Any message of this release would finalize that upgrade.
 func checkServerVersion(checked, other *wire.Hello) error {
 	isServer := checked.Role == wire.Role_ROLE_NODE || checked.Role == wire.Role_ROLE_MANAGER
 	if isServer && checked.MaxVersion < other.ClusterVersion {
 		return fmt.Errorf("the cluster has version %d, but the server at %s supports versions up to %d; install a newer release there",
 			other.ClusterVersion, checked.Address, checked.MaxVersion)
+	}
+	if isServer && checked.ClusterId != 0 && checked.ClusterVersion != 0 && id.ClusterVersion(checked.ClusterVersion) < id.OldestClusterVersion {
+		return fmt.Errorf("the server at %s has cluster version %d, expected at least %d; finalize the upgrade to release 0.4.0, "+
+			"or stop it and run keelson-migrate", checked.Address, checked.ClusterVersion, id.OldestClusterVersion)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ package datadir
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,7 +51,7 @@ var (
 
 // Identity is the durable description of a directory.
 type Identity struct {
-	// FormatVersion is the cluster version. A new directory has version 1 until it joins a cluster.
+	// FormatVersion is the cluster version. A new directory has id.OldestClusterVersion.
 	FormatVersion id.ClusterVersion `json:"format_version"`
 	Role          Role              `json:"role"`
 	Name          string            `json:"name"`
@@ -67,7 +66,7 @@ type Identity struct {
 type identityFile struct {
 	Identity
 	Checksum uint64 `json:"checksum,string"`
-	// RollbackGuard means that the directory has version 1, although FormatVersion is 2. See SetRollbackGuard.
+	// RollbackGuard means that the directory has version 1, although FormatVersion is 2. Releases up to 0.4.0 write it.
 	RollbackGuard bool `json:"rollback_guard,omitempty"`
 }
 
@@ -84,17 +83,20 @@ type Directory struct {
 	writeMutex sync.Mutex
 	mutex      sync.Mutex
 	identity   Identity
-	// hasRollbackGuard belongs to the holder of writeMutex.
-	hasRollbackGuard bool
 }
 
 // Open locks the directory at path, and creates it if necessary. It refuses a directory that is in use, has an
-// unknown format, belongs to another role or name, or lacks a volume of its store. If both files of the identity are
-// damaged or its store is missing, the directory continues with a new store, and any other store counts as quarantined.
+// unknown format, needs migration, belongs to another role or name, or lacks a volume of its store. If both files of the
+// identity are damaged or its store is missing, the directory continues with a new store, and any other store counts as
+// quarantined.
 func Open(path string, role Role, name string) (*Directory, error) {
 	if err := createDirectory(path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
+	return openLocked(path, func(d *Directory) error { return d.loadIdentity(role, name) })
+}
+
+func openLocked(path string, load func(*Directory) error) (*Directory, error) {
 	directory := &Directory{path: path, lock: flock.New(filepath.Join(path, lockName))}
 	locked, err := directory.lock.TryLock()
 	if err != nil {
@@ -103,7 +105,7 @@ func Open(path string, role Role, name string) (*Directory, error) {
 	if !locked {
 		return nil, fmt.Errorf("%w: %s", ErrInUse, path)
 	}
-	if err := directory.loadIdentity(role, name); err != nil {
+	if err := load(directory); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
 	return directory, nil
@@ -121,7 +123,6 @@ func (d *Directory) readIdentity(fileName string) (*Identity, error) {
 	isDecoded := json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &saved) == nil
 	if saved.RollbackGuard {
 		saved.FormatVersion = id.ClusterVersion1
-		d.hasRollbackGuard = true
 	}
 	switch {
 	case saved.FormatVersion > id.NewestClusterVersion:
@@ -134,32 +135,48 @@ func (d *Directory) readIdentity(fileName string) (*Identity, error) {
 	}
 }
 
-func (d *Directory) loadIdentity(role Role, name string) error {
-	d.identity = Identity{FormatVersion: id.ClusterVersion1, Role: role, Name: name}
+// readIdentities returns nil if both files are missing or damaged.
+func (d *Directory) readIdentities() (saved *Identity, areFilesEqual bool, err error) {
 	original, err := d.readIdentity(identityName)
 	if err != nil {
-		return err
+		return nil, false, err
 	}
-	copied, copyErr := d.readIdentity(identityCopyName)
-	saved := cmp.Or(original, copied)
+	copied, err := d.readIdentity(identityCopyName)
+	if original == nil {
+		return copied, false, err
+	}
+	return original, copied != nil && *original == *copied, nil
+}
+
+func (d *Directory) loadIdentity(role Role, name string) error {
+	d.identity = Identity{FormatVersion: id.OldestClusterVersion, Role: role, Name: name}
+	saved, areFilesEqual, err := d.readIdentities()
 	switch {
-	case saved == nil && copyErr != nil:
-		return copyErr
+	case err != nil:
+		return err
 	case saved == nil:
 		return d.QuarantineStore()
 	case saved.Role != role || saved.Name != name:
 		return fmt.Errorf("%w: %s belongs to %s %q, not to %s %q", ErrMismatch, d.path, saved.Role, saved.Name, role, name)
 	}
 	d.identity = *saved
+	if err := d.checkFormat(); err != nil {
+		return err
+	}
 	if err := d.checkStoreVolumes(); err != nil {
 		return err
+	}
+	if role == RoleNode {
+		if err := d.RaiseFormatVersion(id.OldestClusterVersion); err != nil {
+			return err
+		}
 	}
 	if _, err := os.Stat(d.GetStorePath()); errors.Is(err, os.ErrNotExist) {
 		return d.QuarantineStore()
 	}
-	if original == nil || copied == nil || *original != *copied {
+	if !areFilesEqual {
 		// The valid file suffices, and a full disk must not prevent the start.
-		if err := d.saveIdentity(*saved); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		if err := d.saveIdentity(d.GetIdentity()); err != nil && !errors.Is(err, syscall.ENOSPC) {
 			return err
 		}
 	}
@@ -211,23 +228,6 @@ func (d *Directory) RaiseFormatVersion(version id.ClusterVersion) error {
 	return d.saveIdentity(identity)
 }
 
-// SetRollbackGuard durably makes release 0.1.0 refuse a directory of version 1, or accept it again, without a change of
-// the version. That release reads the version in identityName before the checksum. Release 0.2.0 finds a wrong
-// checksum there, and continues with identityCopyName.
-func (d *Directory) SetRollbackGuard(isEnabled bool) error {
-	d.writeMutex.Lock()
-	defer d.writeMutex.Unlock()
-	if d.hasRollbackGuard == isEnabled {
-		return nil
-	}
-	d.hasRollbackGuard = isEnabled
-	err := d.saveIdentity(d.GetIdentity())
-	if err != nil {
-		d.hasRollbackGuard = !isEnabled
-	}
-	return err
-}
-
 // QuarantineStore durably switches to a new, empty store with a new ID. The data of the previous store stays on disk.
 func (d *Directory) QuarantineStore() error {
 	d.writeMutex.Lock()
@@ -243,10 +243,6 @@ func (d *Directory) QuarantineStore() error {
 func (d *Directory) saveIdentity(identity Identity) error {
 	for _, fileName := range []string{identityName, identityCopyName} {
 		file := identityFile{Identity: identity, Checksum: identity.computeChecksum()}
-		if fileName == identityName && d.hasRollbackGuard && identity.FormatVersion == id.ClusterVersion1 {
-			file.FormatVersion = id.ClusterVersion2
-			file.RollbackGuard = true
-		}
 		data, err := json.MarshalIndent(file, "", "  ")
 		if err != nil {
 			return err

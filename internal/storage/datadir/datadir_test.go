@@ -9,9 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -35,9 +34,9 @@ func TestIdentitySurvivesReopening(t *testing.T) {
 	directory := openNodeDirectory(t, path)
 	testutil.RequireNoError(t, directory.JoinCluster(7, 9))
 	testutil.RequireNoError(t, directory.JoinCluster(7, 3))
-	testutil.RequireNoError(t, directory.RaiseFormatVersion(id.ClusterVersion2))
-	testutil.RequireNoError(t, directory.RaiseFormatVersion(id.ClusterVersion1))
-	expected := Identity{id.ClusterVersion2, RoleNode, "node-0", 7, directory.GetIdentity().StoreID, 9}
+	testutil.RequireNoError(t, directory.RaiseFormatVersion(id.ClusterVersion5))
+	testutil.RequireNoError(t, directory.RaiseFormatVersion(id.ClusterVersion4))
+	expected := Identity{id.ClusterVersion5, RoleNode, "node-0", 7, directory.GetIdentity().StoreID, 9}
 	testutil.RequireNoError(t, directory.Close())
 	if actual := openNodeDirectory(t, path).GetIdentity(); actual != expected || actual.StoreID == 0 {
 		t.Fatalf("identity %+v, expected %+v", actual, expected)
@@ -147,18 +146,15 @@ func TestMissingStoreGetsNewID(t *testing.T) {
 	}
 }
 
-type fixedUsageFS struct {
-	vfs.FS
-	availableBytes uint64
-}
+type fixedDisk struct{ availableBytes uint64 }
 
-func (fs *fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: fs.availableBytes, TotalBytes: 100 << 20}, nil
+func (d *fixedDisk) measureUsage(string) (medium.Usage, error) {
+	return medium.Usage{AvailableBytes: d.availableBytes, TotalBytes: 100 << 20}, nil
 }
 
 func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
-	fs := &fixedUsageFS{FS: vfs.Default}
-	monitor := &SpaceMonitor{fs: fs, directory: t.TempDir()}
+	disk := &fixedDisk{}
+	monitor := &SpaceMonitor{measureUsage: disk.measureUsage, directory: t.TempDir()}
 	for _, step := range []struct {
 		availableMiB  uint64
 		restart, full bool
@@ -168,12 +164,12 @@ func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
 		{0, true, true, 2}, {0, false, true, 2}, {20, false, true, 2}, {30, false, false, 4},
 	} {
 		if step.restart {
-			monitor = &SpaceMonitor{fs: fs, directory: monitor.directory}
+			monitor = &SpaceMonitor{measureUsage: disk.measureUsage, directory: monitor.directory}
 		}
-		fs.availableBytes = step.availableMiB << 20
+		disk.availableBytes = step.availableMiB << 20
 		space, err := monitor.Check(0)
 		testutil.RequireNoError(t, err)
-		names, err := fs.List(monitor.directory)
+		names, err := os.ReadDir(monitor.directory)
 		testutil.RequireNoError(t, err)
 		if space.Full != step.full || len(names) != step.ballastCount {
 			t.Fatalf("full %v and %d ballast files, expected %+v", space.Full, len(names), step)
@@ -182,8 +178,8 @@ func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
 }
 
 func TestReserveIsHeldUntilDiskStopsFilling(t *testing.T) {
-	fs := &fixedUsageFS{FS: vfs.Default}
-	monitor := &SpaceMonitor{fs: fs, directory: t.TempDir()}
+	disk := &fixedDisk{}
+	monitor := &SpaceMonitor{measureUsage: disk.measureUsage, directory: t.TempDir()}
 	// The reserve is 16 MiB.
 	for _, step := range []struct {
 		availableMiB, usedMiB, heldMiB uint64
@@ -192,7 +188,7 @@ func TestReserveIsHeldUntilDiskStopsFilling(t *testing.T) {
 		{50, 3, 0, false}, {50, 9, 8, false}, {42, 100, 12, false}, {38, 9, 12, false}, {38, 5, 4, false}, {46, 100, 12, false},
 		{8, 100, 12, false}, {3, 100, 12, true}, {3, 100, 0, true}, {30, 100, 12, false}, {0, 100, 0, true},
 	} {
-		fs.availableBytes = step.availableMiB << 20
+		disk.availableBytes = step.availableMiB << 20
 		space, err := monitor.Check(step.usedMiB << 20)
 		testutil.RequireNoError(t, err)
 		if heldMiB := monitor.measureReserveFile() >> 20; heldMiB != step.heldMiB || space.Full != step.isFull || !space.AcceptsDeletes {

@@ -16,7 +16,7 @@ const (
 func (m *SpaceMonitor) getReservePath() string { return filepath.Join(m.directory, reserveName) }
 
 func (m *SpaceMonitor) measureReserveFile() uint64 {
-	if info, err := m.fs.Stat(m.getReservePath()); err == nil {
+	if info, err := os.Stat(m.getReservePath()); err == nil {
 		return uint64(info.Size())
 	}
 	return 0
@@ -49,7 +49,7 @@ func (m *SpaceMonitor) resizeReserveFile(heldBytes, targetBytes uint64) (uint64,
 	case targetBytes != 0 && targetBytes < heldBytes && os.Truncate(path, int64(targetBytes)) == nil:
 		return targetBytes, nil
 	}
-	if err := m.fs.Remove(path); !errors.Is(err, os.ErrNotExist) {
+	if err := os.Remove(path); !errors.Is(err, os.ErrNotExist) {
 		return 0, err
 	}
 	return 0, nil

@@ -6,12 +6,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 const (
 	ballastName = "BALLAST"
-	// ballastFileSize is enough for the identity file, Pebble's manifest, and the WAL records of a failover.
+	// ballastFileSize is enough for the identity file, the engine's manifest, and the WAL records of a failover.
 	ballastFileSize  = 2 << 20
 	ballastFileCount = 4
 	ballastSize      = ballastFileCount * ballastFileSize
@@ -36,7 +36,7 @@ type Space struct {
 // there is none, so that a node can fail over and restart after another program has filled the disk. It is not safe
 // for concurrent use.
 type SpaceMonitor struct {
-	fs                           vfs.FS
+	measureUsage                 func(path string) (medium.Usage, error)
 	directory                    string
 	full, hasChecked, hasBallast bool
 	lastAvailableBytes           uint64
@@ -44,12 +44,12 @@ type SpaceMonitor struct {
 
 // NewSpaceMonitor returns a monitor for the directory. Call Check before opening the store, and then periodically.
 func (d *Directory) NewSpaceMonitor() *SpaceMonitor {
-	return &SpaceMonitor{fs: vfs.Default, directory: d.path}
+	return &SpaceMonitor{measureUsage: medium.MeasureUsage, directory: d.path}
 }
 
 // Check measures the available space and creates or removes ballast. usedBytes bounds the output of a flush and a merge.
 func (m *SpaceMonitor) Check(usedBytes uint64) (Space, error) {
-	usage, err := m.fs.GetDiskUsage(m.directory)
+	usage, err := m.measureUsage(m.directory)
 	if err != nil {
 		return Space{}, fmt.Errorf("measure free space of %s: %w", m.directory, err)
 	}
@@ -60,15 +60,15 @@ func (m *SpaceMonitor) Check(usedBytes uint64) (Space, error) {
 		threshold += ballastSize
 	}
 	heldBytes := m.measureReserveFile()
-	freeBytes := usage.AvailBytes + heldBytes
+	freeBytes := usage.AvailableBytes + heldBytes
 	m.full = freeBytes < threshold
-	if heldBytes, err = m.resizeReserveFile(heldBytes, m.computeHeldBytes(heldBytes, usage.AvailBytes, reserve, usedBytes)); err != nil {
+	if heldBytes, err = m.resizeReserveFile(heldBytes, m.computeHeldBytes(heldBytes, usage.AvailableBytes, reserve, usedBytes)); err != nil {
 		return Space{}, err
 	}
-	usage.AvailBytes = freeBytes - heldBytes
-	m.lastAvailableBytes = usage.AvailBytes
+	usage.AvailableBytes = freeBytes - heldBytes
+	m.lastAvailableBytes = usage.AvailableBytes
 	switch {
-	case usage.AvailBytes < ballastFileSize:
+	case usage.AvailableBytes < ballastFileSize:
 		err = m.removeBallastFile()
 	case !m.hasBallast && freeBytes >= reserve+ballastSize:
 		// A failure is harmless: the next call tries again.
@@ -76,23 +76,16 @@ func (m *SpaceMonitor) Check(usedBytes uint64) (Space, error) {
 	}
 	m.hasChecked = true
 	return Space{
-		AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, ReserveBytes: reserve, Full: m.full,
+		AvailableBytes: usage.AvailableBytes, TotalBytes: usage.TotalBytes, ReserveBytes: reserve, Full: m.full,
 		UsableBytes: freeBytes - min(freeBytes, ballastFileSize),
 		// Half of a ballast file stays for failovers.
-		AcceptsDeletes: usage.AvailBytes >= ballastFileSize/2,
+		AcceptsDeletes: usage.AvailableBytes >= ballastFileSize/2,
 	}, err
 }
 
-func computeReserve(usage vfs.DiskUsage) uint64 {
+func computeReserve(usage medium.Usage) uint64 {
 	total := usage.TotalBytes
 	return max(minReserveBytes, min(total/smallReserveDivisor, usualReserveBytes), min(total/largeReserveDivisor, maxReserveBytes))
-}
-
-// HasSpace reports whether the disk stays one reserve away from full after byteCount more bytes. Unlike Check, it is safe
-// for concurrent use.
-func (m *SpaceMonitor) HasSpace(byteCount uint64) bool {
-	usage, err := m.fs.GetDiskUsage(m.directory)
-	return err == nil && usage.AvailBytes+m.measureReserveFile() >= byteCount+2*computeReserve(usage)
 }
 
 func (m *SpaceMonitor) getBallastPath(index int) string {
@@ -100,11 +93,11 @@ func (m *SpaceMonitor) getBallastPath(index int) string {
 }
 
 // removeBallastFile frees one file. A running node gets only the first one. The others are for one restart each,
-// because Pebble cannot open a store without writing.
+// because a start writes to the WAL and the manifest.
 func (m *SpaceMonitor) removeBallastFile() error {
 	m.hasBallast = false
 	for index := range ballastFileCount {
-		if err := m.fs.Remove(m.getBallastPath(index)); !errors.Is(err, os.ErrNotExist) {
+		if err := os.Remove(m.getBallastPath(index)); !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 		if m.hasChecked {
@@ -124,12 +117,12 @@ func (m *SpaceMonitor) createBallast() error {
 }
 
 func (m *SpaceMonitor) allocateFile(path string, sizeBytes int64) error {
-	file, err := m.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	// Preallocate reserves blocks without changing the size, so tools such as ls would show an empty file.
-	if err = file.Preallocate(0, sizeBytes); err == nil {
+	if err = medium.Preallocate(file, sizeBytes); err == nil {
 		_, err = file.WriteAt([]byte{0}, sizeBytes-1)
 	}
 	return errors.Join(err, file.Close())

@@ -5,10 +5,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/dilworth-freight/keelson/internal/base/descriptors"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
@@ -66,11 +65,11 @@ func (o *Options) setDefaults(directory string) {
 				return math.MaxInt64
 			}
 			// After an error, the write finds out.
-			usage, err := vfs.Default.GetDiskUsage(directory)
+			usage, err := medium.MeasureUsage(directory)
 			if err != nil {
 				return math.MaxInt64
 			}
-			return int64(usage.AvailBytes)
+			return int64(usage.AvailableBytes)
 		}
 	}
 	if o.FS == nil {

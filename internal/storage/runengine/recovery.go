@@ -47,7 +47,8 @@ func (e *Engine) recoverState() (err error) {
 			return err
 		}
 	}
-	if r.names, err = e.options.FS.ListDirectory(e.files.directory); err != nil {
+	// A read-only engine has not created a missing directory.
+	if r.names, err = e.options.FS.ListDirectory(e.files.directory); ignoreAbsence(err) != nil {
 		return err
 	}
 	slices.Sort(r.names)

@@ -8,11 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
-	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
@@ -26,9 +24,9 @@ type testDisk interface {
 	crashStore(t *testing.T, db *DB)
 }
 
-// runOnEngines is the conformance suite's entry: it runs test on each engine with each memory budget.
+// runOnEngines is the conformance suite's entry: it runs test on each kind of disk with each memory budget.
 func runOnEngines(t *testing.T, budgets []int64, test func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand)) {
-	for _, name := range []string{"pebble", "runs", "tuned-runs", "concurrent-runs", "runs-on-disk"} {
+	for _, name := range []string{"runs", "tuned-runs", "concurrent-runs", "runs-on-disk"} {
 		for index, memoryBytes := range budgets {
 			// A small budget writes thousands of files, and concurrent-runs has the same interleavings.
 			if name == "runs-on-disk" && index < len(budgets)-1 {
@@ -38,7 +36,6 @@ func runOnEngines(t *testing.T, budgets []int64, test func(t *testing.T, disk te
 				t.Parallel()
 				random := rand.New(rand.NewPCG(uint64(index), *testSeed))
 				disks := map[string]testDisk{
-					"pebble":          &pebbleDisk{vfs.NewCrashableMem()},
 					"runs":            &runDisk{Disk: memdisk.New(), random: random},
 					"tuned-runs":      &runDisk{Disk: memdisk.New(), random: random, isTuned: true},
 					"concurrent-runs": &concurrentDisk{Disk: memdisk.New(), random: random},
@@ -54,21 +51,6 @@ var testSeed = flag.Uint64("seed", 0, "seed of the model tests")
 
 func makeTestOptions(memoryBytes int64) Options {
 	return Options{Options: engine.Options{MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}}
-}
-
-type pebbleDisk struct{ fileSystem *vfs.MemFS }
-
-func (d *pebbleDisk) openStore(t *testing.T, memoryBytes int64) *DB {
-	db, err := Open(makeTestOptions(memoryBytes), func(options engine.Options) (engine.Engine, error) {
-		return pebbleengine.Open("store", options, d.fileSystem)
-	})
-	testutil.RequireNoError(t, err)
-	return db
-}
-
-func (d *pebbleDisk) crashStore(t *testing.T, db *DB) {
-	d.fileSystem = d.fileSystem.CrashClone(vfs.CrashCloneCfg{})
-	testutil.RequireNoError(t, db.Close())
 }
 
 // runDisk opens a store without goroutines, whose background work runs in runBackgroundWork.

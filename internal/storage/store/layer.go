@@ -18,7 +18,7 @@ type layer struct {
 	deleted keys.RangeSet
 	// table is nil for a chunk.
 	table *memtable
-	// A chunk has its rows in chunk, or in extent, which is decoded only for a read or for Pebble.
+	// A chunk has its rows in chunk, or in extent, which is decoded only for a read.
 	chunk  partition.Batch
 	extent []byte
 

@@ -2,14 +2,12 @@ package wal
 
 import (
 	"crypto/rand"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -17,9 +15,8 @@ import (
 )
 
 const (
-	benchmarkRecordSize     = 600
-	benchmarkPartitionCount = 300
-	// benchmarkRetention is the size of the log after which both designs release its older half.
+	benchmarkRecordSize = 600
+	// benchmarkRetention is the size of the log after which its older half is released.
 	benchmarkRetention = 128 << 20
 )
 
@@ -37,8 +34,7 @@ func startMeasurement(b *testing.B, groupSize int) (report func()) {
 	}
 }
 
-// BenchmarkGroupCommit compares this log with the alternative of keeping the partitions' logs in Pebble, keyed by
-// partition and index. One operation appends a group of records and syncs them.
+// BenchmarkGroupCommit appends a group of records and syncs them in each operation.
 func BenchmarkGroupCommit(b *testing.B) {
 	payloads := make([]byte, 16<<20)
 	_, _ = rand.Read(payloads) // Read never fails.
@@ -47,7 +43,6 @@ func BenchmarkGroupCommit(b *testing.B) {
 	}
 	for _, groupSize := range []int{1, 256} {
 		b.Run(fmt.Sprintf("records=%d/wal", groupSize), func(b *testing.B) { benchmarkLog(b, groupSize, getPayload) })
-		b.Run(fmt.Sprintf("records=%d/pebble", groupSize), func(b *testing.B) { benchmarkPebbleLog(b, groupSize, getPayload) })
 	}
 }
 
@@ -66,35 +61,6 @@ func benchmarkLog(b *testing.B, groupSize int, getPayload func(int) []byte) {
 		if durable-log.GetFirst() > benchmarkRetention {
 			testutil.RequireNoError(b, log.Release(durable-id.Position(benchmarkRetention/2)))
 		}
-	}
-}
-
-type silentLogger struct{ pebble.Logger }
-
-func (silentLogger) Infof(string, ...any) {}
-
-func benchmarkPebbleLog(b *testing.B, groupSize int, getPayload func(int) []byte) {
-	const retainedCount = benchmarkRetention / 2 / benchmarkRecordSize
-	db, err := pebble.Open(b.TempDir(), &pebble.Options{
-		MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 32, Logger: silentLogger{pebble.DefaultLogger},
-	})
-	testutil.RequireNoError(b, err)
-	defer db.Close()
-	defer startMeasurement(b, groupSize)()
-	makeKey := func(partition, sequence int) []byte {
-		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(partition)), uint64(sequence))
-	}
-	for sequence := 0; b.Loop(); {
-		batch := db.NewBatch()
-		for range groupSize {
-			sequence++
-			testutil.RequireNoError(b, batch.Set(makeKey(sequence%benchmarkPartitionCount, sequence), getPayload(sequence), nil))
-			for partition := 0; sequence%retainedCount == 0 && partition < benchmarkPartitionCount; partition++ {
-				testutil.RequireNoError(b, batch.DeleteRange(makeKey(partition, 0), makeKey(partition, sequence-retainedCount), nil))
-			}
-		}
-		testutil.RequireNoError(b, batch.Commit(pebble.Sync))
-		testutil.RequireNoError(b, batch.Close())
 	}
 }
 

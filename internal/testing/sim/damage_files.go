@@ -153,7 +153,7 @@ func damageManifest(i *injector) bool {
 }
 
 // overwriteRange replaces a range and the progress of a partition behind the replica's back, and makes the store report
-// the loss of lost, unless that is empty. It stands for the salvage of Pebble, after which older rows or an older progress
+// the loss of lost, unless that is empty. It stands for keelson-migrate's salvage, after which older rows or an older progress
 // record show through, and it lets a script select exact ranges.
 func (n *node) overwriteRange(partitionID id.Partition, keyRange keys.Range, rows partition.Batch, progress *wire.Progress, lost keys.Range) {
 	data, d := n.data, n.database

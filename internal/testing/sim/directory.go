@@ -52,7 +52,7 @@ type nodeDirectory struct{ *node }
 
 func (d nodeDirectory) GetIdentity() datadir.Identity {
 	return datadir.Identity{
-		FormatVersion: max(d.clusterVersion, id.ClusterVersion1), Role: datadir.RoleNode, Name: d.name,
+		FormatVersion: max(d.clusterVersion, id.OldestClusterVersion), Role: datadir.RoleNode, Name: d.name,
 		ClusterID: d.clusterID, StoreID: d.storeID, Generation: d.generation,
 	}
 }
@@ -67,9 +67,6 @@ func (d nodeDirectory) RaiseFormatVersion(version id.ClusterVersion) error {
 	d.clusterVersion = max(d.clusterVersion, version)
 	return nil
 }
-
-// SetRollbackGuard changes nothing, because no simulated process runs release 0.1.0.
-func (d nodeDirectory) SetRollbackGuard(bool) error { return nil }
 
 func (d nodeDirectory) QuarantineStore() error {
 	w := d.world

@@ -48,7 +48,7 @@ func setUpBackups(w *world) {
 func (w *world) runOnPrimary(partitionID id.Partition, action func(*nodecore.Shard, *replica.Primary)) {
 	for _, index := range w.random.Perm(len(w.nodes)) {
 		n := w.nodes[index]
-		if !n.isRunning() || !n.isActive || n.core.GetClusterVersion() < id.ClusterVersion3 {
+		if !n.isRunning() || !n.isActive {
 			continue
 		}
 		if primary, _ := n.core.FindShard(partitionID).FindPrimary(partitionID); primary != nil {

@@ -27,7 +27,7 @@ var blockingReasons = []string{"chan receive", "chan send", "select", "sleep", "
 
 // slowMutexFrames identify the users of mutexes that are held during I/O. Any other mutex guards only memory.
 var slowMutexFrames = []string{
-	"cockroachdb/pebble", "runengine.(*Engine).Sync", "store.(*DB).commitBatch",
+	"runengine.(*Engine).Sync", "store.(*DB).commitBatch",
 	"log/slog.", "internal/poll.", "sync.(*RWMutex)", "sync.(*WaitGroup).Wait",
 }
 

@@ -93,7 +93,7 @@ func TestEveryFormatVersionIsReadable(t *testing.T) {
 	if *writesFixture {
 		writeFixture(t)
 	}
-	for version := id.ClusterVersion1; version <= id.ClusterVersion4; version++ {
+	for version := id.ClusterVersion4; version <= id.ClusterVersion4; version++ {
 		archive, err := zip.OpenReader(fmt.Sprintf("testdata/v%d.zip", version))
 		testutil.RequireNoError(t, err)
 		directory := t.TempDir()

@@ -24,7 +24,7 @@ func makeFrameHeader(frameType wire.FrameType, payloadBytes int) []byte {
 }
 
 func makeHelloFrame(t *testing.T) []byte {
-	hello, err := (&wire.Hello{MinVersion: 1, MaxVersion: 1, Role: wire.Role_ROLE_CLIENT}).MarshalVT()
+	hello, err := (&wire.Hello{MinVersion: 4, MaxVersion: 4, Role: wire.Role_ROLE_CLIENT}).MarshalVT()
 	testutil.RequireNoError(t, err)
 	return append(makeFrameHeader(wire.FrameType_FRAME_TYPE_HELLO, len(hello)), hello...)
 }

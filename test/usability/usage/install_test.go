@@ -99,7 +99,7 @@ func buildConsumerModule(t *testing.T, clone string) string {
 	executable := buildModule(t, clone, readFile(t, "testdata/consumer/main.go"))
 	linkedModules := runProgram(t, "", nil, "go", "version", "-m", executable).requireSuccess(t)
 	requireContains(t, linkedModules, "google.golang.org/protobuf")
-	if strings.Contains(linkedModules, "cockroachdb/pebble") || strings.Contains(linkedModules, "etcd.io/raft") {
+	if strings.Contains(linkedModules, "etcd.io/raft") {
 		t.Errorf("the public packages link a server dependency:\n%s", linkedModules)
 	}
 	return executable

@@ -64,10 +64,4 @@ var damageMutants = []mutant{
 	{name: "divergence-ignored", test: "TestScrubRepairsDivergedRange", edits: []edit{{
 		damagePath, "r.addDamage(r.damage.scrubRange)", "",
 	}}},
-	{name: "manifest-size-unchecked", test: "TestTruncatedOrMissingFileLosesOnlyReportedKeys", testPackage: "storage/pebbleengine", edits: []edit{{
-		"storage/pebbleengine/open.go", "case name == syncedName && validSize < syncedSize:", "case validSize < 0 && syncedSize < 0:",
-	}}},
-	{name: "lost-ranges-not-durable", test: "TestIntactBlocksBetweenDamagedOnesSurvive", testPackage: "storage/pebbleengine", edits: []edit{{
-		"storage/pebbleengine/damagelog.go", "range e.damage.unreleased {", "range e.damage.unreleased[:0] {",
-	}}},
 }

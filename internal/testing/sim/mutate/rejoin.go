@@ -30,7 +30,4 @@ var _ = registerMutants([]mutant{
 	{name: "balancing-before-inventory", test: "TestBalancingWaitsForInventoryOfTarget", testPackage: "manager/placement", edits: []edit{{
 		"manager/placement/balance.go", " && !target.IsUninspected", "",
 	}}},
-	{name: "corruption-forgotten", test: "TestCorruptionWithoutFileQuarantinesAllTablesOnce", testPackage: "storage/pebbleengine", edits: []edit{{
-		"storage/pebbleengine/engine.go", "return e.markCorrupt(err)", "return err",
-	}}},
 })
