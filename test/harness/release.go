@@ -22,8 +22,7 @@ type release struct {
 var (
 	// previousRelease is release 0.4.0.
 	previousRelease = release{"88f09be3dd2e11794aa86af17c5697f64a8716af", "UPGRADE_PREVIOUS_BINARY"}
-	format3Release  = release{"2d6563ac0218f17ca15a077b37a5346eb405d182", "UPGRADE_FORMAT_3_BINARY"}
-	releases        = []release{previousRelease, format3Release}
+	releases        = []release{previousRelease}
 )
 
 // MainWithRelease is Main for tests that also run earlier releases.
@@ -72,9 +71,6 @@ func (r release) getBinary(t testing.TB) string {
 
 // GetReleasedBinary returns the executable of release 0.4.0, which has format 4. It requires MainWithRelease.
 func GetReleasedBinary(t testing.TB) string { return previousRelease.getBinary(t) }
-
-// GetFormat3Binary returns the executable of release 0.3.0. It requires MainWithRelease.
-func GetFormat3Binary(t testing.TB) string { return format3Release.getBinary(t) }
 
 // findBinaryIndex returns the index of the keelson executable in Argv.
 func (p *Process) findBinaryIndex() int {

@@ -13,7 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness/account"
 )
 
-func TestMain(m *testing.M) { harness.MainWithRelease(m) }
+func TestMain(m *testing.M) { harness.Main(m) }
 
 // snapshotCluster copies the directories of all servers while they are stopped. The returned function puts the copies back.
 func snapshotCluster(f *account.Fixture) (restore func()) {

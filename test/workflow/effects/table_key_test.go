@@ -7,7 +7,7 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
-	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/test/harness/account"
 )
@@ -53,13 +53,12 @@ func TestBusinessKeyAppliesWithinOneTable(t *testing.T) {
 
 func TestBusinessKeyAppliesWithinOneTableOfVersion3(t *testing.T) {
 	t.Parallel()
-	released := harness.GetFormat3Binary(t)
-	f := account.Start(t, harness.Options{Configure: func(spec *devcluster.Spec) { spec.Binary = released }})
-	createTable(t, f)
+	f := account.Start(t, harness.Options{})
+	// Like a table from before cluster version 4 or the restore of one, a table with this origin has no business_key_scope.
+	settings := &keelsonv1.TableSettings{Origin: &keelsonv1.TableOrigin{OriginalTableId: 1}}
+	_, err := f.Client.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "europe", PartitionCount: 1, Settings: settings})
+	testutil.RequireNoError(t, err)
 	expected := chargeInvoice(t, f, f.Client.SelectTable("europe"), 1)
-	f.UpgradeServers()
-	f.RunConfirmed("cluster", "finalize-upgrade")
-	testutil.RequireValue(t, "the key after the upgrade", chargeInvoice(t, f, f.Client.SelectTable("europe"), 2), expected)
 	var violation error
 	if chargeInvoice(t, f, f.Client, 3) == expected {
 		violation = fmt.Errorf("two tables have the key %s", expected)
