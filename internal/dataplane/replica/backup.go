@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -16,20 +15,20 @@ import (
 const (
 	// LogHoldDuration frees the WAL of a table that is rarely backed up. Its next backup compares rows instead.
 	LogHoldDuration = id.Time(time.Hour / time.Microsecond)
-	// maxLogHoldCount bounds the repositories in which a table's backups are incremental at the same time.
-	maxLogHoldCount = 4
 	// Bounds on one result of ReadLog.
 	maxLogReadEntries, maxLogReadBytes = 4096, 1 << 20
 )
 
 // HoldLog makes every replica keep the entries from firstIndex on, in place of those that holderID held before. A
 // firstIndex of 0 stands for the entry of the hold itself, which done receives, or nil if the primary has stopped. The
-// hold ends after LogHoldDuration, and when the WAL reaches its retention limit. It needs cluster version 3.
+// hold ends after LogHoldDuration, and when the WAL reaches its retention limit.
 func (p *Primary) HoldLog(holderID uint64, firstIndex id.Index, done func(*wire.EntryIdentity)) {
 	if firstIndex == 0 {
-		firstIndex = p.replica.log.getLastIndex() + 1
+		firstIndex = p.replica.log.GetLastIndex() + 1
 	}
-	hold := &wire.LogHold{HolderId: holderID, FirstIndex: uint64(firstIndex), EndAge: int64(p.GetAge() + LogHoldDuration)}
+	hold := &wire.LogHold{
+		ReaderKind: entrylog.ReaderBackup, HolderId: holderID, FirstIndex: uint64(firstIndex), EndAge: int64(p.GetAge() + LogHoldDuration),
+	}
 	index := p.appendEntry(wire.EntryKind_ENTRY_KIND_HOLD, mustMarshal(hold))
 	identity := &wire.EntryIdentity{Index: uint64(index), Number: p.configuration.Number, Age: int64(p.GetAge())}
 	p.completions = append(p.completions, indexedCompletion{index, func(succeeded bool) {
@@ -40,17 +39,6 @@ func (p *Primary) HoldLog(holderID uint64, firstIndex id.Index, done func(*wire.
 	}})
 }
 
-func (r *replica) applyLogHold(entry *wire.Entry) {
-	hold := &wire.LogHold{}
-	if err := hold.UnmarshalVT(entry.Payload); err != nil {
-		panic(fmt.Errorf("decode hold entry %d: %w", entry.Index, err))
-	}
-	holds := slices.DeleteFunc(slices.Clone(r.progress.LogHolds), func(other *wire.LogHold) bool {
-		return other.HolderId == hold.HolderId
-	})
-	r.progress.LogHolds = append(holds[max(len(holds)+1-maxLogHoldCount, 0):], hold)
-}
-
 // getUnheldIndex returns the highest index up to limit that no backup needs. It forgets the holds that have ended.
 // A full disk ends all of them, because the next backup can do without the log.
 func (r *replica) getUnheldIndex(limit id.Index) id.Index {
@@ -58,13 +46,8 @@ func (r *replica) getUnheldIndex(limit id.Index) id.Index {
 		return limit
 	}
 	age := r.makePrimaryClock().ageOffset + r.host.getMonotonicTime()
-	r.progress.LogHolds = slices.DeleteFunc(slices.Clone(r.progress.LogHolds), func(hold *wire.LogHold) bool {
-		return id.Index(hold.FirstIndex) <= r.log.getBaseIndex() || id.Time(hold.EndAge) < age
-	})
-	for _, hold := range r.progress.LogHolds {
-		limit = min(limit, id.Index(hold.FirstIndex)-1)
-	}
-	return limit
+	r.progress.LogHolds = r.log.ListActiveHolds(r.progress.LogHolds, age)
+	return entrylog.FindUnheldIndex(r.progress.LogHolds, limit)
 }
 
 // GetAppliedIndex returns the index of the state that ReadSnapshot reads.
@@ -74,15 +57,12 @@ func (p *Primary) GetAppliedIndex() id.Index { return p.replica.getApplied() }
 // them meanwhile. ReadLog returns false, and never calls done, if the log lacks one of them.
 func (p *Primary) ReadLog(first, last id.Index, done func([]*wire.Entry)) (isRetained bool) {
 	r := p.replica
-	if first <= r.log.getBaseIndex() || last > r.getApplied() {
+	if first <= r.log.GetBaseIndex() || last > r.getApplied() {
 		return false
 	}
-	positions := r.log.positions[first-r.log.getBaseIndex()-1:]
-	read := &entryRead{
-		environment: p.host.environment, partition: r.partition, first: first, maxBytes: maxLogReadBytes,
-		positions: slices.Clone(positions[:min(last+1-first, maxLogReadEntries)]),
-	}
-	p.host.environment.StartLoad(functionLoad{partition.LoadSnapshot, read.readEntries, func() { done(read.entries) }})
+	count := int(min(last+1-first, maxLogReadEntries))
+	read := r.log.PrepareRead(p.host.environment, r.partition, first, count, maxLogReadBytes)
+	p.host.environment.StartLoad(functionLoad{partition.LoadSnapshot, read.Execute, func() { done(read.Entries) }})
 	return true
 }
 

@@ -37,7 +37,7 @@ func (n *testNode) checkServing() error {
 func TestPromotedVoterAppliesEntriesDuringFetch(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 20)
 	candidate, peakBytes := c.nodes[2], 0
-	candidate.onSend = func(*wire.PeerMessage) { peakBytes = max(peakBytes, candidate.host.cachedBytes) }
+	candidate.onSend = func(*wire.PeerMessage) { peakBytes = max(peakBytes, candidate.host.entryCache.GetCachedBytes()) }
 	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
 	c.requireSameData(1, 2)
 	if limit := 3 * maxAppendBytes; peakBytes > limit {
@@ -50,9 +50,9 @@ func TestFetchWaitsForBackloggedDisk(t *testing.T) {
 	candidate := c.nodes[2]
 	candidate.diskState = DiskBacklogged
 	log := &candidate.host.replicas[testPartition].log
-	lastIndex := log.getLastIndex()
+	lastIndex := log.GetLastIndex()
 	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
-	testutil.RequireValue(t, "the last index", log.getLastIndex(), lastIndex)
+	testutil.RequireValue(t, "the last index", log.GetLastIndex(), lastIndex)
 	candidate.diskState = DiskReady
 	c.advanceTime(time.Second)
 	c.requireOutcome(c.putValue(2, "b", "1"), outcomeSucceeded)
@@ -287,7 +287,7 @@ func TestFullVoterRejectsEntriesBeyondReportedSpace(t *testing.T) {
 func (n *testNode) requireNoDiscardedWrite(firstRecord int) {
 	n.cluster.t.Helper()
 	for _, record := range n.records[firstRecord:] {
-		if record.Entry != nil && record.Entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE && record.Entry.Index <= n.host.replicas[testPartition].log.base.Index {
+		if record.Entry != nil && record.Entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE && record.Entry.Index <= n.host.replicas[testPartition].log.GetBase().Index {
 			n.cluster.t.Fatalf("the node stored entry %d, which a reset then discarded", record.Entry.Index)
 		}
 	}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -15,10 +13,6 @@ type checkpointState struct {
 	// isDropped is true for a tombstone whose data was deleted before BeginCheckpoint, and isDropDurable once such a
 	// checkpoint has finished.
 	isDropped, isDropDurable bool
-	// replayedBase is the base of the latest state record. It is used only between Replay and Recover.
-	replayedBase *wire.LogBase
-	// replayedRewrite is the incomplete rewrite that the latest records belong to, or nil.
-	replayedRewrite *entryLog
 }
 
 // NeedsCheckpoint reports whether damage or its repair waits for a checkpoint.
@@ -49,19 +43,13 @@ func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewr
 		r.compactLog(oldPosition, limitPosition)
 		r.checkpoint.isDropDurable = r.checkpoint.isDropped
 		r.compactTombstone()
-		if len(r.log.positions) > 0 && r.log.positions[0] < oldPosition {
+		if r.log.StartsBefore(oldPosition) {
 			r.requestCommit()
 			rewriter.pending = append(rewriter.pending, r)
 		}
 	}
 	h.acknowledgeDamage()
 	return rewriter
-}
-
-// findLastIndexBefore returns the last index whose entry starts before position, or the base.
-func (l *entryLog) findLastIndexBefore(position id.Position) id.Index {
-	count, _ := slices.BinarySearch(l.positions, position)
-	return l.getBaseIndex() + id.Index(count)
 }
 
 func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
@@ -71,11 +59,11 @@ func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 		r.stable = r.commit
 		r.retain = r.commit
 	}
-	index := min(r.checkpoint.applied, r.getTruncationLimit(), max(min(r.getUnheldIndex(r.retain), l.findLastIndexBefore(oldPosition)), l.findLastIndexBefore(limitPosition)))
-	isTruncated := index > l.getBaseIndex()
+	index := min(r.checkpoint.applied, r.getTruncationLimit(), max(min(r.getUnheldIndex(r.retain), l.FindLastIndexBefore(oldPosition)), l.FindLastIndexBefore(limitPosition)))
+	isTruncated := index > l.GetBaseIndex()
 	if isTruncated {
-		r.evictThrough(index)
-		l.advanceBase(l.makeBase(index))
+		r.log.EvictThrough(&r.host.entryCache, index)
+		l.AdvanceBase(l.MakeBase(index))
 	}
 	if isTruncated || r.statePosition < oldPosition {
 		r.writeState(false)

@@ -27,9 +27,9 @@ func (h *Host) getMonotonicTime() id.Time { return clustertime.ConvertDuration(h
 // makePrimaryClock continues the age of the log's last entry. It adds only the time for which this process has held
 // that entry. An earlier or a truncated entry can imply a higher age, but later records were not stamped by it.
 func (r *replica) makePrimaryClock() primaryClock {
-	age := r.log.age
-	if age != 0 && r.log.appendTime != 0 {
-		age += clustertime.ConvertDuration(r.host.now - r.log.appendTime)
+	age := r.log.GetAge()
+	if age != 0 && r.log.GetAppendTime() != 0 {
+		age += clustertime.ConvertDuration(r.host.now - r.log.GetAppendTime())
 	}
 	return primaryClock{ageOffset: age - r.host.getMonotonicTime()}
 }
@@ -39,7 +39,7 @@ func (p *Primary) startClock() {
 	h := p.host
 	agreed := findAgreed(p, p.quorum, h.wallTime-h.getMonotonicTime(), func(f *follower) id.Time { return f.wallOffset })
 	p.clock.fallbackOffset = max(p.clock.ageOffset, agreed)
-	if p.replica.log.age == 0 {
+	if p.replica.log.GetAge() == 0 {
 		if p.GetClusterVersion() >= id.ClusterVersion2 {
 			// The followers report no wall clocks, and a partition without data has no timer.
 			p.clock.fallbackOffset = h.wallTime - h.getMonotonicTime()

@@ -48,7 +48,7 @@ func TestAgeContinuesOnlyLastEntry(t *testing.T) {
 	c := newTestCluster(t)
 	r := c.nodes[0].getPrimary().replica
 	r.leaveTerm()
-	age, next := r.log.age, uint64(r.log.getLastIndex()+1)
+	age, next := r.log.GetAge(), uint64(r.log.GetLastIndex()+1)
 	r.mergeEntries([]*wire.Entry{{Number: uint64(r.promised), Index: next, Time: int64(age + 25*hour)}})
 	r.mergeEntries([]*wire.Entry{{Number: uint64(r.promised + 1), Index: next, Time: int64(age + 1)}})
 	r.host.now += time.Hour

@@ -166,7 +166,7 @@ func (r *replica) handleDelete(command *wire.ReplicaCommand) {
 // becomeTombstone deletes the data after the tombstone is durable.
 func (r *replica) becomeTombstone(configuration *wire.Configuration) {
 	r.leaveTerm()
-	if table := r.log.base.Configuration.GetTable(); table != nil {
+	if table := r.log.GetBase().Configuration.GetTable(); table != nil {
 		// Recovery needs the table to find the data.
 		configuration.Table = table
 		r.needsDrop = true
@@ -200,10 +200,10 @@ func (r *replica) sendPendingResponse() {
 }
 
 func (r *replica) makeResponse(responseType wire.ResponseType, number id.ConfigurationNumber) *wire.ReplicaResponse {
-	last := r.log.getLastIndex()
+	last := r.log.GetLastIndex()
 	response := &wire.ReplicaResponse{
 		Type: responseType, Partition: uint64(r.partition), Number: uint64(number), ReplicaId: uint64(r.id), Promised: uint64(r.promised),
-		LastNumber: uint64(r.log.findRun(last).number), LastIndex: uint64(last), BaseIndex: r.log.base.Index,
+		LastNumber: uint64(r.log.GetLastNumber()), LastIndex: uint64(last), BaseIndex: r.log.GetBase().Index,
 		Consistent: r.copy == nil && !r.isTombstone, Promotable: number != 0 && r.promotable == number,
 		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, InDoubt: r.doubt != nil, Quarantine: r.quarantine,
 		Damaged: r.damage.isReported, DamagedRanges: wire.EncodeKeyRanges(r.damage.ranges),

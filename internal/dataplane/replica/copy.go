@@ -57,7 +57,7 @@ func (f *rangeFetcher) resizeChunk(duration time.Duration) {
 // voter that has yet to learn of a fork has other entries at the same indexes. Release 0.1.0 names no number.
 func (r *replica) isFromOwnHistory(response *wire.PeerMessage) bool {
 	number := id.ConfigurationNumber(response.IndexNumber)
-	return number == 0 || number == r.promised || r.log.containsEntry(number, id.Index(response.Index))
+	return number == 0 || number == r.promised || r.log.ContainsEntry(number, id.Index(response.Index))
 }
 
 // continuesInstalledChunks reports whether the source's applied entry is in one history with those of the installed chunks,
@@ -65,8 +65,8 @@ func (r *replica) isFromOwnHistory(response *wire.PeerMessage) bool {
 func (r *replica) continuesInstalledChunks(response *wire.PeerMessage) bool {
 	installed := r.progress.CopyNumber
 	return installed == 0 || response.IndexNumber == installed ||
-		r.log.containsEntry(id.ConfigurationNumber(installed), id.Index(r.progress.CopyIndex)) &&
-			r.log.containsEntry(id.ConfigurationNumber(response.IndexNumber), id.Index(response.Index))
+		r.log.ContainsEntry(id.ConfigurationNumber(installed), id.Index(r.progress.CopyIndex)) &&
+			r.log.ContainsEntry(id.ConfigurationNumber(response.IndexNumber), id.Index(response.Index))
 }
 
 // checkCopiedEntry precedes the application of entry. A chunk can be ahead of the log, and a fork can discard the entries
@@ -92,7 +92,7 @@ func (r *replica) installCopy(keyRange keys.Range, response *wire.PeerMessage) {
 	h := r.host
 	chunk := response.Chunk
 	// The copy ends only after the source's entry is applied, and the partition may have no primary that announces its commit.
-	if index := id.Index(response.Index); r.log.containsEntry(id.ConfigurationNumber(response.IndexNumber), index) {
+	if index := id.Index(response.Index); r.log.ContainsEntry(id.ConfigurationNumber(response.IndexNumber), index) {
 		r.commit = max(r.commit, index)
 	}
 	r.copy.totalBytes = chunk.TotalBytes

@@ -24,8 +24,8 @@ func TestCopyFromOldVoterFinishesWithoutPrimary(t *testing.T) {
 	c.nodes[3].flushedStore = memstore.New()
 	c.nodes[3].restartHost()
 	rebuilt := c.nodes[3].host.listReplicas()[0]
-	if rebuilt.copy == nil || rebuilt.commit >= rebuilt.log.getLastIndex() {
-		t.Fatalf("node 3 has copier %v and commit index %d, expected a copier and an index below %d", rebuilt.copy, rebuilt.commit, rebuilt.log.getLastIndex())
+	if rebuilt.copy == nil || rebuilt.commit >= rebuilt.log.GetLastIndex() {
+		t.Fatalf("node 3 has copier %v and commit index %d, expected a copier and an index below %d", rebuilt.copy, rebuilt.commit, rebuilt.log.GetLastIndex())
 	}
 
 	const timeout = 3 * chunkTimeout

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // An entry has left the processor's cache by its commit, or is in that of another core. Reading a group of entries in one
@@ -29,8 +29,8 @@ func (r *replica) prefetchEntries(first, limit id.Index) (last id.Index) {
 	group := &r.host.entryGroup
 	batches := group.batches[:0]
 	for index := first; index <= last; index++ {
-		if entry := r.log.getCachedEntry(index); entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE {
-			batches = append(batches, entry.Payload)
+		if batch := entrylog.GetBatch(r.log.GetCachedEntry(index)); batch != nil {
+			batches = append(batches, batch)
 		}
 	}
 	for _, batch := range batches {
@@ -39,16 +39,4 @@ func (r *replica) prefetchEntries(first, limit id.Index) (last id.Index) {
 	r.host.config.Store.PrefetchRows(r.partition, batches)
 	clear(batches)
 	return last
-}
-
-// prefetchFreeEntries writes to released entries, which takes their cache lines from the core that released them.
-func prefetchFreeEntries(entries []*wire.Entry) {
-	for _, entry := range entries {
-		entry.Number, entry.Kind = 0, 0
-	}
-	for _, entry := range entries {
-		if payload := entry.Payload; len(payload) > 0 {
-			payload[0], payload[len(payload)/2], payload[len(payload)-1] = 0, 0, 0
-		}
-	}
 }

@@ -138,7 +138,7 @@ func (r *replica) forgetDamage() {
 
 func (r *replica) reportDamage() {
 	report := DamageReport{
-		Partition: r.partition, TableName: r.log.base.Configuration.GetTable().GetName(), Damaged: r.damage.ranges, IsRebuilding: r.damage.isRebuilding,
+		Partition: r.partition, TableName: r.log.GetBase().Configuration.GetTable().GetName(), Damaged: r.damage.ranges, IsRebuilding: r.damage.isRebuilding,
 	}
 	report.IsPending = r.damage.isReported || r.damage.isRebuilding
 	report.Lost = r.damage.lost
@@ -209,12 +209,12 @@ func (r *replica) restoreDamage(saved *wire.Progress) {
 // startRebuild continues without the store's data, whose applied index is unknown or precedes the log. The replica keeps
 // its log, so it keeps its vote.
 func (r *replica) startRebuild() {
-	r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: r.log.base.Index}
+	r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: r.log.GetBase().Index}
 	r.damage = damageState{needsSave: true}
 	// The stable index may have counted this replica's data, and a lagging voter that replaces it needs the log.
-	r.stable = r.log.getBaseIndex()
+	r.stable = r.log.GetBaseIndex()
 	r.stopFetcher()
-	if r.log.getBaseIndex() == 1 {
+	if r.log.GetBaseIndex() == 1 {
 		// The log holds the whole history.
 		r.host.config.Store.ReplaceRange(r.partition, r.keyRange, nil, &r.progress)
 		return

@@ -90,5 +90,5 @@ func (p *Primary) proposeDiscard(command *wire.ReplicaCommand, discarded keys.Ra
 			p.discardRanges(command)
 		}
 	})
-	p.discardIndex = p.replica.log.getLastIndex()
+	p.discardIndex = p.replica.log.GetLastIndex()
 }

@@ -52,7 +52,7 @@ func (h *Host) AdmitReplicas(admission *wire.ReplicaAdmission, token uint64, isL
 		switch {
 		case r.isQuarantinedWithoutEvidence():
 			r.releasedQuarantine, r.quarantine = r.quarantine, nil
-			r.stable = r.log.getBaseIndex()
+			r.stable = r.log.GetBaseIndex()
 			r.startDoubt(number)
 		case r.quarantine != nil:
 		case !isTrusted(r.partition):
@@ -119,12 +119,12 @@ func (r *replica) tickDoubt() {
 		d.deadline = r.host.now + retry.DoubleDelay(maintenanceInterval, d.requestCount, maxProbeInterval)
 		d.requestCount++
 		for _, target := range r.listPossiblePrimaries() {
-			last := r.log.getLastIndex()
+			last := r.log.GetLastIndex()
 			request := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST, target, r.promised)
 			request.DoubtToken = r.host.doubtToken
 			request.CommitIndex = uint64(r.commit)
 			request.Index = uint64(last)
-			request.IndexNumber = uint64(r.log.findRun(last).number)
+			request.IndexNumber = uint64(r.log.GetLastNumber())
 			r.sendMessage(target, request)
 		}
 	}
@@ -147,7 +147,7 @@ func (r *replica) listPossiblePrimaries() (targets []address) {
 func (p *Primary) answerDoubt(f *follower, request *wire.PeerMessage) {
 	log := &p.replica.log
 	heldIndex := id.Index(request.CommitIndex)
-	if log.containsEntry(id.ConfigurationNumber(request.IndexNumber), id.Index(request.Index)) {
+	if log.ContainsEntry(id.ConfigurationNumber(request.IndexNumber), id.Index(request.Index)) {
 		heldIndex = id.Index(request.Index)
 	}
 	if f.match > heldIndex {
@@ -159,10 +159,10 @@ func (p *Primary) answerDoubt(f *follower, request *wire.PeerMessage) {
 	}
 	if f.doubtToken != request.DoubtToken {
 		f.doubtToken = request.DoubtToken
-		f.doubtIndex = log.getLastIndex()
+		f.doubtIndex = log.GetLastIndex()
 		f.isInDoubt = true
 	}
-	f.next = max(f.next, log.getBaseIndex()+1)
+	f.next = max(f.next, log.GetBaseIndex()+1)
 	answer := p.makeAppend(f)
 	answer.Probe = true
 	answer.DoubtToken = f.doubtToken
@@ -189,7 +189,7 @@ func (r *replica) resolveDoubt() {
 	if d == nil || r.resetEnd > r.host.durable {
 		return
 	}
-	hasLaterTerm := r.log.findRun(r.durableIndex).number > d.number
+	hasLaterTerm := r.log.FindNumber(r.durableIndex) > d.number
 	if hasLaterTerm || d.index != 0 && min(r.matched, r.durableIndex) >= d.index {
 		r.doubt = nil
 		// The next acknowledgement tells the primary.

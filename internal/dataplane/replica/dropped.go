@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -25,7 +26,7 @@ func (r *replica) compactTombstone() {
 	if !r.isTableDropped || r.isUnsynced || r.damage.needsSave || h.replicas[r.partition] != r {
 		return
 	}
-	table := r.log.base.Configuration.GetTable()
+	table := r.log.GetBase().Configuration.GetTable()
 	base := h.droppedBases[table.GetId()]
 	if base == nil {
 		base = &wire.LogBase{}
@@ -41,7 +42,7 @@ func (r *replica) compactTombstone() {
 func (h *Host) expandTombstone(partitionID id.Partition) *replica {
 	dropped := h.dropped[partitionID]
 	r := &replica{
-		host: h, partition: partitionID, isTombstone: true, isTableDropped: true, log: makeEntryLog(dropped.base),
+		host: h, partition: partitionID, isTombstone: true, isTableDropped: true, log: entrylog.MakeLog(dropped.base),
 		id: dropped.id, promised: dropped.promised, copyEpoch: dropped.copyEpoch, statePosition: dropped.statePosition,
 	}
 	r.updateKeyRange()

@@ -11,7 +11,7 @@ func (h *Host) WatchTruncation() (areLogsTruncated func() bool) {
 	}
 	return func() bool {
 		for _, r := range h.replicas {
-			if r.log.getBaseIndex() < min(appliedIndexes[r.partition], r.getApplied()) {
+			if r.log.GetBaseIndex() < min(appliedIndexes[r.partition], r.getApplied()) {
 				return false
 			}
 		}

@@ -60,8 +60,7 @@ func (h *Host) ExpireItems(partitionID id.Partition) {
 	}
 }
 
-func (r *replica) applyExpiry(entry *wire.Entry) {
-	bound, _ := partition.DecodeItem(entry.Payload)
+func (r *replica) applyExpiry(bound partition.ItemHeader) {
 	r.progress.ExpiryHorizon = partition.Horizon(r.progress.ExpiryHorizon).AddBound(bound)
 	if r.primary != nil {
 		r.primary.loader.SetHorizon(r.progress.ExpiryHorizon)

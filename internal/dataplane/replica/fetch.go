@@ -27,7 +27,7 @@ type fetch struct {
 
 func (r *replica) continueFetch() {
 	command := r.fetch.command
-	if r.log.containsEntry(id.ConfigurationNumber(command.LastNumber), id.Index(command.LastIndex)) {
+	if r.log.ContainsEntry(id.ConfigurationNumber(command.LastNumber), id.Index(command.LastIndex)) {
 		r.fetch = nil
 		r.startPrimary(command)
 	} else {
@@ -37,11 +37,11 @@ func (r *replica) continueFetch() {
 
 func (r *replica) sendFetch(f *fetch) {
 	source := getAddress(f.command.Source)
-	last := r.log.getLastIndex()
+	last := r.log.GetLastIndex()
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH, source, r.promised)
 	message.Index = uint64(f.cursor)
 	message.HintIndex = uint64(last)
-	message.IndexNumber = uint64(r.log.findRun(last).number)
+	message.IndexNumber = uint64(r.log.GetLastNumber())
 	r.sendMessage(source, message)
 	f.deadline = r.host.now + retry.DoubleDelay(minFetchTimeout, f.resendCount, maxProbeInterval)
 	r.scheduleTick(f.deadline)
@@ -67,13 +67,13 @@ func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
 	if id.ConfigurationNumber(request.Number) != r.promised {
 		return
 	}
-	previous := min(max(id.Index(request.Index), r.log.getBaseIndex()), r.log.getLastIndex())
+	previous := min(max(id.Index(request.Index), r.log.GetBaseIndex()), r.log.GetLastIndex())
 	// Logs that share an entry are equal up to it. This keeps the progress of an earlier attempt that timed out.
-	if last := id.Index(request.HintIndex); last > previous && r.log.containsEntry(id.ConfigurationNumber(request.IndexNumber), last) {
+	if last := id.Index(request.HintIndex); last > previous && r.log.ContainsEntry(id.ConfigurationNumber(request.IndexNumber), last) {
 		previous = last
 	}
-	if previous+1 >= r.log.getFirstCachedIndex() {
-		entries, byteCount := r.log.getCachedEntries(previous+1, maxAppendBytes)
+	if previous+1 >= r.log.GetFirstCachedIndex() {
+		entries, byteCount := r.log.GetCachedEntries(previous+1, maxAppendBytes)
 		r.sendFetched(from, previous, entries, byteCount)
 		return
 	}
@@ -95,7 +95,7 @@ func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
 func (r *replica) sendFetched(from address, previous id.Index, entries []*wire.Entry, byteCount int) {
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED, from, r.promised)
 	message.Index = uint64(previous)
-	message.IndexNumber = uint64(r.log.findRun(previous).number)
+	message.IndexNumber = uint64(r.log.FindNumber(previous))
 	message.Entries = entries
 	message.CommitIndex = uint64(r.commit)
 	r.host.environment.Send(from.Node, selectTrafficClass(byteCount), message)
@@ -107,7 +107,7 @@ func (r *replica) handleFetched(message *wire.PeerMessage) {
 	if end <= r.fetch.cursor {
 		return
 	}
-	if previous > r.fetch.cursor && !r.log.containsEntry(id.ConfigurationNumber(message.IndexNumber), previous) {
+	if previous > r.fetch.cursor && !r.log.ContainsEntry(id.ConfigurationNumber(message.IndexNumber), previous) {
 		// The source no longer has the entries that this replica lacks.
 		r.abortFetch()
 		return

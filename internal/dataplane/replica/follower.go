@@ -98,7 +98,7 @@ type inflightAppend struct {
 }
 
 func (p *Primary) makeFollower(target address) *follower {
-	return &follower{address: target, next: p.replica.log.getLastIndex() + 1}
+	return &follower{address: target, next: p.replica.log.GetLastIndex() + 1}
 }
 
 func (f *follower) isReplicating() bool { return f.state == followerReplicating }
@@ -132,7 +132,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	r := p.replica
 	h := p.host
 	index := id.Index(message.Index)
-	if index > r.log.getLastIndex() {
+	if index > r.log.GetLastIndex() {
 		// The number has had another primary, which takes an undetected rollback of the manager.
 		r.quarantineForConflict(nil)
 		return
@@ -156,7 +156,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	}
 	// A probe proves that the follower is alive, not that its disk makes progress.
 	// While it has not synced through the base, ending the probe would only start the next one at once.
-	if index >= f.match && (!f.isReplicating() && f.match >= r.log.getBaseIndex() || f.next <= f.match) {
+	if index >= f.match && (!f.isReplicating() && f.match >= r.log.GetBaseIndex() || f.next <= f.match) {
 		f.state = followerReplicating
 		f.probeInterval = 0
 		f.next = f.match + 1
@@ -175,7 +175,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	f.isInDoubt = message.DoubtToken != 0
 	f.wallOffset = id.Time(message.WallTime) - p.host.getMonotonicTime()
 	p.advanceCommit()
-	if f.next <= r.log.getLastIndex() {
+	if f.next <= r.log.GetLastIndex() {
 		r.markDirty()
 	}
 	r.scheduleMaintenance()
@@ -193,7 +193,7 @@ func (p *Primary) handleRejected(f *follower, message *wire.PeerMessage) {
 	if rejected <= f.match || (!f.isReplicating() && rejected != f.next-1) {
 		return // The answer to an older message.
 	}
-	if rejected <= p.replica.log.getBaseIndex() {
+	if rejected <= p.replica.log.GetBaseIndex() {
 		p.sendReset(f, p.replica.stable)
 		return
 	}
@@ -215,7 +215,7 @@ func (p *Primary) handleMissing(f *follower) {
 	case p.isLearner(f) && slices.ContainsFunc(p.followers, p.isVoterWithPausedCopy):
 		// The stable index may not reach ConfigFinal until the learner is a voter. hasConsistentQuorum restores its invariant.
 		p.sendReset(f, p.finalIndex)
-	case f.replica.IsInitial() && r.log.getBaseIndex() == 1:
+	case f.replica.IsInitial() && r.log.GetBaseIndex() == 1:
 		p.sendReset(f, 1)
 	case f.replica.IsInitial():
 		p.sendReset(f, r.stable)
@@ -230,7 +230,7 @@ func (p *Primary) isMissing(f *follower) bool {
 // sendReset makes f follow the log from index and copy the data.
 func (p *Primary) sendReset(f *follower, index id.Index) {
 	r := p.replica
-	if f.resetIndex >= r.log.getBaseIndex() && f.resetIndex > f.match {
+	if f.resetIndex >= r.log.GetBaseIndex() && f.resetIndex > f.match {
 		// An unanswered RESET may have arrived, and a later base would restart its copy.
 		index = f.resetIndex
 	}
@@ -240,7 +240,7 @@ func (p *Primary) sendReset(f *follower, index id.Index) {
 	f.resetIndex = index
 	f.bulkIndex = 0
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.address, r.promised)
-	message.Base = r.log.makeBase(index)
+	message.Base = r.log.MakeBase(index)
 	message.Learner = p.isLearner(f)
 	message.Lineage = p.getLineage(f)
 	r.sendMessage(f.address, message)
@@ -261,7 +261,7 @@ func (p *Primary) tickFollower(f *follower) (isActive bool) {
 		if now >= f.deadline {
 			p.sendIndexes(f, true)
 		}
-	case f.next <= r.log.getLastIndex():
+	case f.next <= r.log.GetLastIndex():
 	case f.sentCommit == r.commit && f.sentStable == r.stable && f.sentRetain == r.retain:
 		return false
 	case now-f.lastSendTime >= commitNoticeDelay:
@@ -312,8 +312,8 @@ func (p *Primary) isLogCaughtUp(f *follower) bool {
 func (p *Primary) isLagging(f *follower) bool {
 	log := &p.replica.log
 	limit := p.host.config.MaxLagBytes
-	return limit != 0 && f.match >= log.getBaseIndex() && f.match < log.getLastIndex() &&
-		log.getPosition(log.getLastIndex())-log.getPosition(f.match+1) > limit &&
+	return limit != 0 && f.match >= log.GetBaseIndex() && f.match < log.GetLastIndex() &&
+		log.GetPosition(log.GetLastIndex())-log.GetPosition(f.match+1) > limit &&
 		p.host.now-f.lastProgressTime <= stallTimeout && !p.isLearner(f)
 }
 
@@ -333,7 +333,7 @@ func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
 // probeFollowers asks each follower that owes no answer for one. A lost probe is not repeated, and starts no timeout.
 func (p *Primary) probeFollowers() {
 	for _, f := range p.followers {
-		if f.waitStart == 0 && f.next > p.replica.log.getBaseIndex() {
+		if f.waitStart == 0 && f.next > p.replica.log.GetBaseIndex() {
 			message := p.makeAppend(f)
 			message.Probe = true
 			p.host.environment.Send(f.Node, f.selectTrafficClass(0), message)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -32,8 +33,8 @@ func (r *replica) needsSpaceReport(entries []*wire.Entry) bool {
 	}
 	var byteCount uint64
 	for _, entry := range entries {
-		if entry.Kind != wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE && entry.Kind != wire.EntryKind_ENTRY_KIND_CONFIG_FINAL {
-			byteCount += measureEntry(entry)
+		if !entrylog.IsConfiguration(entry) {
+			byteCount += entrylog.MeasureEntry(entry)
 		}
 	}
 	if r.reportedSpareBytes == 0 {
@@ -44,7 +45,7 @@ func (r *replica) needsSpaceReport(entries []*wire.Entry) bool {
 
 // exceedsSpace reports whether f cannot store the entries that it lacks through last. They have at least minBytes.
 func (p *Primary) exceedsSpace(f *follower, last id.Index, minBytes uint64) bool {
-	missedBytes := max(p.replica.log.sizes.estimateBytes(f.next, last), minBytes)
+	missedBytes := max(p.replica.log.EstimateBytes(f.next, last), minBytes)
 	return f.spareBytes != 0 && missedBytes > f.spareBytes && missedBytes-f.spareBytes+f.excessBytes > p.host.getExcessLimit()
 }
 
@@ -90,8 +91,8 @@ func (r *replica) exceedsFetchSpace(entries []*wire.Entry, commit id.Index) bool
 	}
 	var byteCount uint64
 	for _, entry := range entries {
-		if id.Index(entry.Index) > r.log.getLastIndex() && id.Index(entry.Index) <= commit {
-			byteCount += measureEntry(entry)
+		if id.Index(entry.Index) > r.log.GetLastIndex() && id.Index(entry.Index) <= commit {
+			byteCount += entrylog.MeasureEntry(entry)
 		}
 	}
 	r.fetch.excessBytes += byteCount - min(byteCount, spareBytes)

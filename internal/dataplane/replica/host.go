@@ -13,6 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -43,7 +44,7 @@ const (
 	CopySent
 )
 
-// Environment is the I/O of a Host. No method but ReadRecord and SaveSuffix blocks. None retains its message or record, or
+// Environment is the I/O of a Host. No method but ReadRecords and SaveSuffix blocks. None retains its message or record, or
 // calls the Host.
 type Environment interface {
 	// Send queues message for a node. It returns false if the queue is full. A queued message may still be lost.
@@ -54,9 +55,7 @@ type Environment interface {
 	AppendRecord(record *wire.LogRecord) (start, end id.Position)
 	// StartLoad runs load, as partition.Load describes.
 	StartLoad(load partition.Load)
-	// ReadRecords visits the WAL record at each of starts, or nil if that has been released, until visit returns false. A
-	// failed read stops the process. It blocks, so it is called only during recovery and outside the shard.
-	ReadRecords(starts []id.Position, visit func(*wire.LogRecord) bool)
+	entrylog.RecordReader
 	// SaveSuffix durably writes suffix to a file and reports whether it has. It blocks, so it is called only outside the shard.
 	SaveSuffix(suffix *wire.Suffix) (isSaved bool)
 	GetDiskState() DiskState
@@ -157,15 +156,15 @@ type Host struct {
 	serviceLoadCount int
 	serviceLoadDelay time.Duration
 	rangePool        loading.RangePool
-	entryPool        entryPool
+	entryCache       entrylog.Cache
 	entryGroup       entryGroup
 	loadBudget       *loading.Budget
-	// cachedBytes is the payload size of the entries in memory.
-	cachedBytes int
 
 	// meanRoundTime is a moving average of the time for which a primary waits for a confirmation.
 	meanRoundTime time.Duration
 
+	// replayers is nil after Recover.
+	replayers map[id.Partition]*entrylog.Replayer
 	// replayError describes the first WAL record that Replay could not interpret.
 	replayError error
 
@@ -209,6 +208,7 @@ func NewHost(config Config) *Host {
 		environment:   config.Environment,
 		loadBudget:    loading.NewBudget(cmp.Or(config.LoadBytes, loading.DefaultBudgetBytes)),
 		replicas:      map[id.Partition]*replica{},
+		replayers:     map[id.Partition]*entrylog.Replayer{},
 		dropped:       map[id.Partition]droppedPartition{},
 		droppedBases:  map[uint64]*wire.LogBase{},
 		congested:     map[id.Node]bool{},
@@ -313,8 +313,8 @@ func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHin
 		return nil, nil
 	case r.primary != nil && r.primary.isServing():
 		return r.primary, nil
-	case r.isTombstone && r.log.base.Configuration.GetPrimaryNodeId() != 0:
-		return nil, &wire.PrimaryHint{Number: r.log.base.Configuration.Number, NodeId: r.log.base.Configuration.PrimaryNodeId}
+	case r.isTombstone && r.log.GetBase().Configuration.GetPrimaryNodeId() != 0:
+		return nil, &wire.PrimaryHint{Number: r.log.GetBase().Configuration.Number, NodeId: r.log.GetBase().Configuration.PrimaryNodeId}
 	case r.primaryAddress.replica != 0:
 		return nil, &wire.PrimaryHint{Number: uint64(r.promised), NodeId: uint64(r.primaryAddress.Node)}
 	default:

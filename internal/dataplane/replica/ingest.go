@@ -1,12 +1,8 @@
 package replica
 
 import (
-	"bytes"
-	"fmt"
-
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/storage/run"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -19,34 +15,14 @@ func (p *Primary) ProposeExtent(payload []byte, done partition.Completion) {
 	p.completions = append(p.completions, indexedCompletion{p.appendEntry(wire.EntryKind_ENTRY_KIND_EXTENT, payload), done})
 }
 
-// decodeExtentEntry shares a payload that the entryPool does not reuse. A copy would hold the shard for milliseconds.
-func decodeExtentEntry(entry *wire.Entry) (keys.Range, []byte) {
-	chunk, payload := &wire.Chunk{}, entry.Payload
-	if len(payload) <= MaxCopiedPayloadBytes {
-		payload = bytes.Clone(payload)
-	}
-	if err := chunk.UnmarshalVTUnsafe(payload); err != nil {
-		panic(fmt.Errorf("decode extent entry %d: %w", entry.Index, err))
-	}
-	return keys.Range{Start: bytes.Clone(chunk.StartKey), End: bytes.Clone(chunk.EndKey)}, chunk.Extent
-}
-
-// ConvertExtentEntry returns the mutations of an extent entry.
-func ConvertExtentEntry(entry *wire.Entry) (batch partition.Batch) {
-	keyRange, extent := decodeExtentEntry(entry)
-	batch.DeleteRange(keyRange.Start, keyRange.End)
-	return append(batch, run.DecodePortable(extent)...)
-}
-
 // installExtentEntry applies an entry. It returns false if a copy or a repair needs the mutations instead.
-func (r *replica) installExtentEntry(entry *wire.Entry) bool {
+func (r *replica) installExtentEntry(entry *wire.Entry, extent *entrylog.Extent) bool {
 	if r.copy != nil || len(r.damage.ranges) > 0 {
 		return false
 	}
-	keyRange, extent := decodeExtentEntry(entry)
 	r.progress.AppliedIndex++
 	r.progress.Restoring = true
-	r.host.config.Store.InstallExtent(r.partition, keyRange, extent, r.getSavedProgress())
+	r.host.config.Store.InstallExtent(r.partition, extent.Range, extent.Data, r.getSavedProgress())
 	if r.primary != nil {
 		r.primary.handleApplied(entry)
 	}

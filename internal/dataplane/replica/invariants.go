@@ -12,18 +12,18 @@ func (h *Host) AssertInvariants() {
 	for _, r := range h.replicas {
 		if violation := r.findViolation(); violation != "" {
 			panic(fmt.Sprintf("partition %v: broken invariant: %s (base %d, applied %d, commit %d, durable %d, last %d, promised %v)", r.partition,
-				violation, r.log.getBaseIndex(), r.getApplied(), r.commit, r.durableIndex, r.log.getLastIndex(), r.promised))
+				violation, r.log.GetBaseIndex(), r.getApplied(), r.commit, r.durableIndex, r.log.GetLastIndex(), r.promised))
 		}
-		for _, entry := range r.log.cached {
+		for _, entry := range r.log.ListCachedEntries(r.log.GetFirstCachedIndex()) {
 			cachedBytes += len(entry.Payload)
 		}
 		if r.primary != nil {
 			unappliedBytes += r.primary.unappliedBytes
 		}
 	}
-	if cachedBytes != h.cachedBytes || unappliedBytes != h.unappliedBytes || h.waitingReadCount < 0 {
+	if cachedBytes != h.entryCache.GetCachedBytes() || unappliedBytes != h.unappliedBytes || h.waitingReadCount < 0 {
 		panic(fmt.Sprintf("broken invariant: the totals are %d cached bytes, %d unapplied bytes and %d waiting reads, expected %d, %d and at least 0",
-			h.cachedBytes, h.unappliedBytes, h.waitingReadCount, cachedBytes, unappliedBytes))
+			h.entryCache.GetCachedBytes(), h.unappliedBytes, h.waitingReadCount, cachedBytes, unappliedBytes))
 	}
 }
 
@@ -31,7 +31,7 @@ func (h *Host) AssertInvariants() {
 func (r *replica) findViolation() string {
 	h := r.host
 	l := &r.log
-	last := l.getLastIndex()
+	last := l.GetLastIndex()
 	switch {
 	case r.isDirty:
 		return "Flush leaves no replica dirty"
@@ -39,17 +39,18 @@ func (r *replica) findViolation() string {
 		return "a replica with an unsynced record waits for HandleDurable"
 	case r.deadline != 0 && (h.deadline == 0 || r.deadline < h.deadline):
 		return "the Host's deadline is the earliest of its replicas"
-	case r.isTombstone && (r.primary != nil || r.fetch != nil || r.copy != nil || len(l.positions) > 0):
+	case r.isTombstone && (r.primary != nil || r.fetch != nil || r.copy != nil || l.CountEntries() > 0):
 		return "a tombstone has no role and no entries"
 	case r.isTombstone:
 		return ""
-	case r.getApplied() < l.getBaseIndex() || r.getApplied() > min(r.commit, r.durableIndex):
+	case r.getApplied() < l.GetBaseIndex() || r.getApplied() > min(r.commit, r.durableIndex):
 		return "base <= applied <= min(commit, durable)"
 	case max(r.commit, r.durableIndex) > last:
 		return "max(commit, durable) <= last"
-	case r.durableIndex > l.getBaseIndex() && r.resetEnd <= h.durable && l.findRun(r.durableIndex).number > r.promised:
+	case r.durableIndex > l.GetBaseIndex() && r.resetEnd <= h.durable && l.FindNumber(r.durableIndex) > r.promised:
 		return "no durable entry has a number above the promise"
-	case len(l.cached) > len(l.positions) || len(l.cached) > 0 && id.Index(l.cached[len(l.cached)-1].Index) != last:
+	case l.GetFirstCachedIndex() <= l.GetBaseIndex() ||
+		l.GetFirstCachedIndex() <= last && id.Index(l.GetCachedEntry(last).Index) != last:
 		return "the cached entries are a suffix of the log"
 	case r.primary != nil && r.fetch != nil || r.copy != nil && (r.primary != nil || r.fetch != nil):
 		return "at most one of fetch, primary and copy is set"
@@ -62,11 +63,11 @@ func (r *replica) findViolation() string {
 
 func (p *Primary) findViolation() string {
 	r := p.replica
-	last := r.log.getLastIndex()
+	last := r.log.GetLastIndex()
 	switch {
 	case p.state == primaryStopped:
 		return "a stopped primary is detached from its replica"
-	case id.ConfigurationNumber(p.configuration.Number) != r.promised || r.log.findRun(last).number != r.promised:
+	case id.ConfigurationNumber(p.configuration.Number) != r.promised || r.log.GetLastNumber() != r.promised:
 		return "a primary's configuration and last entry have the promised number"
 	case p.isServing() && r.getApplied() < p.changeIndex:
 		return "a primary serves only after it has applied its ConfigChange entry"

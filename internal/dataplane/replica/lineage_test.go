@@ -50,7 +50,7 @@ func (c *testCluster) reconnectAfterTruncation() {
 		c.putValue(1, "other", "value")
 	}
 	c.nodes[1].runCheckpoint(true)
-	if base, last := c.nodes[1].getReplica().log.getBaseIndex(), c.nodes[0].getReplica().log.getLastIndex(); base <= last {
+	if base, last := c.nodes[1].getReplica().log.GetBaseIndex(), c.nodes[0].getReplica().log.GetLastIndex(); base <= last {
 		c.t.Fatalf("the primary's base index is %d, expected more than %d", base, last)
 	}
 	c.reconnectNode()
@@ -114,10 +114,10 @@ func TestSuffixIsNotTruncatedUntilItIsSaved(t *testing.T) {
 	c.promoteInDoubt(0)
 	c.nodes[0].failsSuffixSave = true
 	log := &c.nodes[0].getReplica().log
-	last := log.getLastIndex()
-	number := log.findRun(last).number
+	last := log.GetLastIndex()
+	number := log.GetLastNumber()
 	c.reconnectNode()
-	if !log.containsEntry(number, last) {
+	if !log.ContainsEntry(number, last) {
 		t.Fatalf("entry (%v, %d) is gone, although its file was not written", number, last)
 	}
 	c.nodes[0].failsSuffixSave = false

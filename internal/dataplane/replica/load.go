@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -146,65 +145,14 @@ func (r *replica) replaceRange(keyRange keys.Range, puts partition.Batch) {
 	}
 }
 
-// entryRead reads consecutive entries of one replica from the WAL.
-type entryRead struct {
-	environment Environment
-	partition   id.Partition
-	first       id.Index
-	positions   []id.Position
-	maxBytes    int
-
-	// entries ends early at maxBytes, and before a record that has been released.
-	entries           []*wire.Entry
-	byteCount         int
-	hasReleasedRecord bool
-}
-
-// prepareEntryRead names at most maxCount entries from first on, up to the first cached one.
-func (r *replica) prepareEntryRead(first id.Index, maxCount, maxBytes int) *entryRead {
-	offset := int(first - r.log.getBaseIndex() - 1)
-	count := min(int(r.log.getFirstCachedIndex()-first), maxCount)
-	return &entryRead{
-		environment: r.host.environment, partition: r.partition, first: first, maxBytes: maxBytes,
-		positions: slices.Clone(r.log.positions[offset : offset+count]),
-	}
-}
-
-// readEntries blocks, and runs outside the shard.
-func (e *entryRead) readEntries() {
-	e.environment.ReadRecords(e.positions, func(record *wire.LogRecord) bool {
-		if e.hasReleasedRecord = record == nil; e.hasReleasedRecord {
-			return false
-		}
-		index := e.first + id.Index(len(e.entries))
-		if id.Partition(record.Partition) != e.partition || id.Index(record.Entry.GetIndex()) != index {
-			panic(fmt.Sprintf("partition %v: the WAL record of entry %d holds entry %d of partition %v",
-				e.partition, index, record.Entry.GetIndex(), id.Partition(record.Partition)))
-		}
-		e.entries = append(e.entries, record.Entry)
-		e.byteCount += len(record.Entry.Payload) + entryOverheadBytes
-		return e.byteCount < e.maxBytes
-	})
-}
-
-// containsEntries reports whether entries is not empty and is a part of the log after its base.
-func (l *entryLog) containsEntries(entries []*wire.Entry) bool {
-	if len(entries) == 0 {
-		return false
-	}
-	last := entries[len(entries)-1]
-	return id.Index(entries[0].Index) > l.getBaseIndex() && l.containsEntry(id.ConfigurationNumber(last.Number), id.Index(last.Index))
-}
-
 // loadMessageEntries reads the entries of one message from the WAL. done receives none if the log no longer has them.
 func (r *replica) loadMessageEntries(first id.Index, class partition.LoadClass, done func(entries []*wire.Entry, byteCount int)) {
-	read := r.prepareEntryRead(first, maxLoadedEntries, maxAppendBytes)
-	r.host.environment.StartLoad(functionLoad{class, read.readEntries, func() {
-		if read.hasReleasedRecord && slices.Contains(r.log.positions, read.positions[len(read.entries)]) {
-			panic(fmt.Sprintf("partition %v: the WAL has released entry %d", r.partition, first+id.Index(len(read.entries))))
-		}
-		if r.log.containsEntries(read.entries) {
-			done(read.entries, read.byteCount)
+	count := min(int(r.log.GetFirstCachedIndex()-first), maxLoadedEntries)
+	read := r.log.PrepareRead(r.host.environment, r.partition, first, count, maxAppendBytes)
+	r.host.environment.StartLoad(functionLoad{class, read.Execute, func() {
+		r.log.AssertNotReleased(read)
+		if r.log.ContainsEntries(read.Entries) {
+			done(read.Entries, read.ByteCount)
 		} else {
 			done(nil, 0)
 		}

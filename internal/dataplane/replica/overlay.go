@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -27,16 +28,16 @@ type overlayRow struct {
 func (p *Primary) updateOverlay() {
 	o := &p.overlay
 	r := p.replica
-	for o.lastIndex = max(o.lastIndex, r.getApplied()); o.lastIndex < r.log.getLastIndex(); {
+	for o.lastIndex = max(o.lastIndex, r.getApplied()); o.lastIndex < r.log.GetLastIndex(); {
 		o.lastIndex++
-		entry := r.log.getCachedEntry(o.lastIndex)
-		if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
+		batch := entrylog.GetBatch(r.log.GetCachedEntry(o.lastIndex))
+		if batch == nil {
 			continue
 		}
 		if o.rows == nil {
 			o.rows = map[string]overlayRow{}
 		}
-		for mutation := range partition.Batch(entry.Payload).IterateMutations() {
+		for mutation := range batch.IterateMutations() {
 			if mutation.Operation != partition.OperationDeleteRange {
 				o.rows[string(mutation.Key)] = overlayRow{mutation, o.lastIndex}
 			} else {
@@ -69,8 +70,8 @@ func (o *overlay) removeEntry(entry *wire.Entry) {
 	switch {
 	case index == o.lastIndex:
 		clear(o.rows)
-	case index < o.lastIndex && entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE:
-		for mutation := range partition.Batch(entry.Payload).IterateMutations() {
+	case index < o.lastIndex:
+		for mutation := range entrylog.GetBatch(entry).IterateMutations() {
 			if o.rows[string(mutation.Key)].index == index {
 				delete(o.rows, string(mutation.Key))
 			}

@@ -26,7 +26,7 @@ func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 	r := p.replica
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, f.address, r.promised)
 	message.Index = uint64(f.next - 1)
-	message.IndexNumber = uint64(r.log.findRun(f.next - 1).number)
+	message.IndexNumber = uint64(r.log.FindNumber(f.next - 1))
 	message.CommitIndex = uint64(r.commit)
 	message.StableIndex = uint64(r.stable)
 	message.RetainIndex = uint64(r.retain)
@@ -41,7 +41,7 @@ func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 }
 
 func (p *Primary) acceptsEntries(f *follower) bool {
-	return f.isReplicating() && f.next <= p.replica.log.getLastIndex() && !p.withholdsEntries(f)
+	return f.isReplicating() && f.next <= p.replica.log.GetLastIndex() && !p.withholdsEntries(f)
 }
 
 // sendEntries pipelines entries to f, including those that the primary has not synced yet.
@@ -49,13 +49,13 @@ func (p *Primary) sendEntries(f *follower) {
 	log := &p.replica.log
 	switch {
 	case !p.acceptsEntries(f):
-	case f.next <= log.getBaseIndex():
+	case f.next <= log.GetBaseIndex():
 		p.startProbing(f, f.next-1)
-	case f.next < log.getFirstCachedIndex():
+	case f.next < log.GetFirstCachedIndex():
 		p.loadEntries(f)
 	default:
-		for isSent := true; isSent && f.next <= log.getLastIndex() && f.inflightBytes < maxInflightBytes; {
-			entries, byteCount := log.getCachedEntries(f.next, maxAppendBytes)
+		for isSent := true; isSent && f.next <= log.GetLastIndex() && f.inflightBytes < maxInflightBytes; {
+			entries, byteCount := log.GetCachedEntries(f.next, maxAppendBytes)
 			isSent = p.sendAppend(f, entries, byteCount)
 		}
 	}
@@ -82,7 +82,7 @@ func (p *Primary) loadEntries(f *follower) {
 
 // selectLoadClass gives priority to the followers of a partition that cannot commit without one that is catching up.
 func (p *Primary) selectLoadClass() partition.LoadClass {
-	firstCached := p.replica.log.getFirstCachedIndex()
+	firstCached := p.replica.log.GetFirstCachedIndex()
 	if p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return f.isReplicating() && f.next >= firstCached })) {
 		return partition.LoadBackground
 	}
@@ -124,7 +124,7 @@ func (p *Primary) startWaiting(f *follower) {
 
 // sendIndexes sends an APPEND without entries.
 func (p *Primary) sendIndexes(f *follower, isProbe bool) {
-	f.next = max(f.next, p.replica.log.getBaseIndex()+1)
+	f.next = max(f.next, p.replica.log.GetBaseIndex()+1)
 	message := p.makeAppend(f)
 	message.Probe = isProbe
 	p.host.environment.Send(f.Node, f.selectTrafficClass(0), message)

@@ -23,7 +23,7 @@ func (r *replica) startPrefetch(command *wire.ReplicaCommand) {
 // updatePrefetch ends the prefetch once the log is complete or belongs to a primary, and reports whether it continues.
 func (r *replica) updatePrefetch() bool {
 	if r.prefetch != nil && (r.fetch != nil || r.primary != nil || r.copy != nil || r.primaryAddress.replica != 0 ||
-		r.log.getLastIndex() >= id.Index(r.prefetch.command.LastIndex)) {
+		r.log.GetLastIndex() >= id.Index(r.prefetch.command.LastIndex)) {
 		r.prefetch = nil
 	}
 	return r.prefetch != nil
@@ -31,15 +31,15 @@ func (r *replica) updatePrefetch() bool {
 
 func (r *replica) handlePrefetchResponse(message *wire.PeerMessage) {
 	previous := id.Index(message.Index)
-	last := r.log.getLastIndex()
+	last := r.log.GetLastIndex()
 	switch {
 	case message.Type != wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED,
-		previous >= r.log.getBaseIndex() && !r.log.containsEntry(id.ConfigurationNumber(message.IndexNumber), previous):
+		previous >= r.log.GetBaseIndex() && !r.log.ContainsEntry(id.ConfigurationNumber(message.IndexNumber), previous):
 		r.prefetch = nil
 		return
 	case previous != last:
 		// The response is a duplicate, or the logs have diverged. A new SEAL restarts the prefetch.
-		if len(message.Entries) == 0 || !r.log.containsEntry(id.ConfigurationNumber(message.Entries[0].Number), previous+1) {
+		if len(message.Entries) == 0 || !r.log.ContainsEntry(id.ConfigurationNumber(message.Entries[0].Number), previous+1) {
 			r.prefetch = nil
 		}
 		return
@@ -49,7 +49,7 @@ func (r *replica) handlePrefetchResponse(message *wire.PeerMessage) {
 	// Later entries belong to the primary of the promised number.
 	count := min(len(message.Entries), int(id.Index(r.prefetch.command.LastIndex)-last))
 	r.mergeEntries(message.Entries[:count])
-	r.prefetch.cursor = r.log.getLastIndex()
+	r.prefetch.cursor = r.log.GetLastIndex()
 	r.commit = max(r.commit, min(id.Index(message.CommitIndex), r.prefetch.cursor))
 	// If the source fails now, this log is the best substitute.
 	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, r.promised)

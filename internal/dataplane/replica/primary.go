@@ -7,6 +7,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -87,7 +88,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	command := promotion.Configuration
 	p := &Primary{
 		replica: r, host: h, loader: loading.New(h.config.Store.GetCache(r.partition), loaderHost{r}, h.loadBudget),
-		state: primaryStarting, changeIndex: r.log.getLastIndex() + 1, clock: r.makePrimaryClock(),
+		state: primaryStarting, changeIndex: r.log.GetLastIndex() + 1, clock: r.makePrimaryClock(),
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: command.OldVoters, NewVoters: command.NewVoters, PrimaryNodeId: uint64(h.config.Node),
 			Table: command.Table, RecoveryCount: command.RecoveryCount, Forks: r.makeForks(promotion),
@@ -166,11 +167,11 @@ func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
 	if p.state == primaryStopped {
 		panic("proposal on a stopped primary of partition " + r.partition.String())
 	}
-	index := r.log.getLastIndex() + 1
+	index := r.log.GetLastIndex() + 1
 	r.appendEntry(&wire.Entry{Number: uint64(r.promised), Index: uint64(index), Time: int64(p.GetAge()), Kind: kind, Payload: payload})
-	p.addUnappliedBytes(len(payload) + entryOverheadBytes)
+	p.addUnappliedBytes(len(payload) + entrylog.OverheadBytes)
 	for _, f := range p.followers {
-		f.credit = max(f.credit-len(payload)-entryOverheadBytes, 0)
+		f.credit = max(f.credit-len(payload)-entrylog.OverheadBytes, 0)
 	}
 	if p.writeWaitStart == 0 {
 		p.writeWaitStart = h.now
@@ -220,14 +221,14 @@ func (p *Primary) evictEntries() {
 	r := p.replica
 	h := p.host
 	through := r.getApplied()
-	if h.cachedBytes <= maxCachedBytes {
+	if h.entryCache.GetCachedBytes() <= maxCachedBytes {
 		for _, f := range p.followers {
-			if f.isReplicating() && !f.isDiskFull && f.next >= r.log.getFirstCachedIndex() {
+			if f.isReplicating() && !f.isDiskFull && f.next >= r.log.GetFirstCachedIndex() {
 				through = min(through, f.next-1)
 			}
 		}
 	}
-	r.evictThrough(through)
+	r.log.EvictThrough(&r.host.entryCache, through)
 }
 
 func (p *Primary) handleApplied(entry *wire.Entry) {
@@ -235,13 +236,13 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 	h := p.host
 	index := id.Index(entry.Index)
 	p.writeWaitStart = h.now
-	if index == r.log.getLastIndex() {
+	if index == r.log.GetLastIndex() {
 		p.writeWaitStart = 0
 	}
 	if index < p.changeIndex {
 		return
 	}
-	p.addUnappliedBytes(-len(entry.Payload) - entryOverheadBytes)
+	p.addUnappliedBytes(-len(entry.Payload) - entrylog.OverheadBytes)
 	p.overlay.removeEntry(entry)
 	switch index {
 	case p.changeIndex:
@@ -300,7 +301,7 @@ func (p *Primary) stopServing() {
 	p.state = primaryStopped
 	p.replica.primary = nil
 	p.addUnappliedBytes(-p.unappliedBytes)
-	p.replica.evictThrough(p.replica.getApplied())
+	p.replica.log.EvictThrough(&p.host.entryCache, p.replica.getApplied())
 	for _, completion := range p.completions {
 		completion.done(false)
 	}

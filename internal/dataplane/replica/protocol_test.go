@@ -38,8 +38,8 @@ func TestIdleHostHasNoDeadline(t *testing.T) {
 	c.confirmRead(0)
 	c.advanceTime(time.Second)
 	for index, node := range c.nodes {
-		if node.host.GetDeadline() != 0 || node.host.cachedBytes != 0 {
-			t.Errorf("idle node %d has deadline %v and %d cached bytes", index, node.host.GetDeadline(), node.host.cachedBytes)
+		if node.host.GetDeadline() != 0 || node.host.entryCache.GetCachedBytes() != 0 {
+			t.Errorf("idle node %d has deadline %v and %d cached bytes", index, node.host.GetDeadline(), node.host.entryCache.GetCachedBytes())
 		}
 	}
 	c.requireValue(2, "a", "1")

@@ -50,7 +50,7 @@ func (r *replica) handleQuarantinedCommand(command *wire.ReplicaCommand) {
 	switch {
 	case isAddressed && isRelease && number > r.promised && r.copy == nil:
 		r.quarantine = nil
-		r.stable = r.log.getBaseIndex()
+		r.stable = r.log.GetBaseIndex()
 		r.handleSeal(number)
 		return
 	case isAddressed && command.Type == wire.CommandType_COMMAND_TYPE_DELETE_QUARANTINED && number == r.promised:

@@ -66,7 +66,7 @@ func (r *replica) sharesHistory(attempt *fetchAttempt) bool {
 	if number == 0 {
 		return attempt.number == r.getConfiguration().Number
 	}
-	return index >= r.log.getBaseIndex() && r.log.containsEntry(number, index)
+	return index >= r.log.GetBaseIndex() && r.log.ContainsEntry(number, index)
 }
 
 // replayMutations returns the puts, in key order, that keyRange holds after puts and then mutations. It does not matter

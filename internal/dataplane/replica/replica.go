@@ -8,7 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -38,7 +38,7 @@ type replica struct {
 	isTombstone    bool
 	isTableDropped bool
 	quarantine     *wire.Quarantine
-	log            entryLog
+	log            entrylog.Log
 	progress       wire.Progress
 
 	commit       id.Index
@@ -102,7 +102,7 @@ type replica struct {
 }
 
 func (h *Host) addReplica(partitionID id.Partition) *replica {
-	r := &replica{host: h, partition: partitionID, log: makeEntryLog(&wire.LogBase{})}
+	r := &replica{host: h, partition: partitionID, log: entrylog.MakeLog(&wire.LogBase{})}
 	h.replicas[partitionID] = r
 	return r
 }
@@ -113,7 +113,7 @@ func (r *replica) isVacant() bool { return r.isTombstone || r.id == 0 }
 func (r *replica) getApplied() id.Index { return id.Index(r.progress.AppliedIndex) }
 
 func (r *replica) getConfiguration() *wire.Configuration {
-	return r.log.findConfiguration(r.log.getLastIndex())
+	return r.log.GetConfiguration()
 }
 
 func (r *replica) markDirty() {
@@ -197,7 +197,7 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 
 func (r *replica) writeState(clearLog bool) {
 	r.statePosition = r.writeRecord(nil, &wire.ReplicaState{
-		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.base, CopyEpoch: r.copyEpoch,
+		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.GetBase(), CopyEpoch: r.copyEpoch,
 		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, Quarantine: cmp.Or(r.quarantine, r.releasedQuarantine),
 	}, clearLog, 0)
 }
@@ -231,10 +231,9 @@ func (r *replica) leaveTerm() {
 
 // replaceLog starts a new life of the replica or its tombstone at base. The caller has set the other durable fields.
 func (r *replica) replaceLog(base *wire.LogBase) {
-	r.host.cachedBytes -= releaseEntries(r.log.cached)
-	r.log = makeEntryLog(base)
+	r.log.Reset(&r.host.entryCache, base)
 	r.updateKeyRange()
-	index := r.log.getBaseIndex()
+	index := r.log.GetBaseIndex()
 	r.commit = index
 	r.durableIndex = index
 	r.stable = index
@@ -251,21 +250,18 @@ func (r *replica) replaceLog(base *wire.LogBase) {
 }
 
 func (r *replica) updateKeyRange() {
-	if table := r.log.base.Configuration.GetTable(); table != nil {
+	if table := r.log.GetBase().Configuration.GetTable(); table != nil {
 		r.keyRange = keys.MakePartitionRange(r.partition, table.PartitionCount)
 	}
 }
 
 func (r *replica) appendEntry(source *wire.Entry) {
-	entry := r.host.entryPool.copyEntry(source)
+	entry := r.host.entryCache.CopyEntry(source)
 	if r.releasedQuarantine != nil {
 		r.releasedQuarantine = nil
 		r.writeState(false)
 	}
-	r.log.addEntry(entry, r.writeRecord(entry, nil, false, 0))
-	r.log.cached = append(r.log.cached, entry)
-	r.log.appendTime = r.host.now
-	r.host.cachedBytes += len(entry.Payload)
+	r.log.AppendEntry(&r.host.entryCache, entry, r.writeRecord(entry, nil, false, 0), r.host.now)
 }
 
 // mergeEntries appends entries of a log that matches this one up to their predecessor, and truncates a conflict.
@@ -273,26 +269,23 @@ func (r *replica) appendEntry(source *wire.Entry) {
 func (r *replica) mergeEntries(entries []*wire.Entry) {
 	for _, entry := range entries {
 		index := id.Index(entry.Index)
-		if index <= r.log.getBaseIndex() || r.log.containsEntry(id.ConfigurationNumber(entry.Number), index) {
+		if index <= r.log.GetBaseIndex() || r.log.ContainsEntry(id.ConfigurationNumber(entry.Number), index) {
 			continue
 		}
 		if index <= r.commit {
 			panic(fmt.Sprintf("partition %v: entry (%v, %d) conflicts with a committed entry", r.partition, id.ConfigurationNumber(entry.Number), index))
 		}
-		if index <= r.log.getLastIndex() {
-			r.host.cachedBytes -= r.log.removeFrom(index)
+		if index <= r.log.GetLastIndex() {
+			r.log.RemoveFrom(&r.host.entryCache, index)
 			r.durableIndex = min(r.durableIndex, index-1)
 		}
 		r.appendEntry(entry)
 	}
 }
 
-// entryOverheadBytes approximates the size of an entry apart from its payload.
-const entryOverheadBytes = 32
-
 func (r *replica) handleDurable() {
 	h := r.host
-	for r.durableIndex < r.log.getLastIndex() && r.log.getPosition(r.durableIndex+1) < h.durable {
+	for r.durableIndex < r.log.GetLastIndex() && r.log.GetPosition(r.durableIndex+1) < h.durable {
 		r.durableIndex++
 	}
 	if r.needsDrop && r.resetEnd <= h.durable {
@@ -324,11 +317,11 @@ func (r *replica) applyCommitted() {
 		if r.getApplied() >= prefetched {
 			prefetched = r.prefetchEntries(r.getApplied()+1, limit)
 		}
-		r.applyEntry(r.log.getCachedEntry(r.getApplied() + 1))
+		r.applyEntry(r.log.GetCachedEntry(r.getApplied() + 1))
 	}
 	r.fetcher.maybeInstallChunk()
 	if r.primary == nil {
-		r.evictThrough(r.getApplied())
+		r.log.EvictThrough(&r.host.entryCache, r.getApplied())
 	}
 	if r.copy != nil && !r.copy.isComplete && r.hasAllData() {
 		r.copy.isComplete = true
@@ -338,26 +331,23 @@ func (r *replica) applyCommitted() {
 
 func (r *replica) applyEntry(entry *wire.Entry) {
 	r.checkCopiedEntry(entry)
-	var batch partition.Batch
-	switch entry.Kind {
-	case wire.EntryKind_ENTRY_KIND_WRITE:
-		batch = entry.Payload
-	case wire.EntryKind_ENTRY_KIND_SCRUB:
-		r.scrubRange(entry)
-	case wire.EntryKind_ENTRY_KIND_EXPIRY:
-		r.applyExpiry(entry)
-	case wire.EntryKind_ENTRY_KIND_HOLD:
-		r.applyLogHold(entry)
-	case wire.EntryKind_ENTRY_KIND_EXTENT:
-		if r.installExtentEntry(entry) {
+	content := entrylog.MustDecode(entry)
+	switch {
+	case content.Scrub != nil:
+		r.scrubRange(id.Index(entry.Index), content.Scrub)
+	case content.ExpiryBound != nil:
+		r.applyExpiry(*content.ExpiryBound)
+	case content.Hold != nil:
+		r.progress.LogHolds = entrylog.AddHold(r.progress.LogHolds, content.Hold)
+	case content.Extent != nil:
+		if r.installExtentEntry(entry, content.Extent) {
 			return
 		}
-		batch = ConvertExtentEntry(entry)
-	case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE:
+	case content.StartsTerm:
 		r.fetcher.resetBackoff()
 		r.progress.Restoring = r.progress.Restoring && r.getConfiguration().GetTable().GetSettings().GetRestoring()
-	case wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
 	}
+	batch := content.ListMutations()
 	if len(r.damage.ranges) > 0 {
 		r.applyToDamage(slices.Clone(batch))
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -32,7 +33,7 @@ type LogRewriter struct {
 	entries    []*wire.Entry
 	byteCount  int
 	roundCount int
-	read       *entryRead
+	read       *entrylog.Read
 }
 
 // Continue rewrites at most one log. It returns false if none is left.
@@ -41,8 +42,8 @@ func (w *LogRewriter) Continue() bool {
 		return false
 	}
 	if w.read != nil {
-		w.entries = append(w.entries, w.read.entries...)
-		w.byteCount += w.read.byteCount
+		w.entries = append(w.entries, w.read.Entries...)
+		w.byteCount += w.read.ByteCount
 		w.read = nil
 	}
 	if !w.continueLog(w.pending[0]) {
@@ -54,7 +55,7 @@ func (w *LogRewriter) Continue() bool {
 // ReadEntries blocks.
 func (w *LogRewriter) ReadEntries() {
 	if w.read != nil {
-		w.read.readEntries()
+		w.read.Execute()
 	}
 }
 
@@ -62,41 +63,41 @@ func (w *LogRewriter) ReadEntries() {
 func (w *LogRewriter) continueLog(r *replica) (needsRead bool) {
 	l := &r.log
 	// A new primary may have replaced the entries, or the whole log, during the read.
-	if len(l.positions) == 0 || w.roundCount > 0 && (!l.containsEntries(w.entries) || id.Index(w.entries[0].Index) != l.getBaseIndex()+1) {
+	if l.CountEntries() == 0 || w.roundCount > 0 && (!l.ContainsEntries(w.entries) || id.Index(w.entries[0].Index) != l.GetBaseIndex()+1) {
 		return false
 	}
-	isForced := l.positions[0] < w.limitPosition
+	isForced := l.StartsBefore(w.limitPosition)
 	maxBytes := maxRewriteBytes
 	if isForced {
 		maxBytes = maxForcedRewriteBytes
 	}
 	// A real entry is several times the overhead. The bound avoids reading a log that cannot fit.
-	if len(l.positions) > maxBytes/(8*entryOverheadBytes) {
+	if l.CountEntries() > maxBytes/(8*entrylog.OverheadBytes) {
 		return false
 	}
-	next := l.getBaseIndex() + 1 + id.Index(len(w.entries))
-	if next >= l.getFirstCachedIndex() {
-		cached, _ := l.getCachedEntries(next, maxBytes-w.byteCount)
-		if len(w.entries)+len(cached) == len(l.positions) {
+	next := l.GetBaseIndex() + 1 + id.Index(len(w.entries))
+	if next >= l.GetFirstCachedIndex() {
+		cached, _ := l.GetCachedEntries(next, maxBytes-w.byteCount)
+		if len(w.entries)+len(cached) == l.CountEntries() {
 			r.rewriteLog(append(w.entries, cached...))
 		}
 		return false
 	}
-	readCount := int(l.getFirstCachedIndex() - next)
+	readCount := int(l.GetFirstCachedIndex() - next)
 	if w.byteCount >= maxBytes || w.roundCount == maxRewriteRounds || !isForced && readCount > w.readBudget {
 		return false
 	}
 	w.readBudget -= readCount
 	w.roundCount++
-	w.read = r.prepareEntryRead(next, readCount, maxBytes-w.byteCount)
+	w.read = l.PrepareRead(r.host.environment, r.partition, next, readCount, maxBytes-w.byteCount)
 	return true
 }
 
 // rewriteLog appends the state and all entries to the WAL again.
 func (r *replica) rewriteLog(entries []*wire.Entry) {
 	r.writeState(false)
-	for offset, entry := range entries {
-		r.log.positions[offset] = r.writeRecord(entry, nil, false, r.log.getLastIndex())
+	for _, entry := range entries {
+		r.log.MoveEntry(id.Index(entry.Index), r.writeRecord(entry, nil, false, r.log.GetLastIndex()))
 	}
 }
 
@@ -105,8 +106,8 @@ func (h *Host) FindNeededPosition() id.Position {
 	needed := id.Position(math.MaxUint64)
 	for _, r := range h.replicas {
 		needed = min(needed, r.statePosition)
-		if len(r.log.positions) > 0 {
-			needed = min(needed, r.log.positions[0])
+		if r.log.CountEntries() > 0 {
+			needed = min(needed, r.log.GetPosition(r.log.GetBaseIndex()+1))
 		}
 	}
 	for _, dropped := range h.dropped {

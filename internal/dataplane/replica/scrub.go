@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"time"
 
@@ -68,18 +67,14 @@ func (h *Host) StartScrub() (hasPrimary bool) {
 }
 
 // scrubRange executes a scrub entry. Every consistent replica has the same data when it applies that entry.
-func (r *replica) scrubRange(entry *wire.Entry) {
+func (r *replica) scrubRange(index id.Index, scrubRange *wire.ScrubRange) {
 	if r.copy != nil || r.primary == nil && r.primaryAddress.replica == 0 {
 		return
-	}
-	scrubRange := &wire.ScrubRange{}
-	if err := scrubRange.UnmarshalVT(entry.Payload); err != nil {
-		panic(fmt.Errorf("decode scrub entry %d: %w", entry.Index, err))
 	}
 	if len(scrubRange.StartKey) == 0 {
 		scrubRange.StartKey = r.keyRange.Start
 	}
-	number, index := r.promised, id.Index(entry.Index)
+	number := r.promised
 	replicaID := r.id
 	var digest uint64
 	computeDigest := func(rows *partition.Rows) { digest = hashRows(rows.Puts) }

@@ -33,20 +33,20 @@ func (r *replica) followPrimary(from address, message *wire.PeerMessage) {
 
 func (r *replica) handleAppend(message *wire.PeerMessage) {
 	previous := id.Index(message.Index)
-	if previous >= r.log.getBaseIndex() && !r.log.containsEntry(id.ConfigurationNumber(message.IndexNumber), previous) {
+	if previous >= r.log.GetBaseIndex() && !r.log.ContainsEntry(id.ConfigurationNumber(message.IndexNumber), previous) {
 		r.rejectAppend(previous)
 		return
 	}
 	if len(message.Entries) > 0 && r.host.environment.GetDiskState() == DiskBacklogged {
 		return // The primary resends after a timeout.
 	}
-	if len(message.Entries) > 0 && previous >= r.log.getBaseIndex() && r.needsSpaceReport(message.Entries) {
+	if len(message.Entries) > 0 && previous >= r.log.GetBaseIndex() && r.needsSpaceReport(message.Entries) {
 		// The entries in flight could block the sync that precedes an acknowledgement. The primary's probe gets one at once.
 		r.rejectAppend(previous + 1)
 		return
 	}
 	r.mergeEntries(message.Entries)
-	r.matched = max(r.matched, r.log.getBaseIndex(), previous+id.Index(len(message.Entries)))
+	r.matched = max(r.matched, r.log.GetBaseIndex(), previous+id.Index(len(message.Entries)))
 	r.commit = max(r.commit, min(id.Index(message.CommitIndex), r.matched))
 	r.stable = max(r.stable, min(id.Index(message.StableIndex), r.commit))
 	r.retain = id.Index(message.RetainIndex)
@@ -58,9 +58,9 @@ func (r *replica) handleAppend(message *wire.PeerMessage) {
 }
 
 func (r *replica) rejectAppend(previous id.Index) {
-	hint := r.log.getLastIndex()
+	hint := r.log.GetLastIndex()
 	if previous <= hint {
-		hint = max(r.commit, r.log.findRun(previous).first-1)
+		hint = max(r.commit, r.log.FindFirstIndexOfNumber(previous)-1)
 	}
 	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED, r.primaryAddress, r.promised)
 	response.Index = uint64(previous)
@@ -98,7 +98,7 @@ func (r *replica) sendAcknowledgement() {
 // handleReset restarts the log at the committed entry base and starts a copy, unless the log holds that entry.
 func (r *replica) handleReset(base *wire.LogBase) {
 	index := id.Index(base.Index)
-	if index > r.commit && !r.log.containsEntry(id.ConfigurationNumber(base.Number), index) {
+	if index > r.commit && !r.log.ContainsEntry(id.ConfigurationNumber(base.Number), index) {
 		r.restartAt(base)
 	}
 	r.matched = max(r.matched, index)

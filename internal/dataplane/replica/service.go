@@ -7,6 +7,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -50,7 +51,7 @@ func (p *Primary) GetCommitted() partition.Reader { return p.loader }
 // GetNextVersion implements partition.Primary.
 func (p *Primary) GetNextVersion() uint64 {
 	epoch := p.configuration.RecoveryCount + p.GetTable().GetSettings().GetOrigin().GetVersionEpoch()
-	return uint64(epoch)<<partition.VersionIndexBits | uint64(p.replica.log.getLastIndex()+1)
+	return uint64(epoch)<<partition.VersionIndexBits | uint64(p.replica.log.GetLastIndex()+1)
 }
 
 // Propose implements partition.Primary.
@@ -59,7 +60,7 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 		panic("partition " + p.replica.partition.String() + ": proposal after a read of a row that is not loaded")
 	}
 	p.host.writeShares.AddUsage(p.GetID().GetTable(), len(batch), writeShareBytes)
-	if len(batch) > MaxCopiedPayloadBytes {
+	if len(batch) > entrylog.MaxCopiedPayloadBytes {
 		batch = slices.Clone(batch)
 	}
 	index := p.appendEntry(wire.EntryKind_ENTRY_KIND_WRITE, batch)
@@ -70,7 +71,7 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 
 // AddBarrier implements partition.Primary.
 func (p *Primary) AddBarrier(done partition.Completion) {
-	index := p.replica.log.getLastIndex()
+	index := p.replica.log.GetLastIndex()
 	p.Confirm(func(succeeded bool) {
 		if !succeeded || p.replica.getApplied() >= index {
 			done(succeeded)
@@ -123,7 +124,7 @@ func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 func (p *Primary) isBehind() bool {
 	r := p.replica
 	return p.host.unappliedBytes > minShedBytes && p.writeWaitStart != 0 &&
-		p.GetAge()-id.Time(r.log.getCachedEntry(r.getApplied()+1).Time) > clustertime.ConvertDuration(maxReplicationDelay+p.host.getSyncAllowance())
+		p.GetAge()-id.Time(r.log.GetCachedEntry(r.getApplied()+1).Time) > clustertime.ConvertDuration(maxReplicationDelay+p.host.getSyncAllowance())
 }
 
 // getSyncAllowance returns the time that an admitted entry can wait for a slow disk that makes progress: the running

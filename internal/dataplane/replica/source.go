@@ -78,7 +78,7 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 	partitionID, partitionRange := r.partition, r.keyRange
 	replicaID := r.id
 	index := r.getApplied()
-	number := r.log.findRun(index).number
+	number := r.log.FindNumber(index)
 	query := &partition.Query{Range: keyRange, ByteLimit: min(max(int(chunk.MaxBytes), 1), h.config.MaxChunkBytes)}
 	if h.chunkLoadCount >= maxLargeChunkLoads {
 		query.ByteLimit = min(query.ByteLimit, h.config.ChunkBytes)

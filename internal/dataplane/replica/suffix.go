@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -25,18 +26,18 @@ type suffixState struct {
 // hold no write. The slice is valid until the log changes. lineage may be nil.
 func (r *replica) findSuffix(lineage *wire.Lineage) []*wire.Entry {
 	forks := lineage.GetForks()
-	last := r.log.getLastIndex()
+	last := r.log.GetLastIndex()
 	commonIndex := last
 	for _, fork := range listExactForks(lineage) {
 		switch {
 		case !r.endsBeyond(fork):
-		case r.log.containsEntry(id.ConfigurationNumber(fork.LastNumber), id.Index(fork.LastIndex)):
+		case r.log.ContainsEntry(id.ConfigurationNumber(fork.LastNumber), id.Index(fork.LastIndex)):
 			commonIndex = min(commonIndex, id.Index(fork.LastIndex))
 		default:
 			commonIndex = 0
 		}
 	}
-	if len(forks) >= maxForkCount && uint64(r.log.findRun(last).number) < forks[0].Number {
+	if len(forks) >= maxForkCount && uint64(r.log.GetLastNumber()) < forks[0].Number {
 		// The log may go beyond a fork that has been dropped.
 		commonIndex = 0
 	}
@@ -45,15 +46,11 @@ func (r *replica) findSuffix(lineage *wire.Lineage) []*wire.Entry {
 		commonIndex = max(commonIndex, r.matched)
 	}
 	// The log caches every entry after the commit index.
-	entries := r.log.cached[len(r.log.cached)-int(last-min(max(commonIndex, r.commit), last)):]
-	if !slices.ContainsFunc(entries, isWriteEntry) {
+	entries := r.log.ListCachedEntries(min(max(commonIndex, r.commit), last) + 1)
+	if !slices.ContainsFunc(entries, entrylog.ChangesRows) {
 		return nil
 	}
 	return entries
-}
-
-func isWriteEntry(entry *wire.Entry) bool {
-	return entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE && len(entry.Payload) > 0 || entry.Kind == wire.EntryKind_ENTRY_KIND_EXTENT
 }
 
 // findUnsavedSuffix is findSuffix, except that it returns nil for a suffix that has been saved.

@@ -11,7 +11,7 @@ import "github.com/dilworth-freight/keelson/internal/base/id"
 func (r *replica) getTruncationLimit() id.Index {
 	for _, damaged := range r.damage.ranges {
 		if r.quarantine == nil && !r.damage.lost.Covers(damaged) {
-			return r.log.getBaseIndex()
+			return r.log.GetBaseIndex()
 		}
 	}
 	return r.stable

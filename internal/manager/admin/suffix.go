@@ -7,11 +7,9 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
-	"github.com/dilworth-freight/keelson/internal/storage/run"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -154,36 +152,18 @@ func (sh *SuffixHandler) handleGetSuffix(call *Call, request *keelsonv1.GetSuffi
 			if response.HasMore {
 				page.NextIndex = entry.Index + 1
 			}
-			batch, err := decodeSuffixEntry(entry)
+			content, err := entrylog.DecodeVerified(entry)
 			if err != nil {
 				call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "entry %d of %q is unreadable: %v",
 					entry.Index, request.Id, err)
 				return
 			}
-			for mutation := range batch.IterateMutations() {
+			for mutation := range content.ListMutations().IterateMutations() {
 				page.Changes = append(page.Changes, kv.DescribeMutation(entry.Index, mutation))
 			}
 		}
 		call.respondWithResult(page)
 	})
-}
-
-// decodeSuffixEntry returns the mutations of a write, or the puts of a restore's extent.
-func decodeSuffixEntry(entry *wire.Entry) (partition.Batch, error) {
-	if entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE {
-		return entry.Payload, partition.Batch(entry.Payload).ValidateMutations()
-	}
-	if entry.Kind != wire.EntryKind_ENTRY_KIND_EXTENT {
-		return nil, nil
-	}
-	chunk := &wire.Chunk{}
-	if err := chunk.UnmarshalVT(entry.Payload); err != nil {
-		return nil, err
-	}
-	if err := run.VerifyPortable(chunk.Extent, keys.MakeFullRange()); err != nil {
-		return nil, err
-	}
-	return run.DecodePortable(chunk.Extent), nil
 }
 
 func (sh *SuffixHandler) handleDeleteSuffix(call *Call, request *keelsonv1.DeleteSuffixRequest) {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -80,7 +81,7 @@ func (b *peerBatch) decodeMessage(message *wire.PeerMessage, encoded []byte) err
 		return message.UnmarshalVT(encoded)
 	}
 	for _, entry := range message.Entries {
-		if len(entry.Payload) > replica.MaxCopiedPayloadBytes {
+		if len(entry.Payload) > entrylog.MaxCopiedPayloadBytes {
 			entry.Payload = slices.Clone(entry.Payload)
 		}
 	}

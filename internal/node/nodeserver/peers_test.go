@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -40,7 +40,7 @@ func TestRetainedFieldsOfPeerMessageDoNotAliasItsBatch(t *testing.T) {
 	fields := new(wire.PeerMessage).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		expected, decoded, batch := &wire.PeerMessage{}, &wire.PeerMessage{}, &peerBatch{}
-		fillBytes(expected.ProtoReflect(), fields.Get(index), bytes.Repeat([]byte("x"), replica.MaxCopiedPayloadBytes+1))
+		fillBytes(expected.ProtoReflect(), fields.Get(index), bytes.Repeat([]byte("x"), entrylog.MaxCopiedPayloadBytes+1))
 		encoded, err := expected.MarshalVT()
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, batch.decodeMessage(decoded, encoded))

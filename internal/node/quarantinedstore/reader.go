@@ -9,8 +9,8 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -94,26 +94,14 @@ func findLastEntry(tail *logTail, progress *wire.Progress) (*wire.LogBase, error
 }
 
 func (r *Reader) applyEntry(entry *wire.Entry) error {
-	if _, isKnown := wire.EntryKind_name[int32(entry.Kind)]; !isKnown {
-		return fmt.Errorf("unknown entry kind %d", entry.Kind)
-	}
-	if entry.Kind == wire.EntryKind_ENTRY_KIND_EXPIRY {
-		if err := partition.ValidateExpiryEntry(entry.Payload); err != nil {
-			return err
-		}
-		bound, _ := partition.DecodeItem(entry.Payload)
-		r.horizon = r.horizon.AddBound(bound)
-	}
-	batch := partition.Batch(entry.Payload)
-	if entry.Kind == wire.EntryKind_ENTRY_KIND_EXTENT {
-		batch = replica.ConvertExtentEntry(entry)
-	} else if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
-		return nil
-	}
-	if err := batch.ValidateMutations(); err != nil {
+	content, err := entrylog.DecodeVerified(entry)
+	if err != nil {
 		return err
 	}
-	for mutation := range batch.IterateMutations() {
+	if content.ExpiryBound != nil {
+		r.horizon = r.horizon.AddBound(*content.ExpiryBound)
+	}
+	for mutation := range content.ListMutations().IterateMutations() {
 		switch mutation.Operation {
 		case partition.OperationPut:
 			r.rows[string(mutation.Key)] = mutation.Value

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -25,18 +26,6 @@ func scanRecords(scan LogScanner, visit func(*wire.LogRecord), visitGap func()) 
 		}
 		visit(record)
 	}, visitGap)
-}
-
-// decodeConfiguration returns nil unless entry is a valid configuration entry.
-func decodeConfiguration(entry *wire.Entry) *wire.Configuration {
-	if entry.Kind != wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE && entry.Kind != wire.EntryKind_ENTRY_KIND_CONFIG_FINAL {
-		return nil
-	}
-	configuration := &wire.Configuration{}
-	if err := configuration.UnmarshalVT(entry.Payload); err != nil {
-		return nil
-	}
-	return configuration
 }
 
 // Summarize lists the replicas of a store. If the scan fails, it returns the error with an incomplete summary.
@@ -76,7 +65,7 @@ func SetRecoverableIndexes(summary *wire.QuarantinedStore, data Data, scan LogSc
 		}
 	}
 	_, err := scanRecords(scan, func(record *wire.LogRecord) {
-		if record.Entry != nil && decodeConfiguration(record.Entry) == nil {
+		if record.Entry != nil && entrylog.DecodeConfiguration(record.Entry) == nil {
 			record.Entry.Payload = nil // The payloads of all tails may exceed the memory.
 		}
 		if tail := tails[record.Partition]; tail != nil {
@@ -120,7 +109,7 @@ func summarizeRecord(replica *wire.ReplicaResponse, record *wire.LogRecord) {
 		advanceSummary(replica, state.Base.GetNumber(), state.Base.GetIndex(), state.Base.GetConfiguration())
 	} else {
 		replica.Promised = max(replica.Promised, record.Entry.Number)
-		advanceSummary(replica, record.Entry.Number, record.Entry.Index, decodeConfiguration(record.Entry))
+		advanceSummary(replica, record.Entry.Number, record.Entry.Index, entrylog.DecodeConfiguration(record.Entry))
 	}
 }
 

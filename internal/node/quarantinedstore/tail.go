@@ -3,6 +3,7 @@ package quarantinedstore
 import (
 	"maps"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -92,7 +93,7 @@ func advanceBase(base *wire.LogBase, entry *wire.Entry) {
 	base.Index = entry.Index
 	base.Number = entry.Number
 	base.Time = max(base.Time, entry.Time)
-	if configuration := decodeConfiguration(entry); configuration != nil {
+	if configuration := entrylog.DecodeConfiguration(entry); configuration != nil {
 		base.Configuration = configuration
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
@@ -233,14 +234,10 @@ func (b *partitionBackup) readLog(primary *replica.Primary, finish stepCompletio
 
 func (b *partitionBackup) addEntry(entry *wire.Entry) {
 	b.lastIndex = id.Index(entry.Index)
-	switch entry.Kind {
-	case wire.EntryKind_ENTRY_KIND_WRITE:
-		b.log = append(b.log, entry.Payload...)
-	case wire.EntryKind_ENTRY_KIND_EXTENT:
-		b.log = append(b.log, replica.ConvertExtentEntry(entry)...)
-	case wire.EntryKind_ENTRY_KIND_EXPIRY:
-		bound, _ := partition.DecodeItem(entry.Payload)
-		b.horizon = b.horizon.AddBound(bound)
+	content := entrylog.MustDecode(entry)
+	b.log = append(b.log, content.ListMutations()...)
+	if content.ExpiryBound != nil {
+		b.horizon = b.horizon.AddBound(*content.ExpiryBound)
 	}
 }
 

@@ -25,15 +25,15 @@ var _ = registerMutants([]mutant{
 	{name: "backup-reads-damaged-range", focus: "backup,damage", edits: []edit{{
 		"dataplane/replica/backup.go", "{}, done)", "{}, func(rows *partition.Rows, _ bool) { done(rows, true) })",
 	}}},
-	{name: "converted-extent-keeps-rows", focus: "backup,damage", edits: []edit{{
-		"dataplane/replica/ingest.go", "batch.DeleteRange(keyRange.Start, keyRange.End)", "_ = keyRange",
-	}}},
+	{name: "converted-extent-keeps-rows", focus: "backup,damage", edits: []edit{
+		{"dataplane/entrylog/entry.go", "batch.DeleteRange(c.Extent.Range.Start, c.Extent.Range.End)", ""},
+	}},
 	{name: "restoring-table-serves", focus: "table", edits: []edit{{
 		"dataplane/shard/shard.go", "table.GetSettings().GetRestoring()", "false",
 	}}},
-	{name: "extent-shares-reused-payload", focus: "backup", edits: []edit{{
-		"dataplane/replica/ingest.go", "payload = bytes.Clone(payload)", "",
-	}}},
+	{name: "extent-shares-reused-payload", focus: "backup", edits: []edit{
+		{"dataplane/entrylog/entry.go", "payload = bytes.Clone(payload)", ""},
+	}},
 	{name: "repair-misses-extent-entry", focus: "backup,damage", edits: []edit{{
 		"dataplane/replica/ingest.go", " || len(r.damage.ranges) > 0", "",
 	}}},

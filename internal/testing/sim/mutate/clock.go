@@ -87,16 +87,16 @@ var _ = registerMutants([]mutant{
 		{followerPath, "response.Admission != wire.Admission_ADMISSION_ADMITTED || ", ""},
 	}},
 	{name: "age-follows-time", test: "TestAcceptedStepForgetsNoRequestID", edits: []edit{
-		{"dataplane/replica/clock.go", "if p.replica.log.age == 0 {", "if true {"},
+		{"dataplane/replica/clock.go", "if p.replica.log.GetAge() == 0 {", "if true {"},
 	}},
 	{name: "request-expiry-by-time", test: "TestAcceptedStepForgetsNoRequestID", edits: []edit{
 		{"dataplane/kv/deduplicate.go", "removeExpiredRequests(primary, batch, age)", "removeExpiredRequests(primary, batch, primary.GetTime())"},
 	}},
 	{name: "age-from-earlier-entry", test: "TestAgeDoesNotJumpWhenRunningReplicaReturns", edits: []edit{
-		{"dataplane/replica/replica.go", "r.log.appendTime = r.host.now", "if r.log.appendTime == 0 {\nr.log.appendTime = r.host.now\n}"},
+		{"dataplane/entrylog/log.go", "l.appendTime = now", "if l.appendTime == 0 {\nl.appendTime = now\n}"},
 	}},
 	{name: "age-from-truncated-entry", test: "TestAgeContinuesOnlyLastEntry", testPackage: "dataplane/replica", edits: []edit{
-		{"dataplane/replica/log.go", "l.age = id.Time(entry.Time)", "l.age = max(l.age, id.Time(entry.Time))"},
+		{"dataplane/entrylog/log.go", "l.age = id.Time(entry.Time)", "l.age = max(l.age, id.Time(entry.Time))"},
 	}},
 	{name: "horizon-follows-step", test: "TestStepForwardShortensNoSession", testPackage: "dataplane/kv", edits: []edit{
 		{"dataplane/kv/session_clock.go", "min(c.pendingOffset, offset)", "offset"},

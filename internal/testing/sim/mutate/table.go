@@ -20,6 +20,6 @@ var _ = registerMutants([]mutant{
 		{"dataplane/replica/format.go", "for _, entry := range message.Entries {", "for _, entry := range message.Entries[:0] {"},
 	}},
 	{name: "unknown-record-replayed", test: "TestUnreadableRecordStopsRecovery", testPackage: "dataplane/replica", edits: []edit{
-		{"dataplane/replica/format.go", "case len(record.ProtoReflect().GetUnknown()) > 0:", "case false:"},
+		{"dataplane/entrylog/replay.go", "case len(record.ProtoReflect().GetUnknown()) > 0:", "case false:"},
 	}},
 })

@@ -1,7 +1,7 @@
 package main
 
 var _ = registerMutants([]mutant{
-	{name: "damaged-replica-truncates-log", test: "TestLogIsKeptForOnlyIntactVoter", edits: []edit{{
-		"dataplane/replica/truncation.go", "return r.log.getBaseIndex()", "return r.stable",
-	}}},
+	{name: "damaged-replica-truncates-log", test: "TestLogIsKeptForOnlyIntactVoter", edits: []edit{
+		{"dataplane/replica/truncation.go", "return r.log.GetBaseIndex()", "return r.stable"},
+	}},
 })

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -709,12 +710,14 @@ func (x *Entry) GetPayload() []byte {
 	return nil
 }
 
-// LogHold keeps entries in the WAL for the next backup to one repository.
+// LogHold keeps entries in the WAL for one reader, such as the next backup to one repository.
 type LogHold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	HolderId      uint64                 `protobuf:"fixed64,1,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	EndAge        int64                  `protobuf:"varint,3,opt,name=end_age,json=endAge,proto3" json:"end_age,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	HolderId   uint64                 `protobuf:"fixed64,1,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	EndAge     int64                  `protobuf:"varint,3,opt,name=end_age,json=endAge,proto3" json:"end_age,omitempty"`
+	// See entrylog.ReaderBackup.
+	ReaderKind    uint32 `protobuf:"varint,4,opt,name=reader_kind,json=readerKind,proto3" json:"reader_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +769,13 @@ func (x *LogHold) GetFirstIndex() uint64 {
 func (x *LogHold) GetEndAge() int64 {
 	if x != nil {
 		return x.EndAge
+	}
+	return 0
+}
+
+func (x *LogHold) GetReaderKind() uint32 {
+	if x != nil {
+		return x.ReaderKind
 	}
 	return 0
 }
@@ -1752,12 +1762,14 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x10R\x04time\x12.\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x1a.keelson.wire.v1.EntryKindR\x04kind\x12\x18\n" +
-	"\apayload\x18\x05 \x01(\fR\apayload\"`\n" +
+	"\apayload\x18\x05 \x01(\fR\apayload\"\x81\x01\n" +
 	"\aLogHold\x12\x1b\n" +
 	"\tholder_id\x18\x01 \x01(\x06R\bholderId\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x17\n" +
-	"\aend_age\x18\x03 \x01(\x03R\x06endAge\")\n" +
+	"\aend_age\x18\x03 \x01(\x03R\x06endAge\x12\x1f\n" +
+	"\vreader_kind\x18\x04 \x01(\rR\n" +
+	"readerKind\")\n" +
 	"\n" +
 	"ScrubRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\"\x91\x01\n" +

@@ -7,9 +7,10 @@ package wire
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
 )
 
 const (
@@ -409,6 +410,11 @@ func (m *LogHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReaderKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReaderKind))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.EndAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndAge))
@@ -1427,6 +1433,9 @@ func (m *LogHold) SizeVT() (n int) {
 	}
 	if m.EndAge != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndAge))
+	}
+	if m.ReaderKind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReaderKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2603,6 +2612,25 @@ func (m *LogHold) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderKind", wireType)
+			}
+			m.ReaderKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReaderKind |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5553,6 +5581,25 @@ func (m *LogHold) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderKind", wireType)
+			}
+			m.ReaderKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReaderKind |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

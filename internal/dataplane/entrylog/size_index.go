@@ -1,4 +1,4 @@
-package replica
+package entrylog
 
 import (
 	"cmp"
@@ -24,10 +24,8 @@ type sizeSample struct {
 	totalBytes uint64
 }
 
-func measureEntry(entry *wire.Entry) uint64 { return uint64(len(entry.Payload) + entryOverheadBytes) }
-
 func (s *sizeIndex) addEntry(entry *wire.Entry) {
-	if s.unsampledBytes += measureEntry(entry); s.unsampledBytes < sizeSampleBytes {
+	if s.unsampledBytes += MeasureEntry(entry); s.unsampledBytes < sizeSampleBytes {
 		return
 	}
 	sample := sizeSample{id.Index(entry.Index), s.unsampledBytes}

@@ -1,4 +1,4 @@
-package replica
+package entrylog
 
 import (
 	"google.golang.org/protobuf/proto"

@@ -1,4 +1,4 @@
-package replica
+package entrylog
 
 import (
 	"bytes"
@@ -11,21 +11,21 @@ import (
 
 func TestReusedEntryEqualsItsSource(t *testing.T) {
 	if fieldCount := new(wire.Entry).ProtoReflect().Descriptor().Fields().Len(); fieldCount != 5 {
-		t.Fatalf("wire.Entry has %d fields, and copyEntry copies 5", fieldCount)
+		t.Fatalf("wire.Entry has %d fields, and CopyEntry copies 5", fieldCount)
 	}
-	var pool entryPool
+	var cache Cache
 	for index, byteCount := range []int{300, 257, 0, 512, 0, MaxCopiedPayloadBytes, MaxCopiedPayloadBytes + 1, 1} {
 		source := &wire.Entry{
 			Number: uint64(index + 1), Index: uint64(index + 2), Time: int64(index + 3), Kind: wire.EntryKind(index % 3),
 			Payload: bytes.Repeat([]byte{byte(index + 1)}, byteCount),
 		}
-		expected, copied := proto.CloneOf(source), pool.copyEntry(source)
+		expected, copied := proto.CloneOf(source), cache.CopyEntry(source)
 		if byteCount <= MaxCopiedPayloadBytes {
 			clear(source.Payload)
 		}
 		if !proto.Equal(copied, expected) {
 			t.Errorf("the copy of entry %d, with a payload of %d bytes, differs", index, byteCount)
 		}
-		pool.releaseEntry(copied)
+		cache.releaseEntry(copied)
 	}
 }

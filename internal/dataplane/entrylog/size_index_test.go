@@ -1,4 +1,4 @@
-package replica
+package entrylog
 
 import (
 	"math/rand/v2"
@@ -18,7 +18,7 @@ func TestSizeIndexBoundsSizeOfEntries(t *testing.T) {
 		for len(totals) <= entryCount {
 			entry := &wire.Entry{Index: uint64(len(totals)), Payload: make([]byte, random.IntN(maxPayloadBytes))}
 			sizes.addEntry(entry)
-			totals = append(totals, totals[len(totals)-1]+measureEntry(entry))
+			totals = append(totals, totals[len(totals)-1]+MeasureEntry(entry))
 		}
 	}
 	appendEntries()
