@@ -2,19 +2,16 @@ package workflow
 
 import (
 	"bytes"
-	"errors"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/dilworth-freight/keelson/internal/base/limits"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 // PutItemWithTTL is PutItem for an item that expires ttl after the commit. ttl must be positive.
 func (s *StepContext) PutItemWithTTL(sortKey string, value []byte, ttl time.Duration) {
-	s.checkExpirySupport()
 	put := &keelsonv1.Put{SortKey: sortKey, Value: bytes.Clone(value), Ttl: durationpb.New(ttl)}
 	s.addMutation(&keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: put}})
 }
@@ -24,7 +21,6 @@ func (s *StepContext) PutItemWithTTL(sortKey string, value []byte, ttl time.Dura
 func (s *StepContext) PutItemWithExpireTime(sortKey string, value []byte, expireTime time.Time) {
 	put := &keelsonv1.Put{SortKey: sortKey, Value: bytes.Clone(value), NeverExpires: expireTime.IsZero()}
 	if !put.NeverExpires {
-		s.checkExpirySupport()
 		put.ExpireTime = timestamppb.New(expireTime)
 	}
 	s.addMutation(&keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: put}})
@@ -32,13 +28,6 @@ func (s *StepContext) PutItemWithExpireTime(sortKey string, value []byte, expire
 
 // IncrementItemWithTTL is IncrementItem that also makes the counter expire ttl after the commit. ttl must be positive.
 func (s *StepContext) IncrementItemWithTTL(sortKey string, delta int64, ttl time.Duration) {
-	s.checkExpirySupport()
 	increment := &keelsonv1.Increment{SortKey: sortKey, Delta: delta, Ttl: durationpb.New(ttl)}
 	s.addMutation(&keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Increment{Increment: increment}})
-}
-
-func (s *StepContext) checkExpirySupport() {
-	if !s.execution.task.AcceptsExpiry {
-		s.err = errors.Join(s.err, limits.ErrExpiryUnsupported)
-	}
 }

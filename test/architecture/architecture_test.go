@@ -30,6 +30,7 @@ var purePackages = []string{
 	"cluster/clustertime", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
 	"cluster/problem", "cluster/traffic",
 	"dataplane/activation", "dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",
+	"dataplane/transfer",
 	"dataplane/entrylog",
 	"manager/consensus", "manager/managercore", "manager/placement", "manager/state", "manager/view", "manager/nodes",
 	"manager/promotion", "manager/reconfigure", "manager/scheduler", "manager/recovery", "manager/admin", "manager/leader",

@@ -14,9 +14,6 @@ import (
 // MaxTTL is the limit of a time to live and of a retention.
 const MaxTTL = 100 * 365 * 24 * time.Hour
 
-// ErrExpiryUnsupported refuses an expiry time that an earlier release would ignore or misread.
-var ErrExpiryUnsupported = errors.New("an expiry time needs cluster version 3; run `keelson cluster finalize-upgrade`")
-
 // ValidateTTL checks a duration that may be nil. name appears in the error.
 func ValidateTTL(name string, ttl *durationpb.Duration) error {
 	if ttl == nil {

@@ -192,7 +192,7 @@ func (s *Service) FindResult(primary partition.Primary, operation *Operation) *w
 // RecordResult appends the operation's deduplication record to batch, which must be the next one that the primary
 // proposes, and marks result as logged. It also removes expired records.
 func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch, operation *Operation, result *wire.Response) {
-	if operation.RequestID != "" && primary.GetClusterVersion() >= id.ClusterVersion4 {
+	if operation.RequestID != "" {
 		result.RecordVersion = primary.GetNextVersion()
 	}
 	size := result.SizeVT()
@@ -208,7 +208,7 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 	retryBound := state.retryBound
 	if operation.RequestID != "" {
 		batch.Put(key, binary.BigEndian.AppendUint64(nil, operation.BodyHash), s.valueBuffer)
-		batch.Put(append(appendTimeKey(nil, primary, keys.KindRequestExpiry, computeRequestExpiry(primary, age)), key...))
+		batch.Put(append(appendTimeKey(nil, primary, keys.KindRequestExpiry, age+RequestRetention), key...))
 	} else {
 		batch.Put(key, s.valueBuffer)
 		if operation.Retry {

@@ -21,9 +21,6 @@ func (s *Service) EvaluateChanges(primary partition.Primary, evaluationTime id.T
 	partitionKey string, conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
 ) (counters []int64, err error) {
 	if limits.HasExpiry(mutations) {
-		if primary.GetClusterVersion() < id.ClusterVersion3 {
-			return nil, limits.ErrExpiryUnsupported
-		}
 		mutations = replaceDuePuts(mutations, evaluationTime)
 	}
 	expiry := expiryCheck{primary: primary, evaluationTime: evaluationTime}

@@ -44,12 +44,3 @@ func (c *sessionClock) advanceHorizon(primary partition.Primary, age id.Time) id
 	}
 	return age + c.confirmedOffset - SessionRetention
 }
-
-// computeRequestExpiry returns the age at which a request ID that is stored now expires.
-func computeRequestExpiry(primary partition.Primary, age id.Time) id.Time {
-	if primary.GetClusterVersion() < id.ClusterVersion2 {
-		// A primary of release 0.1.0 raises the age to the wall clocks.
-		return max(age, primary.GetTime()) + RequestRetention
-	}
-	return age + RequestRetention
-}

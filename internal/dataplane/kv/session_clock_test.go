@@ -57,17 +57,3 @@ func TestStepBackRepeatsNoOperationAndRefusesNoNewOne(t *testing.T) {
 	testutil.RequireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_OK)
 	testutil.RequireEqual(t, p.readValue("a"), "2")
 }
-
-// A primary of release 0.1.0 raises a lagging age to the wall clocks.
-func TestRequestIDAtVersion1SurvivesJumpOfAge(t *testing.T) {
-	p := newTestPrimary()
-	p.ClusterVersion = id.ClusterVersion1
-	p.stepTime(year)
-	request := p.makeRequest(makeIncrement("a", 1))
-	request.Write.RequestId = "once"
-	p.sendWrite(request, false)
-	p.TimeStep = 0
-	p.writeFor(SessionRetention)
-	p.sendWrite(request, false)
-	testutil.RequireEqual(t, p.readValue("a"), "1")
-}

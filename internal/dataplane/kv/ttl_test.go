@@ -166,7 +166,4 @@ func TestInvalidExpiryIsRefused(t *testing.T) {
 			t.Errorf("the put {%v} was accepted", put)
 		}
 	}
-	p := newTestPrimary()
-	p.ClusterVersion = id.ClusterVersion2
-	testutil.RequireEqual(t, p.sendWrite(p.makeRequest(addTTL(makePut("a", ""), time.Hour)), false).Message, limits.ErrExpiryUnsupported.Error())
 }

@@ -17,6 +17,21 @@ type Load interface {
 	GetClass() LoadClass
 }
 
+// FunctionLoad is a Load that consists of two functions.
+type FunctionLoad struct {
+	Class            LoadClass
+	OnRead, OnFinish func()
+}
+
+// GetClass implements Load.
+func (l FunctionLoad) GetClass() LoadClass { return l.Class }
+
+// Read implements Load.
+func (l FunctionLoad) Read() { l.OnRead() }
+
+// Finish implements Load.
+func (l FunctionLoad) Finish() { l.OnFinish() }
+
 // LoadClass separates loads, so that a slow one delays no urgent one.
 type LoadClass int
 

@@ -42,12 +42,11 @@ func (p *Primary) HoldLog(holderID uint64, firstIndex id.Index, done func(*wire.
 // getUnheldIndex returns the highest index up to limit that no backup needs. It forgets the holds that have ended.
 // A full disk ends all of them, because the next backup can do without the log.
 func (r *replica) getUnheldIndex(limit id.Index) id.Index {
-	if len(r.progress.LogHolds) == 0 || r.quarantine != nil || r.host.environment.GetDiskState() >= DiskFull {
+	if r.quarantine != nil || r.host.environment.GetDiskState() >= partition.DiskFull {
 		return limit
 	}
 	age := r.makePrimaryClock().ageOffset + r.host.getMonotonicTime()
-	r.progress.LogHolds = r.log.ListActiveHolds(r.progress.LogHolds, age)
-	return entrylog.FindUnheldIndex(r.progress.LogHolds, limit)
+	return entrylog.FindUnheldIndex(r.data.ListActiveHolds(age), limit)
 }
 
 // GetAppliedIndex returns the index of the state that ReadSnapshot reads.
@@ -62,13 +61,13 @@ func (p *Primary) ReadLog(first, last id.Index, done func([]*wire.Entry)) (isRet
 	}
 	count := int(min(last+1-first, maxLogReadEntries))
 	read := r.log.PrepareRead(p.host.environment, r.partition, first, count, maxLogReadBytes)
-	p.host.environment.StartLoad(functionLoad{partition.LoadSnapshot, read.Execute, func() { done(read.Entries) }})
+	p.host.environment.StartLoad(partition.FunctionLoad{Class: partition.LoadSnapshot, OnRead: read.Execute, OnFinish: func() { done(read.Entries) }})
 	return true
 }
 
 // ReadSnapshot reads the rows of query at the applied index. They are arbitrary unless isIntact is true.
 func (p *Primary) ReadSnapshot(query *partition.Query, done func(rows *partition.Rows, isIntact bool)) {
-	p.replica.loadSnapshot(query, func(*partition.Rows) {}, done)
+	p.replica.data.LoadSnapshot(query, func(*partition.Rows) {}, done)
 }
 
 // RaiseAge makes a partition that is being restored continue the age of its backup, from its next entry on.
@@ -78,7 +77,7 @@ func (p *Primary) RaiseAge(age id.Time) { p.clock.ageOffset += max(age-p.GetAge(
 func (p *Primary) markBackupControlLost(discarded keys.RangeSet, batch *partition.Batch) {
 	key := keys.AppendPartitionPrefix(nil, p.GetRange(), keys.KindBackupControl)
 	_, isDiscarded := discarded.FindOverlap(keys.Range{Start: key, End: keys.MakeSuccessor(key)})
-	if isDiscarded && p.GetID().GetIndex() == 0 && p.GetClusterVersion() >= id.ClusterVersion4 {
+	if isDiscarded && p.GetID().GetIndex() == 0 {
 		batch.Put(key, mustMarshal(&wire.BackupControl{IsScheduleLost: true}))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -15,9 +16,9 @@ func TestLogHoldLastsUntilItsEnd(t *testing.T) {
 		"release":  func(c *testCluster) { c.nodes[0].getPrimary().HoldLog(1, 0, func(*wire.EntryIdentity) {}) },
 		"duration": func(c *testCluster) { c.now += 2 * time.Hour },
 		"full disk": func(c *testCluster) {
-			c.nodes[1].diskState = DiskFull
+			c.nodes[1].diskState = partition.DiskFull
 			c.nodes[1].runCheckpoint(false)
-			c.nodes[1].diskState = DiskReady
+			c.nodes[1].diskState = partition.DiskReady
 		},
 		"retention": func(c *testCluster) { c.nodes[1].runCheckpoint(true) },
 	} {

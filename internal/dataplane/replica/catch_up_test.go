@@ -48,12 +48,12 @@ func TestPromotedVoterAppliesEntriesDuringFetch(t *testing.T) {
 func TestFetchWaitsForBackloggedDisk(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 4)
 	candidate := c.nodes[2]
-	candidate.diskState = DiskBacklogged
+	candidate.diskState = partition.DiskBacklogged
 	log := &candidate.host.replicas[testPartition].log
 	lastIndex := log.GetLastIndex()
 	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
 	testutil.RequireValue(t, "the last index", log.GetLastIndex(), lastIndex)
-	candidate.diskState = DiskReady
+	candidate.diskState = partition.DiskReady
 	c.advanceTime(time.Second)
 	c.requireOutcome(c.putValue(2, "b", "1"), outcomeSucceeded)
 }
@@ -62,7 +62,7 @@ func TestFetchWaitsForBackloggedDisk(t *testing.T) {
 const reserveRecordCount = 10
 
 func (n *testNode) fillDisk() {
-	n.diskState = DiskFull
+	n.diskState = partition.DiskFull
 	capacity := len(n.records) + reserveRecordCount
 	n.onSend = func(*wire.PeerMessage) {
 		n.spareBytes = uint64(max(capacity-reserveRecordCount/2-len(n.records), 0)) * maxAppendBytes
@@ -71,7 +71,7 @@ func (n *testNode) fillDisk() {
 }
 
 func (n *testNode) freeDisk() {
-	n.diskState, n.onSend, n.isSyncBlocked = DiskReady, nil, false
+	n.diskState, n.onSend, n.isSyncBlocked = partition.DiskReady, nil, false
 }
 
 func TestFailoverWithFullLaggingVoter(t *testing.T) {
@@ -137,9 +137,8 @@ func TestRebuildingReplicaKeepsLogBelowRecordedStableIndex(t *testing.T) {
 func TestFailoverWithRebuildingAndLaggingVoters(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 4)
 	c.nodes[1].runCheckpoint(true)
-	rebuilding := c.nodes[1].host.replicas[testPartition]
-	rebuilding.startRebuild()
-	rebuilding.startCopy()
+	c.nodes[1].hasLostProgress = true
+	c.nodes[1].restartHost()
 	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
 	c.advanceTime(30 * time.Second)
 	knownbug.ExpectFailure(t, c.nodes[2].checkServing())
@@ -150,7 +149,7 @@ func TestFailoverWithCopyingAndFullLaggingVoters(t *testing.T) {
 	c.requireOutcome(c.putValue(0, "a", "1"), outcomeSucceeded)
 	c.advanceTime(time.Second)
 	c.nodes[1].runCheckpoint(true)
-	c.nodes[2].isCutOff, c.nodes[2].diskState = true, DiskFull
+	c.nodes[2].isCutOff, c.nodes[2].diskState = true, partition.DiskFull
 	for range 4 {
 		c.requireOutcome(c.putValue(0, "a", strings.Repeat("v", maxAppendBytes)), outcomeSucceeded)
 	}
@@ -165,7 +164,7 @@ func TestFailoverWithCopyingAndFullLaggingVoters(t *testing.T) {
 func TestWriteThatOnlyResetVoterHoldsSurvives(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 4)
 	full := c.nodes[2]
-	full.diskState = DiskFull
+	full.diskState = partition.DiskFull
 	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 	c.advanceTime(time.Second)
 	c.requireOutcome(c.putValue(1, "b", "1"), outcomeSucceeded)
@@ -183,16 +182,16 @@ func TestFullLaggingVoterKeepsItsData(t *testing.T) {
 		"its reserve suffices": func(c *testCluster) { c.nodes[2].spareBytes = 5 * maxAppendBytes },
 		"a quorum has space":   func(c *testCluster) { c.nodes[0].isCutOff = false },
 		"full voters commit without it": func(c *testCluster) {
-			c.nodes[0].isCutOff, c.nodes[0].diskState = false, DiskFull
+			c.nodes[0].isCutOff, c.nodes[0].diskState = false, partition.DiskFull
 		},
 		"the primary is damaged": func(c *testCluster) {
-			c.nodes[1].host.replicas[testPartition].addDamage(keys.MakeKeyRange(makeKey("a")))
+			c.nodes[1].host.replicas[testPartition].data.Damage.AddRanges(keys.MakeKeyRange(makeKey("a")))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newClusterWithLaggingVoter(t, 4)
 			full := c.nodes[2]
-			full.diskState = DiskFull
+			full.diskState = partition.DiskFull
 			prepareCluster(c)
 			c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 			c.advanceTime(5 * time.Second)
@@ -205,7 +204,7 @@ func TestFullLaggingVoterKeepsItsData(t *testing.T) {
 func TestBurstDoesNotExhaustDiskThatFilledWhileIdle(t *testing.T) {
 	c := newTestCluster(t)
 	full := c.nodes[2]
-	full.diskState = DiskFull
+	full.diskState = partition.DiskFull
 	recordCount := len(full.records)
 	for range 4 {
 		var batch partition.Batch
@@ -223,7 +222,7 @@ func TestBurstDoesNotExhaustDiskThatFilledWhileIdle(t *testing.T) {
 func TestDeleteReachesOnlyFullVoter(t *testing.T) {
 	c := newTestCluster(t)
 	c.requireOutcome(c.putValue(0, "a", "1"), outcomeSucceeded)
-	c.nodes[2].diskState = DiskFull
+	c.nodes[2].diskState = partition.DiskFull
 	c.requireOutcome(c.putValue(0, "b", "1"), outcomeSucceeded)
 	c.requireOutcome(c.putValue(0, "c", "1"), outcomeSucceeded)
 	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
@@ -248,7 +247,7 @@ func TestFullLaggingVoterRefusesPromotion(t *testing.T) {
 func TestFullVoterFetchesEntriesThatFit(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 4)
 	full := c.nodes[2]
-	full.diskState, full.spareBytes = DiskFull, 5*maxAppendBytes
+	full.diskState, full.spareBytes = partition.DiskFull, 5*maxAppendBytes
 	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
 	testutil.RequireNoError(t, full.checkServing())
 	c.requireSameData(1, 2)
@@ -257,7 +256,7 @@ func TestFullVoterFetchesEntriesThatFit(t *testing.T) {
 func TestResetOfFullVoterPrecedesMissedEntries(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 10)
 	full := c.nodes[2]
-	full.diskState, full.spareBytes = DiskFull, 5*maxAppendBytes
+	full.diskState, full.spareBytes = partition.DiskFull, 5*maxAppendBytes
 	recordCount := len(full.records)
 	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 	c.advanceTime(5 * time.Second)
@@ -270,7 +269,7 @@ func TestResetOfFullVoterPrecedesMissedEntries(t *testing.T) {
 func TestFullVoterRejectsEntriesBeyondReportedSpace(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 4)
 	full := c.nodes[2]
-	full.diskState, full.spareBytes = DiskFull, 5*maxAppendBytes
+	full.diskState, full.spareBytes = partition.DiskFull, 5*maxAppendBytes
 	c.nodes[1].onSend = func(message *wire.PeerMessage) {
 		if full.host.replicas[testPartition].reportedSpareBytes != 0 && len(message.Entries) > 0 {
 			full.spareBytes = 0
@@ -296,7 +295,7 @@ func (n *testNode) requireNoDiscardedWrite(firstRecord int) {
 func TestLearnerReplacesVoterBesideResetFullVoter(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 4)
 	full, learner := c.nodes[2], c.nodes[3]
-	full.diskState = DiskFull
+	full.diskState = partition.DiskFull
 	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 	c.advanceTime(time.Second)
 	c.finalizeConfiguration(1)
@@ -317,7 +316,7 @@ func TestSecondFullVoterDoesNotExhaustDiskOfFirst(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 2*reserveRecordCount)
 	full := c.nodes[2]
 	full.fillDisk()
-	c.nodes[0].isCutOff, c.nodes[1].diskState = false, DiskFull
+	c.nodes[0].isCutOff, c.nodes[1].diskState = false, partition.DiskFull
 	c.advanceTime(5 * time.Second)
 	outcome := c.putValue(0, "a", "")
 	c.advanceTime(5 * time.Second)
@@ -337,7 +336,7 @@ func TestReplicasOfShardDivideAllowanceOfFullVoter(t *testing.T) {
 		for index := range replicaCount - 1 {
 			primaryHost.addReplica(id.MakePartition(9, index))
 		}
-		full.diskState = DiskFull
+		full.diskState = partition.DiskFull
 		c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 		c.advanceTime(5 * time.Second)
 		testutil.RequireNoError(t, c.nodes[1].checkServing())

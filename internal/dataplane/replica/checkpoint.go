@@ -2,21 +2,20 @@ package replica
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // checkpointState is what a replica had handed to the store at BeginCheckpoint.
 type checkpointState struct {
 	applied id.Index
-	// isUndamaged is true if no range has been damaged since then either.
-	isUndamaged bool
 	// isDropped is true for a tombstone whose data was deleted before BeginCheckpoint, and isDropDurable once such a
 	// checkpoint has finished.
 	isDropped, isDropDurable bool
 }
 
-// NeedsCheckpoint reports whether damage or its repair waits for a checkpoint.
-func (h *Host) NeedsCheckpoint() bool { return h.needsCheckpoint }
+// NeedsCheckpoint reports whether damage, its repair or the replacement of a tombstone waits for a checkpoint.
+func (h *Host) NeedsCheckpoint() bool { return h.needsCheckpoint || h.transfers.NeedsCheckpoint() }
 
 // BeginCheckpoint starts a checkpoint. The driver then makes every preceding call on the store durable, calls
 // FinishCheckpoint, runs its LogRewriter, calls FindNeededPosition, syncs the WAL, and releases the WAL before the lowest
@@ -29,7 +28,7 @@ func (h *Host) BeginCheckpoint() {
 			applied: r.getApplied(), isDropped: r.isTombstone && !r.needsDrop, isDropDurable: r.checkpoint.isDropDurable,
 		}
 	}
-	h.saveDamage()
+	h.transfers.BeginCheckpoint(h.listData())
 }
 
 // FinishCheckpoint truncates logs, and returns the rewriter of those that still have entries in old segments.
@@ -48,7 +47,7 @@ func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewr
 			rewriter.pending = append(rewriter.pending, r)
 		}
 	}
-	h.acknowledgeDamage()
+	h.transfers.FinishCheckpoint(h.listData())
 	return rewriter
 }
 
@@ -77,8 +76,21 @@ func (r *replica) requestCommit() {
 	}
 	configuration := r.getConfiguration()
 	for _, member := range configuration.NewVoters {
-		if primary := getAddress(member); member.NodeId == configuration.PrimaryNodeId && primary.replica != r.id {
+		if primary := partition.GetAddress(member); member.NodeId == configuration.PrimaryNodeId && primary.Replica != r.id {
 			r.sendMessage(primary, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST, primary, r.promised))
 		}
 	}
+}
+
+// getTruncationLimit returns the highest index that a checkpoint may drop.
+//
+// A voter that falls behind the retained log is rebuilt in place, which overwrites its data. That data can be the last
+// intact copy of a range that this replica has lost, so a damaged replica keeps its log whatever the WAL's retention
+// limit. The exception is damage that every voter has: no log brings it back, and it lasts until the operator acts.
+// journal/deletion-oracle.md has the counterexample.
+func (r *replica) getTruncationLimit() id.Index {
+	if r.quarantine == nil && r.data.Damage.IsRepairable() {
+		return r.log.GetBaseIndex()
+	}
+	return r.stable
 }

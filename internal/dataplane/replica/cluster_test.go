@@ -12,6 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -23,7 +24,7 @@ var (
 
 // testNode drives one Host. The WAL position of a record is its index in records.
 type testNode struct {
-	diskState                DiskState
+	diskState                partition.DiskState
 	spareBytes               uint64
 	suffixes                 []*wire.Suffix
 	failsSuffixSave          bool
@@ -47,7 +48,13 @@ type testNode struct {
 	hasLostProgress bool
 }
 
-type lostProgressLog struct{ undamagedLog }
+type lostProgressLog struct{ store partition.Store }
+
+func (lostProgressLog) AcknowledgeDamage(uint64, bool) {}
+
+func (l lostProgressLog) SaveProgress(partitionID id.Partition, progress *wire.Progress) {
+	l.store.Apply(partitionID, nil, progress)
+}
 
 func (lostProgressLog) GetDamage(uint64) (keys.RangeSet, uint64) {
 	return keys.RangeSet{keys.MakeKeyRange(keys.MakeProgressKey(testPartition))}, 1
@@ -122,15 +129,15 @@ func (n *testNode) SaveSuffix(suffix *wire.Suffix) bool {
 	return !n.failsSuffixSave
 }
 
-func (n *testNode) GetDiskState() DiskState              { return n.diskState }
+func (n *testNode) GetDiskState() partition.DiskState    { return n.diskState }
 func (n *testNode) GetSpareBytes() uint64                { return n.spareBytes }
 func (n *testNode) GetClusterVersion() id.ClusterVersion { return id.NewestClusterVersion }
 func (n *testNode) GetSyncDuration() time.Duration       { return 0 }
-func (n *testNode) ReserveCopyBandwidth(CopyDirection, int) time.Duration {
+func (n *testNode) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Duration {
 	return 10 * time.Millisecond
 }
 func (n *testNode) RaisePeerHighWaterMark(id.Store, id.Position) {}
-func (n *testNode) ReportDamage(DamageReport)                    {}
+func (n *testNode) ReportDamage(transfer.DamageReport)           {}
 func (n *testNode) HandleDivergence(id.Partition)                { n.hasDiverged = true }
 func (n *testNode) StartPrimary(partition.Primary)               {}
 func (n *testNode) StopPrimary(partition.Primary)                {}
@@ -149,7 +156,7 @@ func (n *testNode) restartHost() {
 		Node: id.Node(n.member.NodeId), StoreID: id.Store(n.member.StoreId), Environment: n, Store: n.store, Observer: n, ChunkBytes: 100,
 	}
 	if n.hasLostProgress {
-		config.DamageLog = lostProgressLog{undamagedLog{n.store}}
+		config.DamageLog = lostProgressLog{n.store}
 	}
 	n.host = NewHost(config)
 	for position := n.releasedCount; position < len(n.records); position++ {
@@ -227,7 +234,7 @@ func (c *testCluster) runUntilIdle() {
 		c.queue = nil
 		for _, delivery := range queue {
 			if isActive = true; !delivery.from.isCutOff && !delivery.to.isCutOff {
-				delivery.to.host.HandleMessage(getAddress(delivery.from.member).Peer, delivery.message)
+				delivery.to.host.HandleMessage(partition.GetAddress(delivery.from.member).Peer, delivery.message)
 			}
 		}
 	}

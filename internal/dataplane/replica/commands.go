@@ -1,9 +1,8 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -70,8 +69,8 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		if command.ProbeFollowers {
 			r.primary.probeFollowers()
 		}
-		if command.VerifyData {
-			r.primary.startVerification()
+		if command.VerifyData && r.primary.isFinalized() {
+			r.primary.verification.Start()
 		}
 	case command.Type == wire.CommandType_COMMAND_TYPE_SET_LEARNERS:
 		r.primary.setLearners(command.Learners)
@@ -116,7 +115,7 @@ func (r *replica) handlePromote(command *wire.ReplicaCommand) {
 		return
 	}
 	// A second term under one number could write a different entry at an index that the first term has sent.
-	if number != r.promotable || r.copy != nil || !listsReplica(command.Configuration.GetNewVoters(), r.id) {
+	if number != r.promotable || r.data.IsCopying() || !partition.ListsReplica(command.Configuration.GetNewVoters(), r.id) {
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
 		return
 	}
@@ -177,10 +176,6 @@ func (r *replica) becomeTombstone(configuration *wire.Configuration) {
 	r.replaceLog(&wire.LogBase{Configuration: configuration})
 }
 
-func listsReplica(members []*wire.Member, replicaID id.Replica) bool {
-	return slices.ContainsFunc(members, func(member *wire.Member) bool { return id.Replica(member.ReplicaId) == replicaID })
-}
-
 func (r *replica) sendResponse(responseType wire.ResponseType, number id.ConfigurationNumber) {
 	r.host.environment.SendResponse(r.makeResponse(responseType, number))
 }
@@ -204,9 +199,9 @@ func (r *replica) makeResponse(responseType wire.ResponseType, number id.Configu
 	response := &wire.ReplicaResponse{
 		Type: responseType, Partition: uint64(r.partition), Number: uint64(number), ReplicaId: uint64(r.id), Promised: uint64(r.promised),
 		LastNumber: uint64(r.log.GetLastNumber()), LastIndex: uint64(last), BaseIndex: r.log.GetBase().Index,
-		Consistent: r.copy == nil && !r.isTombstone, Promotable: number != 0 && r.promotable == number,
+		Consistent: !r.data.IsCopying() && !r.isTombstone, Promotable: number != 0 && r.promotable == number,
 		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, InDoubt: r.doubt != nil, Quarantine: r.quarantine,
-		Damaged: r.damage.isReported, DamagedRanges: wire.EncodeKeyRanges(r.damage.ranges),
+		Damaged: r.data.Damage.IsReported(), DamagedRanges: wire.EncodeKeyRanges(r.data.Damage.GetRanges()),
 		Primary: r.primary != nil, Finalized: r.primary != nil && r.primary.isFinalized(),
 	}
 	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS
@@ -215,13 +210,12 @@ func (r *replica) makeResponse(responseType wire.ResponseType, number id.Configu
 	}
 	if r.primary != nil && (isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_STALLED) {
 		response.Followers = r.primary.describeFollowers()
-		response.NeedsVerification = !r.primary.isVerified()
+		response.NeedsVerification = !r.primary.verification.IsVerified()
 	}
-	if isStatus && r.copy != nil {
-		response.TotalBytes = r.copy.totalBytes
-		response.CopiedBytes = r.progress.CopiedBytes
+	if isStatus && r.data.IsCopying() {
+		response.CopiedBytes, response.TotalBytes = r.data.GetCopyProgress()
 	} else if isStatus || r.quarantine != nil {
-		response.TotalBytes = r.estimatedBytes
+		response.TotalBytes = r.data.GetEstimatedBytes()
 	}
 	return response
 }

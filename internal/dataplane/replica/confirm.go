@@ -77,9 +77,9 @@ func (p *Primary) sendRound() {
 	r := p.replica
 	for index, f := range p.followers {
 		if c.targets.Contains(index+1) && f.confirmedRound < c.round {
-			message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM, f.address, r.promised)
+			message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM, f.Address, r.promised)
 			message.Round = c.round
-			r.sendMessage(f.address, message)
+			r.sendMessage(f.Address, message)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -24,14 +25,15 @@ func TestCopyFromOldVoterFinishesWithoutPrimary(t *testing.T) {
 	c.nodes[3].flushedStore = memstore.New()
 	c.nodes[3].restartHost()
 	rebuilt := c.nodes[3].host.listReplicas()[0]
-	if rebuilt.copy == nil || rebuilt.commit >= rebuilt.log.GetLastIndex() {
-		t.Fatalf("node 3 has copier %v and commit index %d, expected a copier and an index below %d", rebuilt.copy, rebuilt.commit, rebuilt.log.GetLastIndex())
+	if !rebuilt.data.IsCopying() || rebuilt.commit >= rebuilt.log.GetLastIndex() {
+		t.Fatalf("node 3 has IsCopying %v and commit index %d, expected true and an index below %d",
+			rebuilt.data.IsCopying(), rebuilt.commit, rebuilt.log.GetLastIndex())
 	}
 
-	const timeout = 3 * chunkTimeout
+	const timeout = 3 * transfer.ChunkTimeout
 	c.advanceTime(timeout)
-	if rebuilt.copy != nil {
-		t.Fatalf("node 3 is still copying after %v, with progress %v", timeout, &rebuilt.progress)
+	if rebuilt.data.IsCopying() {
+		t.Fatalf("node 3 is still copying after %v, with progress %v", timeout, c.nodes[3].store.LoadProgress(testPartition))
 	}
 	c.requireValue(3, "a", "2")
 	c.requireSameData(2, 3)
@@ -59,7 +61,8 @@ func TestCopyKeepsNoChunkOfDiscardedHistory(t *testing.T) {
 				}
 			}
 			copying.onSend = func(message *wire.PeerMessage) {
-				if test.isPartial && copying.getReplica().progress.CopyIndex != 0 && message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST {
+				if test.isPartial && copying.store.LoadProgress(testPartition).GetCopyIndex() != 0 &&
+					message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST {
 					message.Partition = 0
 				}
 			}
@@ -87,9 +90,9 @@ func TestCopyKeepsNoChunkOfDiscardedHistory(t *testing.T) {
 			c.promoteInDoubt(0)
 			copying.onSend = nil
 			c.requireOutcome(c.putValue(1, "later", "value"), outcomeSucceeded)
-			c.advanceTime(5 * chunkTimeout)
-			if copying.getReplica().copy != nil {
-				t.Fatalf("node 2 is still copying, with progress %v", &copying.getReplica().progress)
+			c.advanceTime(5 * transfer.ChunkTimeout)
+			if copying.getReplica().data.IsCopying() {
+				t.Fatalf("node 2 is still copying, with progress %v", copying.store.LoadProgress(testPartition))
 			}
 			c.requireValue(2, "a", "")
 			c.requireSameData(1, 2)

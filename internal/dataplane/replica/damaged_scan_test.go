@@ -22,8 +22,8 @@ func TestScanFailsOnlyIfItReachesDamage(t *testing.T) {
 			c.requireOutcome(c.putValue(0, string(name), string(name)), outcomeSucceeded)
 		}
 		node, primary := c.nodes[0], c.nodes[0].getPrimary()
-		primary.replica.addDamage(keys.MakeKeyRange(makeKey("c")))
-		primary.replica.addDamage(keys.MakeKeyRange(makeKey("e")))
+		primary.replica.data.Damage.AddRanges(keys.MakeKeyRange(makeKey("c")))
+		primary.replica.data.Damage.AddRanges(keys.MakeKeyRange(makeKey("e")))
 		query := partition.Query{Range: keys.Range{Start: makeKey(test.start), End: makeKey("z")}, Reverse: test.isReverse, RowLimit: test.limit}
 		var actual string
 		var scanRows partition.LoadCompletion

@@ -16,8 +16,8 @@ func (p *Primary) discardRanges(command *wire.ReplicaCommand) {
 	if !p.isServing() || p.isLoadingDiscard || r.getApplied() < p.discardIndex {
 		return
 	}
-	discarded := r.damage.ranges.Intersect(wire.DecodeKeyRanges(command.KeyRanges))
-	ownRecords := discarded.Intersect(keys.RangeSet{keys.MakeOwnRecordRange(r.keyRange)})
+	discarded := r.data.Damage.GetRanges().Intersect(wire.DecodeKeyRanges(command.KeyRanges))
+	ownRecords := discarded.Intersect(keys.RangeSet{keys.MakeOwnRecordRange(r.data.GetRange())})
 	switch {
 	case len(discarded) == 0:
 	case !command.KeepItems:
@@ -38,12 +38,12 @@ func (p *Primary) loadKeptItems(command *wire.ReplicaCommand, damaged keys.Range
 	rows := &partition.Rows{}
 	var isComplete bool
 	p.isLoadingDiscard = true
-	r.host.environment.StartLoad(functionLoad{
-		class: partition.LoadSnapshot,
-		read:  func() { isComplete = read.Execute(rows) },
-		finish: func() {
+	r.host.environment.StartLoad(partition.FunctionLoad{
+		Class:  partition.LoadSnapshot,
+		OnRead: func() { isComplete = read.Execute(rows) },
+		OnFinish: func() {
 			p.isLoadingDiscard = false
-			if !p.isServing() || !isComplete || !r.damage.ranges.Covers(rows.Covered) {
+			if !p.isServing() || !isComplete || !r.data.Damage.GetRanges().Covers(rows.Covered) {
 				return // The manager repeats its command.
 			}
 			var items partition.Batch
@@ -68,7 +68,7 @@ func (p *Primary) proposeDiscard(command *wire.ReplicaCommand, discarded keys.Ra
 	var done partition.Completion
 	isLoaded := true
 	if prepareDiscard := p.host.config.PrepareDiscard; prepareDiscard != nil {
-		lost := p.replica.damage.ranges.Intersect(wire.DecodeKeyRanges(command.KeyRanges))
+		lost := p.replica.data.Damage.GetRanges().Intersect(wire.DecodeKeyRanges(command.KeyRanges))
 		done, isLoaded = prepareDiscard(p, discarded, lost, &batch)
 	}
 	if !isLoaded {
@@ -76,7 +76,7 @@ func (p *Primary) proposeDiscard(command *wire.ReplicaCommand, discarded keys.Ra
 		p.LoadMisses(func(err *partition.LoadError) {
 			p.isLoadingDiscard = false
 			// A repair may have ended during the load. The manager repeats its command.
-			if err == nil && p.isServing() && len(discarded.Subtract(p.replica.damage.ranges)) == 0 {
+			if err == nil && p.isServing() && len(discarded.Subtract(p.replica.data.Damage.GetRanges())) == 0 {
 				p.proposeDiscard(command, discarded, kept)
 			}
 		})

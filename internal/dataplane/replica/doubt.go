@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -131,12 +132,12 @@ func (r *replica) tickDoubt() {
 	r.scheduleTick(d.deadline)
 }
 
-func (r *replica) listPossiblePrimaries() (targets []address) {
-	if r.primaryAddress.replica != 0 {
-		return []address{r.primaryAddress}
+func (r *replica) listPossiblePrimaries() (targets []partition.Address) {
+	if r.primaryAddress.Replica != 0 {
+		return []partition.Address{r.primaryAddress}
 	}
 	for _, member := range r.getConfiguration().GetNewVoters() {
-		if target := getAddress(member); target.replica != r.id {
+		if target := partition.GetAddress(member); target.Replica != r.id {
 			targets = append(targets, target)
 		}
 	}

@@ -23,7 +23,7 @@ type droppedPartition struct {
 // compactTombstone replaces r by a droppedPartition if its table is dropped and it has no pending work.
 func (r *replica) compactTombstone() {
 	h := r.host
-	if !r.isTableDropped || r.isUnsynced || r.damage.needsSave || h.replicas[r.partition] != r {
+	if !r.isTableDropped || r.isUnsynced || r.data.Damage.NeedsSave() || h.replicas[r.partition] != r {
 		return
 	}
 	table := r.log.GetBase().Configuration.GetTable()
@@ -41,11 +41,9 @@ func (r *replica) compactTombstone() {
 
 func (h *Host) expandTombstone(partitionID id.Partition) *replica {
 	dropped := h.dropped[partitionID]
-	r := &replica{
-		host: h, partition: partitionID, isTombstone: true, isTableDropped: true, log: entrylog.MakeLog(dropped.base),
-		id: dropped.id, promised: dropped.promised, copyEpoch: dropped.copyEpoch, statePosition: dropped.statePosition,
-	}
-	r.updateKeyRange()
+	r := h.newReplica(partitionID, entrylog.MakeLog(dropped.base))
+	r.isTombstone, r.isTableDropped = true, true
+	r.id, r.promised, r.copyEpoch, r.statePosition = dropped.id, dropped.promised, dropped.copyEpoch, dropped.statePosition
 	return r
 }
 

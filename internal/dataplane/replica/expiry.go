@@ -38,7 +38,7 @@ func (p *Primary) GetHorizon() partition.Horizon {
 	if p.proposedHorizon != nil {
 		return p.proposedHorizon
 	}
-	return p.replica.progress.ExpiryHorizon
+	return p.replica.data.GetHorizon()
 }
 
 // ProposeExpiry implements partition.Primary.
@@ -57,12 +57,5 @@ func (h *Host) ExpireItems(partitionID id.Partition) {
 	code, _ := p.CheckDeleteCapacity()
 	if expiryTime := p.GetExpiryTime(); expiryTime > 0 && code == wire.Code_CODE_OK {
 		p.ProposeExpiry(expiryTime, 0)
-	}
-}
-
-func (r *replica) applyExpiry(bound partition.ItemHeader) {
-	r.progress.ExpiryHorizon = partition.Horizon(r.progress.ExpiryHorizon).AddBound(bound)
-	if r.primary != nil {
-		r.primary.loader.SetHorizon(r.progress.ExpiryHorizon)
 	}
 }

@@ -36,7 +36,7 @@ func (r *replica) continueFetch() {
 }
 
 func (r *replica) sendFetch(f *fetch) {
-	source := getAddress(f.command.Source)
+	source := partition.GetAddress(f.command.Source)
 	last := r.log.GetLastIndex()
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH, source, r.promised)
 	message.Index = uint64(f.cursor)
@@ -63,7 +63,7 @@ func (r *replica) abortFetch() {
 
 // handleFetch serves the log that this replica reported for the promised number. Only the primary of that number can
 // remove an entry of it.
-func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
+func (r *replica) handleFetch(from partition.Address, request *wire.PeerMessage) {
 	if id.ConfigurationNumber(request.Number) != r.promised {
 		return
 	}
@@ -92,7 +92,7 @@ func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
 	})
 }
 
-func (r *replica) sendFetched(from address, previous id.Index, entries []*wire.Entry, byteCount int) {
+func (r *replica) sendFetched(from partition.Address, previous id.Index, entries []*wire.Entry, byteCount int) {
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED, from, r.promised)
 	message.Index = uint64(previous)
 	message.IndexNumber = uint64(r.log.FindNumber(previous))
@@ -116,7 +116,7 @@ func (r *replica) handleFetched(message *wire.PeerMessage) {
 		r.quarantineForConflict(r.fetch.command.Lineage)
 		return
 	}
-	if r.host.environment.GetDiskState() == DiskBacklogged {
+	if r.host.environment.GetDiskState() == partition.DiskBacklogged {
 		return // tickFetch repeats the request.
 	}
 	if r.exceedsFetchSpace(message.Entries, id.Index(message.CommitIndex)) {

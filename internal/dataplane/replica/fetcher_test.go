@@ -7,8 +7,8 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
-	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -36,7 +36,7 @@ func TestDamagedExtentIsNotInstalled(t *testing.T) {
 			flipCount++
 		}
 	}
-	c.advanceTime(chunkTimeout)
+	c.advanceTime(transfer.ChunkTimeout)
 	statistics := c.nodes[2].host.GetStatistics()
 	if flipCount != 1 || statistics.UnreadableMessages != 1 || statistics.Copying != 0 {
 		t.Fatalf("after %d damaged extents the statistics are %+v, expected 1 that is refused, and a complete copy", flipCount, statistics)
@@ -66,7 +66,7 @@ func TestChunkThatDiffersFromItsSnapshotIsNotInstalled(t *testing.T) {
 					damageChunk(message.Chunk, puts)
 				}
 			}
-			c.advanceTime(chunkTimeout)
+			c.advanceTime(transfer.ChunkTimeout)
 			c.requireSameData(0, 2)
 			testutil.RequireValue(t, "the number of refused chunks", c.nodes[2].host.GetStatistics().UnreadableMessages, 1)
 		})
@@ -88,11 +88,11 @@ func TestSourceThatAsksForDelayIsRelieved(t *testing.T) {
 	c := startRebuildOfNode2(t)
 	c.nodes[1].onSend = func(message *wire.PeerMessage) {
 		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK {
-			message.Chunk.DelayMicros = uint64(maxSourceDelay.Microseconds())
+			message.Chunk.DelayMicros = uint64(transfer.MaxSourceDelay.Microseconds())
 		}
 	}
 	requestCounts := countRequestsOfNode2(c)
-	c.advanceTime(chunkTimeout)
+	c.advanceTime(transfer.ChunkTimeout)
 	testutil.RequireValue(t, "the count of requests to node 1", requestCounts[c.nodes[1].member.ReplicaId], 1)
 	c.requireSameData(0, 2)
 }
@@ -102,7 +102,7 @@ func TestDisconnectedSourceCostsNoTimeout(t *testing.T) {
 	c.nodes[1].isCutOff = true
 	c.nodes[2].host.HandleDisconnect(id.Node(c.nodes[1].member.NodeId))
 	requestCounts := countRequestsOfNode2(c)
-	c.advanceTime(chunkTimeout)
+	c.advanceTime(transfer.ChunkTimeout)
 	testutil.RequireValue(t, "the count of requests to node 1", requestCounts[c.nodes[1].member.ReplicaId], 0)
 	c.requireSameData(0, 2)
 }
@@ -111,26 +111,9 @@ func TestSilentSourceCostsOneTimeout(t *testing.T) {
 	c := startRebuildOfNode2(t)
 	c.nodes[1].isCutOff = true
 	requestCounts := countRequestsOfNode2(c)
-	c.advanceTime(2 * chunkTimeout)
+	c.advanceTime(2 * transfer.ChunkTimeout)
 	if requestCounts[c.nodes[1].member.ReplicaId] != 1 || requestCounts[c.nodes[0].member.ReplicaId] < 2 {
 		t.Fatalf("the request counts by replica are %v, expected 1 for node 1 and several for node 0", requestCounts)
 	}
 	c.requireSameData(0, 2)
-}
-
-func TestLargeChunksTakeTurns(t *testing.T) {
-	h := NewHost(Config{Store: memstore.New(), ChunkBytes: 1, MaxChunkBytes: 2})
-	h.SetTime(time.Second, 0)
-	var fetchers []*rangeFetcher
-	for index := range maxLargeChunks + 2 {
-		fetchers = append(fetchers, &rangeFetcher{replica: &replica{host: h}, chunkBytes: 2})
-		if hasMemory := fetchers[index].acquireMemory(); hasMemory != (index < maxLargeChunks) {
-			t.Fatalf("acquireMemory of fetcher %d returned %v with a limit of %d", index, hasMemory, maxLargeChunks)
-		}
-	}
-	fetchers[0].releaseAttempt()
-	next := fetchers[maxLargeChunks]
-	if next.replica.deadline != h.now || !next.acquireMemory() || fetchers[0].acquireMemory() || fetchers[maxLargeChunks+1].acquireMemory() {
-		t.Fatal("the released memory did not go to the first waiting fetcher alone")
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -46,7 +47,7 @@ const (
 
 // follower is the primary's view of another voter or a learner.
 type follower struct {
-	address
+	partition.Address
 	// match is the highest acknowledged index, and consistentMatch the highest one acknowledged with complete data.
 	match, consistentMatch id.Index
 	next                   id.Index
@@ -97,8 +98,8 @@ type inflightAppend struct {
 	byteCount int
 }
 
-func (p *Primary) makeFollower(target address) *follower {
-	return &follower{address: target, next: p.replica.log.GetLastIndex() + 1}
+func (p *Primary) makeFollower(target partition.Address) *follower {
+	return &follower{Address: target, next: p.replica.log.GetLastIndex() + 1}
 }
 
 func (f *follower) isReplicating() bool { return f.state == followerReplicating }
@@ -215,9 +216,9 @@ func (p *Primary) handleMissing(f *follower) {
 	case p.isLearner(f) && slices.ContainsFunc(p.followers, p.isVoterWithPausedCopy):
 		// The stable index may not reach ConfigFinal until the learner is a voter. hasConsistentQuorum restores its invariant.
 		p.sendReset(f, p.finalIndex)
-	case f.replica.IsInitial() && r.log.GetBaseIndex() == 1:
+	case f.Replica.IsInitial() && r.log.GetBaseIndex() == 1:
 		p.sendReset(f, 1)
-	case f.replica.IsInitial():
+	case f.Replica.IsInitial():
 		p.sendReset(f, r.stable)
 	}
 }
@@ -239,11 +240,11 @@ func (p *Primary) sendReset(f *follower, index id.Index) {
 	f.next = index + 1
 	f.resetIndex = index
 	f.bulkIndex = 0
-	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.address, r.promised)
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.Address, r.promised)
 	message.Base = r.log.MakeBase(index)
 	message.Learner = p.isLearner(f)
 	message.Lineage = p.getLineage(f)
-	r.sendMessage(f.address, message)
+	r.sendMessage(f.Address, message)
 	p.startWaiting(f)
 }
 
@@ -324,7 +325,7 @@ func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
 	members := p.selectMembers(func(f *follower) bool {
 		return (!f.isDiskFull || isDeleteOnly && f.acceptsDeletes) && !p.hasExceededStallTimeout(f.waitStart)
 	})
-	if !isDeleteOnly && p.host.environment.GetDiskState() >= DiskFull {
+	if !isDeleteOnly && p.host.environment.GetDiskState() >= partition.DiskFull {
 		members &^= quorum.Set(0).With(0)
 	}
 	return p.quorum.IsMetBy(members)
@@ -345,7 +346,7 @@ func (p *Primary) describeFollowers() []*wire.FollowerStatus {
 	statuses := make([]*wire.FollowerStatus, len(p.followers))
 	for index, f := range p.followers {
 		statuses[index] = &wire.FollowerStatus{
-			Member:  &wire.Member{NodeId: uint64(f.Node), StoreId: uint64(f.Store), ReplicaId: uint64(f.replica)},
+			Member:  &wire.Member{NodeId: uint64(f.Node), StoreId: uint64(f.Store), ReplicaId: uint64(f.Replica)},
 			Learner: p.isLearner(f), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), CaughtUp: p.isCaughtUp(f),
 			Damaged: f.isDamaged, Unresponsive: p.hasExceededStallTimeout(f.waitStart), Missing: p.isMissing(f),
 			CopyPaused: p.isVoterWithPausedCopy(f) && p.isLogCaughtUp(f), Idle: p.host.now-f.acceptTime > followerIdleTimeout,

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -11,10 +12,10 @@ func TestDeleteOfFullPrimaryReachesFullVoter(t *testing.T) {
 	c := newTestCluster(t)
 	c.requireOutcome(c.putValue(0, "a", "1"), outcomeSucceeded)
 	full := c.nodes[2]
-	full.diskState, full.spareBytes = DiskFull, maxAppendBytes
+	full.diskState, full.spareBytes = partition.DiskFull, maxAppendBytes
 	c.requireOutcome(c.putValue(0, "b", "1"), outcomeSucceeded)
 	c.requireOutcome(c.putValue(0, "c", "1"), outcomeSucceeded)
-	c.nodes[0].diskState = DiskFull
+	c.nodes[0].diskState = partition.DiskFull
 	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
 	c.advanceTime(time.Minute)
 	_, found := full.store.Rows.Get(makeKey("a"))

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -12,7 +13,7 @@ import (
 
 // getSpareBytes returns the value of PeerMessage.SpareBytes, which is 0 unless the disk is full.
 func (h *Host) getSpareBytes() uint64 {
-	if h.environment.GetDiskState() < DiskFull {
+	if h.environment.GetDiskState() < partition.DiskFull {
 		return 0
 	}
 	return max(h.environment.GetSpareBytes(), 1)

@@ -16,49 +16,21 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
-)
-
-// DiskState tells whether the node's disk can take more entries.
-type DiskState int
-
-// The states of a disk.
-const (
-	DiskReady DiskState = iota
-	// DiskCongested means that a new entry would wait for too many syncs. Primaries shed writes; secondaries continue.
-	DiskCongested
-	// DiskBacklogged means that too many bytes wait for a sync.
-	DiskBacklogged
-	// DiskFull means that only the reserve for flushes, merges and deletes is left.
-	DiskFull
-	// DiskExhausted means that only the ballast for reconfigurations is left.
-	DiskExhausted
-)
-
-// CopyDirection tells whether a node is the receiver or the source of a chunk.
-type CopyDirection int
-
-// The directions.
-const (
-	CopyReceived CopyDirection = iota
-	CopySent
 )
 
 // Environment is the I/O of a Host. No method but ReadRecords and SaveSuffix blocks. None retains its message or record, or
 // calls the Host.
 type Environment interface {
-	// Send queues message for a node. It returns false if the queue is full. A queued message may still be lost.
-	Send(to id.Node, trafficClass wire.TrafficClass, message *wire.PeerMessage) bool
+	transfer.Environment
 	// SendResponse queues response for the manager and takes ownership of it.
 	SendResponse(response *wire.ReplicaResponse)
 	// AppendRecord buffers record in the WAL. The driver calls HandleDurable after it is synced.
 	AppendRecord(record *wire.LogRecord) (start, end id.Position)
-	// StartLoad runs load, as partition.Load describes.
-	StartLoad(load partition.Load)
 	entrylog.RecordReader
 	// SaveSuffix durably writes suffix to a file and reports whether it has. It blocks, so it is called only outside the shard.
 	SaveSuffix(suffix *wire.Suffix) (isSaved bool)
-	GetDiskState() DiskState
 	// GetSpareBytes returns the size of the entries that a full disk can still store.
 	GetSpareBytes() uint64
 	// GetClusterClock returns the node's clock for the monotonic time of SetTime, or nil if the cluster's time is unknown.
@@ -67,14 +39,8 @@ type Environment interface {
 	GetClusterVersion() id.ClusterVersion
 	// GetSyncDuration returns the duration of a recent sync, for the timeouts that must allow for a slow disk.
 	GetSyncDuration() time.Duration
-	// ReserveCopyBandwidth accounts for a chunk, and returns the delay before the next request of its receiver.
-	ReserveCopyBandwidth(direction CopyDirection, byteCount int) time.Duration
 	// RaisePeerHighWaterMark records that a peer's WAL was durable up to position, before its acknowledgement counts.
 	RaisePeerHighWaterMark(store id.Store, position id.Position)
-	// HandleDivergence is called if a quorum agrees that a local range is wrong. That range then counts as damaged.
-	HandleDivergence(partition id.Partition)
-	// ReportDamage is called when damage is found, turns out to be lost or is repaired. It may retain report.
-	ReportDamage(report DamageReport)
 }
 
 // Config holds the dependencies of a Host.
@@ -88,17 +54,12 @@ type Config struct {
 	// returns its completion. After a miss it has changed nothing. It is nil if no service runs on the primaries.
 	// lost holds discarded, and the ranges that later batches of the same command delete.
 	PrepareDiscard func(primary partition.Primary, discarded, lost keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool)
-	// DamageLog belongs to Store. It is nil if Store never loses data.
-	DamageLog partition.DamageLog
-	// ChunkBytes is the size of the rows of a chunk. The chunks of a copy grow from it up to MaxChunkBytes.
+	// These fields are those of transfer.Config.
+	DamageLog                 partition.DamageLog
 	ChunkBytes, MaxChunkBytes int
-	// EncoderPool, which may be nil, keeps the memory of sent chunks.
-	EncoderPool Pool
-	// SendLarge, which may be nil, is Environment.Send for a message that takes too long to copy in the shard. It retains
-	// message until it calls done, on any goroutine.
-	SendLarge func(to id.Node, message *wire.PeerMessage, done func())
-	// ComputeReceiveRate, which is nil if SendLarge is, returns the bytes a second at which source may send such a message.
-	ComputeReceiveRate func(source id.Node) uint64
+	EncoderPool               transfer.Pool
+	SendLarge                 func(to id.Node, message *wire.PeerMessage, done func())
+	ComputeReceiveRate        func(source id.Node) uint64
 	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
 	// so that it does not lose its log to sustained overload. 0 means unlimited.
 	MaxLagBytes id.Position
@@ -106,19 +67,11 @@ type Config struct {
 	LoadBytes int
 }
 
-// Peer is the authenticated sender of a message.
-type Peer struct {
-	Node  id.Node
-	Store id.Store
-}
-
 // Statistics are the counters and gauges of a Host.
 type Statistics struct {
-	// RepairedBytes is the size of the rows that have replaced damaged ranges.
-	RepairedBytes                               uint64
-	Replicas, Primaries, Copying                int
-	InDoubt, Quarantined                        int
-	CopiesStarted, CopiedBytes, ScrubbedEntries uint64
+	transfer.Statistics
+	Replicas, Primaries, Copying int
+	InDoubt, Quarantined         int
 	// UnreadableMessages counts the messages that were dropped for an unknown entry kind or operation, or an invalid extent.
 	UnreadableMessages uint64
 }
@@ -130,6 +83,7 @@ type Host struct {
 
 	config      Config
 	environment Environment
+	transfers   *transfer.Host
 	replicas    map[id.Partition]*replica
 	// dropped holds the compacted tombstones, which are not in replicas. droppedBases holds their shared log bases.
 	dropped      map[id.Partition]droppedPartition
@@ -168,8 +122,6 @@ type Host struct {
 	// replayError describes the first WAL record that Replay could not interpret.
 	replayError error
 
-	// verifying lists the primaries that are to read all their data. Only the first one reads.
-	verifying []*Primary
 	// doubtToken identifies this process to the primaries.
 	doubtToken uint64
 	// absentNumbers holds the admitted numbers of the partitions that list the store and have no replica here.
@@ -177,17 +129,10 @@ type Host struct {
 	// isStopped is set by StopReplicas.
 	isStopped bool
 
-	fetchers hostFetchers
-	// completeCopies wait for BeginCopyFlush.
-	completeCopies []*copyState
-	// chunkLoadCount is the number of chunks that the replicas read for others.
-	chunkLoadCount int
-
-	damage          hostDamage
-	needsCheckpoint bool
-	lastScrubbed    id.Partition
-	nextRequestID   uint64
-	statistics      Statistics
+	// needsCheckpoint is true if a tombstone waits for a checkpoint, to be replaced.
+	needsCheckpoint        bool
+	lastScrubbed           id.Partition
+	unreadableMessageCount uint64
 
 	// Scratch space for outputs.
 	message wire.PeerMessage
@@ -196,14 +141,7 @@ type Host struct {
 
 // NewHost returns a Host without replicas. The driver passes it the WAL with Replay, then calls SetTime and Recover.
 func NewHost(config Config) *Host {
-	if config.DamageLog == nil {
-		config.DamageLog = undamagedLog{config.Store}
-	}
-	if config.EncoderPool == nil {
-		config.EncoderPool = emptyPool{}
-	}
-	config.MaxChunkBytes = max(config.MaxChunkBytes, config.ChunkBytes)
-	return &Host{
+	h := &Host{
 		config:        config,
 		environment:   config.Environment,
 		loadBudget:    loading.NewBudget(cmp.Or(config.LoadBytes, loading.DefaultBudgetBytes)),
@@ -212,14 +150,20 @@ func NewHost(config Config) *Host {
 		dropped:       map[id.Partition]droppedPartition{},
 		droppedBases:  map[uint64]*wire.LogBase{},
 		congested:     map[id.Node]bool{},
-		fetchers:      hostFetchers{silentUntil: map[id.Node]time.Duration{}},
 		absentNumbers: map[id.Partition]id.ConfigurationNumber{},
 	}
+	h.transfers = transfer.NewHost(transfer.Config{
+		Environment: config.Environment, Store: config.Store, DamageLog: config.DamageLog, PollDamage: h.PollDamage,
+		ChunkBytes: config.ChunkBytes, MaxChunkBytes: config.MaxChunkBytes, EncoderPool: config.EncoderPool,
+		SendLarge: config.SendLarge, ComputeReceiveRate: config.ComputeReceiveRate,
+	})
+	return h
 }
 
 // SetTime sets the monotonic time, which is positive and never decreases, and the wall-clock time.
 func (h *Host) SetTime(now time.Duration, wallTime id.Time) {
 	h.now = now
+	h.transfers.SetTime(now)
 	h.wallTime = wallTime
 }
 
@@ -288,19 +232,19 @@ func (h *Host) Tick() {
 
 // HandleDisconnect reports that messages in flight to node may be lost.
 func (h *Host) HandleDisconnect(node id.Node) {
-	h.fetchers.silentUntil[node] = max(h.fetchers.silentUntil[node], h.now+disconnectedSourceDelay)
+	h.transfers.HandleDisconnect(node)
 	for _, r := range h.scheduled {
 		if r.primary != nil {
 			r.primary.handleDisconnect(node)
 		}
-		r.fetcher.handleDisconnect(node)
+		r.data.HandleDisconnect(node)
 	}
 }
 
 // FindRange returns the key range of the partition's replica or tombstone. It is empty if there is neither.
 func (h *Host) FindRange(partitionID id.Partition) keys.Range {
 	if r := h.findReplica(partitionID); r != nil {
-		return r.keyRange
+		return r.data.GetRange()
 	}
 	return keys.Range{}
 }
@@ -315,7 +259,7 @@ func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHin
 		return r.primary, nil
 	case r.isTombstone && r.log.GetBase().Configuration.GetPrimaryNodeId() != 0:
 		return nil, &wire.PrimaryHint{Number: r.log.GetBase().Configuration.Number, NodeId: r.log.GetBase().Configuration.PrimaryNodeId}
-	case r.primaryAddress.replica != 0:
+	case r.primaryAddress.Replica != 0:
 		return nil, &wire.PrimaryHint{Number: uint64(r.promised), NodeId: uint64(r.primaryAddress.Node)}
 	default:
 		return nil, nil
@@ -324,7 +268,8 @@ func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHin
 
 // GetStatistics returns the current statistics.
 func (h *Host) GetStatistics() Statistics {
-	statistics := h.statistics
+	statistics := Statistics{Statistics: h.transfers.GetStatistics()}
+	statistics.UnreadableMessages = h.unreadableMessageCount + statistics.InvalidChunks
 	for _, r := range h.replicas {
 		if r.quarantine != nil {
 			statistics.Quarantined++
@@ -339,7 +284,7 @@ func (h *Host) GetStatistics() Statistics {
 		if r.primary != nil {
 			statistics.Primaries++
 		}
-		if r.copy != nil {
+		if r.data.IsCopying() {
 			statistics.Copying++
 		}
 	}

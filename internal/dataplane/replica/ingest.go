@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -13,18 +12,4 @@ import (
 // ProposeExtent is Propose for an encoded wire.Chunk that has a range and an extent. The table must be restoring.
 func (p *Primary) ProposeExtent(payload []byte, done partition.Completion) {
 	p.completions = append(p.completions, indexedCompletion{p.appendEntry(wire.EntryKind_ENTRY_KIND_EXTENT, payload), done})
-}
-
-// installExtentEntry applies an entry. It returns false if a copy or a repair needs the mutations instead.
-func (r *replica) installExtentEntry(entry *wire.Entry, extent *entrylog.Extent) bool {
-	if r.copy != nil || len(r.damage.ranges) > 0 {
-		return false
-	}
-	r.progress.AppliedIndex++
-	r.progress.Restoring = true
-	r.host.config.Store.InstallExtent(r.partition, extent.Range, extent.Data, r.getSavedProgress())
-	if r.primary != nil {
-		r.primary.handleApplied(entry)
-	}
-	return true
 }

@@ -39,7 +39,7 @@ func (r *replica) findViolation() string {
 		return "a replica with an unsynced record waits for HandleDurable"
 	case r.deadline != 0 && (h.deadline == 0 || r.deadline < h.deadline):
 		return "the Host's deadline is the earliest of its replicas"
-	case r.isTombstone && (r.primary != nil || r.fetch != nil || r.copy != nil || l.CountEntries() > 0):
+	case r.isTombstone && (r.primary != nil || r.fetch != nil || r.data.IsCopying() || l.CountEntries() > 0):
 		return "a tombstone has no role and no entries"
 	case r.isTombstone:
 		return ""
@@ -52,7 +52,7 @@ func (r *replica) findViolation() string {
 	case l.GetFirstCachedIndex() <= l.GetBaseIndex() ||
 		l.GetFirstCachedIndex() <= last && id.Index(l.GetCachedEntry(last).Index) != last:
 		return "the cached entries are a suffix of the log"
-	case r.primary != nil && r.fetch != nil || r.copy != nil && (r.primary != nil || r.fetch != nil):
+	case r.primary != nil && r.fetch != nil || r.data.IsCopying() && (r.primary != nil || r.fetch != nil):
 		return "at most one of fetch, primary and copy is set"
 	case r.primary != nil:
 		return r.primary.findViolation()

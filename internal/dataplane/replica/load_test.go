@@ -158,7 +158,7 @@ func TestCongestedDiskShedsOnlyTheTablesThatWriteMost(t *testing.T) {
 	c := newTestCluster(t)
 	primary := c.nodes[0].getPrimary()
 	c.putValue(0, "a", "value")
-	c.nodes[0].diskState = DiskCongested
+	c.nodes[0].diskState = partition.DiskCongested
 	code, _ := primary.CheckCapacity()
 	testutil.RequireValue(t, "the code of the only table", code, wire.Code_CODE_OVERLOADED)
 	primary.host.writeShares.AddUsage(primary.GetID().GetTable()+1, 1<<20, writeShareBytes)

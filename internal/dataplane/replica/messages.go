@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // HandleMessage processes a message from another replica. It takes ownership of the message's entries, base and
 // chunk, but not of the message or of its Entries slice.
-func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
+func (h *Host) HandleMessage(peer partition.Peer, message *wire.PeerMessage) {
 	if id.Store(message.ToStore) != h.config.StoreID || h.isStopped {
 		return
 	}
@@ -22,10 +23,10 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 		return
 	}
 	if err := validateMessage(message); err != nil {
-		h.statistics.UnreadableMessages++
+		h.unreadableMessageCount++
 		return
 	}
-	from := address{peer, id.Replica(message.FromReplica)}
+	from := partition.Address{Peer: peer, Replica: id.Replica(message.FromReplica)}
 	r := h.findReplica(id.Partition(message.Partition))
 	if r == nil || r.isTombstone || r.quarantine != nil || r.id != id.Replica(message.ToReplica) {
 		h.handleMisaddressed(r, from, message)
@@ -37,13 +38,13 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 		wire.PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED:
 		r.handlePrimaryMessage(from, message)
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST:
-		r.handleChunkRequest(from, message)
+		r.data.Source.HandleRequest(from, message)
 	default:
 		r.handleResponse(from, message)
 	}
 }
 
-func (r *replica) handlePrimaryMessage(from address, message *wire.PeerMessage) {
+func (r *replica) handlePrimaryMessage(from partition.Address, message *wire.PeerMessage) {
 	number := id.ConfigurationNumber(message.Number)
 	switch {
 	case number < max(r.promised, r.minimumNumber):
@@ -57,20 +58,19 @@ func (r *replica) handlePrimaryMessage(from address, message *wire.PeerMessage) 
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH:
 		r.handleFetch(from, message)
 	default:
-		r.handleDivergence(id.Index(message.Index))
+		r.data.Scrubber.HandleDivergence(id.Index(message.Index))
 	}
 }
 
-func (r *replica) handleResponse(from address, message *wire.PeerMessage) {
+func (r *replica) handleResponse(from partition.Address, message *wire.PeerMessage) {
 	switch {
-	case r.fetcher.isResponse(from, message):
-		r.fetcher.handleResponse(message)
-	case r.copy != nil || id.ConfigurationNumber(message.Number) != r.promised:
+	case r.data.HandleResponse(from, message):
+	case r.data.IsCopying() || id.ConfigurationNumber(message.Number) != r.promised:
 	case r.primary != nil:
 		r.primary.handleResponse(from, message)
-	case r.updatePrefetch() && from == getAddress(r.prefetch.command.Source):
+	case r.updatePrefetch() && from == partition.GetAddress(r.prefetch.command.Source):
 		r.handlePrefetchResponse(message)
-	case r.fetch == nil || from != getAddress(r.fetch.command.Source):
+	case r.fetch == nil || from != partition.GetAddress(r.fetch.command.Source):
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED:
 		r.handleFetched(message)
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING:
@@ -80,7 +80,7 @@ func (r *replica) handleResponse(from address, message *wire.PeerMessage) {
 
 // handleMisaddressed handles a message for a replica that is not here. existing is another replica of the partition,
 // a tombstone or nil.
-func (h *Host) handleMisaddressed(existing *replica, from address, message *wire.PeerMessage) {
+func (h *Host) handleMisaddressed(existing *replica, from partition.Address, message *wire.PeerMessage) {
 	switch message.Type {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET:
 		if canCreate(existing, message) && id.ConfigurationNumber(message.Number) >= h.absentNumbers[id.Partition(message.Partition)] {

@@ -24,7 +24,7 @@ func (f *follower) selectTrafficClass(byteCount int) wire.TrafficClass {
 
 func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 	r := p.replica
-	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, f.address, r.promised)
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, f.Address, r.promised)
 	message.Index = uint64(f.next - 1)
 	message.IndexNumber = uint64(r.log.FindNumber(f.next - 1))
 	message.CommitIndex = uint64(r.commit)

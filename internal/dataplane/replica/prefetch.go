@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -11,7 +12,7 @@ import (
 
 // startPrefetch follows handleSeal for a SEAL that names a source.
 func (r *replica) startPrefetch(command *wire.ReplicaCommand) {
-	isRunning := r.prefetch != nil && getAddress(r.prefetch.command.Source) == getAddress(command.Source)
+	isRunning := r.prefetch != nil && partition.GetAddress(r.prefetch.command.Source) == partition.GetAddress(command.Source)
 	if id.ConfigurationNumber(command.Number) == r.promised && !isRunning {
 		r.prefetch = &fetch{command: command, cursor: r.commit}
 		if r.updatePrefetch() {
@@ -22,7 +23,7 @@ func (r *replica) startPrefetch(command *wire.ReplicaCommand) {
 
 // updatePrefetch ends the prefetch once the log is complete or belongs to a primary, and reports whether it continues.
 func (r *replica) updatePrefetch() bool {
-	if r.prefetch != nil && (r.fetch != nil || r.primary != nil || r.copy != nil || r.primaryAddress.replica != 0 ||
+	if r.prefetch != nil && (r.fetch != nil || r.primary != nil || r.data.IsCopying() || r.primaryAddress.Replica != 0 ||
 		r.log.GetLastIndex() >= id.Index(r.prefetch.command.LastIndex)) {
 		r.prefetch = nil
 	}
@@ -43,7 +44,7 @@ func (r *replica) handlePrefetchResponse(message *wire.PeerMessage) {
 			r.prefetch = nil
 		}
 		return
-	case len(message.Entries) == 0 || r.host.environment.GetDiskState() >= DiskBacklogged:
+	case len(message.Entries) == 0 || r.host.environment.GetDiskState() >= partition.DiskBacklogged:
 		return // tickFetch repeats the request.
 	}
 	// Later entries belong to the primary of the promised number.

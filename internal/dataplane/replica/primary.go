@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -68,7 +69,7 @@ type Primary struct {
 	overlay      overlay
 	clock        primaryClock
 	scrubVote    *scrubVote
-	verification verification
+	verification transfer.Verification
 	// proposedHorizon is nil until the term has an expiry entry.
 	proposedHorizon partition.Horizon
 	// discardIndex is the latest entry that deletes damaged ranges.
@@ -94,10 +95,11 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 			Table: command.Table, RecoveryCount: command.RecoveryCount, Forks: r.makeForks(promotion),
 		},
 	}
+	p.verification = transfer.MakeVerification(&r.data)
 	p.loader.SetTable(r.partition.GetTable())
 	p.voterSetHash = p.hashVoterSet()
 	r.primary = p
-	p.loader.SetHorizon(r.progress.ExpiryHorizon)
+	p.loader.SetHorizon(r.data.GetHorizon())
 	p.updateMembers()
 	p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, mustMarshal(p.configuration))
 }
@@ -116,9 +118,9 @@ func (p *Primary) updateMembers() {
 	p.followers = nil
 	addMembers := func(members []*wire.Member) (set quorum.Set) {
 		for _, member := range members {
-			target := getAddress(member)
-			isTarget := func(f *follower) bool { return f.address == target }
-			if target.replica != p.replica.id && !slices.ContainsFunc(p.followers, isTarget) {
+			target := partition.GetAddress(member)
+			isTarget := func(f *follower) bool { return f.Address == target }
+			if target.Replica != p.replica.id && !slices.ContainsFunc(p.followers, isTarget) {
 				if index := slices.IndexFunc(previous, isTarget); index >= 0 {
 					p.followers = append(p.followers, previous[index])
 				} else {
@@ -307,7 +309,7 @@ func (p *Primary) stopServing() {
 	}
 	p.completions = nil
 	p.failReads()
-	p.stopVerification()
+	p.verification.Stop()
 	p.loader.Stop()
 	if wasServing {
 		p.host.config.Observer.StopPrimary(p)
@@ -330,7 +332,7 @@ func (p *Primary) handleTick() {
 	}
 	p.evictEntries()
 	p.hedgeRound()
-	p.continueVerification()
+	p.verification.Continue()
 	if p.finalIndex == 0 && h.now >= p.nextReadyResponse {
 		p.respondReady()
 	}
@@ -360,8 +362,8 @@ func (p *Primary) hasExceededStallTimeout(waitStart time.Duration) bool {
 	return waitStart != 0 && p.host.now-waitStart > stallTimeout
 }
 
-func (p *Primary) handleResponse(from address, message *wire.PeerMessage) {
-	index := slices.IndexFunc(p.followers, func(f *follower) bool { return f.address == from })
+func (p *Primary) handleResponse(from partition.Address, message *wire.PeerMessage) {
+	index := slices.IndexFunc(p.followers, func(f *follower) bool { return f.Address == from })
 	if index < 0 {
 		return
 	}

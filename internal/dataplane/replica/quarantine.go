@@ -18,9 +18,7 @@ import (
 func (r *replica) enterQuarantine(reason wire.QuarantineReason, recoveryCount uint32) {
 	r.leaveTerm()
 	r.doubt = nil
-	if r.fetcher != nil {
-		r.fetcher.endAttempt(0)
-	}
+	r.data.CancelRequests()
 	r.releasedQuarantine = nil
 	r.quarantine = &wire.Quarantine{
 		Reason: reason, RecoveryCount: max(recoveryCount, r.getConfiguration().GetRecoveryCount()),
@@ -48,7 +46,7 @@ func (r *replica) handleQuarantinedCommand(command *wire.ReplicaCommand) {
 	isAddressed := id.Replica(command.ReplicaId) == r.id
 	isRelease := command.Type == wire.CommandType_COMMAND_TYPE_SEAL && !command.Abandon && command.RecoveryCount > r.quarantine.RecoveryCount
 	switch {
-	case isAddressed && isRelease && number > r.promised && r.copy == nil:
+	case isAddressed && isRelease && number > r.promised && !r.data.IsCopying():
 		r.quarantine = nil
 		r.stable = r.log.GetBaseIndex()
 		r.handleSeal(number)
@@ -104,28 +102,22 @@ func (h *Host) ImportChunk(chunk *ImportedChunk) ImportResult {
 		r = h.startImport(r, chunk)
 	}
 	switch {
-	case r == nil || !r.isImporting() || r.id != chunk.ReplicaID || !bytes.Equal(chunk.Range.Start, r.progress.CopyCursor):
+	case r == nil || !r.isImporting() || r.id != chunk.ReplicaID || !bytes.Equal(chunk.Range.Start, r.data.GetCopyCursor()):
 		return ImportRefused
-	case r.resetEnd > h.durable || !h.canStoreChunk():
+	case r.resetEnd > h.durable || !h.transfers.CanStoreChunk():
 		return ImportPostponed
 	}
-	r.progress.CopyCursor = chunk.Range.End
-	r.progress.CopiedBytes += uint64(len(chunk.Data))
-	r.estimatedBytes = r.progress.CopiedBytes
-	if bytes.Equal(chunk.Range.End, keyRange.End) {
-		r.progress.CopyCursor = nil
-	}
-	h.config.Store.ReplaceRange(r.partition, chunk.Range, chunk.Data, r.getSavedProgress())
+	r.data.ImportChunk(chunk.Range, chunk.Data)
 	r.applyCommitted()
 	return ImportAccepted
 }
 
 func (r *replica) isImporting() bool {
-	return r.quarantine.GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED && !r.hasAllData()
+	return r.quarantine.GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED && !r.data.HasAllRows()
 }
 
 func (r *replica) canRestartImport() bool {
-	return r.isTombstone && !r.isTableDropped || r.isImporting() && !bytes.Equal(r.progress.CopyCursor, r.keyRange.Start)
+	return r.isTombstone && !r.isTableDropped || r.isImporting() && !bytes.Equal(r.data.GetCopyCursor(), r.data.GetRange().Start)
 }
 
 // startImport replaces r, which may be nil, by an empty quarantined replica.
@@ -142,7 +134,6 @@ func (h *Host) startImport(r *replica, chunk *ImportedChunk) *replica {
 	}
 	r.copyEpoch++
 	r.replaceLog(chunk.Base)
-	r.progress.CopyCursor = r.keyRange.Start
-	r.startCopy()
+	r.data.StartCopy()
 	return r
 }

@@ -33,17 +33,16 @@ func (h *Host) Replay(position id.Position, record *wire.LogRecord) {
 }
 
 // restoreReplica adds the replica whose complete WAL records replayed has seen.
-func (h *Host) restoreReplica(partitionID id.Partition, replayed *entrylog.Replayer) *replica {
-	r, state := h.addReplica(partitionID), replayed.State
+func (h *Host) restoreReplica(partitionID id.Partition, replayed *entrylog.Replayer) {
+	r, state := h.newReplica(partitionID, replayed.Log), replayed.State
 	r.id = id.Replica(state.ReplicaId)
 	r.promised = id.ConfigurationNumber(state.Promised)
 	r.copyEpoch = state.CopyEpoch
 	r.isTombstone = state.Tombstone
 	r.isTableDropped = state.TableDropped
 	r.quarantine = state.Quarantine
-	r.log, r.statePosition, r.commit, r.stable = replayed.Log, replayed.StatePosition, replayed.Commit, replayed.Stable
-	r.updateKeyRange()
-	return r
+	r.statePosition, r.commit, r.stable = replayed.StatePosition, replayed.Commit, replayed.Stable
+	h.replicas[partitionID] = r
 }
 
 // Recover joins the replayed WAL, which ends at walEnd and is durable, with the store. It writes nothing to the WAL.
@@ -53,7 +52,7 @@ func (h *Host) Recover(walEnd id.Position) error {
 		return h.replayError
 	}
 	h.durable = walEnd
-	lost := h.takeStartupDamage()
+	lost, _ := h.transfers.TakeDamage()
 	for _, partitionID := range slices.Sorted(maps.Keys(h.replayers)) {
 		if err := h.replayers[partitionID].CheckComplete(); err != nil {
 			return fmt.Errorf("%w: partition %v: %w", ErrInconsistent, partitionID, err)
@@ -72,54 +71,24 @@ func (h *Host) Recover(walEnd id.Position) error {
 
 // recoverState takes the ranges that the store has lost, and that the saved progress may not list.
 func (r *replica) recoverState(lost keys.RangeSet) error {
-	base := r.log.GetBase()
-	store := r.host.config.Store
-	saved := store.LoadProgress(r.partition)
 	if r.isTombstone {
-		if saved != nil {
-			store.Drop(r.partition, r.keyRange)
-		}
-		r.handleStoreDamage(lost)
+		r.data.RecoverTombstone(lost)
 		return nil
 	}
-	switch {
-	case lost.Contains(keys.MakeProgressKey(r.partition)):
-		r.startRebuild()
-	case saved != nil && saved.CopyEpoch == r.copyEpoch:
-		r.progress = wire.Progress{
-			CopyEpoch: saved.CopyEpoch, AppliedIndex: saved.AppliedIndex, CopyCursor: saved.CopyCursor, CopyIndex: saved.CopyIndex,
-			CopiedBytes: saved.CopiedBytes, ScrubCursor: saved.ScrubCursor, ExpiryHorizon: saved.ExpiryHorizon,
-			LogHolds: saved.LogHolds, CopyNumber: saved.CopyNumber,
-		}
-		r.restoreDamage(saved)
-	case saved.GetCopyEpoch() > r.copyEpoch:
-		return fmt.Errorf("the store has copy epoch %d and the WAL %d", saved.CopyEpoch, r.copyEpoch)
-	case r.copyEpoch == 0:
-		r.progress = wire.Progress{AppliedIndex: 1}
-	default:
-		r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: base.Index, CopyCursor: r.keyRange.Start}
+	isRebuilt, err := r.data.Recover(r.copyEpoch, lost)
+	if err != nil {
+		return err
 	}
-	if r.host.damage.sequence > 0 && r.getApplied() < r.log.GetBaseIndex() {
-		// The store has lost its latest flushes. Without damage, only a defect explains that.
-		r.startRebuild()
+	if isRebuilt {
+		// The stable index may have counted this replica's data, and a lagging voter that replaces it needs the log.
+		r.stable = r.log.GetBaseIndex()
 	}
-	if !lost.Contains(keys.MakeProgressKey(r.partition)) {
-		r.handleStoreDamage(lost)
-	}
-	applied := r.getApplied()
-	last := r.log.GetLastIndex()
-	if applied < r.log.GetBaseIndex() || applied > last {
-		return fmt.Errorf("the applied index %d is outside the log [%d, %d]", applied, base.Index, last)
-	}
-	r.commit = min(max(r.commit, applied), last)
-	r.durableIndex = last
+	r.durableIndex = r.log.GetLastIndex()
+	r.commit = min(max(r.commit, r.getApplied()), r.durableIndex)
 	r.stable = max(min(r.stable, r.commit), r.log.GetBaseIndex())
-	if !r.hasAllData() {
-		r.startCopy()
-	}
 	r.recoverEntries()
 	if r.quarantine != nil {
-		r.estimatedBytes = store.EstimateSize(r.partition, r.keyRange)
+		r.data.RecoverSizeEstimate()
 	}
 	return nil
 }

@@ -3,24 +3,14 @@ package replica
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
-
-// address names one replica of the partition.
-type address struct {
-	Peer
-	replica id.Replica
-}
-
-func getAddress(member *wire.Member) address {
-	return address{Peer{id.Node(member.GetNodeId()), id.Store(member.GetStoreId())}, id.Replica(member.GetReplicaId())}
-}
 
 // replica is a replica or a tombstone.
 //
@@ -29,7 +19,6 @@ func getAddress(member *wire.Member) address {
 type replica struct {
 	host      *Host
 	partition id.Partition
-	keyRange  keys.Range
 
 	// The durable state.
 	id             id.Replica
@@ -39,7 +28,7 @@ type replica struct {
 	isTableDropped bool
 	quarantine     *wire.Quarantine
 	log            entrylog.Log
-	progress       wire.Progress
+	data           transfer.Data
 
 	commit       id.Index
 	durableIndex id.Index
@@ -72,37 +61,35 @@ type replica struct {
 	minimumNumber id.ConfigurationNumber
 
 	// The primary of promised, once it has sent a message, and the indexes known to match its log and reported to it.
-	primaryAddress        address
+	primaryAddress        partition.Address
 	matched, acknowledged id.Index
 	isProbed              bool
 	// reportedSpareBytes is the SpareBytes of the latest acknowledgement to that primary.
 	reportedSpareBytes uint64
 
-	// At most one of fetch, primary and copy is set.
+	// At most one of fetch and primary is set, and neither during a copy.
 	fetch   *fetch
 	primary *Primary
-	copy    *copyState
-	// fetcher is nil if the replica has no missing range that it could fetch.
-	fetcher *rangeFetcher
 	// prefetch is valid only if updatePrefetch returns true.
 	prefetch *fetch
 
-	// The loads that other replicas' requests have started.
+	// isLoadingFetch is true while entries for a FETCH are read from the WAL.
 	isLoadingFetch bool
-	chunkLoadCount int
-	scrubLoads     scrubLoads
-	// estimatedBytes is the size of the data when it was last estimated.
-	estimatedBytes uint64
 
-	damage     damageState
 	checkpoint checkpointState
 
 	isDirty, isUnsynced bool
 	deadline            time.Duration
 }
 
+func (h *Host) newReplica(partitionID id.Partition, log entrylog.Log) *replica {
+	r := &replica{host: h, partition: partitionID, log: log}
+	r.data.Initialize(h.transfers, dataOwner{r}, partitionID, &r.log)
+	return r
+}
+
 func (h *Host) addReplica(partitionID id.Partition) *replica {
-	r := &replica{host: h, partition: partitionID, log: entrylog.MakeLog(&wire.LogBase{})}
+	r := h.newReplica(partitionID, entrylog.MakeLog(&wire.LogBase{}))
 	h.replicas[partitionID] = r
 	return r
 }
@@ -110,7 +97,7 @@ func (h *Host) addReplica(partitionID id.Partition) *replica {
 // isVacant reports whether r is a tombstone or has just been added.
 func (r *replica) isVacant() bool { return r.isTombstone || r.id == 0 }
 
-func (r *replica) getApplied() id.Index { return id.Index(r.progress.AppliedIndex) }
+func (r *replica) getApplied() id.Index { return r.data.GetApplied() }
 
 func (r *replica) getConfiguration() *wire.Configuration {
 	return r.log.GetConfiguration()
@@ -144,8 +131,8 @@ func (r *replica) scheduleMaintenance() {
 
 func (r *replica) handleTick() {
 	r.tickRestart()
-	if r.fetcher != nil && !r.host.isStopped {
-		r.fetcher.handleTick()
+	if !r.host.isStopped {
+		r.data.HandleTick()
 	}
 	switch {
 	case r.quarantine != nil:
@@ -159,16 +146,16 @@ func (r *replica) handleTick() {
 }
 
 // makeMessage returns the Host's scratch message, addressed to another replica.
-func (r *replica) makeMessage(messageType wire.PeerMessageType, to address, number id.ConfigurationNumber) *wire.PeerMessage {
+func (r *replica) makeMessage(messageType wire.PeerMessageType, to partition.Address, number id.ConfigurationNumber) *wire.PeerMessage {
 	r.host.message = wire.PeerMessage{
 		Type: messageType, Partition: uint64(r.partition), Number: uint64(number),
-		FromReplica: uint64(r.id), ToReplica: uint64(to.replica), ToStore: uint64(to.Store),
+		FromReplica: uint64(r.id), ToReplica: uint64(to.Replica), ToStore: uint64(to.Store),
 		ClusterVersion: r.host.environment.GetClusterVersion().EncodeField(),
 	}
 	return &r.host.message
 }
 
-func (r *replica) sendMessage(to address, message *wire.PeerMessage) {
+func (r *replica) sendMessage(to partition.Address, message *wire.PeerMessage) {
 	r.host.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, message)
 }
 
@@ -177,10 +164,7 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 	record := &h.record
 	record.Partition = uint64(r.partition)
 	record.CommitIndex = uint64(r.commit)
-	record.StableIndex = 0
-	if h.environment.GetClusterVersion() >= id.ClusterVersion4 {
-		record.StableIndex = uint64(r.stable)
-	}
+	record.StableIndex = uint64(r.stable)
 	record.Entry = entry
 	record.State = state
 	record.ClearLog = clearLog
@@ -219,7 +203,7 @@ func (r *replica) leaveTerm() {
 	r.prefetch = nil
 	r.promotable = 0
 	r.pendingResponse = nil
-	r.primaryAddress = address{}
+	r.primaryAddress = partition.Address{}
 	r.matched = 0
 	r.acknowledged = 0
 	r.isProbed = false
@@ -232,27 +216,17 @@ func (r *replica) leaveTerm() {
 // replaceLog starts a new life of the replica or its tombstone at base. The caller has set the other durable fields.
 func (r *replica) replaceLog(base *wire.LogBase) {
 	r.log.Reset(&r.host.entryCache, base)
-	r.updateKeyRange()
 	index := r.log.GetBaseIndex()
 	r.commit = index
 	r.durableIndex = index
 	r.stable = index
 	r.retain = 0
-	r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: base.Index}
-	r.copy = nil
-	r.stopFetcher()
 	r.checkpoint = checkpointState{}
 	r.releasedQuarantine = nil
-	r.forgetDamage()
+	r.data.Reset(r.copyEpoch)
 	r.writeState(true)
 	r.promiseEnd = r.writtenEnd
 	r.resetEnd = r.writtenEnd
-}
-
-func (r *replica) updateKeyRange() {
-	if table := r.log.GetBase().Configuration.GetTable(); table != nil {
-		r.keyRange = keys.MakePartitionRange(r.partition, table.PartitionCount)
-	}
 }
 
 func (r *replica) appendEntry(source *wire.Entry) {
@@ -290,7 +264,7 @@ func (r *replica) handleDurable() {
 	}
 	if r.needsDrop && r.resetEnd <= h.durable {
 		r.needsDrop = false
-		h.config.Store.Drop(r.partition, r.keyRange)
+		r.data.Drop()
 	}
 	r.resolveDoubt()
 	r.sendPendingResponse()
@@ -305,57 +279,34 @@ func (r *replica) handleDurable() {
 // applyCommitted applies the entries that are committed and locally durable, so that after a crash the store is never
 // ahead of the log.
 func (r *replica) applyCommitted() {
-	h := r.host
-	if r.resetEnd > h.durable {
+	if r.resetEnd > r.host.durable {
 		return
 	}
-	limit := min(r.commit, r.durableIndex)
-	if attempt := r.fetcher.getAttempt(); attempt != nil && attempt.isCopy {
-		limit = min(limit, attempt.firstIndex)
-	}
+	limit := min(r.commit, r.durableIndex, r.data.GetApplyLimit())
 	for prefetched := id.Index(0); r.getApplied() < limit; {
 		if r.getApplied() >= prefetched {
 			prefetched = r.prefetchEntries(r.getApplied()+1, limit)
 		}
 		r.applyEntry(r.log.GetCachedEntry(r.getApplied() + 1))
 	}
-	r.fetcher.maybeInstallChunk()
+	r.data.FinishApplying()
 	if r.primary == nil {
 		r.log.EvictThrough(&r.host.entryCache, r.getApplied())
-	}
-	if r.copy != nil && !r.copy.isComplete && r.hasAllData() {
-		r.copy.isComplete = true
-		h.completeCopies = append(h.completeCopies, r.copy)
 	}
 }
 
 func (r *replica) applyEntry(entry *wire.Entry) {
-	r.checkCopiedEntry(entry)
+	r.data.CheckCopiedEntry(entry)
 	content := entrylog.MustDecode(entry)
-	switch {
-	case content.Scrub != nil:
+	if content.Scrub != nil {
 		r.scrubRange(id.Index(entry.Index), content.Scrub)
-	case content.ExpiryBound != nil:
-		r.applyExpiry(*content.ExpiryBound)
-	case content.Hold != nil:
-		r.progress.LogHolds = entrylog.AddHold(r.progress.LogHolds, content.Hold)
-	case content.Extent != nil:
-		if r.installExtentEntry(entry, content.Extent) {
-			return
+	}
+	batch := r.data.ApplyContent(&content)
+	if p := r.primary; p != nil {
+		if content.ExpiryBound != nil {
+			p.loader.SetHorizon(r.data.GetHorizon())
 		}
-	case content.StartsTerm:
-		r.fetcher.resetBackoff()
-		r.progress.Restoring = r.progress.Restoring && r.getConfiguration().GetTable().GetSettings().GetRestoring()
-	}
-	batch := content.ListMutations()
-	if len(r.damage.ranges) > 0 {
-		r.applyToDamage(slices.Clone(batch))
-	}
-	r.applyToScrubCursor(batch)
-	r.progress.AppliedIndex++
-	r.host.config.Store.Apply(r.partition, batch, r.getSavedProgress())
-	if r.primary != nil {
-		r.primary.loader.ApplyBatch(batch)
-		r.primary.handleApplied(entry)
+		p.loader.ApplyBatch(batch)
+		p.handleApplied(entry)
 	}
 }

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 )
 
 func TestScrubCursorKeepsNoPurgedSortKey(t *testing.T) {
 	for _, isDuringScrub := range []bool{false, true} {
 		c := newTestCluster(t)
-		c.putValue(0, "first", strings.Repeat("x", ScrubBytes))
+		c.putValue(0, "first", strings.Repeat("x", transfer.ScrubBytes))
 		c.putValue(0, "secret", "value")
 		c.advanceTime(time.Second)
 		if c.nodes[0].host.StartScrub(); !isDuringScrub {

@@ -2,11 +2,12 @@ package replica
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // followPrimary handles an APPEND or a RESET whose number is at least the promised number.
-func (r *replica) followPrimary(from address, message *wire.PeerMessage) {
+func (r *replica) followPrimary(from partition.Address, message *wire.PeerMessage) {
 	if number := id.ConfigurationNumber(message.Number); number > r.promised {
 		r.raisePromise(number)
 	}
@@ -18,7 +19,7 @@ func (r *replica) followPrimary(from address, message *wire.PeerMessage) {
 	if r.deferMessage(from.Peer, message) {
 		return
 	}
-	isNewPrimary := r.primaryAddress.replica == 0
+	isNewPrimary := r.primaryAddress.Replica == 0
 	r.primaryAddress = from
 	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET {
 		r.handleReset(message.Base)
@@ -37,7 +38,7 @@ func (r *replica) handleAppend(message *wire.PeerMessage) {
 		r.rejectAppend(previous)
 		return
 	}
-	if len(message.Entries) > 0 && r.host.environment.GetDiskState() == DiskBacklogged {
+	if len(message.Entries) > 0 && r.host.environment.GetDiskState() == partition.DiskBacklogged {
 		return // The primary resends after a timeout.
 	}
 	if len(message.Entries) > 0 && previous >= r.log.GetBaseIndex() && r.needsSpaceReport(message.Entries) {
@@ -83,10 +84,10 @@ func (r *replica) sendAcknowledgement() {
 	if h.environment.GetClusterVersion() < id.ClusterVersion2 {
 		message.WallTime = int64(h.wallTime)
 	}
-	message.Damaged = r.damage.isReported
-	message.Copying = r.copy != nil
+	message.Damaged = r.data.Damage.IsReported()
+	message.Copying = r.data.IsCopying()
 	diskState := h.environment.GetDiskState()
-	message.DiskFull, message.AcceptsDeletes = diskState >= DiskFull, diskState == DiskFull
+	message.DiskFull, message.AcceptsDeletes = diskState >= partition.DiskFull, diskState == partition.DiskFull
 	message.SpareBytes = h.getSpareBytes()
 	r.reportedSpareBytes = message.SpareBytes
 	if r.doubt != nil {
@@ -106,7 +107,7 @@ func (r *replica) handleReset(base *wire.LogBase) {
 	r.markDirty()
 }
 
-func (h *Host) createFollower(r *replica, from address, reset *wire.PeerMessage) {
+func (h *Host) createFollower(r *replica, from partition.Address, reset *wire.PeerMessage) {
 	if r == nil {
 		r = h.addReplica(id.Partition(reset.Partition))
 	} else if reason := r.findReasonToKeep(reset.Base.Configuration, reset.Lineage); reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
@@ -135,7 +136,5 @@ func (r *replica) restartAt(base *wire.LogBase) {
 	}
 	r.copyEpoch++
 	r.replaceLog(base)
-	r.progress.CopyCursor = r.keyRange.Start
-	r.host.statistics.CopiesStarted++
-	r.startCopy()
+	r.data.StartCopy()
 }

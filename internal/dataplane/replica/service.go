@@ -35,7 +35,7 @@ func (p *Primary) GetID() id.Partition { return p.replica.partition }
 func (p *Primary) GetTable() *wire.Table { return p.configuration.Table }
 
 // GetRange implements partition.Primary.
-func (p *Primary) GetRange() keys.Range { return p.replica.keyRange }
+func (p *Primary) GetRange() keys.Range { return p.replica.data.GetRange() }
 
 // GetNumber implements partition.Primary.
 func (p *Primary) GetNumber() id.ConfigurationNumber {
@@ -101,17 +101,17 @@ func (p *Primary) CheckDeleteCapacity() (wire.Code, string) { return p.checkWrit
 func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 	h := p.host
 	diskState := h.environment.GetDiskState()
-	if isDeleteOnly && diskState == DiskFull || diskState == DiskCongested && h.writeShares.IsLight(p.GetID().GetTable()) {
-		diskState = DiskReady
+	if isDeleteOnly && diskState == partition.DiskFull || diskState == partition.DiskCongested && h.writeShares.IsLight(p.GetID().GetTable()) {
+		diskState = partition.DiskReady
 	}
 	switch {
-	case diskState >= DiskFull:
+	case diskState >= partition.DiskFull:
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disk of the partition's primary is full"
 	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isDiskFull }) && !p.hasQuorumWithSpace(isDeleteOnly):
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
 	case p.areWritesStalled():
 		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
-	case diskState != DiskReady || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
+	case diskState != partition.DiskReady || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
 		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
 	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.credit == 0 && p.isLagging(f) }):
 		return wire.Code_CODE_OVERLOADED, "a replica cannot keep up with the writes"

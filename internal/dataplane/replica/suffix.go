@@ -70,7 +70,7 @@ func (r *replica) findUnsavedSuffix(lineage *wire.Lineage) []*wire.Entry {
 }
 
 // deferMessage reports whether an APPEND or a RESET has to wait until the suffix is saved.
-func (r *replica) deferMessage(peer Peer, message *wire.PeerMessage) bool {
+func (r *replica) deferMessage(peer partition.Peer, message *wire.PeerMessage) bool {
 	entries := r.findUnsavedSuffix(message.Lineage)
 	if entries != nil {
 		deferred := proto.CloneOf(message)
@@ -98,10 +98,10 @@ func (r *replica) saveSuffix(entries []*wire.Entry, resume func()) {
 	environment := r.host.environment
 	suffix := proto.CloneOf(&wire.Suffix{Partition: uint64(r.partition), Entries: entries})
 	var isSaved bool
-	environment.StartLoad(functionLoad{
-		class: partition.LoadBackground,
-		read:  func() { isSaved = environment.SaveSuffix(suffix) },
-		finish: func() {
+	environment.StartLoad(partition.FunctionLoad{
+		Class:  partition.LoadBackground,
+		OnRead: func() { isSaved = environment.SaveSuffix(suffix) },
+		OnFinish: func() {
 			resumeLatest := r.suffix.resume
 			r.suffix.resume = nil
 			if isSaved {

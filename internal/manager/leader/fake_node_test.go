@@ -7,7 +7,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -39,8 +38,8 @@ type fakeNode struct {
 
 func (n *fakeNode) getID() id.Node { return id.Node(n.heartbeat.NodeId) }
 
-func (n *fakeNode) getIdentity() replica.Peer {
-	return replica.Peer{Node: n.getID(), Store: id.Store(n.heartbeat.StoreId)}
+func (n *fakeNode) getIdentity() partition.Peer {
+	return partition.Peer{Node: n.getID(), Store: id.Store(n.heartbeat.StoreId)}
 }
 
 // getHost returns the replicas. The next runNodes completes the work that the caller causes.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
 const (
@@ -57,21 +57,21 @@ func (s *Shard) IsBacklogAbove(byteCount uint64) bool {
 	return s.writtenEnd.Load() > s.node.commit.durable.Load()+byteCount
 }
 
-func (s *Shard) getDiskState() replica.DiskState {
+func (s *Shard) getDiskState() partition.DiskState {
 	n := s.node
 	switch {
 	case s.IsBacklogAbove(n.config.Limits.BacklogBytes):
-		return replica.DiskBacklogged
+		return partition.DiskBacklogged
 	case n.IsDiskFull() && (!n.space.acceptsDeletes.Load() || s.store.IsOverloaded()):
-		return replica.DiskExhausted
+		return partition.DiskExhausted
 	case n.IsDiskFull():
-		return replica.DiskFull
+		return partition.DiskFull
 	case s.store.IsOverloaded():
-		return replica.DiskBacklogged
+		return partition.DiskBacklogged
 	case s.store.IsCongested() || s.writtenEnd.Load() > n.commit.admissionEnd.Load():
-		return replica.DiskCongested
+		return partition.DiskCongested
 	default:
-		return replica.DiskReady
+		return partition.DiskReady
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 )
 
 const (
@@ -39,7 +39,7 @@ type copyPacer struct {
 	rate  float64
 	// rampTime is rampDelay after the last decrease.
 	rampTime time.Duration
-	// reservedUntil is, for each replica.CopyDirection, the end of the time that the chunks have paid for.
+	// reservedUntil is, for each transfer.CopyDirection, the end of the time that the chunks have paid for.
 	reservedUntil [2]time.Duration
 	periodStart   time.Duration
 	periodBytes   [2]int
@@ -57,14 +57,14 @@ type latencyState struct {
 }
 
 // reserveBandwidth is replica.Environment.ReserveCopyBandwidth.
-func (p *copyPacer) reserveBandwidth(now time.Duration, direction replica.CopyDirection, byteCount int) (delay time.Duration) {
+func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyDirection, byteCount int) (delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.rate == 0 || now >= p.periodStart+copyRatePeriod {
 		p.adjustRate(now)
 	}
 	rate := p.rate
-	isCapped := direction == replica.CopyReceived && p.maxReceiveRate != 0 && p.maxReceiveRate < rate
+	isCapped := direction == transfer.CopyReceived && p.maxReceiveRate != 0 && p.maxReceiveRate < rate
 	if isCapped {
 		rate = p.maxReceiveRate
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 )
 
 // pacedNode is a node whose reads take slowLatency while a copy moves more than harmlessRate.
@@ -29,7 +29,7 @@ func (n *pacedNode) runFor(duration time.Duration, isCopying bool) (bytesPerSeco
 	var requestTime time.Duration
 	for end := n.now + duration; n.now < end; n.now += stepDuration {
 		if isCopying && n.now >= requestTime {
-			requestTime = n.now + n.pacer.reserveBandwidth(n.now, replica.CopyReceived, chunkBytes)
+			requestTime = n.now + n.pacer.reserveBandwidth(n.now, transfer.CopyReceived, chunkBytes)
 			bytesPerSecond += chunkBytes / duration.Seconds()
 		}
 		latency := n.usualLatency

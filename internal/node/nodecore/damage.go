@@ -9,7 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -24,7 +24,7 @@ const (
 // damageTracker holds the replicas' damage reports outside the shards, for heartbeats and metrics.
 type damageTracker struct {
 	mutex           sync.Mutex
-	reports         map[id.Partition]replica.DamageReport
+	reports         map[id.Partition]transfer.DamageReport
 	divergenceCount uint64
 }
 
@@ -79,7 +79,7 @@ func (e replicaEnvironment) HandleDivergence(partitionID id.Partition) {
 	})
 }
 
-func (e replicaEnvironment) ReportDamage(report replica.DamageReport) {
+func (e replicaEnvironment) ReportDamage(report transfer.DamageReport) {
 	n := e.shard.node
 	n.damage.recordReport(report)
 	n.scheduleLog(func() {
@@ -105,7 +105,7 @@ func (n *Node) scheduleLog(writeLog func()) {
 	})
 }
 
-func (t *damageTracker) recordReport(report replica.DamageReport) {
+func (t *damageTracker) recordReport(report transfer.DamageReport) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !report.IsPending {
@@ -113,12 +113,12 @@ func (t *damageTracker) recordReport(report replica.DamageReport) {
 		return
 	}
 	if t.reports == nil {
-		t.reports = map[id.Partition]replica.DamageReport{}
+		t.reports = map[id.Partition]transfer.DamageReport{}
 	}
 	t.reports[report.Partition] = report
 }
 
-func formatPartitionName(report replica.DamageReport) string {
+func formatPartitionName(report transfer.DamageReport) string {
 	return fmt.Sprintf("%s/%d", report.TableName, report.Partition.GetIndex())
 }
 

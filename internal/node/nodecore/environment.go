@@ -8,7 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -59,7 +59,7 @@ func (n *Node) readRecord(reader *wal.Reader, starts []id.Position) *wire.LogRec
 	return record
 }
 
-func (e replicaEnvironment) GetDiskState() replica.DiskState { return e.shard.getDiskState() }
+func (e replicaEnvironment) GetDiskState() partition.DiskState { return e.shard.getDiskState() }
 
 func (e replicaEnvironment) GetSpareBytes() uint64 { return e.shard.node.getSpareBytes() }
 
@@ -69,7 +69,7 @@ func (e replicaEnvironment) GetClusterVersion() id.ClusterVersion {
 
 func (e replicaEnvironment) GetSyncDuration() time.Duration { return e.shard.node.GetSyncDuration() }
 
-func (e replicaEnvironment) ReserveCopyBandwidth(direction replica.CopyDirection, byteCount int) time.Duration {
+func (e replicaEnvironment) ReserveCopyBandwidth(direction transfer.CopyDirection, byteCount int) time.Duration {
 	n := e.shard.node
 	return n.copyPacer.reserveBandwidth(n.driver.GetTime(), direction, byteCount)
 }

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 )
 
 const (
@@ -95,8 +95,8 @@ func (n *Node) scheduleScrub(shardIndex int, delay time.Duration) {
 // getScrubInterval assumes that the node is the primary of a third of its data.
 func (n *Node) getScrubInterval() time.Duration {
 	if rate := n.config.Limits.ScrubBytesPerSecond; rate != 0 {
-		return max(time.Second*replica.ScrubBytes/time.Duration(rate), minScrubInterval)
+		return max(time.Second*transfer.ScrubBytes/time.Duration(rate), minScrubInterval)
 	}
-	entryCount := n.space.usedBytes.Load()/3/replica.ScrubBytes + 1
+	entryCount := n.space.usedBytes.Load()/3/transfer.ScrubBytes + 1
 	return min(max(scrubPeriod/time.Duration(entryCount), minScrubInterval), maxScrubInterval)
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -18,7 +18,7 @@ import (
 type peerBatch struct {
 	byShard [maxShardCount][]*wire.PeerMessage
 	unused  []*wire.PeerMessage
-	peer    replica.Peer
+	peer    partition.Peer
 	// entries holds the messages' entries, and encoded their small payloads.
 	entries []wire.Entry
 	encoded []byte
@@ -145,7 +145,7 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 			return
 		}
 	}
-	batch.peer = replica.Peer{Node: id.Node(conn.GetRemoteHello().NodeId), Store: id.Store(conn.GetRemoteHello().StoreId)}
+	batch.peer = partition.Peer{Node: id.Node(conn.GetRemoteHello().NodeId), Store: id.Store(conn.GetRemoteHello().StoreId)}
 	batch.referenceCount.Add(int32(bits.OnesCount64(uint64(shards))))
 	var full shardSet
 	for index, runner := range n.shards {

@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -46,7 +47,7 @@ type Host struct {
 }
 
 // Start recovers a Host from disk at the monotonic time now.
-func Start(identity replica.Peer, disk *Disk, observer partition.Observer, now time.Duration) (*Host, error) {
+func Start(identity partition.Peer, disk *Disk, observer partition.Observer, now time.Duration) (*Host, error) {
 	const chunkBytes = 1 << 20
 	h := &Host{disk: disk, durable: disk.getEnd()}
 	h.Host = replica.NewHost(replica.Config{
@@ -164,14 +165,14 @@ func (e environment) SendResponse(response *wire.ReplicaResponse) {
 	e.Responses = append(e.Responses, response)
 }
 
-func (e environment) StartLoad(load partition.Load)                                 { e.Loads = append(e.Loads, load) }
-func (e environment) SaveSuffix(*wire.Suffix) bool                                  { return true }
-func (e environment) GetClusterVersion() id.ClusterVersion                          { return id.NewestClusterVersion }
-func (e environment) GetClusterClock() *clustertime.Clock                           { return nil }
-func (e environment) GetDiskState() replica.DiskState                               { return replica.DiskReady }
-func (e environment) GetSpareBytes() uint64                                         { return 0 }
-func (e environment) GetSyncDuration() time.Duration                                { return 0 }
-func (e environment) ReserveCopyBandwidth(replica.CopyDirection, int) time.Duration { return 0 }
-func (e environment) RaisePeerHighWaterMark(id.Store, id.Position)                  {}
-func (e environment) HandleDivergence(id.Partition)                                 {}
-func (e environment) ReportDamage(replica.DamageReport)                             {}
+func (e environment) StartLoad(load partition.Load)                                  { e.Loads = append(e.Loads, load) }
+func (e environment) SaveSuffix(*wire.Suffix) bool                                   { return true }
+func (e environment) GetClusterVersion() id.ClusterVersion                           { return id.NewestClusterVersion }
+func (e environment) GetClusterClock() *clustertime.Clock                            { return nil }
+func (e environment) GetDiskState() partition.DiskState                              { return partition.DiskReady }
+func (e environment) GetSpareBytes() uint64                                          { return 0 }
+func (e environment) GetSyncDuration() time.Duration                                 { return 0 }
+func (e environment) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Duration { return 0 }
+func (e environment) RaisePeerHighWaterMark(id.Store, id.Position)                   {}
+func (e environment) HandleDivergence(id.Partition)                                  {}
+func (e environment) ReportDamage(transfer.DamageReport)                             {}

@@ -51,7 +51,7 @@ func New(now id.Time) *Primary {
 // startTerm recovers the replica from the disk, and plays the manager until it serves under number.
 func (p *Primary) startTerm(number id.ConfigurationNumber) {
 	var err error
-	p.host, err = memhost.Start(replica.Peer{Node: 1, Store: 1}, p.disk, noObserver{}, time.Second)
+	p.host, err = memhost.Start(partition.Peer{Node: 1, Store: 1}, p.disk, noObserver{}, time.Second)
 	if err != nil {
 		panic(fmt.Sprintf("recover the replica: %v", err))
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
@@ -130,7 +131,7 @@ func (d nodeDriver) Send(to id.Node, _ wire.TrafficClass, message *wire.PeerMess
 	}
 	w.counters[messageCounterNames[int32(message.Type)]]++
 	receiver := w.nodesByID[to]
-	sender := replica.Peer{Node: d.id, Store: d.storeID}
+	sender := partition.Peer{Node: d.id, Store: d.storeID}
 	position := d.syncLoop.getDurableEnd(id.Partition(message.Partition))
 	sendMessage(d.machine, receiver.machine, deliverUnreliably, message, func(message *wire.PeerMessage) {
 		if !receiver.isActive {

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -101,7 +101,7 @@ func TestDelayedAppendDoesNotEndDoubt(t *testing.T) {
 		s.requireNoNewPrimary(func() {
 			s.startWithManager(rolledBack)
 			rolledBack.process.runAction(func() {
-				rolledBack.findShard(delayed.Partition).HandleMessage(replica.Peer{Node: holder.id, Store: holder.storeID}, delayed)
+				rolledBack.findShard(delayed.Partition).HandleMessage(partition.Peer{Node: holder.id, Store: holder.storeID}, delayed)
 			})
 			s.dropMessages()
 			s.runFor(500 * time.Millisecond)

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -41,7 +41,7 @@ func flipValueInRuns(t *testing.T, node *harness.Process, value []byte) (flipCou
 func TestScrubRepairsFlippedByteInColdRun(t *testing.T) {
 	t.Parallel()
 	// At the default rate, one pass over the data would take over an hour.
-	const scrubRate, passRangeCount = 32 << 20, keyCount*itemCount*valueBytes/replica.ScrubBytes + 1
+	const scrubRate, passRangeCount = 32 << 20, keyCount*itemCount*valueBytes/transfer.ScrubBytes + 1
 	start := time.Now()
 	cluster := harness.Start(t, harness.Options{
 		Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 1}, NodeFlags: []string{"--scrub-rate", fmt.Sprint(scrubRate)},
@@ -65,7 +65,7 @@ func TestScrubRepairsFlippedByteInColdRun(t *testing.T) {
 	f.waitForMetric(secondary, "keelson_repaired_bytes_total", isPositive)
 	rangeCount, err = secondary.ReadMetric("keelson_scrubbed_ranges_total")
 	testutil.RequireNoError(t, err)
-	if rate := rangeCount * replica.ScrubBytes / time.Since(start).Seconds(); rate > scrubRate {
+	if rate := rangeCount * transfer.ScrubBytes / time.Since(start).Seconds(); rate > scrubRate {
 		t.Errorf("the scrub has read %.0f bytes/s, expected at most %d", rate, scrubRate)
 	}
 	f.requireKeysOn(secondary)

@@ -19,9 +19,9 @@ var _ = registerMutants([]mutant{
 	{name: "checkpoint-ignores-log-hold", focus: "backup", edits: []edit{{
 		"dataplane/replica/checkpoint.go", "r.getUnheldIndex(r.retain)", "r.retain",
 	}}},
-	{name: "log-hold-lost-at-restart", focus: "backup", edits: []edit{{
-		"dataplane/replica/recovery.go", "LogHolds: saved.LogHolds,", "",
-	}}},
+	{name: "log-hold-lost-at-restart", focus: "backup", edits: []edit{
+		{"dataplane/transfer/recovery.go", "LogHolds: saved.LogHolds,", ""},
+	}},
 	{name: "backup-reads-damaged-range", focus: "backup,damage", edits: []edit{{
 		"dataplane/replica/backup.go", "{}, done)", "{}, func(rows *partition.Rows, _ bool) { done(rows, true) })",
 	}}},
@@ -34,7 +34,7 @@ var _ = registerMutants([]mutant{
 	{name: "extent-shares-reused-payload", focus: "backup", edits: []edit{
 		{"dataplane/entrylog/entry.go", "payload = bytes.Clone(payload)", ""},
 	}},
-	{name: "repair-misses-extent-entry", focus: "backup,damage", edits: []edit{{
-		"dataplane/replica/ingest.go", " || len(r.damage.ranges) > 0", "",
-	}}},
+	{name: "repair-misses-extent-entry", focus: "backup,damage", edits: []edit{
+		{"dataplane/transfer/data.go", " && len(d.Damage.ranges) == 0:", ":"},
+	}},
 })

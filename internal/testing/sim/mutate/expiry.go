@@ -14,9 +14,9 @@ var _ = registerMutants([]mutant{
 		name: "late-step-ignores-writes", testPackage: "dataplane/activation", test: "TestLateTimerCommitsStepOnlyIfNothingFollowedTheExpiry",
 		edits: []edit{{"dataplane/kv/lookahead.go", " && len(r.lateWrites) == 0", ""}},
 	},
-	{name: "horizon-lost-at-restart", focus: "expiry", edits: []edit{{
-		"dataplane/replica/recovery.go", "ExpiryHorizon: saved.ExpiryHorizon,", "",
-	}}},
+	{name: "horizon-lost-at-restart", focus: "expiry", edits: []edit{
+		{"dataplane/transfer/recovery.go", "ExpiryHorizon: saved.ExpiryHorizon,", ""},
+	}},
 	{name: "snapshot-keeps-expired-items", focus: "expiry", edits: []edit{{
 		storePath + "read.go", "r.horizon.CoversRow(row.Key, row.Value)", "false",
 	}}},

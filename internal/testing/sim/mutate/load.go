@@ -2,9 +2,9 @@ package main
 
 // These mutants remove the rules that keep a read outside the shard correct.
 var _ = registerMutants([]mutant{
-	{name: "load-ignores-writes", test: "TestPinnedRowsFollowWritesAcrossRounds", testPackage: "dataplane/replica", edits: []edit{{
-		"dataplane/replica/replica.go", "r.primary.loader.ApplyBatch(batch)", "",
-	}}},
+	{name: "load-ignores-writes", test: "TestPinnedRowsFollowWritesAcrossRounds", testPackage: "dataplane/replica", edits: []edit{
+		{"dataplane/replica/replica.go", "p.loader.ApplyBatch(batch)", "_ = batch"},
+	}},
 	{name: "load-overrides-write", focus: "load", edits: []edit{{
 		"dataplane/loading/pinned.go", "state > r.pinState", "true",
 	}}},

@@ -78,7 +78,7 @@ SupersededRecord state.PartitionRecord`},
 	{name: "no-mark-of-primary", edits: []edit{{
 		"dataplane/replica/pipeline.go", "message.DurablePosition = uint64(p.host.durable)", "",
 	}}},
-	{name: "no-range-replacement", edits: []edit{{
-		"dataplane/replica/copy.go", "	if len(chunk.Extent) > 0 {", "	if keyRange.End = keyRange.Start; len(chunk.Extent) > 0 {",
-	}}},
+	{name: "no-range-replacement", edits: []edit{
+		{"dataplane/transfer/copy.go", "\tif len(chunk.Extent) > 0 {", "\tif keyRange.End = keyRange.Start; len(chunk.Extent) > 0 {"},
+	}},
 })

@@ -35,9 +35,9 @@ var _ = registerMutants([]mutant{
 	{name: "promotion-ignores-fork", testPackage: "dataplane/replica", test: "TestForcedRecoveryQuarantinesPromotedVoterWithSuffix", edits: []edit{{
 		"dataplane/replica/commands.go", "if r.conflictsWith(command.Lineage) {", "if false {",
 	}}},
-	{name: "copy-from-conflicting-voter", test: "TestLearnerCopiesNothingFromConflictingVoter", edits: []edit{{
-		"dataplane/replica/copy.go", "return number == 0 || ", "return true || ",
-	}}},
+	{name: "copy-from-conflicting-voter", test: "TestLearnerCopiesNothingFromConflictingVoter", edits: []edit{
+		{"dataplane/transfer/copy.go", "return number == d.replica", "return true || number == d.replica"},
+	}},
 	{name: "quarantined-voter-stays", test: "TestLostWriteIsNotOverwritten", edits: []edit{{
 		"manager/scheduler/maintain.go", "return p.IsMissing(m) && mt.nodes.IsReachable(m)", "return false",
 	}}},

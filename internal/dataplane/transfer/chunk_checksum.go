@@ -1,4 +1,4 @@
-package replica
+package transfer
 
 import (
 	"fmt"
@@ -40,7 +40,7 @@ func verifyChunk(response *wire.PeerMessage, keyRange keys.Range) error {
 			return err
 		}
 	}
-	if actual := checksum.computeResult(chunk); chunk.Checksum != 0 && actual != chunk.Checksum {
+	if actual := checksum.computeResult(chunk); actual != chunk.Checksum {
 		return fmt.Errorf("the chunk has the checksum %x, expected %x", actual, chunk.Checksum)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package replica
+package transfer
 
 import (
 	"bytes"
@@ -18,16 +18,6 @@ import (
 // maxReadAheadCount bounds the attempts of a fetcher beyond the current one.
 const maxReadAheadCount = 2
 
-// announceChunk precedes the response that it describes.
-func (r *replica) announceChunk(to address, response *wire.PeerMessage) {
-	if chunk := response.Chunk; chunk.AcceptsExtent && !bytes.Equal(chunk.EndKey, r.keyRange.End) {
-		announcement := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED, to, 0)
-		announcement.Round, announcement.Index = response.Round, response.Index
-		announcement.Chunk = &wire.Chunk{EndKey: chunk.EndKey}
-		r.sendMessage(to, announcement)
-	}
-}
-
 // handleAnnouncement prepares the successor of attempt.
 func (f *rangeFetcher) handleAnnouncement(attempt *fetchAttempt, announcement *wire.PeerMessage) {
 	target := keys.Range{Start: announcement.Chunk.GetEndKey(), End: attempt.target.End}
@@ -46,10 +36,10 @@ func (f *rangeFetcher) handleAnnouncement(attempt *fetchAttempt, announcement *w
 // canReadAhead is false before the first chunk, which tests the source and sets the size of the next. It leaves the memory
 // to the other copies of the Host, if there are any: those overlap with this one.
 func (f *rangeFetcher) canReadAhead() bool {
-	h := f.replica.host
-	isAlone := !slices.ContainsFunc(h.fetchers.largeQueue, func(other *rangeFetcher) bool { return other != f })
-	return f.replica.copy.totalBytes != 0 && len(f.readAhead) < maxReadAheadCount && h.now >= f.pacedUntil &&
-		h.canStoreChunk() && isAlone && f.acquireMemory()
+	h := f.data.host
+	isAlone := !slices.ContainsFunc(h.largeQueue, func(other *rangeFetcher) bool { return other != f })
+	return f.data.copy.totalBytes != 0 && len(f.readAhead) < maxReadAheadCount && h.now >= f.pacedUntil &&
+		h.CanStoreChunk() && isAlone && f.acquireMemory()
 }
 
 func (f *rangeFetcher) maybeReadAhead() {
@@ -77,11 +67,11 @@ func (f *rangeFetcher) discardReadAhead(attempt *fetchAttempt) bool {
 func (f *rangeFetcher) advanceAttempt(endKey []byte) {
 	// An announcement can belong to a request of an earlier process, whose chunk had another end.
 	if len(f.readAhead) == 0 || !bytes.Equal(f.readAhead[0].target.Start, endKey) {
-		f.endAttempt(f.pacedUntil - f.replica.host.now)
+		f.endAttempt(f.pacedUntil - f.data.host.now)
 		return
 	}
 	f.attempt = f.readAhead[0]
 	f.readAhead = slices.Delete(f.readAhead, 0, 1)
-	f.delayRequest(chunkTimeout)
+	f.delayRequest(ChunkTimeout)
 	f.maybeReadAhead()
 }

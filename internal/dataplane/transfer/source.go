@@ -1,6 +1,8 @@
-package replica
+package transfer
 
 import (
+	"bytes"
+
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +22,13 @@ const (
 	maxLargeChunkLoads = 4
 )
 
+// Source serves the chunks of a replica.
+type Source struct {
+	data *Data
+	// loadCount is the number of chunks that it is reading.
+	loadCount int
+}
+
 // Pool is the interface of a sync.Pool.
 type Pool interface {
 	Get() any
@@ -31,37 +40,40 @@ type emptyPool struct{}
 func (emptyPool) Get() any { return nil }
 func (emptyPool) Put(any)  {}
 
-func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
-	refusal := r.makeChunkRefusal(from, request.Round)
-	keyRange := r.clipChunk(request.Chunk, refusal)
-	if !keyRange.IsEmpty() && r.getApplied() >= id.Index(request.Index) && r.chunkLoadCount < maxChunkLoads {
-		r.loadChunk(from, request.Round, request.Chunk, keyRange)
+// HandleRequest answers a CHUNK_REQUEST.
+func (s *Source) HandleRequest(from partition.Address, request *wire.PeerMessage) {
+	d := s.data
+	refusal := s.makeChunkRefusal(from, request.Round)
+	keyRange := s.clipChunk(request.Chunk, refusal)
+	if !keyRange.IsEmpty() && d.GetApplied() >= id.Index(request.Index) && s.loadCount < maxChunkLoads {
+		s.loadChunk(from, request.Round, request.Chunk, keyRange)
 		return
 	}
-	r.host.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, refusal)
-	if r.copy == nil && r.commit < id.Index(request.Index) {
+	d.host.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, refusal)
+	if d.copy == nil && d.replica.GetStatus().Commit < id.Index(request.Index) {
 		// An idle primary does not repeat a commit index that was lost.
-		r.requestCommit()
+		d.replica.RequestCommit()
 	}
 }
 
-func (r *replica) makeChunkRefusal(to address, requestID uint64) *wire.PeerMessage {
-	refusal := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED, to, 0)
+func (s *Source) makeChunkRefusal(to partition.Address, requestID uint64) *wire.PeerMessage {
+	refusal := s.data.replica.MakeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED, to)
 	refusal.Round = requestID
 	return refusal
 }
 
 // clipChunk returns the part of a requested chunk that this replica can send. If it is empty, it fills in refusal.
-func (r *replica) clipChunk(request *wire.Chunk, refusal *wire.PeerMessage) keys.Range {
-	keyRange := keys.Range{Start: request.StartKey, End: r.keyRange.End}
+func (s *Source) clipChunk(request *wire.Chunk, refusal *wire.PeerMessage) keys.Range {
+	d := s.data
+	keyRange := keys.Range{Start: request.StartKey, End: d.keyRange.End}
 	if len(request.EndKey) > 0 {
 		keyRange = keyRange.Intersect(keys.Range{Start: request.StartKey, End: request.EndKey})
 	}
-	if r.copy != nil {
+	if d.copy != nil {
 		refusal.Copying = true
 		return keys.Range{}
 	}
-	damaged, found := r.findDamage(keyRange)
+	damaged, found := d.Damage.findOverlap(keyRange)
 	if found {
 		keyRange.End = damaged.Start
 	}
@@ -73,12 +85,13 @@ func (r *replica) clipChunk(request *wire.Chunk, refusal *wire.PeerMessage) keys
 }
 
 // loadChunk completes chunk from a snapshot of keyRange at the present applied index, and sends it.
-func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, keyRange keys.Range) {
-	h := r.host
-	partitionID, partitionRange := r.partition, r.keyRange
-	replicaID := r.id
-	index := r.getApplied()
-	number := r.log.FindNumber(index)
+func (s *Source) loadChunk(to partition.Address, requestID uint64, chunk *wire.Chunk, keyRange keys.Range) {
+	d := s.data
+	h := d.host
+	partitionID, partitionRange := d.partition, d.keyRange
+	replicaID := d.replica.GetStatus().ID
+	index := d.GetApplied()
+	number := d.log.FindNumber(index)
 	query := &partition.Query{Range: keyRange, ByteLimit: min(max(int(chunk.MaxBytes), 1), h.config.MaxChunkBytes)}
 	if h.chunkLoadCount >= maxLargeChunkLoads {
 		query.ByteLimit = min(query.ByteLimit, h.config.ChunkBytes)
@@ -105,39 +118,50 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 			chunk.TotalBytes = max(1, h.config.Store.EstimateSize(partitionID, partitionRange))
 		}
 	}
-	r.chunkLoadCount++
+	s.loadCount++
 	h.chunkLoadCount++
-	r.loadSnapshot(query, completeChunk, func(_ *partition.Rows, isIntact bool) {
-		r.chunkLoadCount--
+	d.LoadSnapshot(query, completeChunk, func(_ *partition.Rows, isIntact bool) {
+		s.loadCount--
 		h.chunkLoadCount--
-		if !r.canAnswerAs(replicaID) {
+		if !d.replica.GetStatus().CanAnswerAs(replicaID) {
 			return
 		}
-		response := proto.CloneOf(r.makeChunkRefusal(to, requestID))
+		response := proto.CloneOf(s.makeChunkRefusal(to, requestID))
 		if isIntact {
 			chunk.DelayMicros = uint64(h.environment.ReserveCopyBandwidth(CopySent, measureChunk(chunk)).Microseconds())
 			response.Type = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK
 			response.Index = uint64(index)
 			response.IndexNumber = uint64(number)
 			response.Chunk = chunk
-			r.announceChunk(to, response)
+			s.announceChunk(to, response)
 		}
-		r.sendChunk(to, response, encoder)
+		s.sendChunk(to, response, encoder)
 	})
 }
 
 // sendChunk takes ownership of response, and of encoder, to whose memory that may refer.
-func (r *replica) sendChunk(to address, response *wire.PeerMessage, encoder *run.PortableEncoder) {
-	h := r.host
+func (s *Source) sendChunk(to partition.Address, response *wire.PeerMessage, encoder *run.PortableEncoder) {
+	h := s.data.host
 	pool := h.config.EncoderPool
 	if h.config.SendLarge != nil && len(response.Chunk.GetExtent()) > h.config.ChunkBytes/2 {
 		h.config.SendLarge(to.Node, response, func() { pool.Put(encoder) })
 		return
 	}
 	if !h.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response) {
-		r.sendMessage(to, r.makeChunkRefusal(to, response.Round))
+		h.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, s.makeChunkRefusal(to, response.Round))
 	}
 	pool.Put(encoder)
 }
 
 func measureChunk(chunk *wire.Chunk) int { return len(chunk.Data) + len(chunk.Extent) }
+
+// announceChunk precedes the response that it describes.
+func (s *Source) announceChunk(to partition.Address, response *wire.PeerMessage) {
+	d := s.data
+	if chunk := response.Chunk; chunk.AcceptsExtent && !bytes.Equal(chunk.EndKey, d.keyRange.End) {
+		announcement := d.replica.MakeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED, to)
+		announcement.Round, announcement.Index = response.Round, response.Index
+		announcement.Chunk = &wire.Chunk{EndKey: chunk.EndKey}
+		d.host.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, announcement)
+	}
+}

@@ -1,4 +1,4 @@
-package replica
+package transfer
 
 import (
 	"bytes"
@@ -31,12 +31,12 @@ import (
 // journal/fetcher.md has the alternatives and the measurements.
 
 const (
-	// chunkTimeout is that of a copy's request. A client may be waiting for a repair, whose chunks are small, so its timeout
+	// ChunkTimeout is that of a copy's request. A client may be waiting for a repair, whose chunks are small, so its timeout
 	// begins at minRepairTimeout, and doubles with each pass that repairs nothing.
-	chunkTimeout                       = 3 * time.Second
-	minRepairTimeout, maxRepairTimeout = 500 * time.Millisecond, 8 * time.Second
-	// chunkRetryDelay follows a refusal. The source usually lacks only the latest commit index.
-	chunkRetryDelay = 10 * time.Millisecond
+	ChunkTimeout                       = 3 * time.Second
+	minRepairTimeout, MaxRepairTimeout = 500 * time.Millisecond, 8 * time.Second
+	// ChunkRetryDelay follows a refusal. The source usually lacks only the latest commit index.
+	ChunkRetryDelay = 10 * time.Millisecond
 	// maxPassDelay bounds the time between two passes over the missing ranges.
 	maxPassDelay = time.Second
 	// maxRefusalCount is the number of requests to a source that has not applied enough, before the next one is asked.
@@ -44,22 +44,14 @@ const (
 	// silentSourceDelay is the time for which a node that has not answered is asked last.
 	silentSourceDelay = 5 * time.Minute
 	// disconnectedSourceDelay is the same after a lost connection. Each failed dial renews it.
-	disconnectedSourceDelay = 2 * maxSourceDelay
+	disconnectedSourceDelay = 2 * MaxSourceDelay
 	// maxLargeChunks bounds the memory of a Host's attempts whose chunks exceed Config.ChunkBytes.
 	maxLargeChunks = 2
 )
 
-// hostFetchers is what the fetchers of a Host share.
-type hostFetchers struct {
-	// silentUntil spares the other replicas the timeout of a dead node.
-	silentUntil map[id.Node]time.Duration
-	// largeQueue holds the fetchers that need a large chunk. The first maxLargeChunks may have an attempt.
-	largeQueue []*rangeFetcher
-}
-
 // rangeFetcher passes over a replica's missing ranges in key order.
 type rangeFetcher struct {
-	replica *replica
+	data *Data
 	// cursor is the key from which the pass over the damaged ranges continues.
 	cursor []byte
 	// idlePassCount is the number of passes since the last chunk.
@@ -85,7 +77,7 @@ type fetchAttempt struct {
 	// number is that of the configuration that listed the sources.
 	number uint64
 	// sources are yet to be asked, the current one first.
-	sources []address
+	sources []partition.Address
 	// Of all sourceCount sources, damagedCount have reported damage at the target, and copyingCount an incomplete copy.
 	sourceCount, damagedCount, copyingCount int
 	// unavailableEnd is the lowest end of the reported damage.
@@ -103,17 +95,17 @@ type fetchAttempt struct {
 }
 
 // startFetcher follows the addition of a missing range.
-func (r *replica) startFetcher() {
-	if r.fetcher == nil {
-		r.fetcher = &rangeFetcher{replica: r, chunkBytes: r.host.config.ChunkBytes, delayedUntil: map[id.Node]time.Duration{}}
-		r.fetcher.delayRequest(0)
+func (d *Data) startFetcher() {
+	if d.fetcher == nil {
+		d.fetcher = &rangeFetcher{data: d, chunkBytes: d.host.config.ChunkBytes, delayedUntil: map[id.Node]time.Duration{}}
+		d.fetcher.delayRequest(0)
 	}
 }
 
-func (r *replica) stopFetcher() {
-	if r.fetcher != nil {
-		r.fetcher.releaseAttempt()
-		r.fetcher = nil
+func (d *Data) stopFetcher() {
+	if d.fetcher != nil {
+		d.fetcher.releaseAttempt()
+		d.fetcher = nil
 	}
 }
 
@@ -126,8 +118,8 @@ func (f *rangeFetcher) getAttempt() *fetchAttempt {
 }
 
 func (f *rangeFetcher) delayRequest(delay time.Duration) {
-	f.deadline = f.replica.host.now + delay
-	f.replica.scheduleTick(f.deadline)
+	f.deadline = f.data.host.now + delay
+	f.data.replica.ScheduleTick(f.deadline)
 }
 
 // endAttempt begins the next one after delay.
@@ -138,7 +130,7 @@ func (f *rangeFetcher) endAttempt(delay time.Duration) {
 
 func (f *rangeFetcher) releaseAttempt() {
 	f.attempt, f.readAhead = nil, nil
-	queue := &f.replica.host.fetchers.largeQueue
+	queue := &f.data.host.largeQueue
 	if index := slices.Index(*queue, f); index >= 0 {
 		*queue = slices.Delete(*queue, index, index+1)
 		if index < maxLargeChunks && len(*queue) >= maxLargeChunks {
@@ -149,49 +141,45 @@ func (f *rangeFetcher) releaseAttempt() {
 
 // acquireMemory reports whether an attempt may begin. Otherwise releaseAttempt of another fetcher causes a tick.
 func (f *rangeFetcher) acquireMemory() bool {
-	h := f.replica.host
-	queue := &h.fetchers.largeQueue
+	h := f.data.host
+	queue := &h.largeQueue
 	if f.chunkBytes > h.config.ChunkBytes && !slices.Contains(*queue, f) {
 		*queue = append(*queue, f)
 	}
 	return slices.Index(*queue, f) < maxLargeChunks
 }
 
-func (h *Host) canStoreChunk() bool {
-	return h.environment.GetDiskState() == DiskReady && !h.config.Store.HasChunkBacklog()
-}
-
 func (f *rangeFetcher) handleTick() {
-	r := f.replica
-	h := r.host
-	isCopy := len(r.progress.CopyCursor) > 0
+	d := f.data
+	h := d.host
+	isCopy := len(d.progress.CopyCursor) > 0
 	switch {
-	case !isCopy && r.copy != nil:
-		r.stopFetcher() // The end of the copy starts the repair.
-	case r.quarantine != nil || h.environment.GetDiskState() >= DiskFull:
+	case !isCopy && d.copy != nil:
+		d.stopFetcher() // The end of the copy starts the repair.
+	case d.replica.GetStatus().IsQuarantined || h.environment.GetDiskState() >= partition.DiskFull:
 		f.endAttempt(maxPassDelay / 4)
 	case h.now < f.deadline:
-		r.scheduleTick(f.deadline)
+		d.replica.ScheduleTick(f.deadline)
 	case f.attempt != nil && (f.attempt.requestID != 0 || f.attempt.response != nil):
 		f.skipSilentSource()
 	case f.attempt != nil:
 		f.sendRequest()
-	case h.config.Store.HasChunkBacklog() || isCopy && (r.resetEnd > h.durable || !h.canStoreChunk()):
-		f.delayRequest(chunkRetryDelay)
+	case h.config.Store.HasChunkBacklog() || isCopy && (!d.replica.GetStatus().IsLogDurable || !h.CanStoreChunk()):
+		f.delayRequest(ChunkRetryDelay)
 	case !isCopy:
 		f.continuePass()
 	case f.acquireMemory():
-		f.beginAttempt(keys.Range{Start: r.progress.CopyCursor, End: r.keyRange.End}, true)
+		f.beginAttempt(keys.Range{Start: d.progress.CopyCursor, End: d.keyRange.End}, true)
 	}
 }
 
 func (f *rangeFetcher) continuePass() {
-	r := f.replica
+	d := f.data
 	if f.cursor == nil {
-		r.announceDamage()
+		d.replica.AnnounceStatus()
 	}
-	if target, found := r.damage.ranges.FindOverlap(keys.Range{Start: f.cursor, End: r.keyRange.End}); found {
-		f.chunkBytes = r.host.config.ChunkBytes
+	if target, found := d.Damage.ranges.FindOverlap(keys.Range{Start: f.cursor, End: d.keyRange.End}); found {
+		f.chunkBytes = d.host.config.ChunkBytes
 		f.beginAttempt(target, false)
 	} else {
 		f.endPass()
@@ -201,22 +189,22 @@ func (f *rangeFetcher) continuePass() {
 func (f *rangeFetcher) endPass() {
 	f.cursor = nil
 	f.idlePassCount++
-	f.endAttempt(retry.DoubleDelay(chunkRetryDelay, f.idlePassCount, maxPassDelay))
+	f.endAttempt(retry.DoubleDelay(ChunkRetryDelay, f.idlePassCount, maxPassDelay))
 }
 
 func (f *rangeFetcher) beginAttempt(target keys.Range, isCopy bool) {
-	r := f.replica
-	sources := r.listSources()
+	d := f.data
+	sources := d.listSources()
 	f.attempt = &fetchAttempt{
-		target: target, isCopy: isCopy, number: r.getConfiguration().Number, sources: sources, sourceCount: len(sources),
-		firstIndex: r.getApplied(), unavailableEnd: target.End,
+		target: target, isCopy: isCopy, number: d.log.GetConfiguration().Number, sources: sources, sourceCount: len(sources),
+		firstIndex: d.GetApplied(), unavailableEnd: target.End,
 	}
 	f.sendRequest()
 }
 
 // resetBackoff follows the application of a configuration change, which may have made a source available: without a
 // primary, a voter cannot learn the commit index that a request needs. It cancels an attempt that has no chunk, because
-// that may be waiting up to maxRepairTimeout for a silent source. f may be nil.
+// that may be waiting up to MaxRepairTimeout for a silent source. f may be nil.
 func (f *rangeFetcher) resetBackoff() {
 	if f == nil {
 		return
@@ -230,24 +218,24 @@ func (f *rangeFetcher) resetBackoff() {
 // listSources returns the other voters: secondaries, the primary, voters of Old only, those that have asked for a delay,
 // and then the silent ones, the latest last. A busy source therefore sends fewer chunks than the others. Without a primary,
 // a voter of Old can be the only reachable one that has applied enough entries.
-func (r *replica) listSources() (sources []address) {
-	h := r.host
-	configuration := r.getConfiguration()
+func (d *Data) listSources() (sources []partition.Address) {
+	h := d.host
+	configuration := d.log.GetConfiguration()
 	voters := configuration.NewVoters
 	// The rotation spreads the copies of many partitions over their secondaries.
-	firstIndex := int(r.partition.GetIndex()) % max(len(voters), 1)
+	firstIndex := int(d.partition.GetIndex()) % max(len(voters), 1)
 	for _, member := range slices.Concat(voters[firstIndex:], voters[:firstIndex], configuration.OldVoters) {
-		if source := getAddress(member); source.replica != r.id && !slices.Contains(sources, source) {
+		if source := partition.GetAddress(member); source.Replica != d.replica.GetStatus().ID && !slices.Contains(sources, source) {
 			sources = append(sources, source)
 		}
 	}
-	getRank := func(source address) time.Duration {
-		switch silentUntil := h.fetchers.silentUntil[source.Node]; {
+	getRank := func(source partition.Address) time.Duration {
+		switch silentUntil := h.silentUntil[source.Node]; {
 		case silentUntil > h.now:
 			return silentUntil
-		case r.fetcher.delayedUntil[source.Node] > h.now:
-			return r.fetcher.delayedUntil[source.Node]
-		case !listsReplica(voters, source.replica):
+		case d.fetcher.delayedUntil[source.Node] > h.now:
+			return d.fetcher.delayedUntil[source.Node]
+		case !partition.ListsReplica(voters, source.Replica):
 			return 2
 		case source.Node == id.Node(configuration.PrimaryNodeId):
 			return 1
@@ -255,7 +243,7 @@ func (r *replica) listSources() (sources []address) {
 			return 0
 		}
 	}
-	slices.SortStableFunc(sources, func(a, b address) int { return cmp.Compare(getRank(a), getRank(b)) })
+	slices.SortStableFunc(sources, func(a, b partition.Address) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return sources
 }
 
@@ -272,30 +260,30 @@ func (f *rangeFetcher) sendRequest() {
 		f.delayRequest(delay)
 		return
 	}
-	timeout := chunkTimeout
+	timeout := ChunkTimeout
 	if !attempt.isCopy {
-		timeout = retry.DoubleDelay(minRepairTimeout, f.idlePassCount, maxRepairTimeout)
+		timeout = retry.DoubleDelay(minRepairTimeout, f.idlePassCount, MaxRepairTimeout)
 	}
 	f.requestChunk(attempt)
 	f.delayRequest(timeout)
 }
 
 func (f *rangeFetcher) getSourceDelay(attempt *fetchAttempt) time.Duration {
-	return f.delayedUntil[attempt.sources[0].Node] - f.replica.host.now
+	return f.delayedUntil[attempt.sources[0].Node] - f.data.host.now
 }
 
 func (f *rangeFetcher) requestChunk(attempt *fetchAttempt) {
-	r := f.replica
-	h := r.host
+	d := f.data
+	h := d.host
 	h.nextRequestID++
 	attempt.requestID, attempt.requestTime = h.nextRequestID, h.now
-	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST, attempt.sources[0], 0)
+	message := d.replica.MakeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST, attempt.sources[0])
 	message.Round = attempt.requestID
 	message.Index = uint64(attempt.firstIndex)
 	// A TotalBytes of 1 spares the source an estimate.
 	message.Chunk = &wire.Chunk{StartKey: attempt.target.Start, EndKey: attempt.target.End, MaxBytes: uint32(f.chunkBytes), TotalBytes: 1}
 	if attempt.isCopy {
-		message.Chunk.TotalBytes, message.Chunk.AcceptsExtent = r.copy.totalBytes, h.acceptsExtents()
+		message.Chunk.TotalBytes, message.Chunk.AcceptsExtent = d.copy.totalBytes, true
 		if h.config.ComputeReceiveRate != nil {
 			message.Chunk.BytesPerSecond = h.config.ComputeReceiveRate(attempt.sources[0].Node)
 		}
@@ -303,16 +291,9 @@ func (f *rangeFetcher) requestChunk(attempt *fetchAttempt) {
 	h.environment.Send(attempt.sources[0].Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, message)
 }
 
-// handleDisconnect accepts a nil f.
-func (f *rangeFetcher) handleDisconnect(node id.Node) {
-	if attempt := f.getAttempt(); attempt != nil && attempt.requestID != 0 && attempt.sources[0].Node == node {
-		f.delayRequest(0)
-	}
-}
-
 func (f *rangeFetcher) skipSilentSource() {
-	h := f.replica.host
-	h.fetchers.silentUntil[f.attempt.sources[0].Node] = h.now + silentSourceDelay
+	h := f.data.host
+	h.silentUntil[f.attempt.sources[0].Node] = h.now + silentSourceDelay
 	f.chunkBytes = h.config.ChunkBytes
 	f.skipSource()
 }
@@ -331,22 +312,22 @@ func (f *rangeFetcher) skipSource() {
 
 // skipRange ends an attempt that has asked all sources, and continues at the first key that one of them may have.
 func (f *rangeFetcher) skipRange() {
-	r := f.replica
+	d := f.data
 	attempt := f.attempt
 	skipped := keys.Range{Start: attempt.target.Start, End: attempt.unavailableEnd}
 	switch {
 	case !attempt.isCopy:
 		f.cursor = skipped.End
 		f.endAttempt(0)
-		r.updateLoss(skipped, attempt.damagedCount == attempt.sourceCount)
+		d.Damage.updateLoss(skipped, attempt.damagedCount == attempt.sourceCount)
 		return
-	case attempt.damagedCount > 0 || r.areAllVotersCopying(attempt):
+	case attempt.damagedCount > 0 || d.areAllVotersCopying(attempt):
 		f.endAttempt(0)
-		r.inheritDamage(skipped)
+		d.inheritDamage(skipped)
 	default:
 		f.endPass()
 	}
-	r.applyCommitted()
+	d.replica.ApplyCommitted()
 }
 
 // findAttempt returns the attempt whose outstanding request has requestID, or nil. f may be nil.
@@ -363,7 +344,7 @@ func (f *rangeFetcher) findAttempt(requestID uint64) *fetchAttempt {
 }
 
 // isResponse reports whether message answers an outstanding request. f may be nil.
-func (f *rangeFetcher) isResponse(from address, message *wire.PeerMessage) bool {
+func (f *rangeFetcher) isResponse(from partition.Address, message *wire.PeerMessage) bool {
 	if attempt := f.findAttempt(message.Round); attempt == nil || from != attempt.sources[0] {
 		return false
 	}
@@ -398,19 +379,19 @@ func (f *rangeFetcher) handleResponse(message *wire.PeerMessage) {
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING || attempt.refusalCount == maxRefusalCount:
 		f.skipSource()
 	default:
-		f.delayRequest(chunkRetryDelay << attempt.refusalCount)
+		f.delayRequest(ChunkRetryDelay << attempt.refusalCount)
 		attempt.refusalCount++
 	}
 }
 
 func (f *rangeFetcher) handleChunk(attempt *fetchAttempt, response *wire.PeerMessage) {
-	r := f.replica
-	h := r.host
+	d := f.data
+	h := d.host
 	attempt.response = response
 	attempt.isVerified = len(response.Chunk.Extent) == 0 && verifyChunk(response, keys.Range{}) == nil
-	delete(h.fetchers.silentUntil, attempt.sources[0].Node)
-	if !attempt.isCopy && r.commit < id.Index(response.Index) {
-		r.requestCommit()
+	delete(h.silentUntil, attempt.sources[0].Node)
+	if !attempt.isCopy && d.replica.GetStatus().Commit < id.Index(response.Index) {
+		d.replica.RequestCommit()
 	}
 	if attempt.isVerified {
 		f.maybeInstallChunk()
@@ -418,14 +399,15 @@ func (f *rangeFetcher) handleChunk(attempt *fetchAttempt, response *wire.PeerMes
 	}
 	var err error
 	keyRange := attempt.getChunkRange()
-	h.environment.StartLoad(functionLoad{
-		class: h.selectSnapshotClass(len(response.Chunk.Extent)),
-		read:  func() { err = verifyChunk(response, keyRange) },
-		finish: func() {
+	h.environment.StartLoad(partition.FunctionLoad{
+		Class:  h.selectSnapshotClass(len(response.Chunk.Extent)),
+		OnRead: func() { err = verifyChunk(response, keyRange) },
+		OnFinish: func() {
 			switch {
-			case f.attempt != attempt && !slices.Contains(f.readAhead, attempt) || attempt.response != response || h.isStopped:
+			case f.attempt != attempt && !slices.Contains(f.readAhead, attempt) || attempt.response != response ||
+				d.replica.GetStatus().IsStopped:
 			case err != nil:
-				h.statistics.UnreadableMessages++
+				h.statistics.InvalidChunks++
 				f.skipSilentSource()
 			default:
 				attempt.isVerified = true
@@ -435,7 +417,7 @@ func (f *rangeFetcher) handleChunk(attempt *fetchAttempt, response *wire.PeerMes
 	})
 }
 
-// getChunkRange clips the response, because a source of release 0.1.0 ignores the end of the request.
+// getChunkRange clips the response, which can belong to a request of an earlier process.
 func (a *fetchAttempt) getChunkRange() keys.Range {
 	return a.target.Intersect(keys.Range{Start: a.response.Chunk.StartKey, End: a.response.Chunk.EndKey})
 }
@@ -446,27 +428,27 @@ func (f *rangeFetcher) maybeInstallChunk() {
 	if attempt == nil || attempt.response == nil || !attempt.isVerified {
 		return
 	}
-	r := f.replica
+	d := f.data
 	chunk, keyRange := attempt.response.Chunk, attempt.getChunkRange()
 	switch {
-	case !attempt.isCopy && r.getApplied() < id.Index(attempt.response.Index):
+	case !attempt.isCopy && d.GetApplied() < id.Index(attempt.response.Index):
 		return
-	case attempt.isCopy && !r.isFromOwnHistory(attempt.response), attempt.isCopy && !r.continuesInstalledChunks(attempt.response),
-		!attempt.isCopy && !r.sharesHistory(attempt):
+	case attempt.isCopy && !d.isFromOwnHistory(attempt.response), attempt.isCopy && !d.continuesInstalledChunks(attempt.response),
+		!attempt.isCopy && !d.sharesHistory(attempt):
 		f.skipSource()
 		return
 	}
 	f.idlePassCount = 0
-	delay := r.host.environment.ReserveCopyBandwidth(CopyReceived, measureChunk(chunk))
+	delay := d.host.environment.ReserveCopyBandwidth(CopyReceived, measureChunk(chunk))
 	if attempt.isCopy {
-		f.resizeChunk(r.host.now - attempt.requestTime)
-		sourceDelay := min(time.Duration(chunk.DelayMicros)*time.Microsecond, maxSourceDelay)
-		f.pacedUntil, f.delayedUntil[attempt.sources[0].Node] = r.host.now+delay, r.host.now+sourceDelay
+		f.resizeChunk(d.host.now - attempt.requestTime)
+		sourceDelay := min(time.Duration(chunk.DelayMicros)*time.Microsecond, MaxSourceDelay)
+		f.pacedUntil, f.delayedUntil[attempt.sources[0].Node] = d.host.now+delay, d.host.now+sourceDelay
 		f.advanceAttempt(keyRange.End)
-		r.installCopy(keyRange, attempt.response)
+		d.installCopy(keyRange, attempt.response)
 	} else {
 		f.cursor = keyRange.End
 		f.endAttempt(delay)
-		r.installRepair(keyRange, attempt)
+		d.installRepair(keyRange, attempt)
 	}
 }

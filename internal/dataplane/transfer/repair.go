@@ -1,4 +1,4 @@
-package replica
+package transfer
 
 import (
 	"maps"
@@ -38,35 +38,20 @@ func (f *rangeFetcher) recordMutations(batch partition.Batch) {
 }
 
 // installRepair takes a chunk whose index the replica has applied.
-func (r *replica) installRepair(repaired keys.Range, attempt *fetchAttempt) {
+func (d *Data) installRepair(repaired keys.Range, attempt *fetchAttempt) {
 	rows := replayMutations(repaired, attempt.response.Chunk.Data, attempt.mutations)
-	r.host.statistics.RepairedBytes += uint64(len(rows))
-	r.removeDamage(repaired)
-	r.replaceRange(repaired, rows)
-}
-
-// updateLoss follows an attempt in which no source has sent skipped. isLost tells that all of them have reported damage.
-func (r *replica) updateLoss(skipped keys.Range, isLost bool) {
-	damage := &r.damage
-	switch _, wasLost := damage.lost.FindOverlap(skipped); {
-	case isLost && !damage.lost.Covers(skipped) && damage.ranges.Covers(skipped):
-		damage.lost = damage.lost.Add(skipped)
-		r.reportDamage()
-	case !isLost && wasLost:
-		damage.lost = damage.lost.Remove(skipped)
-		r.reportDamage()
-	}
+	d.host.statistics.RepairedBytes += uint64(len(rows))
+	d.Damage.removeRange(repaired)
+	d.host.config.Store.ReplaceRange(d.partition, repaired, rows, d.getSavedProgress())
+	d.replica.HandleRepair(repaired, rows)
 }
 
 // sharesHistory reports whether the chunk of attempt reflects entries of this replica's log. After a forced recovery, an
-// abandoned source has other entries at the same indexes. A source of release 0.1.0 does not name its entry's number.
-func (r *replica) sharesHistory(attempt *fetchAttempt) bool {
+// abandoned source has other entries at the same indexes.
+func (d *Data) sharesHistory(attempt *fetchAttempt) bool {
 	index := id.Index(attempt.response.Index)
 	number := id.ConfigurationNumber(attempt.response.IndexNumber)
-	if number == 0 {
-		return attempt.number == r.getConfiguration().Number
-	}
-	return index >= r.log.GetBaseIndex() && r.log.ContainsEntry(number, index)
+	return index >= d.log.GetBaseIndex() && d.log.ContainsEntry(number, index)
 }
 
 // replayMutations returns the puts, in key order, that keyRange holds after puts and then mutations. It does not matter
