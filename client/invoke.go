@@ -20,17 +20,23 @@ func (c *Client) Do(ctx context.Context, request *wire.Request) (*wire.Response,
 	var target destination
 	if table, key, found := request.GetRoutingKey(); found {
 		target = destination{table: routing.ResolveTableName(table), key: key, hasRequestID: request.GetCallerRequestID() != ""}
-	} else if request.Admin == nil {
+	} else if request.Admin != nil {
+		body, err := c.invokeAdmin(ctx, request.Admin)
+		if err != nil {
+			return nil, err
+		}
+		return &wire.Response{Body: body}, nil
+	} else {
 		return nil, &Error{Code: ErrInvalidArgument, Message: "request has no get, scan, write, call, send or admin body"}
 	}
 	o := c.cluster.newOperation(target)
 	defer o.releaseToPool()
-	o.request = wire.Request{Get: request.Get, Scan: request.Scan, Write: request.Write, Call: request.Call, Send: request.Send, Admin: request.Admin}
+	o.request = wire.Request{Get: request.Get, Scan: request.Scan, Write: request.Write, Call: request.Call, Send: request.Send}
 	o.request.ReadOnly = request.ReadOnly
 	if err := o.executeAttempts(ctx); err != nil {
 		return nil, err
 	}
-	return &wire.Response{Get: o.response.Get, Scan: o.response.Scan, Write: o.response.Write, Call: o.response.Call, Body: o.response.Body}, nil
+	return &wire.Response{Get: o.response.Get, Scan: o.response.Scan, Write: o.response.Write, Call: o.response.Call}, nil
 }
 
 // InvokeAdmin calls the method of keelson.v1.AdminService with the given name. Admin has the typed forms.
@@ -58,10 +64,6 @@ func (c *Client) invokeMessage(ctx context.Context, target destination, method s
 
 // exchangeMessages runs one operation.
 func (c *Client) exchangeMessages(ctx context.Context, target destination, method string, request, response proto.Message) error {
-	request, err := c.pinTableID(ctx, method, request)
-	if err != nil {
-		return err
-	}
 	body, err := proto.Marshal(request)
 	if err != nil {
 		return &Error{Code: ErrInvalidArgument, Message: fmt.Sprintf("encode the request of %s: %v", method, err)}
@@ -69,7 +71,11 @@ func (c *Client) exchangeMessages(ctx context.Context, target destination, metho
 	if identified, isIdentified := request.(interface{ GetRequestId() string }); isIdentified {
 		target.hasRequestID = identified.GetRequestId() != ""
 	}
-	body, err = c.invokeSerialized(ctx, target, &wire.Invocation{Method: method, Body: body})
+	if invocation := (&wire.Invocation{Method: method, Body: body}); target.table == "" {
+		body, err = c.invokeAdmin(ctx, invocation)
+	} else {
+		body, err = c.invokeSerialized(ctx, target, invocation)
+	}
 	if err != nil {
 		return err
 	}

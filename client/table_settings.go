@@ -25,14 +25,10 @@ func isTableUpdate(method string, request, response proto.Message) bool {
 		proto.MessageName(response) == proto.MessageName(&keelsonv1.UpdateTableResponse{})
 }
 
-// updateTable commits the settings and then waits with read-only calls. A repetition of the change could revert a later
-// one, because the manager forgets its records of calls. Both messages may be dynamic.
+// updateTable commits the settings and then waits with read-only calls. Both messages may be dynamic.
 func (c *Client) updateTable(ctx context.Context, request, response proto.Message) error {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.cluster.defaultTimeout)
-		defer cancel()
-	}
+	ctx, cancel := c.applyDefaultTimeout(ctx)
+	defer cancel()
 	update, result := &keelsonv1.UpdateTableRequest{}, &keelsonv1.UpdateTableResponse{}
 	proto.Merge(update, request)
 	err := c.exchangeMessages(ctx, destination{}, "UpdateTable", update, result)

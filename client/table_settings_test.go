@@ -40,6 +40,8 @@ func startUpdatingCluster(t *testing.T, listFinalTables func() *wire.Response) *
 	var pollCount atomic.Int32
 	_, c := startCluster(t, func(_ int, request *wire.Request) *wire.Response {
 		switch {
+		case request.Admin.Method == "GetAdminHorizon":
+			return encodeAdminResponse(t, &wire.AdminHorizon{Generation: 1})
 		case request.Admin.Method == "UpdateTable":
 			return encodeAdminResponse(t, &keelsonv1.UpdateTableResponse{Table: makePausedTable(2)})
 		case pollCount.Add(1) <= 2:

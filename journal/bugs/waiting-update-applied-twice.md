@@ -8,7 +8,7 @@
 
 **Fix.** The manager's wait is deleted. It answers at the commit, and the client waits with `ListTables`.
 
-**Elsewhere.** `CreateTable`, `DropTable`, `ForceRecover` and `AcceptTime` also wait by repetition. They are unchanged, so their deduplication still ends with the record.
+**Elsewhere.** `CreateTable`, `DropTable`, `ForceRecover` and `AcceptTime` also wait by repetition. A [horizon](../admin-call-horizon.md) has since closed those.
 
 **Cost.** The wait sees only the table's latest revision, so further changes prolong it. A later change of the same setting cannot be told from a change that a rebuild has lost,
 and both give an unknown outcome.

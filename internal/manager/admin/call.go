@@ -171,9 +171,9 @@ func (c *Call) requireTableID(t *view.Table, expectedID string) bool {
 }
 
 // requirePartition returns a partition of a table, or fails the call and returns nil.
-func (c *Call) requirePartition(tableName string, index uint32) *view.Partition {
+func (c *Call) requirePartition(tableName, expectedID string, index uint32) *view.Partition {
 	t := c.requireTable(tableName)
-	if t == nil {
+	if t == nil || !c.requireTableID(t, expectedID) {
 		return nil
 	}
 	if int(index) >= len(t.Partitions) {

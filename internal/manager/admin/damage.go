@@ -119,7 +119,7 @@ func (ph *PartitionHandler) explainDamage(p *view.Partition, answers []view.Answ
 }
 
 func (ph *PartitionHandler) handleDiscardLostRanges(call *Call, request *keelsonv1.DiscardLostRangesRequest) {
-	p := call.requirePartition(request.Table, request.Partition)
+	p := call.requirePartition(request.Table, request.TableId, request.Partition)
 	if p == nil {
 		return
 	}

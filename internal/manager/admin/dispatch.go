@@ -33,12 +33,21 @@ func NewDispatcher(
 
 // DispatchInvocation starts the handler of call, or repeats its recorded result.
 func (dp *Dispatcher) DispatchInvocation(call *Call, invocation *wire.Invocation) {
-	if record := dp.calls.records.FindRecord(call.session); record.GetComplete() {
+	dp.calls.interruptOtherAttempts(call)
+	if refusal := dp.calls.FindRefusal(call.session); refusal != nil {
+		call.finishCall(refusal)
+	} else if record := dp.calls.records.FindRecord(call.session); record.GetComplete() {
 		dp.repeatCall(call, invocation, record)
-		return
+	} else {
+		dp.startHandler(call, invocation)
 	}
+}
+
+func (dp *Dispatcher) startHandler(call *Call, invocation *wire.Invocation) {
 	body := invocation.Body
 	switch invocation.Method {
+	case "GetAdminHorizon":
+		dp.calls.handleGetAdminHorizon(call)
 	case "GetStatus":
 		call.respondWithResult(dp.reporter.MakeStatus())
 	case "GetTraffic":

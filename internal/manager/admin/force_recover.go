@@ -55,7 +55,7 @@ func NewRecoveryHandler(
 }
 
 func (rh *RecoveryHandler) handleForceRecover(call *Call, request *keelsonv1.ForceRecoverRequest) {
-	p := call.requirePartition(request.Table, request.Partition)
+	p := call.requirePartition(request.Table, request.TableId, request.Partition)
 	switch {
 	case p == nil:
 	case rh.term.IsRebuildStarting():

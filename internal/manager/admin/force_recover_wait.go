@@ -50,8 +50,7 @@ func (rh *RecoveryHandler) listUnconfirmedNodes(p *view.Partition, abandonedName
 func (rh *RecoveryHandler) repeatForceRecover(call *Call, request *keelsonv1.ForceRecoverRequest, body []byte) {
 	var recovery keelsonv1.ForceRecoverResponse
 	t := rh.tables.FindTable(request.Table)
-	if recovery.UnmarshalVT(body) != nil || !recovery.Started || t == nil ||
-		int(request.Partition) >= len(t.Partitions) {
+	if recovery.UnmarshalVT(body) != nil || !recovery.Started || t == nil || t.DescribeTable().Id != recovery.TableId {
 		call.finishCall(&wire.Response{Body: body})
 		return
 	}

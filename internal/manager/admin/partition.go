@@ -73,7 +73,7 @@ func (ph *PartitionHandler) handleDescribePartition(call *Call, request *keelson
 	if t := ph.tables.FindTable(request.Table); t != nil && request.PartitionKey != "" {
 		index = keys.FindPartitionIndex(request.PartitionKey, t.Info.PartitionCount)
 	}
-	if p := call.requirePartition(request.Table, index); p != nil {
+	if p := call.requirePartition(request.Table, "", index); p != nil {
 		ph.calls.inspectReplicas(call, p, func() { call.respondWithResult(ph.describePartition(p, call.answers)) })
 	}
 }
@@ -193,7 +193,7 @@ func (ph *PartitionHandler) ExplainHealth(p *view.Partition) (problem, remedy st
 }
 
 func (ph *PartitionHandler) handleMovePrimary(call *Call, request *keelsonv1.MovePrimaryRequest) {
-	p := call.requirePartition(request.Table, request.Partition)
+	p := call.requirePartition(request.Table, request.TableId, request.Partition)
 	if p == nil {
 		return
 	}

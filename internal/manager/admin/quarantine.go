@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -221,9 +222,17 @@ func (qh *QuarantineHandler) handleDeleteQuarantine(call *Call, request *keelson
 				"%q is the source of a forced recovery in progress", request.Id)
 			return
 		}
+		// A replica's ID names only its node and partition, so it can recur after an earlier attempt has deleted its target.
+		target := fmt.Appendf(nil, "%x/%x", entry.replica.GetReplicaId(), entry.replica.GetPromised())
+		if record := call.calls.records.FindRecord(call.session); record != nil && !bytes.Equal(record.Body, target) {
+			call.respondWithResult(&keelsonv1.DeleteQuarantineResponse{})
+			return
+		}
+		call.calls.recordCall(call, &wire.AdminCallRecord{Body: target})
 		qh.term.Options.Logger.Warn("deleting quarantined data", "id", request.Id)
 		deadline := qh.term.Now + deletionTimeout
-		retryTime := qh.term.Now
+		retryTime := deadline
+		qh.term.Commands.RunAfterCommit(func() { retryTime = qh.term.Now })
 		call.poll = func() {
 			switch {
 			case !slices.ContainsFunc(qh.ListQuarantineEntries(entry.holder),

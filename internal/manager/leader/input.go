@@ -39,10 +39,10 @@ func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, res
 	}
 }
 
-// IsCallComplete reports whether an attempt of a call that the Leader does not run itself has succeeded. That is
-// unknown until isLoaded is true.
-func (l *Leader) IsCallComplete(session *wire.Session) (isComplete, isLoaded bool) {
-	return l.calls.HasCompleteRecord(session), l.isLoaded
+// FindCallRecord reports whether an attempt of a call that the Leader does not run itself has succeeded. refusal is the
+// response if one may have. Both are unknown until isLoaded is true.
+func (l *Leader) FindCallRecord(session *wire.Session) (isComplete bool, refusal *wire.Response, isLoaded bool) {
+	return l.calls.HasCompleteRecord(session), l.calls.FindRefusal(session), l.isLoaded
 }
 
 // CompleteCall records the success of such a call, whose response is empty, and answers once the record is committed.

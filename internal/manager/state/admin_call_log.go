@@ -50,3 +50,16 @@ func (c *AdminCallLog) listRecords() []*wire.AdminCallRecord {
 func (c *AdminCallLog) CloneLog() AdminCallLog {
 	return AdminCallLog{maps.Clone(c.records), slices.Clone(c.ids)}
 }
+
+// CountCalls returns the index of the latest record, or 0.
+func (c *AdminCallLog) CountCalls() uint64 {
+	if len(c.ids) == 0 {
+		return 0
+	}
+	return c.records[c.ids[len(c.ids)-1]].Index
+}
+
+// HasAllRecordsAfter reports whether the log has reached callCount, and has evicted no record with a higher index.
+func (c *AdminCallLog) HasAllRecordsAfter(callCount uint64) bool {
+	return callCount <= c.CountCalls() && (len(c.ids) == 0 || c.records[c.ids[0]].Index <= callCount+1)
+}

@@ -188,9 +188,10 @@ var dashboardMethods = []string{
 	"DescribePartition", "GetPartitionMap", "GetStatus", "GetTraffic", "ListNodes", "ListOperations", "ListTables",
 }
 
-// AuthorizeAdmin checks a method of AdminService. dashboardMethods require RoleReader on all tables.
+// AuthorizeAdmin checks a method of AdminService. dashboardMethods require RoleReader on all tables. So does the
+// horizon that precedes a change, so that a reader's denied change has one audit record.
 func (i *Identity) AuthorizeAdmin(method string) error {
-	if slices.Contains(dashboardMethods, method) {
+	if slices.Contains(dashboardMethods, method) || method == "GetAdminHorizon" {
 		return i.AuthorizeCluster(RoleReader)
 	}
 	return i.AuthorizeCluster(RoleAdmin)

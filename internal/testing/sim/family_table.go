@@ -17,6 +17,7 @@ import (
 // data path: no table serves once its name was seen free, and no existing table is reported as missing.
 var _ = registerFamily(family{name: "table", setUp: setUpTables, faults: []fault{
 	{"table created", 3, func(i *injector) bool { return createExtraTable(i.world) }},
+	{"table created by repeated attempts", 1, func(i *injector) bool { return repeatTableCreation(i.world) }},
 	{"table dropped", 2, injectAlways(func(w *world) { dropExtraTables(w, w.drawChance(0.1)) })},
 	{"table looked up", 2, injectAlways(lookUpExtraTable)},
 }})
@@ -144,6 +145,36 @@ func createExtraTable(w *world) bool {
 		var response keelsonv1.CreateTableResponse
 		mustSucceed(response.UnmarshalVT(body))
 		observeTable(w, response.Table, startTime)
+	})
+	return true
+}
+
+// repeatTableCreation sends attempts of one call until the faults end, as paused nodes do. They create at most one table.
+func repeatTableCreation(w *world) bool {
+	if !w.oracle.isTableFinalized() {
+		return false
+	}
+	startTime := w.now
+	request := &keelsonv1.CreateTableRequest{Name: extraTableName, PartitionCount: extraPartitionCount}
+	w.operator.prepareCall("CreateTable", request, func(invocation *wire.Invocation) {
+		var created *extraTable
+		var sendAttempt func()
+		sendAttempt = func() {
+			if getState[tableState](w).isFinishing {
+				return
+			}
+			w.runAfter(w.drawDelay(time.Second), sendAttempt)
+			w.operator.sendAttempt(chooseValue(w.random, w.nodes...), invocation, func(body []byte) {
+				var response keelsonv1.CreateTableResponse
+				mustSucceed(response.UnmarshalVT(body))
+				t := observeTable(w, response.Table, startTime)
+				if created != nil && t != created {
+					w.reportViolation("admin call ran twice: one CreateTable has created the tables %010x and %010x", created.id, t.id)
+				}
+				created = t
+			})
+		}
+		sendAttempt()
 	})
 	return true
 }

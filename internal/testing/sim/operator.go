@@ -40,14 +40,27 @@ func (o *operator) callAdmin(method string, request adminRequest, receive func(b
 }
 
 func (o *operator) callAdminThrough(entry *node, method string, request adminRequest, receive func(body []byte)) {
-	w := o.world
+	o.sendAttempt(entry, &wire.Invocation{Method: method, Body: mustMarshal(request)}, receive)
+}
+
+// prepareCall reads a horizon, as a client does, and passes receive what each attempt of a new call sends.
+func (o *operator) prepareCall(method string, request adminRequest, receive func(*wire.Invocation)) {
+	o.callAdmin("GetAdminHorizon", &keelsonv1.GetStatusRequest{}, func(body []byte) {
+		session := &wire.Session{Id: o.world.random.Uint64(), Sequence: 1, AdminHorizon: &wire.AdminHorizon{}}
+		mustSucceed(session.AdminHorizon.UnmarshalVT(body))
+		receive(&wire.Invocation{Method: method, Body: mustMarshal(request), Session: session})
+	})
+}
+
+func (o *operator) sendAttempt(entry *node, attempt *wire.Invocation, receive func(body []byte)) {
+	w, method := o.world, attempt.Method
 	if w.selection.Outages && method != "GetStatus" && method != "InitCluster" {
 		w.reportViolation("operator needed: the cluster's state calls for %s, although all disks are intact", method)
 	}
 	if !entry.isRunning() {
 		return
 	}
-	invocation := &wire.Request{Admin: &wire.Invocation{Method: method, Body: mustMarshal(request)}, TimeoutMs: 3000}
+	invocation := &wire.Request{Admin: attempt, TimeoutMs: 3000}
 	entry.process.runAction(func() {
 		entry.agent.ForwardAdmin(entry.process.getTime(), invocation, func(response *wire.Response) {
 			if response.Code != wire.Code_CODE_OK {

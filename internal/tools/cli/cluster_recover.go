@@ -33,6 +33,7 @@ type partitionRecovery struct {
 	Warning        string   `json:"warning"`
 	// response is the manager's last description of the recovery.
 	response *keelsonv1.ForceRecoverResponse
+	tableID  string
 }
 
 func newClusterRecoverCommand(connection *connectionFlags) *cobra.Command {
@@ -154,7 +155,7 @@ func (r *clusterRecovery) listPartitions(minHealth keelsonv1.PartitionHealth) (p
 		}
 		for index, health := range partitionMap.Health {
 			if keelsonv1.PartitionHealth(health) >= minHealth {
-				partitions = append(partitions, partitionRecovery{Table: table.Name, Partition: uint32(index)})
+				partitions = append(partitions, partitionRecovery{Table: table.Name, Partition: uint32(index), tableID: table.Id})
 			}
 		}
 	}
@@ -195,7 +196,7 @@ func (r *clusterRecovery) callForceRecover(plan []partitionRecovery, isConfirmed
 			p := &plan[index]
 			response, err := invokeMethod(r.commandSession, r.admin.ForceRecover, &keelsonv1.ForceRecoverRequest{
 				Table: p.Table, Partition: p.Partition, Confirm: isConfirmed, AllowEmpty: r.allowsEmpty, OnlyIfNeeded: true,
-				ExpectedPlan: p.response,
+				TableId: p.tableID, ExpectedPlan: p.response,
 			})
 			p.response, p.Warning = response, response.GetWarning()
 			p.SurvivingNodes, p.AbandonedNodes, p.LastIndex = response.GetSurvivingNodes(), response.GetAbandonedNodes(), response.GetLastIndex()

@@ -2691,7 +2691,9 @@ type MovePrimaryRequest struct {
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	// A voter of the partition.
-	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// As in DropTableRequest.
+	TableId       string `protobuf:"bytes,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2743,6 +2745,13 @@ func (x *MovePrimaryRequest) GetPartition() uint32 {
 func (x *MovePrimaryRequest) GetNode() string {
 	if x != nil {
 		return x.Node
+	}
+	return ""
+}
+
+func (x *MovePrimaryRequest) GetTableId() string {
+	if x != nil {
+		return x.TableId
 	}
 	return ""
 }
@@ -2801,7 +2810,9 @@ type DiscardLostRangesRequest struct {
 	KeepItemsNode string `protobuf:"bytes,4,opt,name=keep_items_node,json=keepItemsNode,proto3" json:"keep_items_node,omitempty"`
 	// The response of the call without confirm. If it is set, and other ranges are lost by now, the call fails with
 	// failed_precondition.
-	ExpectedPlan  *DiscardLostRangesResponse `protobuf:"bytes,5,opt,name=expected_plan,json=expectedPlan,proto3" json:"expected_plan,omitempty"`
+	ExpectedPlan *DiscardLostRangesResponse `protobuf:"bytes,5,opt,name=expected_plan,json=expectedPlan,proto3" json:"expected_plan,omitempty"`
+	// As in DropTableRequest.
+	TableId       string `protobuf:"bytes,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2869,6 +2880,13 @@ func (x *DiscardLostRangesRequest) GetExpectedPlan() *DiscardLostRangesResponse 
 		return x.ExpectedPlan
 	}
 	return nil
+}
+
+func (x *DiscardLostRangesRequest) GetTableId() string {
+	if x != nil {
+		return x.TableId
+	}
+	return ""
 }
 
 type DiscardLostRangesResponse struct {
@@ -2947,7 +2965,9 @@ type ForceRecoverRequest struct {
 	OnlyIfNeeded bool `protobuf:"varint,6,opt,name=only_if_needed,json=onlyIfNeeded,proto3" json:"only_if_needed,omitempty"`
 	// The response of the call without confirm. If it is set, and the recovery is no longer the one that it describes,
 	// the call fails with failed_precondition.
-	ExpectedPlan  *ForceRecoverResponse `protobuf:"bytes,7,opt,name=expected_plan,json=expectedPlan,proto3" json:"expected_plan,omitempty"`
+	ExpectedPlan *ForceRecoverResponse `protobuf:"bytes,7,opt,name=expected_plan,json=expectedPlan,proto3" json:"expected_plan,omitempty"`
+	// As in DropTableRequest.
+	TableId       string `protobuf:"bytes,8,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3029,6 +3049,13 @@ func (x *ForceRecoverRequest) GetExpectedPlan() *ForceRecoverResponse {
 		return x.ExpectedPlan
 	}
 	return nil
+}
+
+func (x *ForceRecoverRequest) GetTableId() string {
+	if x != nil {
+		return x.TableId
+	}
+	return ""
 }
 
 type ForceRecoverResponse struct {
@@ -4750,23 +4777,25 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x0erecovery_count\x18\t \x01(\rR\rrecoveryCount\x12\x18\n" +
 	"\aproblem\x18\n" +
 	" \x01(\tR\aproblem\x12\x16\n" +
-	"\x06remedy\x18\v \x01(\tR\x06remedy\"\\\n" +
+	"\x06remedy\x18\v \x01(\tR\x06remedy\"w\n" +
 	"\x12MovePrimaryRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\tR\x04node\"-\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x19\n" +
+	"\btable_id\x18\x04 \x01(\tR\atableId\"-\n" +
 	"\x13MovePrimaryResponse\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\tR\x06number\"\xdc\x01\n" +
+	"\x06number\x18\x01 \x01(\tR\x06number\"\xf7\x01\n" +
 	"\x18DiscardLostRangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12&\n" +
 	"\x0fkeep_items_node\x18\x04 \x01(\tR\rkeepItemsNode\x12J\n" +
-	"\rexpected_plan\x18\x05 \x01(\v2%.keelson.v1.DiscardLostRangesResponseR\fexpectedPlan\"k\n" +
+	"\rexpected_plan\x18\x05 \x01(\v2%.keelson.v1.DiscardLostRangesResponseR\fexpectedPlan\x12\x19\n" +
+	"\btable_id\x18\x06 \x01(\tR\atableId\"k\n" +
 	"\x19DiscardLostRangesResponse\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\tR\x06ranges\x12\x1c\n" +
 	"\tdiscarded\x18\x02 \x01(\bR\tdiscarded\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\x89\x02\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xa4\x02\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
@@ -4775,7 +4804,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"allowEmpty\x12\x16\n" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12$\n" +
 	"\x0eonly_if_needed\x18\x06 \x01(\bR\fonlyIfNeeded\x12E\n" +
-	"\rexpected_plan\x18\a \x01(\v2 .keelson.v1.ForceRecoverResponseR\fexpectedPlan\"\xb1\x02\n" +
+	"\rexpected_plan\x18\a \x01(\v2 .keelson.v1.ForceRecoverResponseR\fexpectedPlan\x12\x19\n" +
+	"\btable_id\x18\b \x01(\tR\atableId\"\xb1\x02\n" +
 	"\x14ForceRecoverResponse\x12'\n" +
 	"\x0fsurviving_nodes\x18\x01 \x03(\tR\x0esurvivingNodes\x12'\n" +
 	"\x0fabandoned_nodes\x18\x02 \x03(\tR\x0eabandonedNodes\x12\x1d\n" +

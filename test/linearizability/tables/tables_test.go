@@ -135,6 +135,36 @@ func TestDelayedAttemptOfDropSparesTheNextTable(t *testing.T) {
 	testutil.RequireValue(t, "the table count", len(harness.CallAdmin(cluster, admin.ListTables, &keelsonv1.ListTablesRequest{}).Tables), 1)
 }
 
+func TestDelayedAttemptCreatesNoTableAfterManagerRebuild(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	store := cluster.NewClient(client.WithDefaultTimeout(timeout))
+	session := &wire.Session{Id: 7, Sequence: 1, AdminHorizon: &wire.AdminHorizon{}}
+	testutil.RequireNoError(t, store.InvokeAdmin(t.Context(), "GetAdminHorizon", nil, session.AdminHorizon))
+	body, err := (&keelsonv1.CreateTableRequest{Name: "orders", PartitionCount: 1}).MarshalVT()
+	testutil.RequireNoError(t, err)
+	request := &wire.Request{Id: 1, Admin: &wire.Invocation{Method: "CreateTable", Body: body, Session: session}}
+	sendAttempt := func() error { return harness.SendAttempt(t.Context(), cluster.ListNodes()[0], request) }
+	cluster.WaitUntil(timeout, "the creation succeeds", sendAttempt)
+	dropTable(cluster, store, "orders")
+
+	cluster.Kill(cluster.ListManagers()...)
+	for _, member := range cluster.ListManagers() {
+		cluster.WipeData(member)
+	}
+	cluster.StartProcesses(cluster.ListManagers()...)
+	cluster.WaitUntil(timeout, "the manager is rebuilt", func() error {
+		_, err := cluster.RunCommand(t.Context(), "manager", "rebuild", "--yes")
+		return err
+	})
+	// The same client makes new calls in the new generation.
+	createTable(t, store, "invoices", 1)
+	if err := sendAttempt(); err == nil || !strings.Contains(err.Error(), wire.Code_CODE_OUTCOME_UNKNOWN.String()) {
+		t.Errorf("the delayed attempt returned %v, expected %v", err, wire.Code_CODE_OUTCOME_UNKNOWN)
+	}
+	testutil.RequireValue(t, "the table count", len(harness.CallAdmin(cluster, admin.ListTables, &keelsonv1.ListTablesRequest{}).Tables), 2)
+}
+
 func TestResidentStartsInRecreatedTable(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, WorkerCount: 1, PartitionCount: 2}})

@@ -3,8 +3,6 @@ package main
 // These mutants remove the rules for damaged data.
 var _ = registerMutants(damageMutants)
 
-const ()
-
 var damageMutants = []mutant{
 	{name: "serve-damaged-range", test: "TestDamagedPrimaryAnswersNothingFromDamagedRange", edits: []edit{
 		{"dataplane/transfer/damage.go", "d.ranges.FindOverlap(keyRange); !isDamaged {", "d.ranges.FindOverlap(keyRange); true || !isDamaged {"},

@@ -16,6 +16,21 @@ var _ = registerMutants([]mutant{
 	{name: "admin-call-not-recorded", test: "TestDelayedAttemptOfDropTakesNoEffect", edits: []edit{
 		{"manager/admin/deduplication.go", "message.AdminCalls = append(message.AdminCalls, record)", "_ = message"},
 	}},
+	{name: "admin-horizon-ignores-generation", test: "TestDelayedAttemptRevertsNoLaterChange", testPackage: "manager/leader", edits: []edit{
+		{"manager/admin/deduplication.go", "id.Generation(horizon.Generation) != cs.term.GetGeneration():", "false:"},
+	}},
+	{name: "admin-horizon-ignores-eviction", test: "TestDelayedAttemptRevertsNoLaterChange", testPackage: "manager/leader", edits: []edit{
+		{"manager/state/admin_call_log.go", "Index <= callCount+1", "Index <= callCount+2"},
+	}},
+	{name: "admin-horizon-ignored", focus: "table,rebuild", edits: []edit{
+		{"manager/admin/deduplication.go", "case horizon == nil ||", "case true ||"},
+	}},
+	{name: "admin-attempts-run-together", test: "TestConcurrentAttemptsRecoverPartitionOnce", testPackage: "manager/leader", edits: []edit{
+		{"manager/admin/dispatch.go", "dp.calls.interruptOtherAttempts(call)", ""},
+	}},
+	{name: "quarantine-deletion-ignores-target", test: "TestDelayedDeletionSparesLaterQuarantinedReplica", testPackage: "manager/leader", edits: []edit{
+		{"manager/admin/quarantine.go", "record != nil && !bytes.Equal(record.Body, target)", "false && bytes.Equal(record.Body, target)"},
+	}},
 	{name: "unknown-entry-accepted", test: "TestUnreadableEntryIsNotAcknowledged", testPackage: "dataplane/replica", edits: []edit{
 		{"dataplane/replica/format.go", "for _, entry := range message.Entries {", "for _, entry := range message.Entries[:0] {"},
 	}},

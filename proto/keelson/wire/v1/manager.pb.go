@@ -1050,8 +1050,10 @@ type AdminCallRecord struct {
 	// The table that the call has resolved or created.
 	TableId  uint64 `protobuf:"varint,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	Complete bool   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
-	// The serialized response of a complete call.
-	Body          []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	// The serialized response of a complete call. An incomplete DeleteQuarantine has its target here.
+	Body []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	// Counts the calls of this generation from 1. It is 0 in records from before cluster version 5.
+	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1121,13 @@ func (x *AdminCallRecord) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *AdminCallRecord) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 var File_keelson_wire_v1_manager_proto protoreflect.FileDescriptor
@@ -1224,14 +1233,15 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\tbalancing\x18\r \x01(\bR\tbalancing\x12+\n" +
 	"\x11settings_revision\x18\x0e \x01(\x04R\x10settingsRevision\x12>\n" +
 	"\fsealed_waits\x18\x0f \x03(\v2\x1b.keelson.wire.v1.SealedWaitR\vsealedWaits\x12)\n" +
-	"\x10restarting_empty\x18\x10 \x01(\bR\x0frestartingEmpty\"\x97\x01\n" +
+	"\x10restarting_empty\x18\x10 \x01(\bR\x0frestartingEmpty\"\xad\x01\n" +
 	"\x0fAdminCallRecord\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x19\n" +
 	"\btable_id\x18\x03 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x12\n" +
-	"\x04body\x18\x05 \x01(\fR\x04body*S\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index*S\n" +
 	"\tDrainMode\x12\x13\n" +
 	"\x0fDRAIN_MODE_NONE\x10\x00\x12\x18\n" +
 	"\x14DRAIN_MODE_PRIMARIES\x10\x01\x12\x17\n" +

@@ -312,7 +312,9 @@ type Session struct {
 	// The client's estimate of the cluster's time at the first attempt, in Unix microseconds. A partition discards
 	// deduplication records by this value and refuses requests below the discarded range, so a wrong clock cannot
 	// cause a second execution.
-	IssueTime     int64 `protobuf:"varint,3,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
+	IssueTime int64 `protobuf:"varint,3,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
+	// Only in Invocation.session, and absent if the client or the manager leader runs release 0.4.0.
+	AdminHorizon  *AdminHorizon `protobuf:"bytes,20,opt,name=admin_horizon,json=adminHorizon,proto3" json:"admin_horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +370,68 @@ func (x *Session) GetIssueTime() int64 {
 	return 0
 }
 
+func (x *Session) GetAdminHorizon() *AdminHorizon {
+	if x != nil {
+		return x.AdminHorizon
+	}
+	return nil
+}
+
+// AdminHorizon is the response of the manager's method GetAdminHorizon, which a client reads before the first attempt
+// of an admin call. It tells the manager whether it would still have a record of that call.
+type AdminHorizon struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"fixed64,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The highest AdminCallRecord.index. The record of the call gets a higher one.
+	CallCount     uint64 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminHorizon) Reset() {
+	*x = AdminHorizon{}
+	mi := &file_keelson_wire_v1_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminHorizon) ProtoMessage() {}
+
+func (x *AdminHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminHorizon.ProtoReflect.Descriptor instead.
+func (*AdminHorizon) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AdminHorizon) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *AdminHorizon) GetCallCount() uint64 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
 // Invocation is a method name with its serialized request.
 type Invocation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -381,7 +445,7 @@ type Invocation struct {
 
 func (x *Invocation) Reset() {
 	*x = Invocation{}
-	mi := &file_keelson_wire_v1_request_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +457,7 @@ func (x *Invocation) String() string {
 func (*Invocation) ProtoMessage() {}
 
 func (x *Invocation) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_request_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +470,7 @@ func (x *Invocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invocation.ProtoReflect.Descriptor instead.
 func (*Invocation) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_request_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Invocation) GetMethod() string {
@@ -457,7 +521,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_keelson_wire_v1_request_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +533,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_request_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +546,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_request_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Response) GetId() uint64 {
@@ -601,7 +665,7 @@ type PrimaryHint struct {
 
 func (x *PrimaryHint) Reset() {
 	*x = PrimaryHint{}
-	mi := &file_keelson_wire_v1_request_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +677,7 @@ func (x *PrimaryHint) String() string {
 func (*PrimaryHint) ProtoMessage() {}
 
 func (x *PrimaryHint) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_request_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +690,7 @@ func (x *PrimaryHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrimaryHint.ProtoReflect.Descriptor instead.
 func (*PrimaryHint) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_request_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PrimaryHint) GetNumber() uint64 {
@@ -668,12 +732,19 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\tread_only\x18\x1f \x01(\bR\breadOnly\x12#\n" +
 	"\rresolve_table\x18\x0f \x01(\tR\fresolveTable\x12;\n" +
 	"\n" +
-	"scan_table\x18\x10 \x01(\v2\x1c.keelson.v1.ScanTableRequestR\tscanTable\"T\n" +
+	"scan_table\x18\x10 \x01(\v2\x1c.keelson.v1.ScanTableRequestR\tscanTable\"\x98\x01\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"issue_time\x18\x03 \x01(\x03R\tissueTime\"l\n" +
+	"issue_time\x18\x03 \x01(\x03R\tissueTime\x12B\n" +
+	"\radmin_horizon\x18\x14 \x01(\v2\x1d.keelson.wire.v1.AdminHorizonR\fadminHorizon\"M\n" +
+	"\fAdminHorizon\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x06R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x02 \x01(\x04R\tcallCount\"l\n" +
 	"\n" +
 	"Invocation\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
@@ -731,53 +802,55 @@ func file_keelson_wire_v1_request_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_keelson_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_keelson_wire_v1_request_proto_goTypes = []any{
 	(Code)(0),                    // 0: keelson.wire.v1.Code
 	(*Request)(nil),              // 1: keelson.wire.v1.Request
 	(*Session)(nil),              // 2: keelson.wire.v1.Session
-	(*Invocation)(nil),           // 3: keelson.wire.v1.Invocation
-	(*Response)(nil),             // 4: keelson.wire.v1.Response
-	(*PrimaryHint)(nil),          // 5: keelson.wire.v1.PrimaryHint
-	(*v1.GetRequest)(nil),        // 6: keelson.v1.GetRequest
-	(*v1.ScanRequest)(nil),       // 7: keelson.v1.ScanRequest
-	(*v1.WriteRequest)(nil),      // 8: keelson.v1.WriteRequest
-	(*v1.CallRequest)(nil),       // 9: keelson.v1.CallRequest
-	(*v1.SendRequest)(nil),       // 10: keelson.v1.SendRequest
-	(*RoutingRequest)(nil),       // 11: keelson.wire.v1.RoutingRequest
-	(*v1.ScanTableRequest)(nil),  // 12: keelson.v1.ScanTableRequest
-	(*v1.GetResponse)(nil),       // 13: keelson.v1.GetResponse
-	(*v1.ScanResponse)(nil),      // 14: keelson.v1.ScanResponse
-	(*v1.WriteResponse)(nil),     // 15: keelson.v1.WriteResponse
-	(*v1.CallResponse)(nil),      // 16: keelson.v1.CallResponse
-	(*RoutingUpdate)(nil),        // 17: keelson.wire.v1.RoutingUpdate
-	(*v1.ScanTableResponse)(nil), // 18: keelson.v1.ScanTableResponse
+	(*AdminHorizon)(nil),         // 3: keelson.wire.v1.AdminHorizon
+	(*Invocation)(nil),           // 4: keelson.wire.v1.Invocation
+	(*Response)(nil),             // 5: keelson.wire.v1.Response
+	(*PrimaryHint)(nil),          // 6: keelson.wire.v1.PrimaryHint
+	(*v1.GetRequest)(nil),        // 7: keelson.v1.GetRequest
+	(*v1.ScanRequest)(nil),       // 8: keelson.v1.ScanRequest
+	(*v1.WriteRequest)(nil),      // 9: keelson.v1.WriteRequest
+	(*v1.CallRequest)(nil),       // 10: keelson.v1.CallRequest
+	(*v1.SendRequest)(nil),       // 11: keelson.v1.SendRequest
+	(*RoutingRequest)(nil),       // 12: keelson.wire.v1.RoutingRequest
+	(*v1.ScanTableRequest)(nil),  // 13: keelson.v1.ScanTableRequest
+	(*v1.GetResponse)(nil),       // 14: keelson.v1.GetResponse
+	(*v1.ScanResponse)(nil),      // 15: keelson.v1.ScanResponse
+	(*v1.WriteResponse)(nil),     // 16: keelson.v1.WriteResponse
+	(*v1.CallResponse)(nil),      // 17: keelson.v1.CallResponse
+	(*RoutingUpdate)(nil),        // 18: keelson.wire.v1.RoutingUpdate
+	(*v1.ScanTableResponse)(nil), // 19: keelson.v1.ScanTableResponse
 }
 var file_keelson_wire_v1_request_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.Request.session:type_name -> keelson.wire.v1.Session
-	6,  // 1: keelson.wire.v1.Request.get:type_name -> keelson.v1.GetRequest
-	7,  // 2: keelson.wire.v1.Request.scan:type_name -> keelson.v1.ScanRequest
-	8,  // 3: keelson.wire.v1.Request.write:type_name -> keelson.v1.WriteRequest
-	9,  // 4: keelson.wire.v1.Request.call:type_name -> keelson.v1.CallRequest
-	10, // 5: keelson.wire.v1.Request.send:type_name -> keelson.v1.SendRequest
-	11, // 6: keelson.wire.v1.Request.routing:type_name -> keelson.wire.v1.RoutingRequest
-	3,  // 7: keelson.wire.v1.Request.admin:type_name -> keelson.wire.v1.Invocation
-	3,  // 8: keelson.wire.v1.Request.workflow:type_name -> keelson.wire.v1.Invocation
-	12, // 9: keelson.wire.v1.Request.scan_table:type_name -> keelson.v1.ScanTableRequest
-	2,  // 10: keelson.wire.v1.Invocation.session:type_name -> keelson.wire.v1.Session
-	0,  // 11: keelson.wire.v1.Response.code:type_name -> keelson.wire.v1.Code
-	5,  // 12: keelson.wire.v1.Response.primary:type_name -> keelson.wire.v1.PrimaryHint
-	13, // 13: keelson.wire.v1.Response.get:type_name -> keelson.v1.GetResponse
-	14, // 14: keelson.wire.v1.Response.scan:type_name -> keelson.v1.ScanResponse
-	15, // 15: keelson.wire.v1.Response.write:type_name -> keelson.v1.WriteResponse
-	16, // 16: keelson.wire.v1.Response.call:type_name -> keelson.v1.CallResponse
-	17, // 17: keelson.wire.v1.Response.routing:type_name -> keelson.wire.v1.RoutingUpdate
-	18, // 18: keelson.wire.v1.Response.scan_table:type_name -> keelson.v1.ScanTableResponse
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	7,  // 1: keelson.wire.v1.Request.get:type_name -> keelson.v1.GetRequest
+	8,  // 2: keelson.wire.v1.Request.scan:type_name -> keelson.v1.ScanRequest
+	9,  // 3: keelson.wire.v1.Request.write:type_name -> keelson.v1.WriteRequest
+	10, // 4: keelson.wire.v1.Request.call:type_name -> keelson.v1.CallRequest
+	11, // 5: keelson.wire.v1.Request.send:type_name -> keelson.v1.SendRequest
+	12, // 6: keelson.wire.v1.Request.routing:type_name -> keelson.wire.v1.RoutingRequest
+	4,  // 7: keelson.wire.v1.Request.admin:type_name -> keelson.wire.v1.Invocation
+	4,  // 8: keelson.wire.v1.Request.workflow:type_name -> keelson.wire.v1.Invocation
+	13, // 9: keelson.wire.v1.Request.scan_table:type_name -> keelson.v1.ScanTableRequest
+	3,  // 10: keelson.wire.v1.Session.admin_horizon:type_name -> keelson.wire.v1.AdminHorizon
+	2,  // 11: keelson.wire.v1.Invocation.session:type_name -> keelson.wire.v1.Session
+	0,  // 12: keelson.wire.v1.Response.code:type_name -> keelson.wire.v1.Code
+	6,  // 13: keelson.wire.v1.Response.primary:type_name -> keelson.wire.v1.PrimaryHint
+	14, // 14: keelson.wire.v1.Response.get:type_name -> keelson.v1.GetResponse
+	15, // 15: keelson.wire.v1.Response.scan:type_name -> keelson.v1.ScanResponse
+	16, // 16: keelson.wire.v1.Response.write:type_name -> keelson.v1.WriteResponse
+	17, // 17: keelson.wire.v1.Response.call:type_name -> keelson.v1.CallResponse
+	18, // 18: keelson.wire.v1.Response.routing:type_name -> keelson.wire.v1.RoutingUpdate
+	19, // 19: keelson.wire.v1.Response.scan_table:type_name -> keelson.v1.ScanTableResponse
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_request_proto_init() }
@@ -792,7 +865,7 @@ func file_keelson_wire_v1_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_request_proto_rawDesc), len(file_keelson_wire_v1_request_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

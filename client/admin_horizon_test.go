@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,9 @@ func TestChangeOfTableNamesTableID(t *testing.T) {
 		{"DropTable", &keelsonv1.DropTableRequest{Table: "absent"}, &keelsonv1.DropTableRequest{Table: "absent", TableId: "0000000000"}},
 		{"DropTable", &keelsonv1.DropTableRequest{Table: "orders", TableId: "c"}, &keelsonv1.DropTableRequest{Table: "orders", TableId: "c"}},
 		{"UpdateTable", &keelsonv1.UpdateTableRequest{}, &keelsonv1.UpdateTableRequest{TableId: "00000000aa"}},
+		{"MovePrimary", &keelsonv1.MovePrimaryRequest{}, &keelsonv1.MovePrimaryRequest{TableId: "00000000aa"}},
+		{"ForceRecover", &keelsonv1.ForceRecoverRequest{}, &keelsonv1.ForceRecoverRequest{TableId: "00000000aa"}},
+		{"DiscardLostRanges", &keelsonv1.DiscardLostRangesRequest{}, &keelsonv1.DiscardLostRangesRequest{TableId: "00000000aa"}},
 		{"SetReplicas", (*keelsonv1.SetReplicasRequest)(nil), &keelsonv1.SetReplicasRequest{TableId: "00000000aa"}},
 	} {
 		// The gateway passes dynamic messages.
@@ -59,4 +63,54 @@ func TestDropIsNotSentWithoutTableID(t *testing.T) {
 	})
 	_, err := c.GetAdmin().DropTable(ctx, &keelsonv1.DropTableRequest{Table: "orders"})
 	checkError(t, err, client.ErrCanceled, false, "canceled")
+}
+
+func TestEveryAttemptCarriesHorizonOfFirst(t *testing.T) {
+	var readCount atomic.Uint64
+	sessions := make(chan *wire.Session, 2)
+	_, c := startCluster(t, func(_ int, request *wire.Request) *wire.Response {
+		if request.Admin.Method == "GetAdminHorizon" {
+			return encodeAdminResponse(t, &wire.AdminHorizon{Generation: 7, CallCount: readCount.Add(1)})
+		}
+		if sessions <- proto.CloneOf(request.Admin.Session); len(sessions) == 1 {
+			return &wire.Response{Code: wire.Code_CODE_INTERRUPTED}
+		}
+		return &wire.Response{Code: wire.Code_CODE_OUTCOME_UNKNOWN, Message: "rebuilt"}
+	})
+	_, typedErr := c.GetAdmin().RemoveNode(t.Context(), &keelsonv1.RemoveNodeRequest{})
+	checkError(t, typedErr, client.ErrUnavailable, true, "rebuilt")
+	first, second := <-sessions, <-sessions
+	if expected := (&wire.AdminHorizon{Generation: 7, CallCount: 1}); !proto.Equal(first.AdminHorizon, expected) || !proto.Equal(first, second) {
+		t.Errorf("the attempts have the sessions {%v} and {%v}, expected one with the horizon {%v}", first, second, expected)
+	}
+
+	_, rawErr := c.Do(t.Context(), &wire.Request{Admin: &wire.Invocation{Method: "RemoveNode"}})
+	checkError(t, rawErr, client.ErrUnavailable, true, "rebuilt")
+	next := <-sessions
+	testutil.RequireValue(t, "the call count in the horizon of Do", next.AdminHorizon.GetCallCount(), 2)
+	testutil.RequireValue(t, "the reuse of the sequence", next.Sequence == first.Sequence, false)
+}
+
+func TestCallIsSentToLeaderWithoutHorizons(t *testing.T) {
+	_, c := startCluster(t, func(_ int, request *wire.Request) *wire.Response {
+		if request.Admin.Method == "GetAdminHorizon" || request.Admin.Session.AdminHorizon != nil {
+			return &wire.Response{Code: wire.Code_CODE_INVALID_ARGUMENT, Message: "unknown admin method"}
+		}
+		return &wire.Response{}
+	})
+	_, err := c.GetAdmin().RemoveNode(t.Context(), &keelsonv1.RemoveNodeRequest{})
+	testutil.RequireNoError(t, err)
+}
+
+func TestCallsThatNeedNoLeaderReadNoHorizon(t *testing.T) {
+	_, c := startCluster(t, func(_ int, request *wire.Request) *wire.Response {
+		if request.Admin.Method == "GetAdminHorizon" {
+			t.Error("the client read a horizon")
+		}
+		return &wire.Response{}
+	})
+	for _, method := range []string{"InitCluster", "RebuildManager", "GetStatus"} {
+		_, err := c.Do(t.Context(), &wire.Request{Admin: &wire.Invocation{Method: method}})
+		testutil.RequireNoError(t, err)
+	}
 }
