@@ -29,6 +29,8 @@ type Process struct {
 	credentials   credentials
 	isExitAllowed atomic.Bool
 	isPaused      atomic.Bool
+	// bootOffsets holds the offset in seconds of the time namespace of each reboot.
+	bootOffsets []int
 }
 
 func (p *Process) String() string { return p.name }

@@ -19,20 +19,10 @@ const maxTimeLead = 10 * time.Minute
 type committedStep struct {
 	stepEntry
 	version uint64
-	// clockOffset is the error of most clocks at a cold start if the handler has seen exactly their time, and otherwise 0.
-	// Correct clocks after a longer outage give every process the same inputs.
-	clockOffset time.Duration
 }
 
-func (r *roundRecord) decodeStep(stored item) committedStep {
-	step := committedStep{stepEntry: decodeJSON[stepEntry](stored.Value), version: stored.Version}
-	lead := time.UnixMicro(step.PartitionTime).Sub(monotonicEpoch.Add(step.Time))
-	for _, start := range r.FastColdStarts {
-		if start.containsTime(step.Time) && lead > start.Offset-maxTimeLead && lead <= start.Offset+clockTolerance {
-			step.clockOffset = start.Offset
-		}
-	}
-	return step
+func decodeStep(stored item) committedStep {
+	return committedStep{stepEntry: decodeJSON[stepEntry](stored.Value), version: stored.Version}
 }
 
 func (v violations) checkWorkflows(recorded *roundRecord) {
@@ -50,7 +40,7 @@ func (v violations) checkWorkflows(recorded *roundRecord) {
 		}
 		var steps []committedStep
 		for _, stored := range listByVersion(key, stepPrefix) {
-			step := recorded.decodeStep(stored)
+			step := decodeStep(stored)
 			steps = append(steps, step)
 			if pair := [2]string{key.Key, step.Command.Receiver}; pair[1] != "" {
 				sent[pair] = append(sent[pair], step.Nonce)
@@ -81,16 +71,14 @@ func (v violations) checkWorkflows(recorded *roundRecord) {
 func (v violations) checkStepChain(key *keyHistory, steps []committedStep) {
 	writes := listByVersion(key, writePrefix)
 	var previous committedStep
-	latestByOffset := map[time.Duration]committedStep{}
 	for _, step := range steps {
 		if step.Number != previous.Number+1 || step.PreviousNonce != previous.Nonce || step.ActivationNumber < previous.ActivationNumber {
 			v.addViolation(promiseStepChain, key, "step %+v follows %+v", step, previous)
 		}
-		if earlier := latestByOffset[step.clockOffset]; step.PartitionTime < earlier.PartitionTime {
-			v.addViolation(promisePartitionTime, key, "step %+v follows %+v", step, earlier)
+		if step.PartitionTime < previous.PartitionTime {
+			v.addViolation(promisePartitionTime, key, "step %+v follows %+v", step, previous)
 		}
-		latestByOffset[step.clockOffset] = step
-		elapsed := step.Time - previous.Time + step.clockOffset - previous.clockOffset
+		elapsed := step.Time - previous.Time
 		if lead := time.Duration(step.PartitionTime-previous.PartitionTime)*time.Microsecond - elapsed; previous.Number > 0 && lead > maxTimeLead {
 			v.addViolation(promiseClusterTime, key, "the time of step %+v is %v ahead of that of %+v", step, lead, previous)
 		}
@@ -171,7 +159,7 @@ func (v violations) checkTimers(key *keyHistory, steps []committedStep) {
 			delay := setter.Command.TimerDelay
 			if setter.Nonce != step.Command.ID {
 				v.addViolation(promiseTimerOnce, key, "step %+v ran for a timer that had fired, moved or been cancelled", step)
-			} else if step.clockOffset >= setter.clockOffset && step.PartitionTime-setter.PartitionTime < delay.Microseconds() ||
+			} else if step.PartitionTime-setter.PartitionTime < delay.Microseconds() ||
 				step.Time-operationStarts[setter.Command.ID] < delay-clockTolerance {
 				v.addViolation(promiseTimerNotEarly, key, "step %+v ran early for the timer of %+v", step, setter)
 			}

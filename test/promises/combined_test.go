@@ -183,9 +183,10 @@ func (f *fixture) interruptRecovery() {
 			_, err := harness.TryAdmin(f.Cluster, adminClient.SetReplicas, request)
 			f.Logf("set the replica count {%v}: %v", request, err)
 		case 5:
-			targets, f.coldStartTime = listRunning(f.listServers()), readMonotonicClock()
+			targets = listRunning(f.listServers())
 			fallthrough
 		default:
+			f.hasCutPower = true
 			f.faults.CutPowerWithRandomLoss(targets...)
 			f.faults.SleepRandomly(time.Second)
 			f.StartProcesses(targets...)

@@ -7,17 +7,26 @@ import (
 )
 
 var clockScenarios = []scenario{
-	{"step of most clocks", func(f *fixture) { f.stepMostClocks(f.interruptRecovery) }},
-	{"step of most clocks and manager rebuild", func(f *fixture) { f.stepMostClocks(f.eraseManager) }},
+	{"step of most clocks", func(f *fixture) { f.stepMostClocks(f.chooseClockOffset(), f.interruptRecovery) }},
+	{"step of most clocks and manager rebuild", func(f *fixture) { f.stepMostClocks(f.chooseStep(), f.eraseManager) }},
 	{"step of most clocks and wipe", func(f *fixture) {
-		f.stepMostClocks(func() { f.wipeNode(f.faults.ChooseProcess(f.ListNodes())) })
+		f.stepMostClocks(f.chooseStep(), func() { f.wipeNode(f.faults.ChooseProcess(f.ListNodes())) })
 	}},
 	{"cold start with wrong clocks", (*fixture).startWithWrongClocks},
 }
 
+// chooseStep is chooseClockOffset for clocks whose machines keep running, which may also be a plausible outage ahead.
+func (f *fixture) chooseStep() time.Duration {
+	if f.Random.IntN(5) == 0 {
+		return time.Hour
+	}
+	return f.chooseClockOffset()
+}
+
+// chooseClockOffset returns an error that no outage within --max-outage explains.
 func (f *fixture) chooseClockOffset() time.Duration {
 	const day = 24 * time.Hour
-	return []time.Duration{25 * time.Hour, 365 * day, time.Hour, -25 * time.Hour, -365 * day}[f.Random.IntN(5)]
+	return []time.Duration{25 * time.Hour, 365 * day, -25 * time.Hour, -365 * day}[f.Random.IntN(4)]
 }
 
 func (f *fixture) chooseMostServers() []*harness.Process {
@@ -25,20 +34,20 @@ func (f *fixture) chooseMostServers() []*harness.Process {
 }
 
 // stepMostClocks keeps most clocks wrong for much less than the step delay, while injectFaults runs.
-func (f *fixture) stepMostClocks(injectFaults func()) {
-	offset, servers := f.chooseClockOffset(), f.chooseMostServers()
+func (f *fixture) stepMostClocks(offset time.Duration, injectFaults func()) {
+	servers := f.chooseMostServers()
 	setOffsets := func() {
 		for _, server := range servers {
 			f.SetClockOffset(server, offset)
 		}
 	}
-	f.coldStartTime = maxTime
+	f.hasCutPower = false
 	setOffsets()
 	f.waitUnderLoad()
 	injectFaults()
 	// A restart has ended the offset of its process.
 	setOffsets()
-	f.correctClocks(offset, f.coldStartTime)
+	f.correctClocks()
 }
 
 func (f *fixture) startWithWrongClocks() {
@@ -48,33 +57,26 @@ func (f *fixture) startWithWrongClocks() {
 			f.WipeData(member)
 		}
 	}
-	offset, start := f.chooseClockOffset(), readMonotonicClock()
-	f.StartWithClockOffset(offset, f.chooseMostServers()...)
+	f.hasCutPower = true
+	f.StartWithClockOffset(f.chooseClockOffset(), f.chooseMostServers()...)
 	f.StartProcesses(f.listServers()...)
 	f.waitUnderLoad()
 	f.interruptRecovery()
-	f.correctClocks(offset, start)
+	f.correctClocks()
 }
 
-// correctClocks lets the load run on the wrong clocks, and then follows "Correct the time" in docs/time.md.
-// coldStartTime is maxTime if a server has kept running.
-func (f *fixture) correctClocks(offset, coldStartTime time.Duration) {
-	// reportDelay lets the heartbeats carry the corrected clocks to the manager.
-	const reportDelay = 4 * time.Second
+// correctClocks lets the load run on the wrong clocks, and then corrects them. No operator is needed afterwards.
+func (f *fixture) correctClocks() {
 	f.finishRebuild()
-	f.requireProgress()
-	f.movePrimaries()
+	// After a reboot, workflows wait for the correction.
+	if !f.hasCutPower {
+		f.requireProgress()
+		f.movePrimaries()
+	}
 	f.waitUnderLoad()
 	f.Logf("with wrong clocks, the warnings are %q", f.GetStatus().Warnings)
 	for _, server := range f.listServers() {
 		f.SetClockOffset(server, 0)
 	}
-	time.Sleep(reportDelay)
-	if step := f.GetStatus().PendingClockStepSeconds; step != 0 {
-		f.Logf("a step of %.1f s is pending", step)
-		f.runCommand("cluster", "accept-time", "--yes")
-	}
-	if offset > 0 && coldStartTime != maxTime {
-		f.load.record.FastColdStarts = append(f.load.record.FastColdStarts, fastColdStart{interval{coldStartTime, readMonotonicClock()}, offset})
-	}
+	f.requireProgress()
 }

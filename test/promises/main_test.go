@@ -72,8 +72,8 @@ type fixture struct {
 	combined *combinedRun
 	// backupURL is the repository of the present round.
 	backupURL string
-	// coldStartTime is when interruptRecovery last cut the power of all servers.
-	coldStartTime time.Duration
+	// hasCutPower is set when interruptRecovery reboots machines.
+	hasCutPower bool
 }
 
 func startFixture(t *testing.T, options harness.Options, workerCount int) *fixture {

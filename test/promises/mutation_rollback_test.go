@@ -37,17 +37,6 @@ func (e *example) saveSuffix(operationID string) {
 	e.Rollback.Start += 600 * time.Millisecond
 }
 
-// startFastCold gives all steps the true time, except that those at aheadIndexes see clocks that are an hour ahead.
-func (e *example) startFastCold(aheadIndexes ...int) {
-	e.FastColdStarts = []fastColdStart{{interval{0, maxTime}, time.Hour}}
-	for index := range e.steps {
-		e.steps[index].PartitionTime = monotonicEpoch.Add(e.steps[index].Time).UnixMicro()
-	}
-	for _, index := range aheadIndexes {
-		e.steps[index].PartitionTime += time.Hour.Microseconds()
-	}
-}
-
 var rollbackMutations = []recordMutation{
 	{"lost write is in no suffix", promiseDurability, func(e *example) { e.saveSuffix("other") }},
 	{"loss before the rollback", promiseDurability, func(e *example) { e.Rollback.Start += 600 * time.Millisecond }},
@@ -60,19 +49,6 @@ var rollbackMutations = []recordMutation{
 	{"message lost after the rollback", promiseMessages, func(e *example) { e.steps[3].Command.Receiver = "other" }},
 	{"message of a step that was lost after the rollback", promiseMessages, func(e *example) { e.steps[6].Command.SendTime = e.Rollback.End + 1 }},
 	{"time follows wrong clocks", promiseClusterTime, func(e *example) { e.steps[6].PartitionTime += time.Hour.Microseconds() }},
-	{"time stays ahead after the correction", promiseClusterTime, func(e *example) {
-		e.startFastCold(6)
-		e.FastColdStarts[0].End = e.steps[6].Time
-	}},
-	{"time passes the wrong clocks", promiseClusterTime, func(e *example) { e.startFastCold(6); e.steps[6].PartitionTime += 1e6 }},
-	{"time of wrong clocks falls in a failover", promisePartitionTime, func(e *example) {
-		e.startFastCold(5, 6)
-		e.steps[6].ActivationNumber, e.steps[6].PartitionTime = e.steps[5].ActivationNumber+1, e.steps[5].PartitionTime-1
-	}},
-	{"correction takes time below the cold start", promisePartitionTime, func(e *example) {
-		e.startFastCold(5)
-		e.steps[6].PartitionTime = e.steps[4].PartitionTime - 1
-	}},
 	{"diverged voter", promiseEqualReplicas, func(e *example) { e.register.VoterDigests["node-1"] = computeDigest(e.register.FinalItems[1:]) }},
 	{"put lost with the earlier table", promiseTableDrop, func(e *example) { e.Tables[1].Scans[0].Result.Items = nil }},
 	{"item of the earlier table", promiseTableDrop, func(e *example) { e.Tables[1].Scans[0].Result.Items = []item{{SortKey: "new"}, {SortKey: "old"}} }},
@@ -91,12 +67,6 @@ func TestChecksDetectMutatedRecordsWithRollback(t *testing.T) {
 	valid.saveSuffix("undone")
 	if found := valid.checkRecord(); len(found) > 0 {
 		t.Fatalf("the valid record with a suffix has the violations %v", found)
-	}
-	valid = newExample()
-	valid.addRollback()
-	valid.startFastCold(4, 5)
-	if found := valid.checkRecord(); len(found) > 0 {
-		t.Fatalf("the valid record with wrong clocks has the violations %v", found)
 	}
 	for _, current := range rollbackMutations {
 		mutated := newExample()

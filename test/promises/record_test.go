@@ -166,14 +166,7 @@ type roundRecord struct {
 	TableScans   []*tableScan
 	ExpiringKeys []*expiringKey
 	// Pauses last from the end of a command that pauses the workflows until the start of the next that resumes them.
-	Pauses         []interval
-	FastColdStarts []fastColdStart
-}
-
-// fastColdStart lasts from a start of all servers, while most clocks are ahead by Offset, until the clocks' correction.
-type fastColdStart struct {
-	interval
-	Offset time.Duration
+	Pauses []interval
 }
 
 // rollback is the interval whose commits a restore or a forced recovery may have undone.

@@ -197,7 +197,7 @@ func (c controlCall) startRestore(request *keelsonv1.RestoreBackupRequest) (*kee
 	if record == nil {
 		record = c.addJob(c.control, request.Location, c.repositoryID)
 		record.Job.Restore, record.Job.BackupId = true, c.table.Settings.GetOrigin().GetBackupId()
-		c.control.RestoreTime = int64(c.primary.GetPresentTime())
+		c.control.RestoreTime = int64(c.primary.ReadClock().Time)
 	} else if !usesRepository(record, request.Location, c.repositoryID) {
 		return nil, repository.NewError(client.ErrAlreadyExists,
 			"table %q is being restored from %s; `keelson backup cancel` stops that job", c.table.Name, record.Job.Url)

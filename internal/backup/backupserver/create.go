@@ -198,21 +198,19 @@ func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool, ro
 }
 
 // startCut commits a new epoch, and describes the table at that moment in summary and the manifest.
-func (b *backupJob) startCut(ctx context.Context, summary *wire.BackupSummary) (epoch uint64, err error) {
-	var cutState *wire.BackupControlState
-	var readTime time.Time
+func (b *backupJob) startCut(summary *wire.BackupSummary) (epoch uint64, err error) {
 	err = b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
 		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
 		state.Control.CutEpoch += 1 + uint64(rand.Uint32())
 		epoch, record.NeedsCut = state.Control.CutEpoch, false
 		summary.ProtectedSeconds = max(state.Control.Schedule.GetKeepSeconds(), 2*state.Control.Schedule.GetIntervalSeconds())
 		b.recordRun(state, summary)
-		summary.Age, cutState, readTime = state.Age, state, time.Now()
+		summary.Age, summary.StepTotal = state.Age, state.StepTotal+state.UnacceptedStep
 		summary.Backup.Time = timestamppb.New(time.UnixMicro(state.PresentTime))
 		b.manifest.Settings, summary.Backup.ReplicaCount = state.Settings, state.ReplicaCount
 	})
-	if err == nil {
-		summary.StepTotal = b.service.estimateStepTotal(ctx, cutState, readTime)
+	if err == nil && summary.Backup.Time.Seconds == 0 {
+		err = errors.New("the primary of partition 0 does not have the cluster's time yet")
 	}
 	return epoch, err
 }
@@ -236,7 +234,7 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	epoch, err := b.startCut(ctx, summary)
+	epoch, err := b.startCut(summary)
 	if err != nil {
 		return err
 	}

@@ -103,11 +103,11 @@ func (s *Service) restoreSelected(ctx context.Context, session *wire.Session, re
 // computeClockStepOffset returns the keelsonv1.TableOrigin.ClockStepOffset of a restore. A timer's delay is stored relative
 // to the sum of its cluster's clock steps, and would end early with a lower sum.
 func (s *Service) computeClockStepOffset(summary *wire.BackupSummary, manifest *wire.BackupManifest) (int64, error) {
-	clock := s.config.GetClusterClock()
-	if clock == nil {
+	clock := s.config.ReadClock()
+	if !clock.IsKnown {
 		return 0, errors.New("the node does not know the cluster's time yet")
 	}
-	offset := summary.StepTotal - int64(clock.GetStepTotal())
+	offset := summary.StepTotal - int64(clock.StepTotal)
 	if summary.ClusterId == s.config.GetClusterID() {
 		// The steps since the backup count too.
 		offset = max(offset, manifest.Settings.GetOrigin().GetClockStepOffset())

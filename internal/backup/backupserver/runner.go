@@ -24,7 +24,7 @@ const (
 	runnerTimeout   = 5 * time.Second
 	renewalInterval = time.Second
 	// runnerStallTimeout is the time without a completed operation after which a runner without its term releases the job.
-	runnerStallTimeout = medianTimeout + 10*time.Second
+	runnerStallTimeout = 30 * time.Second
 )
 
 var errJobEnded = errors.New("the job has ended, or has another runner")
@@ -62,10 +62,10 @@ func (c *coordinator) swapControl(request *wire.BackupTask) (state *wire.BackupC
 		state = &wire.BackupControlState{
 			Control: control, Settings: c.table.Settings, ReplicaCount: c.table.ReplicaCount,
 			ConfigurationNumber: uint64(c.primary.GetNumber()), Age: int64(c.primary.GetAge()),
-			PresentTime: int64(c.primary.GetPresentTime()), StepTotal: int64(c.primary.GetStepTotal()),
-			UnacceptedStep: int64(c.service.config.GetClusterClock().GetUnacceptedStep()),
 		}
-		state.WallClockLead = time.Now().UnixMicro() - state.PresentTime
+		if clock := c.primary.ReadClock(); clock.IsKnown {
+			state.PresentTime, state.StepTotal = int64(clock.Time), int64(clock.GetBackupStepTotal())
+		}
 		return nil
 	})
 	return state, err

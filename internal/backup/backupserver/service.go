@@ -56,8 +56,7 @@ type Config struct {
 	ReadRouting       func(read func(*routing.Table))
 	GetClusterVersion func() id.ClusterVersion
 	GetClusterID      func() uint64
-	// GetClusterClock returns nil if the cluster's time is unknown.
-	GetClusterClock func() *clustertime.Clock
+	ReadClock         func() clustertime.Reading
 	// GetRunID is nodecore.Node.GetRunID.
 	GetRunID func() uint64
 	// ReserveBandwidth returns the pause that must follow the transfer of byteCount bytes.

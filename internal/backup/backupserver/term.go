@@ -114,7 +114,7 @@ func (t *term) readAge() (age int64, _ error) {
 func (t *term) readHorizon() (horizon partition.Horizon, _ error) {
 	err := t.runInShard(func(_ *shard.Shard, finish func(error)) {
 		horizon = t.primary.GetHorizon()
-		if expiryTime := t.primary.GetExpiryTime(); expiryTime > 0 {
+		if expiryTime := t.primary.ReadClock().ExpiryTime; expiryTime > 0 {
 			horizon = horizon.AddBound(partition.ItemHeader{Version: t.primary.GetNextVersion(), ExpireTime: expiryTime})
 		}
 		finish(nil)

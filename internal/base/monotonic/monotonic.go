@@ -16,5 +16,15 @@ func NewClock(initial time.Duration) Clock { return Clock{readRawClock() - initi
 // GetTime never decreases.
 func (c Clock) GetTime() time.Duration { return readRawClock() - c.origin }
 
-// GetOrigin returns the machine's monotonic time at which c read 0. Processes with equal ReadBootID share that time.
-func (c Clock) GetOrigin() time.Duration { return c.origin }
+// Boot converts to clustertime.Boot, which describes its fields.
+type Boot struct {
+	ID                 uint64
+	Offset             time.Duration
+	ReadSuspendedTime  func() time.Duration
+	ReadWallClockState func() (isSynchronized bool, uptime time.Duration)
+}
+
+// DescribeBoot relates c to the machine's monotonic clock, which processes with equal ReadBootID share.
+func (c Clock) DescribeBoot() Boot {
+	return Boot{ID: ReadBootID(), Offset: c.origin, ReadSuspendedTime: ReadSuspendedTime, ReadWallClockState: ReadWallClockState}
+}

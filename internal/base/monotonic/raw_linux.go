@@ -27,7 +27,18 @@ func readClock(clockID uintptr) time.Duration {
 // CLOCK_BOOTTIME equals CLOCK_MONOTONIC except that it includes that time.
 func ReadSuspendedTime() time.Duration {
 	withSuspends := readClock(unix.CLOCK_BOOTTIME)
-	return withSuspends - readClock(unix.CLOCK_MONOTONIC)
+	return withSuspends - referenceReading - time.Since(referenceTime)
+}
+
+// These let time.Since, which needs no system call, stand for CLOCK_MONOTONIC.
+var referenceTime, referenceReading = time.Now(), readClock(unix.CLOCK_MONOTONIC)
+
+// ReadWallClockState reports whether an NTP client has told the kernel that the wall clock is synchronized, and returns
+// the time since the boot. A clock whose state a sandbox hides counts as not synchronized.
+func ReadWallClockState() (isSynchronized bool, uptime time.Duration) {
+	// Without modes, adjtimex changes nothing and needs no privilege.
+	state, err := unix.Adjtimex(&unix.Timex{})
+	return err == nil && state != unix.TIME_ERROR, readClock(unix.CLOCK_BOOTTIME)
 }
 
 // ReadBootID identifies the machine's monotonic clock, or returns 0 if /proc does not. A time namespace shifts that clock,

@@ -24,3 +24,9 @@ func BenchmarkGetTime(b *testing.B) {
 		clock.GetTime()
 	}
 }
+
+func BenchmarkReadSuspendedTime(b *testing.B) {
+	for b.Loop() {
+		ReadSuspendedTime()
+	}
+}

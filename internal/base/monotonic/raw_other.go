@@ -13,3 +13,6 @@ func ReadBootID() uint64 { return 0 }
 
 // ReadSuspendedTime returns 0, because only Linux is known to report it.
 func ReadSuspendedTime() time.Duration { return 0 }
+
+// ReadWallClockState trusts the wall clock, because only Linux is known to report its state.
+func ReadWallClockState() (isSynchronized bool, uptime time.Duration) { return true, 0 }

@@ -7,36 +7,62 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// driftDivisor bounds the error of a monotonic clock to 500 ppm, which is the most that the kernel corrects for NTP.
-const driftDivisor = 2000
+// minSuspend is the shortest suspend that is not taken for the jitter of its measurement.
+const minSuspend = StepThreshold / 2
 
-// Boot is the monotonic clock of a machine. It outlives a process, so it measures a restart without any wall clock.
+// Boot describes a machine since its start. Its monotonic clock outlives a process, so it measures a restart without
+// any wall clock. The functions may be nil.
 type Boot struct {
-	// ID changes when the clock starts again. It is 0 if the system has no such ID.
+	// ID changes when the monotonic clock starts again. It is 0 if the system has no such ID.
 	ID uint64
 	// Offset is the machine's monotonic time minus the process's.
 	Offset time.Duration
-	// ReadSuspendedTime, which may be nil, returns the time that the monotonic clock has omitted since the boot.
+	// ReadSuspendedTime returns a lower bound of the time that the monotonic clock has omitted.
 	ReadSuspendedTime func() time.Duration
+	// ReadWallClockState tells whether the kernel reports the wall clock as synchronized, and the time since the boot.
+	ReadWallClockState func() (isSynchronized bool, uptime time.Duration)
 }
 
-// resumeClock continues a reading that this node has stored.
-func (b Boot) resumeClock(now time.Duration, wallTime id.Time, stored *wire.ClusterTime) *Clock {
-	elapsed := ConvertDuration(now + b.Offset - time.Duration(stored.BootTime))
-	if b.ID == 0 || stored.BootId != b.ID || elapsed < 0 {
-		return ResumeClock(now, stored)
+// suspendDetector names the period for which a machine's monotonic clock has run without interruption.
+type suspendDetector struct {
+	boot          Boot
+	suspendedTime time.Duration
+}
+
+func makeSuspendDetector(boot Boot) suspendDetector {
+	detector := suspendDetector{boot: boot}
+	if boot.ReadSuspendedTime != nil {
+		detector.suspendedTime = boot.ReadSuspendedTime()
 	}
-	clock, maxDrift := decodeClock(now, stored), elapsed/driftDivisor
-	clock.offset += elapsed - maxDrift
-	if clock.GetTime(now) > wallTime+stepThreshold {
-		// The cluster follows one node's result. Clones of a virtual machine share their ID, but not their monotonic time.
-		return ResumeClock(now, stored)
+	return detector
+}
+
+func (d suspendDetector) hasSuspended() bool {
+	return d.boot.ReadSuspendedTime != nil && d.boot.ReadSuspendedTime() > d.suspendedTime+minSuspend
+}
+
+// getPeriodID returns wire.ClusterTime.BootId.
+func (d suspendDetector) getPeriodID() uint64 {
+	return d.boot.ID + uint64(d.suspendedTime.Round(time.Second)/time.Second)
+}
+
+// addAnchor lets a later process continue stored, which has the time at the monotonic time anchorTime.
+func (d suspendDetector) addAnchor(stored *wire.ClusterTime, anchorTime time.Duration) {
+	if d.boot.ID != 0 {
+		stored.BootId, stored.BootTime = d.getPeriodID(), int64(anchorTime+d.boot.Offset)
 	}
-	// The gap stays open, because the monotonic clock omits the time for which the machine was suspended.
-	clock.gap = max(clock.gap, GapMeasured)
-	// The wall clocks may have been corrected since a stored pending step, so a majority must measure it again.
-	if 2*maxDrift > stepThreshold || clock.pendingStep > 0 {
-		clock.gap = GapUnknown
+}
+
+// resumeTime is decodeTime for a message that an earlier process has stored. It is current only if the machine's
+// monotonic clock has run since anchorTime.
+func (d suspendDetector) resumeTime(now time.Duration, stored *wire.ClusterTime) (
+	offset id.Time, steps stepState, anchorTime time.Duration, isCurrent bool,
+) {
+	anchorTime = time.Duration(stored.BootTime) - d.boot.Offset
+	hasKeptRunning := d.boot.ID != 0 && stored.BootId == d.getPeriodID() && anchorTime <= now
+	if !hasKeptRunning {
+		anchorTime = now
 	}
-	return clock
+	offset, steps, isCurrent = decodeTime(anchorTime, stored)
+	return offset, steps, anchorTime, isCurrent && hasKeptRunning
 }

@@ -1,393 +1,225 @@
 package clustertime
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
-	// handoverDuration is the time in which a new leader takes the cluster's time from the nodes that still have it.
-	handoverDuration = 10 * time.Second
-	// maxUndecidedDuration is the time for which handlers wait for further nodes to confirm or refute a resumed step.
-	maxUndecidedDuration = 20 * time.Second
-	// maxClosingLag is the lag with which a gap closes during the handover. Afterwards only the slew corrects it.
-	maxClosingLag = 20 * time.Millisecond
-	// legacyMaxGap is the longest gap that a leader of release 0.3.0 closes without a step.
-	legacyMaxGap = time.Minute
+	// StepDelay and MaxOutage are the defaults of Config.
+	StepDelay = 10 * time.Minute
+	MaxOutage = 24 * time.Hour
+	// SettleDelay is the time after which expiry, which deletes data, follows an accepted step.
+	SettleDelay = time.Hour
 	// slewDivisor limits the correction of a difference below StepThreshold to 0.1% of the elapsed time.
 	slewDivisor = 1000
+	// commitInterval bounds the age of the committed time, against which an outage is measured.
+	commitInterval = 10 * time.Second
 )
 
-// Origin tells where a manager that has committed no time can get one.
-type Origin int
-
-// The origins.
-const (
-	// OriginWallClocks applies to a new cluster, and to the first leader after an upgrade from release 0.1.0.
-	OriginWallClocks Origin = iota
-	// OriginNodesOrWallClocks applies after a rebuild at cluster version 1, where no node may have stored a time.
-	OriginNodesOrWallClocks
-	// OriginNodes applies after any other rebuild. Every node that holds a replica has stored a time.
-	OriginNodes
-)
-
-// Estimator is the manager leader's clock. It follows the median of the nodes' wall clocks slowly, and follows a step
-// of that median only after the step has persisted for the step delay.
-//
-// Wall clocks have no effect except through findMedian, over all registered nodes. A node that is down or cut off
-// therefore counts against every change.
-type Estimator struct {
-	leaderID  uint64
-	clock     *Clock
-	stepDelay time.Duration
-	startTime time.Duration
-	origin    Origin
-	// maxGapOffset is the highest offset that the median may give a clock with a gap at once. Any higher one is a step.
-	maxGapOffset id.Time
-	// legacyGapAllowance adds to maxGapOffset. See SetLegacyNodes.
-	legacyGapAllowance id.Time
-	// hasMeasuredGap is true once a majority has measured the gap during this term.
-	hasMeasuredGap bool
-	// undecidedDuration is the time for which isResumedPresentUndecided has been true.
-	undecidedDuration time.Duration
-	samples           map[id.Node]sample
-	updateTime        time.Duration
+// Config holds the parameters of an Estimator.
+type Config struct {
+	// StepDelay is the time for which a step or an implausible outage must persist. After a reboot, a wall clock that
+	// is not synchronized votes from that uptime on.
+	StepDelay time.Duration
+	// MaxOutage is the longest plausible outage.
+	MaxOutage time.Duration
+	// Boot describes the leader's machine.
+	Boot Boot
 }
 
-// NewEstimator returns the Estimator of a leader's term. leaderID names the term and is not 0. committed is the
-// manager's last committed clock, or nil.
-func NewEstimator(now time.Duration, leaderID uint64, committed *Clock, origin Origin, stepDelay time.Duration) *Estimator {
-	e := &Estimator{leaderID: leaderID, stepDelay: stepDelay, startTime: now, origin: origin, samples: map[id.Node]sample{}, updateTime: now}
+// Estimator is the time of one manager leader. Clocks have no effect except through findMedian, over all registered
+// nodes, so a node that is down or cut off counts against every change.
+type Estimator struct {
+	config   Config
+	suspends suspendDetector
+	// leaderID names the term and its uninterrupted monotonic clock, since startTime.
+	leaderID              uint64
+	startTime, updateTime time.Duration
+	samples               map[id.Node]sample
+	steps                 stepState
+	// If hasTime is true, bounds contains the steady time. Otherwise its lower end is the stored time, if there is one.
+	bounds                 interval
+	hasTime, hasStoredTime bool
+	// isStoredTimeCurrent is true if this machine has committed the stored time, and has kept running.
+	isStoredTimeCurrent bool
+	// isRebuilt is true if the manager has lost the committed time, which only the nodes can tell.
+	isRebuilt bool
+	candidate candidate
+	// proposed is the latest result of TakeProposal, at proposalTime.
+	proposed     *wire.ClusterTime
+	proposalTime time.Duration
+}
+
+// NewEstimator returns the Estimator of a leader's term. leaderID is random and odd. committed may be nil.
+func NewEstimator(now time.Duration, config Config, leaderID uint64, committed *wire.ClusterTime, isRebuilt bool) *Estimator {
+	e := &Estimator{config: config, leaderID: leaderID, isRebuilt: isRebuilt && committed == nil, updateTime: now}
+	e.dropTime(now)
 	if committed != nil {
-		e.resumeReading(now, committed.EncodeReading(now))
+		e.bounds.lower, e.steps, _, e.isStoredTimeCurrent = e.suspends.resumeTime(now, committed)
+		e.hasStoredTime = true
 	}
 	return e
 }
 
-func (e *Estimator) resumeReading(now time.Duration, reading *wire.ClusterTime) {
-	e.clock = ResumeClock(now, reading)
-	e.maxGapOffset = e.clock.offset + stepThreshold
+// dropTime starts over, because the leader's monotonic clock has omitted some time.
+func (e *Estimator) dropTime(now time.Duration) {
+	e.suspends, e.samples, e.candidate = makeSuspendDetector(e.config.Boot), map[id.Node]sample{}, candidate{}
+	e.leaderID += 2
+	e.startTime, e.hasTime, e.isStoredTimeCurrent = now, false, false
 }
 
-// SetOrigin replaces the argument of NewEstimator.
-func (e *Estimator) SetOrigin(origin Origin) { e.origin = origin }
-
-// SetLegacyNodes tells whether a node of release 0.3.0 or earlier runs. Such a node neither measures its downtime nor
-// refuses undecided items, and relies on the leader to close a gap of up to legacyMaxGap at once.
-func (e *Estimator) SetLegacyNodes(hasLegacyNodes bool) {
-	e.legacyGapAllowance = 0
-	if hasLegacyNodes {
-		e.legacyGapAllowance = ConvertDuration(legacyMaxGap - StepThreshold)
+func (e *Estimator) checkSuspend(now time.Duration) {
+	if e.suspends.hasSuspended() {
+		e.dropTime(now)
 	}
 }
 
-// EncodeReading returns the cluster's time, or nil if it is unknown.
-func (e *Estimator) EncodeReading(now time.Duration) *wire.ClusterTime {
-	return e.clock.EncodeReading(now)
-}
-
-// DescribeTime adds the cluster's time to the response to the heartbeat that carried report.
-func (e *Estimator) DescribeTime(now time.Duration, report *wire.ClockSample, response *wire.HeartbeatResponse) {
-	response.HeartbeatTime = report.GetMonotonicTime()
-	response.ClusterTime = e.clock.EncodeReading(now)
-	response.LeaderClock = &wire.LeaderClock{LeaderId: e.leaderID, MonotonicTime: int64(ConvertDuration(now))}
-}
-
-// AddSample records the clocks in a node's heartbeat. A node of release 0.1.0 reports nil. The result is true for a
-// node's first sample and its first bounded one, after which UpdateClock should precede the next Promote.
-func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.ClockSample) (isFirst bool) {
+// AddSample records the clocks in an admitted heartbeat.
+func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.ClockSample) {
 	if report == nil {
-		return false
+		return
 	}
-	wallTime := id.Time(report.WallTime)
-	added := sample{interval: interval{lower: wallTime - ConvertDuration(now), upper: unbounded}, receiveTime: now}
-	isBounded := report.LeaderClock.GetLeaderId() == e.leaderID
-	if isBounded {
-		added.upper = max(added.lower, wallTime-id.Time(report.LeaderClock.MonotonicTime))
+	e.checkSuspend(now)
+	added := sample{report: report, receiveTime: now, maxDelay: unbounded}
+	if sendTime, found := e.GetEarliestSendTime(report); found && sendTime > now+StepThreshold {
+		// The node has counted a pause of this machine that the kernel has not reported.
+		e.dropTime(now)
+	} else if found {
+		added.maxDelay = ConvertDuration(max(now-sendTime, 0))
 	}
-	if reading := report.ClusterTime; reading != nil {
-		e.adoptReading(now, reading, isBounded)
-		added.isRunning = !reading.HasGap && reading.Revision == e.clock.revision
-	}
-	previous, isKnown := e.samples[node]
 	e.samples[node] = added
-	return !isKnown || isBounded && previous.upper == unbounded
+	e.AddStoredTime(now, report.ClusterTime)
 }
 
-// AddReading takes the cluster's time, which may be nil, from a node whose wall clock does not count yet.
-func (e *Estimator) AddReading(now time.Duration, reading *wire.ClusterTime) {
-	if reading != nil && (e.clock == nil || e.clock.gap != GapClosed) {
-		e.adoptReading(now, reading, false)
-	}
+// GetEarliestSendTime returns a lower bound of the leader's monotonic time at which report was made. found is false if
+// the node had no response from this leader by then.
+func (e *Estimator) GetEarliestSendTime(report *wire.ClockSample) (sendTime time.Duration, found bool) {
+	leaderClock := report.GetLeaderClock()
+	return time.Duration(leaderClock.GetMonotonicTime()) * time.Microsecond, leaderClock.GetLeaderId() == e.leaderID
 }
 
-// adoptReading continues from the clock of a node that has outlived the previous leader, or has stored a later time.
-// Unless isFromThisTerm is true, the reading may be the delayed one of a process that ended before an outage.
-func (e *Estimator) adoptReading(now time.Duration, reading *wire.ClusterTime, isFromThisTerm bool) {
-	mayAdopt := e.clock == nil || e.clock.gap != GapClosed || e.isInHandover(now)
-	if e.clock == nil || mayAdopt && reading.Revision > e.clock.revision {
-		e.resumeReading(now, reading)
-	}
-	clock, reported := e.clock, decodeClock(now, reading)
-	if reported.revision > clock.revision {
-		// The manager's log lacks the step that the node has seen.
-		clock.revision = reported.revision + 1
-	}
-	if !mayAdopt || reported.revision != clock.revision {
+// AddStoredTime takes from a node's time, which may be nil, what the manager's log has lost.
+func (e *Estimator) AddStoredTime(now time.Duration, reported *wire.ClusterTime) {
+	if reported == nil {
 		return
 	}
-	clock.stepTotal = max(clock.stepTotal, reported.stepTotal)
-	if downtime := reported.offset - clock.offset; downtime > 0 {
-		// The node has subtracted the maximum drift from the downtime, and its clock may have been slow by as much.
-		e.maxGapOffset = max(e.maxGapOffset, reported.offset+stepThreshold+2*downtime/driftDivisor)
-		clock.raiseOffset(reported.offset)
-	}
-	if reported.gap == GapUnbounded && e.isResumedPresentAbove(reported.offset+reported.pendingStep) {
-		// A lower bound does not refute the time that handlers have seen.
-		return
-	}
-	if isFromThisTerm && reported.gap < clock.gap {
-		if reported.gap != GapClosed {
-			e.limitResumedStep(reported.offset + reported.pendingStep)
-		} else if clock.gap == GapUnknown && clock.pendingStep > 0 && !clock.isStepBeforeGap {
-			// The node's clock covers the outage that the resumed step stands for.
-			clock.pendingStep, clock.pendingDuration = 0, 0
+	switch offset, steps, _ := decodeTime(now, reported); {
+	case e.hasTime:
+		if steps.revision > e.steps.revision {
+			e.steps.revision = steps.revision + 1
 		}
-		clock.gap, clock.unconfirmedGap = reported.gap, max(clock.unconfirmedGap, reported.unconfirmedGap)
-		clock.raisePendingStep(reported)
+	case !e.hasStoredTime || steps.revision > e.steps.revision:
+		e.bounds.lower, e.steps, e.hasStoredTime, e.isStoredTimeCurrent = offset, steps, true, false
+	case e.isRebuilt && steps.revision == e.steps.revision:
+		e.bounds.lower = max(e.bounds.lower, offset)
 	}
 }
 
-// limitResumedStep runs before a pending step from an earlier term becomes the present time. The step keeps its duration
-// only if this term's evidence, supportedOffset, agrees with it.
-func (e *Estimator) limitResumedStep(supportedOffset id.Time) {
-	clock := e.clock
-	if clock.gap == GapUnknown && clock.isStepBeforeGap {
-		// applyStep takes every step that closes a gap for an outage.
-		clock.stepTotal += max(clock.pendingStep, 0)
-	}
-	switch supported := supportedOffset - clock.offset; {
-	case clock.gap != GapUnknown || clock.pendingStep <= max(supported, 0):
-	case clock.pendingStep <= supported+stepThreshold:
-		clock.pendingStep = max(supported, 0)
-	default:
-		clock.pendingStep, clock.pendingDuration = 0, 0
-	}
-}
-
-// isResumedPresentAbove reports whether handlers of an earlier term may have seen a pending step whose target exceeds
-// offset by more than StepThreshold.
-func (e *Estimator) isResumedPresentAbove(offset id.Time) bool {
-	clock := e.clock
-	return clock.gap == GapUnknown && !clock.isStepBeforeGap && clock.pendingStep > 0 &&
-		clock.offset+clock.pendingStep > offset+stepThreshold
-}
-
-// isResumedPresentUndecided reports whether median neither confirms nor refutes the time that handlers have seen.
-func (e *Estimator) isResumedPresentUndecided(median interval) bool {
-	return !median.isNarrow() && e.isResumedPresentAbove(median.lower) && !e.isResumedPresentAbove(median.upper)
-}
-
-// hasUsableUpperBound reports whether median bounds a gap. One wrong clock can set median.upper, so the other nodes get
-// the handover to report, and the width is limited.
-func (e *Estimator) hasUsableUpperBound(now time.Duration, median interval) bool {
-	return !e.isInHandover(now) && median.upper-median.lower <= ConvertDuration(MaxReadingAge)
-}
-
-func (e *Estimator) isInHandover(now time.Duration) bool { return now < e.startTime+handoverDuration }
-
-// UpdateClock compares the cluster's time with the wall clocks of nodes, which are all registered nodes. A new cluster
-// without tables has no timer, and follows a step at once.
-func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bool) {
+// UpdateTime compares the time with the clocks of nodes, which are all registered nodes. A cluster without tables has
+// nothing to protect, and follows the wall clocks at once.
+func (e *Estimator) UpdateTime(now time.Duration, nodes []id.Node, hasTables bool) {
+	e.checkSuspend(now)
 	elapsed := min(now-e.updateTime, sampleLifetime)
 	e.updateTime = now
-	samples := e.listRecentSamples(now, nodes)
-	median, found := findMedian(samples, len(nodes))
+	votes := e.collectVotes(now, nodes)
+	trusted, hasTrusted := findMedian(votes.trustedVotes, len(nodes))
+	median, found := findMedian(votes.allVotes, len(nodes))
 	switch {
-	case !found, e.clock == nil && !e.mayStartFromWallClocks(now, hasTables):
+	case e.hasTime:
+		if hasTrusted {
+			// Later samples with shorter delays narrow the bounds, and never move the time out of them.
+			e.bounds = interval{e.bounds.clampOffset(trusted.lower), e.bounds.clampOffset(trusted.upper)}
+		}
+		e.followWallClocks(now, elapsed, votes, len(nodes), hasTables)
 		return
-	case e.clock == nil:
-		e.startClock(now, median)
-	case !hasTables && e.origin == OriginWallClocks && !(interval{median.lower, median.lower}).isNear(e.clock.offset) &&
-		!isSupportedByMajority(e.clock.offset, samples, len(nodes)):
-		// The first table can precede the upper bounds of the nodes that have just registered.
-		e.clock.revision++
-		e.restartAtMedian(median)
-	case e.clock.gap != GapClosed && slices.ContainsFunc(samples, func(s sample) bool { return s.isRunning }):
-		// The next heartbeat of that node closes the gap, unless its process has ended.
-		return
-	case e.isResumedPresentUndecided(median) && !e.hasUsableUpperBound(now, median) && e.undecidedDuration < maxUndecidedDuration:
-		// Dropping the step could take the handlers' time back, and keeping it could undo a correction, so handlers wait.
-		e.undecidedDuration += elapsed
-		return
-	}
-	if e.clock.gap != GapClosed {
-		e.narrowGap(now, median, samples)
-	}
-	e.followMedian(now, elapsed, median)
-	e.hasMeasuredGap = e.clock.gap == GapMeasured && (e.hasMeasuredGap || median.isNarrow())
-	e.updateUnconfirmedGap(now, median)
-}
-
-func (e *Estimator) updateUnconfirmedGap(now time.Duration, median interval) {
-	switch lead := e.clock.offset + e.clock.GetUnacceptedGap() - median.lower; {
-	case lead <= stepThreshold:
-		e.clock.unconfirmedGap = 0
-	case !e.isInHandover(now):
-		// Until all nodes have reported to a new leader, one wrong clock can set median.lower.
-		e.clock.unconfirmedGap = lead
-	}
-}
-
-// mayStartFromWallClocks keeps a few empty nodes from setting the time of a rebuilt manager before the others answer.
-func (e *Estimator) mayStartFromWallClocks(now time.Duration, hasTables bool) bool {
-	switch e.origin {
-	case OriginNodesOrWallClocks:
-		return hasTables && !e.isInHandover(now)
-	case OriginNodes:
-		return now >= e.startTime+e.stepDelay
+	case hasTrusted && (votes.runningCount >= quorum.CountMajority(len(nodes)) || e.isOutagePlausible(trusted)):
+		e.startClock(trusted)
+	case found && (!hasTables || !e.hasStoredTime && !e.isRebuilt):
+		e.startClock(median)
+	case found && e.candidate.addMedian(median, elapsed) >= e.config.StepDelay:
+		e.acceptOutage(now, median)
 	default:
-		return true
+		return
 	}
+	e.followWallClocks(now, 0, e.collectVotes(now, nodes), len(nodes), hasTables)
 }
 
-// startClock sets a time that nothing precedes. After a rebuild, items exist, and all of that time is an outage to them.
-func (e *Estimator) startClock(now time.Duration, median interval) {
-	e.clock = &Clock{}
-	e.restartAtMedian(median)
-	if e.origin == OriginNodes {
-		e.clock.addUnsettledStep(now, e.clock.GetTime(now))
-		e.clock.hasUnsettledOutage = true
-	}
+func (e *Estimator) isOutagePlausible(median interval) bool {
+	outage := median.clampOffset(e.bounds.lower) - e.bounds.lower
+	return e.hasStoredTime && -stepThreshold <= outage && outage <= ConvertDuration(e.config.MaxOutage)
 }
 
-// restartAtMedian leaves a gap for the delay of the samples.
-func (e *Estimator) restartAtMedian(median interval) {
-	e.clock.offset, e.clock.gap = median.lower, GapUnbounded
-	e.clock.pendingStep, e.clock.pendingDuration = 0, 0
-	e.maxGapOffset = min(median.upper, median.lower+ConvertDuration(sampleLifetime)) + stepThreshold
+func (e *Estimator) startClock(median interval) {
+	e.bounds, e.candidate = median, candidate{}
+	e.hasTime, e.hasStoredTime, e.isRebuilt = true, true, false
 }
 
-// narrowGap records what median tells about the gap. Wall clocks that are behind the stored time do not bound it.
-func (e *Estimator) narrowGap(now time.Duration, median interval, samples []sample) {
-	clock := e.clock
-	if e.isResumedPresentUndecided(median) {
-		// The step remains the present time, as it would under a leader that had kept running.
-		clock.gap = GapUnbounded
+// acceptOutage starts the time at median. The steady time never goes back, so a median before the stored time is a step.
+func (e *Estimator) acceptOutage(now time.Duration, median interval) {
+	var step id.Time
+	if e.hasStoredTime && median.upper < e.bounds.lower-stepThreshold {
+		step = median.lower - e.bounds.lower
+		e.applyStep(now, step)
 	}
-	if median.lower <= e.maxGapOffset+e.legacyGapAllowance {
-		clock.raiseOffset(median.lower)
-	}
-	e.limitResumedStep(median.lower)
-	clock.isGapDisputed, clock.maxGap = false, 0
+	e.startClock(median.addOffset(-step))
+}
+
+func (e *Estimator) followWallClocks(now, elapsed time.Duration, votes ballot, nodeCount int, hasTables bool) {
+	median, found := findMedian(votes.wallVotes, nodeCount)
+	difference := median.clampOffset(e.bounds.lower) - e.bounds.lower
 	switch {
-	case !median.isNarrow() || median.upper < clock.offset-stepThreshold:
-		clock.gap = min(clock.gap, GapUnbounded)
-		presentOffset := max(clock.offset, median.lower)
-		clock.isGapDisputed = median.lower < clock.offset-ConvertDuration(sampleLifetime) ||
-			slices.ContainsFunc(samples, func(s sample) bool { return !s.isNear(presentOffset) })
-		if e.hasUsableUpperBound(now, median) {
-			clock.maxGap = max(median.upper-clock.offset, 0)
-		}
-	case !median.isNear(clock.offset), e.isInHandover(now) && median.upper-clock.offset > ConvertDuration(maxClosingLag):
-		clock.gap = GapMeasured
-		e.maxGapOffset = min(e.maxGapOffset, clock.offset+stepThreshold)
-	default:
-		clock.gap = GapClosed
-	}
-}
-
-func (e *Estimator) followMedian(now, elapsed time.Duration, median interval) {
-	clock := e.clock
-	difference := clampOffset(clock.offset, median.lower, median.upper) - clock.offset
-	pendingOffset := clock.offset + clock.pendingStep
-	isConfirmed := median.isNarrow() && median.isNear(clock.offset)
-	switch {
-	case clock.pendingStep != 0 && median.isNear(pendingOffset) && !isConfirmed:
-		clock.pendingStep = clampOffset(pendingOffset, median.lower, median.upper) - clock.offset
-		if !median.isNarrow() {
-			return
-		}
-		if clock.pendingDuration += elapsed; clock.pendingDuration >= e.stepDelay {
-			e.applyStep(now, clock.pendingStep)
-		}
-	case median.isNear(clock.offset):
-		clock.pendingStep, clock.pendingDuration = 0, 0
+	case !found:
+	case median.isNear(e.bounds.lower):
+		e.steps.pending, e.candidate = 0, candidate{}
 		limit := ConvertDuration(elapsed / slewDivisor)
-		clock.offset += clampOffset(difference, -limit, limit)
-		if isConfirmed && clock.GetTime(now) >= clock.settleTime {
+		e.bounds = e.bounds.addOffset(interval{-limit, limit}.clampOffset(difference))
+		if e.getDate(now) >= e.steps.settleTime {
 			e.SettleSteps()
 		}
+	case !hasTables:
+		e.applyStep(now, difference)
+		e.SettleSteps()
+	case e.candidate.addMedian(median, elapsed) >= e.config.StepDelay:
+		e.applyStep(now, difference)
 	default:
-		if clock.gap == GapMeasured && (e.hasMeasuredGap || clock.pendingDuration > 0) {
-			// The clocks have moved since they measured the outage, and timers have been set by that measurement.
-			clock.stepTotal += max(difference-max(clock.pendingStep, 0), 0)
-		}
-		clock.pendingStep, clock.pendingDuration = difference, 0
+		e.steps.pending = difference
 	}
 }
 
+func (e *Estimator) getDate(now time.Duration) id.Time {
+	return ConvertDuration(now) + e.bounds.lower + e.steps.total
+}
+
+// applyStep changes the date. A correction cancels the unsettled step that it reverses.
 func (e *Estimator) applyStep(now time.Duration, step id.Time) {
-	clock := e.clock
-	if clock.gap == GapClosed {
-		clock.stepTotal += max(step, 0)
-	} else if step > 0 {
-		clock.hasUnsettledOutage = true
-	}
-	clock.offset += step
-	clock.revision++
-	clock.gap, clock.pendingStep, clock.pendingDuration = GapClosed, 0, 0
-	clock.isGapDisputed = false
-	clock.addUnsettledStep(now, step)
+	e.steps.revision++
+	e.steps.total += step
+	e.steps.unsettled += step
+	e.steps.pending, e.steps.settleTime, e.candidate = 0, e.getDate(now)+ConvertDuration(SettleDelay), candidate{}
 }
 
-// AcceptStep moves the cluster's time to the median at once, and returns the change. It fails unless a majority of
-// nodes have a recent sample, and those bound the median to StepThreshold. A delayed sample would confirm a wrong time.
-func (e *Estimator) AcceptStep(now time.Duration, nodes []id.Node) (step id.Time, succeeded bool) {
-	median, found := findMedian(e.listRecentSamples(now, nodes), len(nodes))
-	if !found || !median.isNarrow() {
+// SettleSteps makes expiry follow the date. Only the leader does that, so no node does while it is cut off from a correction.
+func (e *Estimator) SettleSteps() { e.steps.unsettled, e.steps.settleTime = 0, 0 }
+
+// AcceptTime moves the date to the median of the wall clocks at once, and returns the change. It fails unless a majority
+// of nodes bounds that median to StepThreshold. UpdateTime must precede it, or a step of running clocks counts as an outage.
+func (e *Estimator) AcceptTime(now time.Duration, nodes []id.Node) (change id.Time, succeeded bool) {
+	previous := e.getDate(now)
+	median, found := findMedian(e.collectVotes(now, nodes).wallVotes, len(nodes))
+	switch {
+	case !found:
 		return 0, false
-	}
-	if e.clock == nil {
-		e.startClock(now, median)
-	}
-	target := e.clock.offset
-	if e.clock.gap == GapClosed && e.clock.pendingStep == 0 && median.isNear(target) {
-		// A new revision would keep the next leader from continuing the clocks of the nodes that have not received it.
+	case !e.hasStoredTime:
+		e.acceptOutage(now, median)
 		return 0, true
+	case !e.hasTime:
+		e.acceptOutage(now, median)
+	case !median.isNear(e.bounds.lower):
+		e.applyStep(now, median.clampOffset(e.bounds.lower)-e.bounds.lower)
 	}
-	if median.isNear(target + e.clock.pendingStep) {
-		target += e.clock.pendingStep
-	}
-	step = clampOffset(target, median.lower, median.upper) - e.clock.offset
-	e.applyStep(now, step)
-	return step, true
-}
-
-// GetPendingStep returns the median minus the cluster's time while a step waits for the step delay, and otherwise 0.
-// It omits a step from an earlier term until the nodes have reported.
-func (e *Estimator) GetPendingStep() id.Time {
-	if e.clock == nil || e.clock.gap == GapUnknown {
-		return 0
-	}
-	return e.clock.pendingStep
-}
-
-// GetRemainingDelay returns the time for which the pending step, which must exist, has yet to persist.
-func (e *Estimator) GetRemainingDelay() time.Duration {
-	return max(e.stepDelay-e.clock.pendingDuration, 0)
-}
-
-// HasUnmeasuredGap reports whether the time still has no upper bound although the handover has ended.
-func (e *Estimator) HasUnmeasuredGap(now time.Duration) bool {
-	return e.clock != nil && e.clock.gap > GapMeasured && e.clock.getMaxGap() == 0 && !e.isInHandover(now)
-}
-
-// HasWrongClock reports whether the latest sample of node differs from the cluster's time by more than StepThreshold.
-func (e *Estimator) HasWrongClock(node id.Node) bool {
-	latest, exists := e.samples[node]
-	return exists && e.clock != nil && e.clock.gap <= GapMeasured && !latest.isNear(e.clock.offset)
+	return e.getDate(now) - previous, true
 }

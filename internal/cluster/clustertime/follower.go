@@ -7,135 +7,129 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Follower is a node's copy of the cluster's time. The node's wall clock never moves it.
+const (
+	// maxRoundTrip is the longest round trip of a heartbeat whose response is a reading.
+	maxRoundTrip = StepThreshold / 2
+	// runningLifetime is the time after a reading for which a running clock votes and survives a restart. An oscillator
+	// that is off by 500 ppm drifts by half of StepThreshold in it.
+	runningLifetime = 1000 * time.Second
+)
+
+// Follower is a node's copy of the cluster's time.
 type Follower struct {
-	// clock is replaced and never modified, so other goroutines may keep it.
-	clock *Clock
-	boot  Boot
-	// heartbeatTime is the send time of the latest heartbeat that has been answered.
-	heartbeatTime time.Duration
+	// clock is the latest published copy. It is nil until the node has received or recovered any time.
+	clock    *Clock
+	suspends suspendDetector
+	// offset is the steady time minus the monotonic time. Unless isRunning is true, it is only a lower bound.
+	offset    id.Time
+	isRunning bool
+	steps     stepState
+	// readingTime is the monotonic time of the latest reading.
+	readingTime time.Duration
+	// isOutdated is true while the node knows of a step that it has not received.
+	isOutdated bool
+	// The node ignores the responses to heartbeats that it has sent before minSendTime.
+	minSendTime time.Duration
 	// leaderOffset is at most the monotonic time of the leader leaderID minus the node's.
 	leaderID     uint64
 	leaderOffset id.Time
-	suspends     suspendTracker
 }
 
-// NewFollower returns a Follower that starts from the last reading in the node's WAL, which may be nil.
-func NewFollower(now time.Duration, wallTime id.Time, boot Boot, stored *wire.ClusterTime) *Follower {
-	f := &Follower{boot: boot, suspends: makeSuspendTracker(boot)}
+// NewFollower returns a Follower that starts from the last time in the node's WAL, which may be nil.
+func NewFollower(now time.Duration, boot Boot, stored *wire.ClusterTime) *Follower {
+	f := &Follower{suspends: makeSuspendDetector(boot)}
 	if stored != nil {
-		f.setClock(boot.resumeClock(now, wallTime, stored))
+		f.offset, f.steps, f.readingTime, f.isRunning = f.suspends.resumeTime(now, stored)
+		f.isRunning = f.mayVote(now)
+		f.publishClock(now)
 	}
 	return f
 }
 
-func (f *Follower) setClock(next *Clock) {
-	next.boot, next.suspendBaselines = f.boot, f.suspends.baselines
-	f.clock = next
+// GetClock returns the current Clock, which may be nil. Every other method can replace it.
+func (f *Follower) GetClock() *Clock { return f.clock }
+
+// AwaitsTime reports whether a leader has answered, and the readings of GetClock are not known yet.
+func (f *Follower) AwaitsTime() bool { return f.leaderID != 0 && !f.hasTime() }
+
+func (f *Follower) hasTime() bool { return f.isRunning && !f.isOutdated }
+
+func (f *Follower) mayVote(now time.Duration) bool {
+	return f.isRunning && now-f.readingTime <= runningLifetime
 }
 
-// GetClock returns the current Clock, which may be nil.
-func (f *Follower) GetClock() *Clock { return f.clock }
+func (f *Follower) publishClock(now time.Duration) {
+	f.clock = &Clock{isKnown: f.hasTime(), offset: f.offset, steps: f.steps, suspends: f.suspends}
+	if f.mayVote(now) {
+		f.clock.stored = encodeTime(f.readingTime, f.offset, f.steps, true)
+		f.suspends.addAnchor(f.clock.stored, f.readingTime)
+	} else {
+		f.clock.stored = encodeTime(now, f.offset, f.steps, false)
+	}
+}
+
+// checkSuspend drops the running clock and the unanswered heartbeats after a suspend.
+func (f *Follower) checkSuspend(now time.Duration) {
+	if f.suspends.hasSuspended() {
+		f.suspends, f.isRunning, f.minSendTime = makeSuspendDetector(f.suspends.boot), false, now
+	}
+}
 
 // MakeSample returns the sample for a heartbeat.
 func (f *Follower) MakeSample(now time.Duration, wallTime id.Time) *wire.ClockSample {
-	f.sampleSuspendedTime(now, wallTime)
-	report := &wire.ClockSample{WallTime: int64(wallTime), MonotonicTime: int64(now), ClusterTime: f.clock.EncodeReading(now)}
+	f.checkSuspend(now)
+	report := &wire.ClockSample{WallTime: int64(wallTime), MonotonicTime: int64(now)}
+	if readState := f.suspends.boot.ReadWallClockState; readState != nil {
+		isSynchronized, uptime := readState()
+		report.IsSynchronized, report.Uptime = isSynchronized, int64(uptime)
+	}
+	if f.clock != nil {
+		f.publishClock(now)
+		report.ClusterTime = encodeTime(now, f.offset, f.steps, f.mayVote(now))
+	}
 	if f.leaderID != 0 {
 		report.LeaderClock = &wire.LeaderClock{LeaderId: f.leaderID, MonotonicTime: int64(ConvertDuration(now) + f.leaderOffset)}
 	}
 	return report
 }
 
-// HandleResponse moves the clock into the interval that a heartbeat's round trip allows.
-func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatResponse) {
-	heartbeatTime := time.Duration(response.HeartbeatTime)
-	switch {
-	case response.Admission != wire.Admission_ADMISSION_ADMITTED || response.HandoverComplete:
-		return
-	case heartbeatTime == 0 && f.clock != nil && f.clock.gap != GapClosed:
-		// A manager of release 0.1.0 would never close the gap.
-		f.clock = nil
-		return
-	case heartbeatTime < f.heartbeatTime:
-		return
-	}
-	f.suspends.addResponse(heartbeatTime - f.heartbeatTime)
-	f.heartbeatTime = heartbeatTime
-	f.leaderID = response.LeaderClock.GetLeaderId()
-	f.leaderOffset = id.Time(response.LeaderClock.GetMonotonicTime()) - ConvertDuration(now)
-	if response.ClusterTime == nil {
-		return
-	}
-	next := decodeClock(now, response.ClusterTime)
-	if f.clock != nil && next.revision < f.clock.revision {
-		return
-	}
-	roundTrip := now - heartbeatTime
-	minGap := GapClosed
-	if roundTrip > StepThreshold/2 {
-		minGap = f.allowForDelay(next)
-	}
-	if own := f.clock; own != nil && next.revision == own.revision {
-		delay, pendingOffset := ConvertDuration(roundTrip), next.offset+next.pendingStep
-		next.offset = clampOffset(own.offset, next.offset, next.offset+delay)
-		if next.pendingStep > 0 {
-			if own.gap != GapUnknown {
-				// Only a measured target is a lower bound.
-				pendingOffset = clampOffset(own.offset+own.pendingStep, pendingOffset, pendingOffset+delay)
-			}
-			next.pendingStep = max(pendingOffset-next.offset, 0)
-		}
-		if own.gap < next.gap {
-			// The node keeps what it knows about the gap, whatever a new leader knows.
-			if next.gap == GapUnknown {
-				moved := *own
-				moved.raiseOffset(next.offset)
-				next.pendingStep, next.unconfirmedGap = moved.pendingStep, moved.unconfirmedGap
-			}
-			next.gap = max(own.gap, minGap)
-			next.raisePendingStep(own)
+// HandleResponse moves the steady time into the interval that a heartbeat's round trip allows.
+func (f *Follower) HandleResponse(now time.Duration, wallTime id.Time, response *wire.HeartbeatResponse) {
+	f.checkSuspend(now)
+	if sendTime := time.Duration(response.HeartbeatTime); response.LeaderClock != nil && sendTime >= f.minSendTime {
+		f.minSendTime = sendTime
+		f.leaderID = response.LeaderClock.LeaderId
+		f.leaderOffset = id.Time(response.LeaderClock.MonotonicTime) - ConvertDuration(now)
+		f.isOutdated = f.isOutdated || max(response.LeaderClock.Revision, response.ClusterTime.GetRevision()) > f.steps.revision
+		if response.ClusterTime != nil {
+			f.takeReading(now, wallTime, response)
 		}
 	}
-	if maxGap := decodeMaxGap(response.ClusterTime); maxGap > 0 && roundTrip <= StepThreshold/2 {
-		next.maxGap = maxGap + ConvertDuration(roundTrip)
-	}
-	f.setClock(next)
-}
-
-// HandleReading raises the clock and its pending step to a reading of unknown age, which may be nil.
-func (f *Follower) HandleReading(now time.Duration, reading *wire.ClusterTime) {
-	if reading == nil {
-		return
-	}
-	next := decodeClock(now, reading)
-	minGap := f.allowForDelay(next)
-	switch {
-	case f.clock == nil || next.revision > f.clock.revision:
-		f.setClock(next)
-	case next.revision == f.clock.revision:
-		raised := *f.clock
-		if raised.gap == GapUnknown {
-			raised.gap, raised.pendingStep = next.gap, 0
-		}
-		raised.gap = max(raised.gap, minGap)
-		raised.raiseOffset(next.offset)
-		raised.raisePendingStep(next)
-		raised.isGapDisputed = raised.isGapDisputed || next.isGapDisputed
-		raised.unconfirmedGap = max(raised.unconfirmedGap, next.unconfirmedGap)
-		f.setClock(&raised)
+	if f.clock != nil || f.isRunning {
+		f.publishClock(now)
 	}
 }
 
-// allowForDelay opens the gap of a reading whose delay is unknown, and returns the lowest gap that the node may keep. A step
-// of running clocks would become the present time of a clock with a gap. So the node omits it, and has no upper bound.
-func (f *Follower) allowForDelay(next *Clock) (minGap Gap) {
-	staysClosed := f.clock != nil && f.clock.gap == GapClosed && f.clock.revision == next.revision
-	if next.gap == GapClosed && next.pendingStep > 0 && !staysClosed {
-		next.pendingStep, minGap = 0, GapUnbounded
+func (f *Follower) takeReading(now time.Duration, wallTime id.Time, response *wire.HeartbeatResponse) {
+	offset, steps, isCurrent := decodeTime(now, response.ClusterTime)
+	roundTrip := max(now-time.Duration(response.HeartbeatTime+response.LeaderClock.HoldDuration), 0)
+	if !isCurrent || steps.revision < f.steps.revision || roundTrip > maxRoundTrip {
+		return
 	}
-	next.gap = max(next.gap, GapUnbounded)
-	return minGap
+	if !f.isRunning {
+		// The wall clock only chooses within the interval. If it is right, the delay of the response costs no precision.
+		f.offset = wallTime - steps.total - ConvertDuration(now)
+	}
+	allowed := interval{offset, offset + id.Time(response.LeaderClock.TimeUncertainty) + ConvertDuration(roundTrip)}
+	f.offset, f.steps, f.readingTime = allowed.clampOffset(f.offset), steps, now
+	f.isRunning, f.isOutdated = true, false
 }
 
-func clampOffset(offset, lower, upper id.Time) id.Time { return min(max(offset, lower), upper) }
+// HandleRevision takes the revision of the time in the leader's commands, so that a promoted replica does not use the
+// date from before a step that its predecessor has followed.
+func (f *Follower) HandleRevision(now time.Duration, revision uint64) {
+	if f.clock != nil && revision > f.steps.revision {
+		f.isOutdated = true
+		f.publishClock(now)
+	}
+}

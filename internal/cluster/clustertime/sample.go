@@ -1,72 +1,147 @@
 package clustertime
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
 	// sampleLifetime keeps clocks that were wrong at different times from forming a majority.
 	sampleLifetime = 5 * time.Second
-	// unbounded is the upper bound of a sample that has none. Sums of offsets do not overflow it.
+	// unbounded is the width of a sample that has no upper bound. Sums of offsets do not overflow it.
 	unbounded = id.Time(math.MaxInt64 / 4)
 )
 
-// interval bounds a wall clock minus the leader's monotonic clock. Message delays widen it and never shift it.
+// interval bounds a clock minus the monotonic clock of this process.
 type interval struct{ lower, upper id.Time }
+
+func (i interval) isNarrow() bool { return i.upper-i.lower <= stepThreshold }
 
 // isNear reports whether offset is within StepThreshold of the interval. That confirms offset only if isNarrow is true.
 func (i interval) isNear(offset id.Time) bool {
 	return i.lower-stepThreshold <= offset && offset <= i.upper+stepThreshold
 }
 
-func (i interval) isNarrow() bool { return i.upper-i.lower <= stepThreshold }
+func (i interval) clampOffset(offset id.Time) id.Time { return min(max(offset, i.lower), i.upper) }
 
+func (i interval) addOffset(offset id.Time) interval {
+	return interval{i.lower + offset, i.upper + offset}
+}
+
+// sample is a node's latest heartbeat.
 type sample struct {
-	interval
+	report      *wire.ClockSample
 	receiveTime time.Duration
-	// isRunning is true if the node's copy of the cluster's time had no gap.
-	isRunning bool
+	// maxDelay bounds the time between the node's reading of its clocks and receiveTime.
+	maxDelay id.Time
 }
 
-// listRecentSamples returns the samples of nodes that are younger than sampleLifetime.
-func (e *Estimator) listRecentSamples(now time.Duration, nodes []id.Node) []sample {
-	var recent []sample
-	for _, node := range nodes {
-		if latest, exists := e.samples[node]; exists && now-latest.receiveTime <= sampleLifetime {
-			recent = append(recent, latest)
-		}
-	}
-	return recent
+func (s sample) makeInterval(lower id.Time) interval { return interval{lower, lower + s.maxDelay} }
+
+// getWallVote returns the steady time according to the node's wall clock.
+func (s sample) getWallVote(stepTotal id.Time) interval {
+	return s.makeInterval(id.Time(s.report.WallTime) - stepTotal - ConvertDuration(s.receiveTime))
 }
 
-// isSupportedByMajority reports whether a majority of nodeCount nodes has a bounded sample that differs from offset only
-// by the delay of its heartbeat.
-func isSupportedByMajority(offset id.Time, samples []sample, nodeCount int) bool {
-	supportCount := 0
-	for _, current := range samples {
-		if current.upper != unbounded && current.isNear(offset) {
-			supportCount++
-		}
-	}
-	return supportCount >= quorum.CountMajority(nodeCount)
-}
-
-// findMedian returns the bounds that a majority of nodeCount nodes supports. found is false if samples are no majority.
-func findMedian(samples []sample, nodeCount int) (median interval, found bool) {
-	majority := nodeCount/2 + 1
-	if len(samples) < majority {
+// findRunningVote returns the steady time according to the node's running clock.
+func (s sample) findRunningVote() (vote interval, found bool) {
+	if s.report.ClusterTime == nil {
 		return interval{}, false
 	}
-	lowers, uppers := make([]id.Time, len(samples)), make([]id.Time, len(samples))
-	for index, current := range samples {
-		lowers[index], uppers[index] = current.lower, current.upper
+	offset, _, isCurrent := decodeTime(s.receiveTime, s.report.ClusterTime)
+	return s.makeInterval(offset), isCurrent
+}
+
+// isSettled reports whether NTP has corrected the node's wall clock since the boot, or has had stepDelay to do so.
+// A node of release 0.4.0 reports only the age of its process.
+func (s sample) isSettled(stepDelay time.Duration) bool {
+	return s.report.IsSynchronized || time.Duration(cmp.Or(s.report.Uptime, s.report.MonotonicTime)) >= stepDelay
+}
+
+// findMedian returns the bounds that a majority of nodeCount nodes supports. found is false if votes are no majority,
+// or leave more than StepThreshold open.
+func findMedian(votes []interval, nodeCount int) (median interval, found bool) {
+	majority := quorum.CountMajority(nodeCount)
+	if len(votes) < majority {
+		return interval{}, false
+	}
+	lowers, uppers := make([]id.Time, len(votes)), make([]id.Time, len(votes))
+	for index, vote := range votes {
+		lowers[index], uppers[index] = vote.lower, vote.upper
 	}
 	slices.Sort(lowers)
 	slices.Sort(uppers)
-	return interval{lower: lowers[len(lowers)-majority], upper: uppers[majority-1]}, true
+	median = interval{lower: lowers[len(lowers)-majority], upper: uppers[majority-1]}
+	return median, median.isNarrow()
+}
+
+// ballot holds the votes of the recent samples on the steady time.
+type ballot struct {
+	// wallVotes has every wall clock. allVotes has each node's running clock, or else its wall clock. trustedVotes omits
+	// the wall clocks of unsettledNodes from that.
+	wallVotes, allVotes, trustedVotes []interval
+	// runningCount is the number of running clocks whose vote is narrow.
+	runningCount                int
+	silentNodes, unsettledNodes []id.Node
+}
+
+func (e *Estimator) isRecent(now time.Duration, node id.Node) bool {
+	latest, exists := e.samples[node]
+	return exists && now-latest.receiveTime <= sampleLifetime
+}
+
+func (e *Estimator) collectVotes(now time.Duration, nodes []id.Node) (b ballot) {
+	var runningOffsets []id.Time
+	var rebootedNodes []id.Node
+	for _, node := range nodes {
+		latest := e.samples[node]
+		if !e.isRecent(now, node) {
+			b.silentNodes = append(b.silentNodes, node)
+			continue
+		}
+		b.wallVotes = append(b.wallVotes, latest.getWallVote(e.steps.total))
+		if vote, isRunning := latest.findRunningVote(); !isRunning {
+			rebootedNodes = append(rebootedNodes, node)
+		} else if b.allVotes = append(b.allVotes, vote); vote.isNarrow() {
+			runningOffsets = append(runningOffsets, vote.lower)
+		}
+	}
+	b.trustedVotes, b.runningCount = slices.Clone(b.allVotes), len(runningOffsets)
+	if e.isStoredTimeCurrent {
+		runningOffsets = append(runningOffsets, e.bounds.lower)
+	}
+	for _, node := range rebootedNodes {
+		vote := e.samples[node].getWallVote(e.steps.total)
+		b.allVotes = append(b.allVotes, vote)
+		// A wall clock that a running clock confirms needs no NTP. Its node may only have stored no time.
+		if e.samples[node].isSettled(e.config.StepDelay) || vote.isNarrow() && slices.ContainsFunc(runningOffsets, vote.isNear) {
+			b.trustedVotes = append(b.trustedVotes, vote)
+		} else {
+			b.unsettledNodes = append(b.unsettledNodes, node)
+		}
+	}
+	return b
+}
+
+// candidate is a median that the time does not follow until it has persisted.
+type candidate struct {
+	offset   id.Time
+	isSet    bool
+	duration time.Duration
+}
+
+// addMedian returns the time for which majorities have confirmed median.
+func (c *candidate) addMedian(median interval, elapsed time.Duration) time.Duration {
+	if c.isSet && median.isNear(c.offset) {
+		c.duration += elapsed
+	} else {
+		*c = candidate{offset: median.lower, isSet: true}
+	}
+	return c.duration
 }

@@ -108,7 +108,7 @@ func (s *Service) pushCall(workflow *instance, added *call) {
 		added.respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("%d calls wait for this workflow", workflow.calls.length)))
 		return
 	}
-	added.time = workflow.primary.GetTime()
+	added.time = getTimerTime(workflow.primary)
 	added.arrival = s.config.Now()
 	added.inboxPosition = workflow.removedMessageCount + workflow.control.countMessages()
 	workflow.calls.pushEntry(&added.link, added)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/limits"
@@ -29,7 +30,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	if !s.tryReadRequest(primary, instanceKey{body.Type, body.Id}, &operation) {
 		return errNotLoaded
 	}
-	if !s.config.Items.AdmitOperation(primary.Primary, &operation, respond) {
+	if !s.config.Items.AdmitOperation(primary.Primary, &operation, respond) || delay > 0 && refuseWithoutTime(primary, respond) {
 		return nil
 	}
 	recordTimeOffset(primary)
@@ -65,7 +66,7 @@ func (s *Service) storeSentMessage(workflow *instance, batch *partition.Batch, n
 
 // storeMessage appends a message to the inbox, or stores it as a timer. index is unique in batch.
 func (s *Service) storeMessage(workflow *instance, batch *partition.Batch, next *control, message *wire.StoredMessage, delay time.Duration, index int) error {
-	message.Time = int64(workflow.primary.GetTime())
+	message.Time = int64(workflow.primary.ReadClock().Time)
 	if delay > 0 {
 		if next.timerCount >= MaxTimers {
 			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.timerCount, MaxTimers)
@@ -116,6 +117,10 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 		respond(kv.MakeError(code, message))
 		return nil
 	}
+	hasDelay := slices.ContainsFunc(request.Messages, func(message *wire.StoredMessage) bool { return message.DelayMs > 0 })
+	if hasDelay && refuseWithoutTime(primary, respond) {
+		return nil
+	}
 	senderKey := bytes.Clone(append(appendName(s.makeKey(primary, key, kindSender), request.SenderType), request.SenderId...))
 	stored, _, hasSender := primary.TryGet(senderKey, nil)
 	stored = bytes.Clone(stored)
@@ -151,7 +156,7 @@ func (s *Service) receiveMessage(workflow *instance, batch *partition.Batch, nex
 	message := request.Messages[index]
 	sequence := makeSenderSequence(message)
 	received := &wire.StoredMessage{
-		Method: message.Method, Payload: message.Payload, Time: int64(workflow.primary.GetTime()),
+		Method: message.Method, Payload: message.Payload, Time: int64(workflow.primary.ReadClock().Time),
 		Cause: s.findTransferCause(workflow.primary, instanceKey{request.SenderType, request.SenderId}, message),
 	}
 	switch status := sender.classifyMessage(sequence); {

@@ -99,7 +99,7 @@ func (s *Service) describeWorkflow(workflow *instance, outboxes []storedOutbox) 
 		}
 	}
 	hasTimers := s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
-		timer.Time = int64(computeDueTime(workflow.primary, timer))
+		timer.Time = int64(readClocks(workflow.primary).describeDueTime(timer))
 		description.Timers = append(description.Timers, describeMessage(name, timer))
 		return len(description.Timers) < maxDescribedEntries
 	})

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -165,6 +164,9 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 	workflow.idleLink.unlinkEntry()
 	workflow.waitLink.unlinkEntry()
 	workflow.runWaitLink.unlinkEntry()
+	if s.waitForTime(workflow) {
+		return
+	}
 	// A message is loaded only when it can be sent.
 	if workflow.hasMessageFirst() && (!s.prepareActivation(workflow, "", false) || !s.reserveStep(workflow, workflow.selectMessageBudget())) {
 		return
@@ -250,13 +252,6 @@ func (s *Service) prepareActivation(workflow *instance, method string, balance b
 			workflow.pool.waiters.pushEntry(&workflow.waitLink, workflow)
 			s.reportWaiting(workflow.pool)
 		}
-		return false
-	}
-	if workflow.primary.GetTimeGap() == clustertime.GapUnknown {
-		// The handler would see the time from before the outage.
-		s.releaseReservation(&workflow.reservation)
-		resume := s.suspendInstance(workflow)
-		s.deferWork(workflow.primary, sweepInterval, func() { resume(true) })
 		return false
 	}
 	if workflow.primary.uncommittedBytes > maxUncommittedBytes {
@@ -360,6 +355,10 @@ func (w *instance) precedesCall(next work, queued *call) bool {
 	if next.message == nil {
 		return false
 	}
+	if queued.time == 0 {
+		// The call has waited for the time, so the timers of an outage precede it.
+		queued.time = getTimerTime(w.primary)
+	}
 	return w.removedMessageCount < queued.inboxPosition || next.timer.name != "" && next.timer.time <= queued.time
 }
 
@@ -368,7 +367,7 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	message := &s.taskMessage
 	recordTimeOffset(workflow.primary)
 	started.clocks = readClocks(workflow.primary)
-	message.Time = int64(started.clocks.presentTime)
+	message.Time = int64(started.clocks.Time)
 	message.Table = workflow.primary.GetTable().GetName()
 	state := s.readState(workflow)
 	started.instance = workflow

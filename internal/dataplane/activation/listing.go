@@ -51,7 +51,7 @@ func makeListingValue(current control) listingValue {
 func (s *Service) putListing(primary *primaryState, batch *partition.Batch, key instanceKey, current control) {
 	value := makeListingValue(current)
 	if current.hasEnded() {
-		value.endTime = primary.GetLifetimeStart()
+		value.endTime = primary.ReadClock().LifetimeStart
 		// While that time is unknown, the entry has none, and the next scan adds it.
 		s.scheduleRetention(primary, max(value.endTime, 1))
 	}

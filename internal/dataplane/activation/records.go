@@ -45,7 +45,7 @@ const (
 	kindNumberLimit keys.Kind = 'a'
 	// kindEffectCount holds the number of undelivered effects.
 	kindEffectCount keys.Kind = 'n'
-	// kindTimeOffset holds timerSweep.highestOffset. See timestep.go.
+	// kindTimeOffset holds a timerSweep.
 	kindTimeOffset keys.Kind = 'z'
 	// kindCutMark holds a CutMark. See cut.go.
 	kindCutMark keys.Kind = 'b'

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -81,7 +80,7 @@ func (s *Service) tryReadCounters(primary *primaryState) bool {
 	}
 	numberLimit, hasNumberLimit := readCounter(primary, kindNumberLimit)
 	effectCount, hasEffectCount := readCounter(primary, kindEffectCount)
-	timeOffset, hasTimeOffset := readCounter(primary, kindTimeOffset)
+	sweep, hasTimeOffset := readTimerSweep(primary)
 	cutMark, hasCutMark := readCutMark(primary)
 	if !hasNumberLimit || !hasEffectCount || !hasTimeOffset || !hasCutMark {
 		return false
@@ -90,7 +89,7 @@ func (s *Service) tryReadCounters(primary *primaryState) bool {
 	primary.numbers = numberBlock{next: max(numberLimit, 1), limit: max(numberLimit, 1)}
 	primary.effectCount = effectCount
 	primary.cutMark = cutMark
-	primary.sweep.highestOffset = id.Time(timeOffset)
+	primary.sweep = sweep
 	s.stats.UndeliveredEffects += effectCount
 	return true
 }

@@ -65,10 +65,12 @@ func (s *Service) scheduleRetention(primary *primaryState, endTime id.Time) {
 // awaitRetention starts a scan when it is due.
 func (s *Service) awaitRetention(primary *primaryState) {
 	state, retention := &primary.retention, getRetention(primary)
-	remaining := max(state.firstEndTime+retention-primary.GetExpiryTime(), state.nextScanAge-primary.GetAge())
+	remaining := max(state.firstEndTime+retention-primary.ReadClock().ExpiryTime, state.nextScanAge-primary.GetAge())
 	switch {
 	case state.firstEndTime == 0:
 		state.isActive = false
+	case !primary.ReadClock().IsKnown:
+		s.deferWork(primary, maxUncertainWait, func() { s.awaitRetention(primary) })
 	case remaining > 0:
 		s.deferWork(primary, computeWait(remaining), func() { s.awaitRetention(primary) })
 	default:
@@ -137,7 +139,7 @@ func (s *Service) runRetentionSlice(primary *primaryState, start []byte) {
 func (s *Service) readRetentionSlice(primary *primaryState, start []byte) (candidates []endedWorkflow, next []byte, isLoaded bool) {
 	prefix := keys.AppendPartitionPrefix(nil, primary.GetRange(), kindListing)
 	query := partition.Query{Range: keys.Range{Start: start, End: keys.MakePrefixEnd(prefix)}, RowLimit: retentionSliceEntries}
-	latestEndTime := primary.GetExpiryTime() - getRetention(primary)
+	latestEndTime := primary.ReadClock().ExpiryTime - getRetention(primary)
 	entryCount := 0
 	isLoaded = primary.TryScan(query, func(key, value []byte) bool {
 		listed := decodeListingValue(value)

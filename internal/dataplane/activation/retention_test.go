@@ -106,7 +106,7 @@ func TestStepRunsAgainIfItsItemExpires(t *testing.T) {
 		f.finishLoads()
 		testutil.RequireValue(t, "the absence of the item", len(f.readResults[len(f.readResults)-1].Scan.Items) == 0, isExpired)
 		f.advanceTime(time.Second)
-		f.primary.ProposeExpiry(f.primary.Time, 0)
+		f.primary.ProposeExpiry(f.primary.Time)
 		f.finishTask(step, &keelsonv1.TaskResult{State: []byte("changed")})
 	}
 	testutil.RequireValue(t, "the number of conflicts", f.service.stats.Conflicts, 1)

@@ -37,7 +37,7 @@ const (
 	// maxQueuesPerSlice bounds the queues that a new primary finds in one event.
 	maxQueuesPerSlice = 64
 	// maxQueueWait bounds the error of a deadline when the cluster's time steps forward. maxUncertainWait applies
-	// while such a step is expected.
+	// while a step is pending or the time is unknown.
 	maxQueueWait     = 30 * time.Second
 	maxUncertainWait = 500 * time.Millisecond
 )
@@ -107,7 +107,7 @@ func (l *queue) getDueTime(key []byte) id.Time {
 
 func (l *queue) getTime() id.Time {
 	if l.kind == queueOfTimers {
-		return l.primary.GetTime()
+		return getTimerTime(l.primary)
 	}
 	return l.primary.GetAge()
 }
@@ -237,7 +237,7 @@ func (s *Service) lowerCursor(target *queue, entry []byte) {
 // delayQueue runs the queue when its cursor is due, but not before minDelay.
 func (s *Service) delayQueue(target *queue, minDelay time.Duration) {
 	maxWait := maxQueueWait
-	if target.kind == queueOfTimers && target.primary.GetTimeUncertainty() > 0 {
+	if target.kind == queueOfTimers && expectsTimeChange(target.primary) {
 		maxWait = maxUncertainWait
 	}
 	wait := min(target.getDueTime(target.cursor)-target.getTime(), convertDuration(maxWait))

@@ -281,7 +281,7 @@ func (s *Service) applyChanges(step *task, cause []byte, result *keelsonv1.TaskR
 	}
 	if step.timer.name != "" {
 		s.stats.FiredTimers++
-		s.stats.TimerLagSum += time.Duration(max(workflow.primary.GetTime()-step.timer.time, 0)) * time.Microsecond
+		s.stats.TimerLagSum += time.Duration(max(workflow.primary.ReadClock().Time-step.timer.time, 0)) * time.Microsecond
 	}
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_DELETE {
 		s.deleteWorkflow(workflow, batch, next, step.timer.name)

@@ -89,7 +89,7 @@ func (f *fixture) writeItems(requestID string, puts ...*keelsonv1.Put) {
 // newSlidingWindowFixture has a worker, and items of workflow "a" that expire at each windowInterval from now on.
 func newSlidingWindowFixture(t *testing.T, outage time.Duration) *fixture {
 	f := newFixture(t)
-	f.primary.UnacceptedGap = convertDuration(outage)
+	f.passOutage(outage)
 	f.addWorker(1)
 	puts := make([]*keelsonv1.Put, windowItemCount)
 	for index := range puts {
@@ -238,7 +238,7 @@ func TestStepWithoutChangesRunsAgainOnlyIfItsReadsDisagree(t *testing.T) {
 		sent := f.takeTask()
 		f.readCounterItem(sent, true)
 		f.advanceTime(time.Second)
-		f.primary.ProposeExpiry(f.primary.Time, 0)
+		f.primary.ProposeExpiry(f.primary.Time)
 		if readsAgain {
 			f.readCounterItem(sent, false)
 			f.finishTask(sent, &keelsonv1.TaskResult{})

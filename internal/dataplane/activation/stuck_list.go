@@ -142,7 +142,7 @@ func (s *Service) collectListedWorkflow(page *stuckPage, summary *keelsonv1.Work
 func (s *Service) awaitsMissingWorker(primary *primaryState, entry scheduleEntry) bool {
 	now := primary.GetAge()
 	if entry.pool.kind == poolOfType && len(entry.rest) > 0 {
-		now = primary.GetTime()
+		now = getTimerTime(primary)
 	}
 	if entry.dueTime > now-convertDuration(MissingWorkerDelay) || primary.isPaused {
 		return false

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -15,10 +14,10 @@ const outage = 63 * time.Hour
 func TestDateThatIsSetDuringPendingStepDoesNotMove(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
-	f.primary.TimeUncertainty = convertDuration(outage)
+	f.primary.PendingStep = convertDuration(outage)
 	f.setTimer("a", outage+3*time.Second, false)
 	f.stepTime(outage)
-	f.primary.TimeUncertainty = 0
+	f.primary.PendingStep = 0
 	f.expectTaskAfter(3 * time.Second)
 }
 
@@ -57,13 +56,8 @@ func TestDateOfFormat2IsKept(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
 	f.setTimer("a", outage+time.Hour, false)
-	workflow := f.service.primaries[f.primary.GetID()].instances[instanceKey{testType, "a"}]
 	date := int64(f.primary.Time + convertDuration(outage+time.Hour))
-	var batch partition.Batch
-	batch.Put(f.service.makeTimerKey(workflow, "a"), f.service.encodeRecord(&wire.StoredMessage{
-		Method: "method", Cause: make([]byte, 16), Time: date, MinAge: date, LatestTime: date + int64(convertDuration(outage)),
-	}))
-	f.primary.Propose(batch, nil)
+	f.replaceTimer("a", &wire.StoredMessage{Time: date, MinAge: date, LatestTime: date + int64(convertDuration(outage))})
 	f.stepTime(outage)
 	f.expectTaskAfter(time.Hour)
 }

@@ -2,6 +2,7 @@ package activation
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -9,137 +10,156 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A timer is indexed by the cluster's time, which may turn out to be wrong, and also stores what it waits for: its date,
-// or the age at which its delay ends. The index only tells when to compare those with the clocks.
+// A timer is indexed by the cluster's date, and also stores what it waits for. The index only tells when to compare that
+// with the clocks:
 //
-//   - After a long outage the cluster's time lags the present time until the manager accepts the gap. A timer that is set
-//     meanwhile is indexed that much earlier, so it is punctual while earlier timers wait.
-//   - A step forward makes timers due in the index. It counts for a delay only if it is an outage that began after the delay
-//     was set. The other delays, and the dates that have not come, are indexed again.
-//   - After a step back, the delays that were set while the time was ahead are late. A sweep advances them.
-//
-// The age is a lower bound of the elapsed time, so none of this makes a timer early.
+//   - A step forward makes timers due in the index. Those whose delay has not ended are indexed again.
+//   - After a step back, the index of a delay is late. A sweep advances it.
 
 const (
 	// offsetTolerance is the change of the time offset that is neither recorded nor swept.
 	offsetTolerance = id.Time(2 * time.Second / time.Microsecond)
 	// sweepSliceEntries bounds the schedule entries, and so the timer payloads, of one slice of a sweep.
 	sweepSliceEntries = 16
-	// dateMarker is the MinAge of a timer whose date is in LatestTime. The release of format 2 also waits for that date.
+	// dateMarker is the MinAge of a timer whose date is in LatestTime.
 	dateMarker = math.MaxInt64
 )
 
 // timeReading holds simultaneous readings of a primary's clocks.
-type timeReading struct{ time, presentTime, age, uncertainty, stepTotal id.Time }
+type timeReading struct {
+	clustertime.Reading
+	age id.Time
+}
 
 func readClocks(primary *primaryState) timeReading {
-	return timeReading{
-		time: primary.GetTime(), presentTime: primary.GetPresentTime(), age: primary.GetAge(),
-		uncertainty: primary.GetTimeUncertainty(), stepTotal: primary.GetStepTotal(),
+	return timeReading{Reading: primary.ReadClock(), age: primary.GetAge()}
+}
+
+// getTimerTime returns the date by which timers are due, or 0 while the node does not have the time.
+func getTimerTime(primary *primaryState) id.Time {
+	if clock := primary.ReadClock(); clock.IsKnown {
+		return clock.Time
 	}
+	return 0
+}
+
+func expectsTimeChange(primary *primaryState) bool {
+	clock := primary.ReadClock()
+	return !clock.IsKnown || clock.PendingStep != 0
+}
+
+// waitForTime returns true if the node does not have the time, and advances the workflow later.
+func (s *Service) waitForTime(workflow *instance) (isWaiting bool) {
+	if workflow.primary.ReadClock().IsKnown {
+		return false
+	}
+	s.releaseReservation(&workflow.reservation)
+	resume := s.suspendInstance(workflow)
+	s.deferWork(workflow.primary, maxUncertainWait, func() { resume(true) })
+	return true
+}
+
+// refuseWithoutTime answers a request that starts a delay, if the node does not have the time.
+func refuseWithoutTime(primary *primaryState, respond partition.Responder) (isRefused bool) {
+	if isRefused = !primary.ReadClock().IsKnown; isRefused {
+		respond(kv.MakeError(kv.ErrTimeUnknown.Code, kv.ErrTimeUnknown.Message))
+	}
+	return isRefused
+}
+
+// timerCondition is what a timer waits for. A date has only endTime. A delay ends at endTime, which moves with each
+// step, or at endAge if that comes first. The age is a lower bound of the elapsed time, so neither is early.
+type timerCondition struct {
+	isDelay         bool
+	endTime, endAge id.Time
+}
+
+// decodeTimer reads the timers of every release.
+func (r timeReading) decodeTimer(timer *wire.StoredMessage) timerCondition {
+	switch {
+	case timer.MinAge == dateMarker:
+		return timerCondition{endTime: id.Time(timer.LatestTime)}
+	case timer.Cause == nil && timer.MinAge == 0:
+		// Release 0.1.0 did not tell delays from dates. It would run the timer at this age.
+		return timerCondition{isDelay: true, endTime: id.Time(timer.Time), endAge: id.Time(timer.Time)}
+	case !timer.Relative:
+		return timerCondition{endTime: id.Time(timer.Time)}
+	case timer.TimeWithoutSteps == 0:
+		return timerCondition{isDelay: true, endTime: id.Time(max(timer.Time, timer.LatestTime)), endAge: id.Time(timer.MinAge)}
+	default:
+		return timerCondition{isDelay: true, endTime: id.Time(timer.TimeWithoutSteps) + r.StepTotal, endAge: id.Time(timer.MinAge)}
+	}
+}
+
+// encodeCondition is the inverse of decodeTimer for a timer that is indexed at indexTime.
+func (r timeReading) encodeCondition(timer *wire.StoredMessage, condition timerCondition, indexTime id.Time) {
+	timer.Time, timer.Relative = int64(indexTime), condition.isDelay
+	switch {
+	case condition.isDelay:
+		timer.MinAge, timer.TimeWithoutSteps = int64(condition.endAge), int64(condition.endTime-r.StepTotal)
+		if indexTime < condition.endTime {
+			// Release 0.4.0 ignores TimeWithoutSteps while the sum of the steps is 0.
+			timer.LatestTime = int64(condition.endTime)
+		}
+	case indexTime != condition.endTime || timer.MinAge != 0:
+		timer.MinAge, timer.LatestTime = dateMarker, int64(condition.endTime)
+	}
+}
+
+// findDueTime returns the date at which timer must run, unless the date steps again. r must be known.
+func (r timeReading) findDueTime(timer *wire.StoredMessage) id.Time {
+	condition := r.decodeTimer(timer)
+	if condition.isDelay {
+		return min(condition.endTime, r.Time+condition.endAge-r.age)
+	}
+	return condition.endTime
+}
+
+// findEarlierIndex returns the index of a timer whose present one is late.
+func (r timeReading) findEarlierIndex(timer *wire.StoredMessage) (indexTime id.Time, isLate bool) {
+	indexTime = max(r.findDueTime(timer), r.Time)
+	return indexTime, r.IsKnown && indexTime < id.Time(timer.Time)-offsetTolerance
+}
+
+// describeDueTime is findDueTime for an operator. It keeps the time that the handler has chosen unless a step has moved it.
+func (r timeReading) describeDueTime(timer *wire.StoredMessage) id.Time {
+	dueTime, indexTime := r.findDueTime(timer), id.Time(timer.Time)
+	if r.decodeTimer(timer).isDelay && (!r.IsKnown || max(dueTime-indexTime, indexTime-dueTime) <= offsetTolerance) {
+		return indexTime
+	}
+	return dueTime
 }
 
 // setDelay makes a new timer due at delay after the reading.
 func (r timeReading) setDelay(primary *primaryState, timer *wire.StoredMessage, delay id.Time) {
-	timer.Relative = true
-	timer.Time = int64(r.time + delay)
-	timer.MinAge = int64(r.age + delay)
-	uncertainty := r.uncertainty
-	if step := getTimeOffset(primary) - (r.time - r.age); step > offsetTolerance {
-		uncertainty = max(uncertainty, step)
-	}
-	if uncertainty > 0 && delay > 0 {
-		timer.LatestTime = timer.Time + int64(uncertainty)
-	}
-	timer.TimeWithoutSteps = max(timer.Time, timer.LatestTime) - int64(r.stepTotal)
+	r.encodeCondition(timer, timerCondition{isDelay: true, endTime: r.Time + delay, endAge: r.age + delay}, r.Time+delay)
 	// The step may have begun before a step back, whose sweep may have ended since.
-	if remaining, isLate := findLateDelay(primary, timer); isLate {
-		protectAdvancedTimer(timer)
-		timer.Time = int64(primary.GetTime() + remaining)
+	current := readClocks(primary)
+	if indexTime, isLate := current.findEarlierIndex(timer); isLate {
+		current.encodeCondition(timer, current.decodeTimer(timer), indexTime)
 	}
 }
 
 // setDate makes a new timer due at date. A date in the past is indexed at the time of the reading, so that the timer
 // overtakes no earlier message.
 func (r timeReading) setDate(primary *primaryState, timer *wire.StoredMessage, date id.Time) {
-	earliest := min(r.time, primary.GetTime())
-	timer.Time = int64(max(date-(primary.GetPresentTime()-primary.GetTime()), earliest))
-	if id.Time(timer.Time) != date {
-		timer.MinAge = dateMarker
-		timer.LatestTime = int64(date)
-	}
+	r.encodeCondition(timer, timerCondition{endTime: date}, max(date, min(r.Time, primary.ReadClock().Time)))
 }
 
-// isLegacyTimer reports whether timer has the format of release 0.1.0, which does not tell delays from dates.
-func isLegacyTimer(timer *wire.StoredMessage) bool { return timer.Cause == nil && timer.MinAge == 0 }
-
-// findDate returns false for a timer that has a delay or counts as having one.
-func findDate(timer *wire.StoredMessage) (date id.Time, isDate bool) {
-	if timer.MinAge == dateMarker {
-		return id.Time(timer.LatestTime), true
-	}
-	return id.Time(timer.Time), !timer.Relative && !isLegacyTimer(timer)
-}
-
-// computeRemainingDelay returns a positive duration for a timer that must not run yet although its index is due. The age
-// omits the downtime of a cold start, so findLatestTime bounds the postponement of a delay.
-func computeRemainingDelay(primary *primaryState, timer *wire.StoredMessage) id.Time {
-	if date, isDate := findDate(timer); isDate {
-		return date - (primary.GetPresentTime() - primary.GetUnconfirmedGap())
-	}
-	return min(id.Time(timer.MinAge)-primary.GetAge(), findLatestTime(primary, timer)-primary.GetTime())
-}
-
-// findLatestTime returns the cluster's time by which a delay has certainly ended, or 0 if that is its index.
-func findLatestTime(primary *primaryState, timer *wire.StoredMessage) id.Time {
-	latest := id.Time(timer.LatestTime)
-	if total := primary.GetStepTotal(); timer.TimeWithoutSteps != 0 && total != 0 {
-		latest = max(latest, id.Time(timer.TimeWithoutSteps)+total)
-	}
-	return latest
-}
-
-// computeDueTime returns the time at which a handler's clock reaches the timer.
-func computeDueTime(primary *primaryState, timer *wire.StoredMessage) id.Time {
-	if date, isDate := findDate(timer); isDate {
-		return date
-	}
-	// A bound that only allows for the delay of a reading implies no step, so the index is the time that the handler chose.
-	margin, readingAge := findLatestTime(primary, timer)-id.Time(timer.Time), convertDuration(clustertime.MaxReadingAge)
-	if margin <= offsetTolerance || readingAge <= margin && margin <= readingAge+offsetTolerance {
-		return id.Time(timer.Time)
-	}
-	return max(id.Time(timer.Time), primary.GetPresentTime()+computeRemainingDelay(primary, timer))
-}
-
-// computePostponement limits a positive result of computeRemainingDelay. An unconfirmed gap can end at any moment, so a date
-// that waits only for that is examined again, at intervals that grow with its lateness.
-func computePostponement(primary *primaryState, timer *wire.StoredMessage, remaining id.Time) id.Time {
-	date, isDate := findDate(timer)
-	if !isDate {
-		return remaining
-	}
-	lateness := primary.GetPresentTime() - date
-	return min(remaining, max(-lateness, lateness/2, convertDuration(time.Second)))
-}
-
-// moveTimer makes a stored timer due at dueTime. It proposes its own batch, because its caller may be filling the scratch batch.
-func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredMessage, dueTime id.Time) {
+// moveTimer indexes a stored timer at indexTime. It proposes its own batch, because its caller may be filling the scratch batch.
+func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredMessage, indexTime id.Time) {
 	primary := workflow.primary
-	previous := dueTimer{id.Time(timer.Time), name}
+	previous, clocks := dueTimer{id.Time(timer.Time), name}, readClocks(primary)
 	recordTimeOffset(primary)
+	clocks.encodeCondition(timer, clocks.decodeTimer(timer), indexTime)
 	if timer.Cause == nil {
 		timer.Cause = s.deriveLegacyTimerCause(workflow, previous)
 	}
-	if date, isDate := findDate(timer); isDate {
-		timer.MinAge = dateMarker
-		timer.LatestTime = int64(date)
-	}
-	timer.Time = int64(dueTime)
 	var batch partition.Batch
 	unchanged := workflow.control
 	s.removeTimer(workflow, &batch, &unchanged, previous)
@@ -147,48 +167,70 @@ func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredM
 	primary.Propose(batch, nil)
 }
 
-// timerSweep finds out when the cluster's time has stepped back. A time offset is the cluster's time minus the age.
+// timerSweep finds out when the date has stepped back. It holds the highest values from which a stored timer may have
+// been computed.
 type timerSweep struct {
-	// highestOffset is the highest time offset from which a stored timer may have been computed. It starts at 0,
-	// because the age continues the time of release 0.1.0.
+	// highestOffset is a date minus the age. It also shows the steps of earlier releases, and of a restore.
 	highestOffset id.Time
-	// While isRunning is true, the stored value remains the one that started the sweep, so a new primary repeats it.
+	// highestStepTotal shows a step that an outage hides in the offset. It is 0 before id.ClusterVersion5.
+	highestStepTotal id.Time
+	// While isRunning is true, the stored values remain those that started the sweep, so a new primary repeats it.
 	isRunning bool
 }
 
-func getTimeOffset(primary *primaryState) id.Time { return primary.GetTime() - primary.GetAge() }
+// makeTimerSweep returns the present values. The time must be known.
+func makeTimerSweep(primary *primaryState) timerSweep {
+	clocks := readClocks(primary)
+	if primary.GetClusterVersion() < id.ClusterVersion5 {
+		clocks.StepTotal = 0
+	}
+	return timerSweep{highestOffset: clocks.Time - clocks.age, highestStepTotal: clocks.StepTotal}
+}
 
-func saveTimeOffset(primary *primaryState) {
+func readTimerSweep(primary *primaryState) (_ timerSweep, isLoaded bool) {
+	data, _, isLoaded := primary.TryGet(keys.AppendPartitionPrefix(nil, primary.GetRange(), kindTimeOffset), nil)
+	offset, length := binary.Uvarint(data)
+	stepTotal, _ := binary.Varint(data[max(length, 0):])
+	return timerSweep{highestOffset: id.Time(offset), highestStepTotal: id.Time(stepTotal)}, isLoaded
+}
+
+func saveTimerSweep(primary *primaryState) {
+	data := binary.AppendUvarint(nil, uint64(primary.sweep.highestOffset))
+	if stepTotal := primary.sweep.highestStepTotal; stepTotal != 0 {
+		data = binary.AppendVarint(data, int64(stepTotal))
+	}
 	var batch partition.Batch
-	writeCounter(primary, &batch, kindTimeOffset, uint64(primary.sweep.highestOffset))
+	batch.Put(keys.AppendPartitionPrefix(nil, primary.GetRange(), kindTimeOffset), data)
 	primary.Propose(batch, nil)
 }
 
 // recordTimeOffset precedes each use of the time for a timer. It may propose a batch.
 func recordTimeOffset(primary *primaryState) {
-	offset := getTimeOffset(primary)
-	if offset <= primary.sweep.highestOffset+offsetTolerance {
+	current, sweep := makeTimerSweep(primary), &primary.sweep
+	hasRisen := current.highestOffset > sweep.highestOffset+offsetTolerance || current.highestStepTotal > sweep.highestStepTotal
+	if !hasRisen || !primary.ReadClock().IsKnown {
 		return
 	}
-	primary.sweep.highestOffset = offset
-	if !primary.sweep.isRunning {
-		saveTimeOffset(primary)
+	sweep.highestOffset = max(sweep.highestOffset, current.highestOffset)
+	sweep.highestStepTotal = max(sweep.highestStepTotal, current.highestStepTotal)
+	if !sweep.isRunning {
+		saveTimerSweep(primary)
 	}
 }
 
 func (s *Service) startSweepAfterStepBack(primary *primaryState) {
-	offset := getTimeOffset(primary)
-	decrease := primary.sweep.highestOffset - offset
-	if decrease <= offsetTolerance/2 || primary.sweep.isRunning || primary.GetTimeUncertainty() > 0 {
+	current := makeTimerSweep(primary)
+	decrease := max(primary.sweep.highestOffset-current.highestOffset, primary.sweep.highestStepTotal-current.highestStepTotal)
+	if decrease <= offsetTolerance/2 || primary.sweep.isRunning || !primary.ReadClock().IsKnown {
 		return
 	}
+	primary.sweep = current
 	if decrease <= offsetTolerance {
 		// The age follows an uncorrected oscillator, whose drift must not add up to a step.
-		primary.sweep.highestOffset = offset
-		saveTimeOffset(primary)
+		saveTimerSweep(primary)
 		return
 	}
-	primary.sweep = timerSweep{highestOffset: offset, isRunning: true}
+	primary.sweep.isRunning = true
 	prefix := append(keys.AppendPartitionPrefix(nil, primary.GetRange(), kindSchedule), byte(poolOfType))
 	s.deferWork(primary, 0, func() { s.sweepTimers(primary, prefix, prefix) })
 }
@@ -207,7 +249,7 @@ func (p *primaryState) isTimerRunning(timer sweptTimer) bool {
 // sweepTimers handles one slice of the schedule entries that have prefix, from start on.
 func (s *Service) sweepTimers(primary *primaryState, prefix, start []byte) {
 	retry := func() { s.sweepTimers(primary, prefix, start) }
-	if code, _ := primary.CheckCapacity(); code != wire.Code_CODE_OK {
+	if code, _ := primary.CheckCapacity(); code != wire.Code_CODE_OK || !primary.ReadClock().IsKnown {
 		s.deferWork(primary, sweepInterval, retry)
 		return
 	}
@@ -233,7 +275,7 @@ func (s *Service) sweepTimers(primary *primaryState, prefix, start []byte) {
 		return
 	}
 	primary.sweep.isRunning = false
-	saveTimeOffset(primary)
+	saveTimerSweep(primary)
 }
 
 // readSweepSlice also names the rows of its timers and their workflows. next is nil after the last slice.
@@ -267,32 +309,7 @@ func (s *Service) advanceLateTimer(workflow *instance, name string) {
 		// The operator has discarded the timer's record.
 		return
 	}
-	if isLegacyTimer(timer) {
-		// Release 0.1.0 would run the timer at this age, and so does this release.
-		timer.Relative = true
-		timer.MinAge = timer.Time
-	}
-	if delay, isLate := findLateDelay(workflow.primary, timer); isLate {
-		protectAdvancedTimer(timer)
-		s.moveTimer(workflow, name, timer, workflow.primary.GetTime()+delay)
-	}
-}
-
-// findLateDelay returns the rest of a timer's delay, and whether that ends well before the timer's due time.
-func findLateDelay(primary *primaryState, timer *wire.StoredMessage) (delay id.Time, isLate bool) {
-	if timer.MinAge == dateMarker {
-		delay = max(computeRemainingDelay(primary, timer), 0)
-	} else if timer.Relative {
-		delay = max(id.Time(timer.MinAge)-primary.GetAge(), 0)
-	} else {
-		return 0, false
-	}
-	return delay, primary.GetTime()+delay < id.Time(timer.Time)-offsetTolerance
-}
-
-// protectAdvancedTimer allows for a step back that is itself wrong. The step that corrects it must not make the timer early.
-func protectAdvancedTimer(timer *wire.StoredMessage) {
-	if timer.Relative {
-		timer.LatestTime = max(timer.LatestTime, timer.Time)
+	if indexTime, isLate := readClocks(workflow.primary).findEarlierIndex(timer); isLate {
+		s.moveTimer(workflow, name, timer, indexTime)
 	}
 }

@@ -11,9 +11,16 @@ import (
 
 const year = 365 * 24 * time.Hour
 
+// passOutage moves the steady time and the date, but not the age.
+func (f *fixture) passOutage(duration time.Duration) {
+	f.primary.Time += convertDuration(duration)
+	f.primary.TimeStep += convertDuration(duration)
+}
+
+// stepTime moves only the date.
 func (f *fixture) stepTime(step time.Duration) {
-	f.primary.Time += convertDuration(step)
-	f.primary.TimeStep += convertDuration(step)
+	f.passOutage(step)
+	f.primary.StepTotal += convertDuration(step)
 }
 
 func (f *fixture) setTimer(workflowID string, delay time.Duration, isRelative bool) {
@@ -62,12 +69,12 @@ func TestWrongStepBackAndItsCorrectionFireNoTimerEarly(t *testing.T) {
 func TestStepForwardDuringStepKeepsDelay(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
-	f.primary.TimeUncertainty = convertDuration(year)
+	f.primary.PendingStep = convertDuration(year)
 	f.submitRequest(makeCall("a", ""))
 	sent, change := f.takeTask(), f.makeTimer("timer", time.Hour)
 	change.Relative = true
 	f.stepTime(year)
-	f.primary.TimeUncertainty = 0
+	f.primary.PendingStep = 0
 	f.finishTask(sent, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{change}})
 	f.expectTaskAfter(time.Hour)
 }
@@ -89,16 +96,6 @@ func TestStepBackDuringStepsKeepsDelays(t *testing.T) {
 	f.finishTask(f.takeTask(), makeState(""))
 	f.finishTask(setting, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{change}})
 	testutil.RequireEqual(t, f.expectTaskAfter(58*time.Minute).WorkflowId, "setting")
-}
-
-func TestLaggingAgePostponesTimerByAtMostItsUncertainty(t *testing.T) {
-	f := newFixture(t)
-	f.addWorker(1)
-	f.primary.TimeUncertainty = convertDuration(time.Minute)
-	f.setTimer("a", 10*time.Hour, true)
-	f.primary.TimeUncertainty = 0
-	f.stepTime(9 * time.Hour)
-	f.expectTaskAfter(time.Hour + time.Minute)
 }
 
 func TestStepBackDelaysNoMessageOrEffectAndKeepsOrder(t *testing.T) {

@@ -126,7 +126,7 @@ func (s *Service) AdmitOperation(primary partition.Primary, operation *Operation
 		issueTime := id.Time(operation.Session.IssueTime)
 		if !operation.Retry && (issueTime < max(now-maxClockSkew, state.lossBound) || issueTime > now+maxClockSkew) {
 			expected := max(now, state.lossBound)
-			respond(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: int64(expected), PartitionTimeLead: int64(expected - primary.GetTime())})
+			respond(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: int64(expected), PartitionTimeLead: int64(expected - primary.ReadClock().Time)})
 			return false
 		}
 	}

@@ -27,7 +27,7 @@ func (s *Service) PrepareDiscard(primary partition.Primary, discarded keys.Range
 	}
 	state := s.states[primary.GetID()]
 	if state == nil {
-		state = newDeduplicationState(primary, primary.GetTime()-SessionRetention)
+		state = newDeduplicationState(primary, primary.ReadClock().Time-SessionRetention)
 		s.states[primary.GetID()] = state
 	}
 	state.alignClockWithLossBound(primary)

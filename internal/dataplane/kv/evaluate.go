@@ -12,7 +12,7 @@ import (
 
 // EvaluateChanges checks validated conditions against the primary's applied and uncommitted state, and appends the results
 // of the mutations to batch, which must be the next one that the primary proposes. It returns the value of each
-// increment. TryReadChanges must have succeeded, and evaluationTime is the event's result of GetExpiryTime.
+// increment. TryReadChanges must have succeeded, and evaluationTime is the event's Reading.ExpiryTime.
 // It may propose an expiry entry, so nothing in batch may depend on GetNextVersion yet.
 //
 // After an error batch is unchanged. A *partition.LoadError refuses this attempt, and must not be recorded as the result of
@@ -61,7 +61,7 @@ func (s *Service) appendChanges(expiry *expiryCheck, result partition.Batch, par
 		key := s.makeItemKey(table, partitionKey, limits.GetSortKey(mutation))
 		switch operation := mutation.GetOperation().(type) {
 		case *keelsonv1.Mutation_Put:
-			header.ExpireTime, header.ExpireAge = expiry.computePutExpiry(operation.Put)
+			header.ExpireTime = expiry.computePutExpiry(operation.Put)
 			result.Put(key, header.AppendTo(headerBuffer[:0]), operation.Put.GetValue())
 		case *keelsonv1.Mutation_Delete:
 			result.Delete(key)
@@ -72,7 +72,7 @@ func (s *Service) appendChanges(expiry *expiryCheck, result partition.Batch, par
 				return nil, nil, err
 			}
 			var digits [20]byte
-			header.ExpireTime, header.ExpireAge = expiry.computeCounterExpiry(stored, mutations[:index+1])
+			header.ExpireTime = expiry.computeCounterExpiry(stored, mutations[:index+1])
 			result.Put(key, header.AppendTo(headerBuffer[:0]), strconv.AppendInt(digits[:0], counter, 10))
 			counters = append(counters, counter)
 		}

@@ -13,23 +13,16 @@ var errExpiryNotLogged = &partition.LoadError{
 	Message: "an item has reached its expiry time, and the partition's disks have no space to log its deletion",
 }
 
-// errExpiryUndecided refuses an operation that has met an item which has expired if the wall clocks are right about an
-// outage, and must not be deleted if they are wrong.
-var errExpiryUndecided = &partition.LoadError{
-	Code: wire.Code_CODE_UNAVAILABLE,
-	Message: "an item has expired by the nodes' clocks, which expiry does not follow yet after an outage; " +
-		"if they are right, run `keelson cluster accept-time --settle`",
-}
-
-var errLifetimeStartUnknown = &partition.LoadError{
+// ErrTimeUnknown refuses an operation that needs the cluster's time.
+var ErrTimeUnknown = &partition.LoadError{
 	Code:    wire.Code_CODE_UNAVAILABLE,
-	Message: "a time to live cannot start until a majority of the nodes' clocks agree on the time",
+	Message: "the node does not have the cluster's time yet; `keelson status` names the clocks that it waits for",
 }
 
 // expiryCheck decides for one operation which items have expired. Every read, condition and increment uses it.
 type expiryCheck struct {
 	primary partition.Primary
-	// evaluationTime is a result of GetExpiryTime, and applies to all items of one event.
+	// evaluationTime is a Reading.ExpiryTime, and applies to all items of one event.
 	evaluationTime id.Time
 	// readsCommitted is true for a reader of GetCommitted, which must call awaitEntry after an expired item.
 	readsCommitted, hasWaited bool
@@ -51,42 +44,36 @@ func (c *expiryCheck) expireItem(item partition.ItemHeader) bool {
 
 func (c *expiryCheck) expireItemIfDue(item partition.ItemHeader) bool {
 	isCovered := c.primary.GetHorizon().CoversItem(item)
-	bound := partition.ItemHeader{ExpireTime: c.evaluationTime}
-	if !item.IsDue(c.evaluationTime) {
-		// The other clocks are shifted with evaluationTime, which stands still during a wait.
-		shift := c.evaluationTime - c.primary.GetExpiryTime()
-		bound.ExpireTime, bound.ExpireAge = c.primary.GetLatestExpiryTime()+shift, max(c.primary.GetAge()+shift, 1)
-	}
 	switch {
 	case isCovered && !c.readsCommitted:
 		// A reader of committed state precedes the entries that are not applied.
-	case !item.IsDue(bound.ExpireTime):
+	case !c.primary.ReadClock().IsKnown:
+		c.refusal = ErrTimeUnknown
+	case !item.IsDue(c.evaluationTime):
 		return false
-	case !item.IsDueAtBound(bound) && !isCovered:
-		c.refusal = errExpiryUndecided
 	case c.lookahead != nil:
-		c.lookahead.addOmittedItem(item, bound)
+		c.lookahead.addOmittedItem(item)
 	case !isCovered:
-		c.logExpiry(bound)
+		c.logExpiry(c.evaluationTime)
 	}
 	c.hasExpiredItem = true
 	return true
 }
 
-// logExpiry proposes the entry for bound, or sets the refusal.
-func (c *expiryCheck) logExpiry(bound partition.ItemHeader) {
+// logExpiry proposes the entry for expiryTime, or sets the refusal.
+func (c *expiryCheck) logExpiry(expiryTime id.Time) {
 	if code, _ := c.primary.CheckDeleteCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
 		c.refusal = errExpiryNotLogged
 		return
 	}
-	c.primary.ProposeExpiry(bound.ExpireTime, bound.ExpireAge)
+	c.primary.ProposeExpiry(expiryTime)
 }
 
 // beginCommittedRead precedes each attempt of a reader of committed state. The evaluation time stops rising with the
 // first wait. A write stores no item that is due, so the waits end although further items expire or are written.
 func (c *expiryCheck) beginCommittedRead(primary partition.Primary) {
-	now := primary.GetExpiryTime()
-	if c.hasWaited {
+	now := primary.ReadClock().ExpiryTime
+	if c.hasWaited && c.evaluationTime != 0 {
 		now = min(now, c.evaluationTime)
 	}
 	*c = expiryCheck{primary: primary, evaluationTime: now, readsCommitted: true, hasWaited: c.hasWaited}

@@ -20,9 +20,9 @@ type lookahead struct {
 	duration id.Time
 	// readTime is the earliest evaluation time of a read, or 0.
 	readTime id.Time
-	// omittedByTime and omittedByAge hold the highest fields of the items that were omitted ahead of their expiry.
-	omittedByTime, omittedByAge partition.ItemHeader
-	hasWaited                   bool
+	// omitted holds the highest fields of the items that were omitted ahead of their expiry.
+	omitted   partition.ItemHeader
+	hasWaited bool
 	// timerLag is the time since the end of the wait, if the step can still take effect then.
 	timerLag id.Time
 }
@@ -31,40 +31,32 @@ type lookahead struct {
 // ExpireOmittedItems must follow the last.
 func (r *ReadSet) SetLookahead(primary partition.Primary, duration id.Time) {
 	if duration > 0 {
-		r.lookahead = lookahead{duration: duration, readTime: primary.GetExpiryTime() + duration}
+		r.lookahead = lookahead{duration: duration, readTime: primary.ReadClock().ExpiryTime + duration}
 	}
 }
 
 func (r *ReadSet) makeExpiryCheck(primary partition.Primary) expiryCheck {
-	check := expiryCheck{primary: primary, evaluationTime: primary.GetExpiryTime()}
+	check := expiryCheck{primary: primary, evaluationTime: primary.ReadClock().ExpiryTime}
 	if r.lookahead.readTime > check.evaluationTime {
 		check.evaluationTime, check.lookahead = r.lookahead.readTime, &r.lookahead
 	}
 	return check
 }
 
-// addOmittedItem takes an item that is due at bound.
-func (l *lookahead) addOmittedItem(item, bound partition.ItemHeader) {
-	highest := &l.omittedByTime
-	if bound.ExpireAge != 0 {
-		highest = &l.omittedByAge
-		highest.ExpireAge = max(highest.ExpireAge, item.ExpireAge)
-	}
-	highest.Version, highest.ExpireTime = max(highest.Version, item.Version), max(highest.ExpireTime, item.ExpireTime)
+func (l *lookahead) addOmittedItem(item partition.ItemHeader) {
+	l.omitted.Version, l.omitted.ExpireTime = max(l.omitted.Version, item.Version), max(l.omitted.ExpireTime, item.ExpireTime)
 }
 
 // ExpireOmittedItems returns the time until the items that the lookahead has omitted are due. If that is 0, it has proposed
-// their expiry entries, or has made the set stale or refused. The step's result is valid only after that.
+// their expiry entry, or has made the set stale or refused. The step's result is valid only after that.
 func (r *ReadSet) ExpireOmittedItems(primary partition.Primary) (delay time.Duration) {
-	byTime, byAge := r.lookahead.omittedByTime, r.lookahead.omittedByAge
-	lastExpireTime := max(byTime.ExpireTime, byAge.ExpireTime)
-	if lastExpireTime == 0 || r.isStale || r.refusal != nil {
+	omitted := r.lookahead.omitted
+	if omitted.ExpireTime == 0 || r.isStale || r.refusal != nil {
 		return 0
 	}
-	remaining := max(byTime.ExpireTime-primary.GetExpiryTime(), byAge.ExpireTime-primary.GetLatestExpiryTime(),
-		byAge.ExpireAge-primary.GetAge())
-	if remaining > r.lookahead.duration || r.firstExpiring.IsDue(lastExpireTime) {
-		// A clock has moved back since the reads, or between them.
+	remaining := omitted.ExpireTime - primary.ReadClock().ExpiryTime
+	if remaining > r.lookahead.duration || r.firstExpiring.IsDue(omitted.ExpireTime) {
+		// The time has moved back since the reads or between them, or the node has lost it.
 		r.isStale = true
 		return 0
 	}
@@ -77,20 +69,18 @@ func (r *ReadSet) ExpireOmittedItems(primary partition.Primary) (delay time.Dura
 		// operation sees what it would if the step had been proposed on time and had not committed yet.
 		r.lookahead.timerLag = -remaining
 	}
-	check := expiryCheck{primary: primary}
-	for _, omitted := range []partition.ItemHeader{byTime, byAge} {
-		if omitted.ExpireTime != 0 && !primary.GetHorizon().CoversItem(omitted) {
-			check.logExpiry(omitted)
-		}
+	if !primary.GetHorizon().CoversItem(omitted) {
+		check := expiryCheck{primary: primary}
+		check.logExpiry(omitted.ExpireTime)
+		r.refusal = check.refusal
 	}
-	r.refusal = check.refusal
 	return 0
 }
 
 // GetCommitTime returns the evaluation time of the step's commit. r may be nil.
 func (r *ReadSet) GetCommitTime(primary partition.Primary) id.Time {
 	if r == nil {
-		return primary.GetExpiryTime()
+		return primary.ReadClock().ExpiryTime
 	}
-	return primary.GetExpiryTime() - r.lookahead.timerLag
+	return primary.ReadClock().ExpiryTime - r.lookahead.timerLag
 }

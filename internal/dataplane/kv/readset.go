@@ -18,8 +18,8 @@ type ReadSet struct {
 	owner   readSetOwner
 	ranges  []keys.Range
 	isStale bool
-	// firstExpiring has the earliest expiry time that was read, the partition's version at that read, and the lowest
-	// ExpireAge. So no earlier bound covers it, and a later one does if it covers any item of the set.
+	// firstExpiring has the earliest expiry time that was read, and the partition's version at that read.
+	// So no earlier bound covers it, and a later one does if it covers any item of the set.
 	firstExpiring partition.ItemHeader
 	// lateWrites has the keys that were written after the expiry of firstExpiring.
 	lateWrites keys.RangeSet
@@ -56,10 +56,10 @@ func (r *ReadSet) IsStale(primary partition.Primary, evaluationTime id.Time) boo
 	return r.isStale || r.HasExpiredItem(primary, evaluationTime)
 }
 
-// HasExpiredItem reports whether an item that was read has expired by evaluationTime, or may have in an outage.
+// HasExpiredItem reports whether an item that was read has expired by evaluationTime, or the node cannot tell.
 func (r *ReadSet) HasExpiredItem(primary partition.Primary, evaluationTime id.Time) bool {
-	latestTime := evaluationTime + primary.GetLatestExpiryTime() - primary.GetExpiryTime()
-	return r.firstExpiring.IsDue(latestTime) || primary.GetHorizon().CoversItem(r.firstExpiring)
+	return r.firstExpiring.ExpireTime != 0 &&
+		(r.firstExpiring.IsDue(evaluationTime) || !primary.ReadClock().IsKnown || primary.GetHorizon().CoversItem(r.firstExpiring))
 }
 
 // HasConflict reports whether a read has been overwritten, or the results of the reads were valid at no single time.
@@ -87,7 +87,7 @@ func (r *ReadSet) recordLateWrite(key []byte) {
 func (r *ReadSet) GetRefusal() *partition.LoadError { return r.refusal }
 
 func (r *ReadSet) addItem(primary partition.Primary, item *keelsonv1.Item) {
-	added := partition.ItemHeader{Version: primary.GetNextVersion() - 1, ExpireTime: decodeExpireTime(item.ExpireTime), ExpireAge: 1}
+	added := partition.ItemHeader{Version: primary.GetNextVersion() - 1, ExpireTime: decodeExpireTime(item.ExpireTime)}
 	if added.ExpireTime == 0 || r.firstExpiring.IsDue(added.ExpireTime) {
 		return
 	}
@@ -149,7 +149,8 @@ func (s *Service) ReleasePage() {
 func (s *Service) markStaleReads(primary partition.Primary, partitionKey string, mutations []*keelsonv1.Mutation) {
 	table := primary.GetID().GetTable()
 	for _, set := range s.readSets[readSetOwner{table, partitionKey}] {
-		isLate := set.firstExpiring.IsDue(primary.GetLatestExpiryTime())
+		clock := primary.ReadClock()
+		isLate := set.firstExpiring.IsDue(clock.ExpiryTime) || !clock.IsKnown
 		for index := 0; index < len(mutations) && !set.isStale; index++ {
 			key := s.makeItemKey(table, partitionKey, limits.GetSortKey(mutations[index]))
 			set.isStale = slices.ContainsFunc(set.ranges, func(read keys.Range) bool { return read.Contains(key) })

@@ -75,7 +75,7 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 		return
 	}
 	s.batchBuffer = s.batchBuffer[:0]
-	counters, err := s.EvaluateChanges(primary, primary.GetExpiryTime(), &s.batchBuffer,
+	counters, err := s.EvaluateChanges(primary, primary.ReadClock().ExpiryTime, &s.batchBuffer,
 		write.PartitionKey, write.Conditions, write.Mutations)
 	if refusal, isRefused := errors.AsType[*partition.LoadError](err); isRefused {
 		respond(MakeError(refusal.Code, refusal.Message))

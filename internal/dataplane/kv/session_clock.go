@@ -19,12 +19,12 @@ type sessionClock struct {
 
 func makeSessionClock(primary partition.Primary, horizon id.Time) sessionClock {
 	age := primary.GetAge()
-	return sessionClock{confirmedOffset: horizon + SessionRetention - age, pendingOffset: primary.GetTime() - age, pendingAge: age}
+	return sessionClock{confirmedOffset: horizon + SessionRetention - age, pendingOffset: primary.ReadClock().Time - age, pendingAge: age}
 }
 
 // getIssueTime returns the issue time that a new operation should have. It exceeds the cluster's time only after a step back.
 func (c *sessionClock) getIssueTime(primary partition.Primary) id.Time {
-	return max(primary.GetTime(), primary.GetAge()+c.confirmedOffset)
+	return max(primary.ReadClock().Time, primary.GetAge()+c.confirmedOffset)
 }
 
 // raiseIssueTime makes getIssueTime continue from minimum if it is lower. The horizon follows, which only refuses more retries.
@@ -36,8 +36,8 @@ func (c *sessionClock) raiseIssueTime(primary partition.Primary, minimum id.Time
 
 // advanceHorizon returns the highest issue time that is at least SessionRetention old.
 func (c *sessionClock) advanceHorizon(primary partition.Primary, age id.Time) id.Time {
-	if age-c.pendingAge >= SessionRetention {
-		offset := primary.GetTime() - age
+	if age-c.pendingAge >= SessionRetention && primary.ReadClock().IsKnown {
+		offset := primary.ReadClock().Time - age
 		c.confirmedOffset = max(c.confirmedOffset, min(c.pendingOffset, offset))
 		c.pendingOffset = offset
 		c.pendingAge = age

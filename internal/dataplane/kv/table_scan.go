@@ -92,11 +92,6 @@ func (s *tableScan) readPage() (_ *keelsonv1.ScanTableResponse, isLoaded bool) {
 		if prefix := keys.FindItemPrefix(key); prefix != nil {
 			header, value := partition.DecodeItem(stored)
 			if s.expiry.expireItem(header) {
-				if s.expiry.refusal == errExpiryUndecided && itemCount > 0 {
-					// The page ends before the item, so that a retry waits for this item alone.
-					s.expiry.refusal, s.expiry.hasExpiredItem = nil, false
-					page.NextPageToken = keys.EncodeTableToken(key)
-				}
 				return false
 			}
 			if !bytes.Equal(prefix, groupPrefix) {

@@ -14,9 +14,6 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// maxTTLWithAge is the longest time to live that can end before an outage has settled.
-const maxTTLWithAge = clustertime.StepDelay + clustertime.SettleDelay
-
 // replaceDuePuts returns mutations with a delete in place of each put that is due at evaluationTime.
 func replaceDuePuts(mutations []*keelsonv1.Mutation, evaluationTime id.Time) []*keelsonv1.Mutation {
 	isCopied := false
@@ -52,39 +49,34 @@ func EncodeExpireTime(item partition.ItemHeader) *timestamppb.Timestamp {
 	return &timestamppb.Timestamp{Seconds: int64(seconds), Nanos: int32(microseconds) * 1000}
 }
 
-// computePutExpiry returns the ExpireTime and the ExpireAge of a validated put.
-func (c *expiryCheck) computePutExpiry(put *keelsonv1.Put) (expireTime, expireAge id.Time) {
+// computePutExpiry returns the ExpireTime of a validated put.
+func (c *expiryCheck) computePutExpiry(put *keelsonv1.Put) id.Time {
 	switch {
 	case put.GetNeverExpires():
-		return 0, 0
+		return 0
 	case put.GetExpireTime() != nil:
-		return decodeExpireTime(put.ExpireTime), 0
+		return decodeExpireTime(put.ExpireTime)
 	default:
 		return c.computeExpiry(put.GetTtl())
 	}
 }
 
 // computeExpiry returns the end of ttl, or of the table's default if that is nil, or 0.
-func (c *expiryCheck) computeExpiry(ttl *durationpb.Duration) (expireTime, expireAge id.Time) {
+func (c *expiryCheck) computeExpiry(ttl *durationpb.Duration) id.Time {
 	if ttl == nil {
 		if ttl = c.primary.GetTable().GetSettings().GetDefaultTtl(); ttl == nil {
-			return 0, 0
+			return 0
 		}
 	}
-	start := c.primary.GetLifetimeStart()
-	if start == 0 {
-		c.refusal = errLifetimeStartUnknown
+	clock := c.primary.ReadClock()
+	if !clock.IsKnown {
+		c.refusal = ErrTimeUnknown
 	}
-	lifetime := clustertime.ConvertDuration(ttl.AsDuration() + time.Microsecond - 1)
-	if ttl.AsDuration() <= maxTTLWithAge && c.primary.GetLatestExpiryTime() > c.primary.GetExpiryTime() &&
-		c.primary.GetClusterVersion() >= id.ClusterVersion4 {
-		expireAge = c.primary.GetAge() + lifetime
-	}
-	return start + lifetime, expireAge
+	return clock.LifetimeStart + clustertime.ConvertDuration(ttl.AsDuration()+time.Microsecond-1)
 }
 
 // computeCounterExpiry is computePutExpiry for the last of mutations, which increments the item stored.
-func (c *expiryCheck) computeCounterExpiry(stored partition.ItemHeader, mutations []*keelsonv1.Mutation) (expireTime, expireAge id.Time) {
+func (c *expiryCheck) computeCounterExpiry(stored partition.ItemHeader, mutations []*keelsonv1.Mutation) id.Time {
 	sortKey := limits.GetSortKey(mutations[len(mutations)-1])
 	for _, mutation := range slices.Backward(mutations) {
 		switch ttl := mutation.GetIncrement().GetTtl(); {
@@ -98,5 +90,5 @@ func (c *expiryCheck) computeCounterExpiry(stored partition.ItemHeader, mutation
 	if stored.Version == 0 {
 		return c.computeExpiry(nil)
 	}
-	return stored.ExpireTime, stored.ExpireAge
+	return stored.ExpireTime
 }

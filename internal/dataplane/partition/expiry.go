@@ -24,8 +24,8 @@ type ItemHeader struct {
 	Version uint64
 	// ExpireTime is a positive cluster time, or 0 if the item never expires.
 	ExpireTime id.Time
-	// ExpireAge is the partition's age at which the time to live has certainly elapsed, or 0. It needs id.ClusterVersion4,
-	// and is stored only while an outage is unsettled.
+	// ExpireAge is the partition's age at which the time to live has certainly elapsed, or 0. Only release 0.4.0
+	// has stored it, after an outage.
 	ExpireAge id.Time
 }
 
@@ -95,8 +95,8 @@ func FindExpiringItem(key, value []byte) (header ItemHeader, found bool) {
 //
 // The version keeps a time that was wrong from deleting the items that are written after its correction.
 //
-// The encoding is that of one ItemHeader for each bound, with ascending versions. There are several only after an outage,
-// or after the cluster's time has stepped back. A Horizon is immutable, and nil deletes nothing.
+// The encoding is that of one ItemHeader for each bound, with ascending versions. There are several only after the
+// cluster's time has stepped back, or with expiry ages. A Horizon is immutable, and nil deletes nothing.
 type Horizon []byte
 
 // AddBound returns a Horizon that also has bound, whose version is the highest.

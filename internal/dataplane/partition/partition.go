@@ -85,32 +85,14 @@ type Primary interface {
 	// GetAge returns the partition's age, by which records expire and backoffs end. Across all primaries it never
 	// decreases, and never rises faster than real time.
 	GetAge() id.Time
-	// GetTime returns the cluster's time, by which timers fire. It jumps, in either direction, when the manager accepts a step.
-	GetTime() id.Time
-	// GetPresentTime returns the time that handlers see. It exceeds GetTime after a cold start, until the manager accepts
-	// the gap.
-	GetPresentTime() id.Time
-	// GetUnconfirmedGap returns by how much GetPresentTime exceeds the time that a majority of the wall clocks supports.
-	GetUnconfirmedGap() id.Time
-	// GetTimeUncertainty returns by how much GetTime may turn out to be behind, or 0 if nothing suggests that it is.
-	GetTimeUncertainty() id.Time
-	// GetTimeGap tells what is known about the time that GetTime has missed in an outage.
-	GetTimeGap() clustertime.Gap
-	// GetStepTotal returns the sum of GetTime's steps forward that were no outage. A restored table continues the sum of
-	// its backup.
-	GetStepTotal() id.Time
-	// GetExpiryTime returns the time by which items expire: the earliest that may be the right one, or 0.
-	GetExpiryTime() id.Time
-	// GetLatestExpiryTime exceeds GetExpiryTime after an outage. An item that is due between them may or may not have expired.
-	GetLatestExpiryTime() id.Time
-	// GetLifetimeStart returns the time at which a new time to live starts: the latest that may be the right one, or 0
-	// if that is unknown.
-	GetLifetimeStart() id.Time
+	// ReadClock returns the cluster's time, which stands still during an event. The StepTotal of a restored table
+	// continues that of its backup.
+	ReadClock() clustertime.Reading
 	// GetHorizon includes uncommitted entries. A Reader omits only the items that applied entries cover.
 	GetHorizon() Horizon
-	// ProposeExpiry appends an entry that deletes the items with an expiry time up to expiryTime, which is positive. Unless
-	// age is 0, it deletes only those with an ExpireAge up to age. It may be called during a scan, and after a miss.
-	ProposeExpiry(expiryTime, age id.Time)
+	// ProposeExpiry appends an entry that deletes the items with an expiry time up to expiryTime, which is positive.
+	// It may be called during a scan, and after a miss.
+	ProposeExpiry(expiryTime id.Time)
 	// Propose appends a copy of batch to the log. done, which may be nil, runs after the batch has
 	// committed and is applied. Completions of Propose run in log order.
 	Propose(batch Batch, done Completion)

@@ -14,11 +14,23 @@ const hour = id.Time(time.Hour / time.Microsecond)
 
 func (n *testNode) GetClusterClock() *clustertime.Clock { return n.clusterClock }
 
+// setClusterTime gives the node a running clock that has date now.
+func (n *testNode) setClusterTime(date id.Time) {
+	now := n.cluster.now
+	follower := clustertime.NewFollower(now, clustertime.Boot{}, nil)
+	follower.HandleResponse(now, 0, &wire.HeartbeatResponse{
+		HeartbeatTime: int64(now), ClusterTime: &wire.ClusterTime{Time: int64(date)}, LeaderClock: &wire.LeaderClock{},
+	})
+	n.clusterClock = follower.GetClock()
+	n.host.SetTime(now, 0)
+}
+
 func TestWallClocksMoveNeitherAgeNorTime(t *testing.T) {
 	c := newTestCluster(t)
 	primary := c.nodes[0].getPrimary()
 	c.advanceTime(time.Second)
-	startAge, startTime := primary.GetAge(), primary.GetTime()
+	c.nodes[0].setClusterTime(100 * hour)
+	startAge, startTime := primary.GetAge(), primary.ReadClock().Time
 	for index, clockError := range []id.Time{25 * hour, -25 * hour} {
 		for _, node := range c.nodes {
 			node.clockError = clockError
@@ -27,17 +39,17 @@ func TestWallClocksMoveNeitherAgeNorTime(t *testing.T) {
 		c.putValue(0, "a", "1")
 		elapsed := clustertime.ConvertDuration(time.Duration(index+1) * time.Second)
 		testutil.RequireValue(t, "the age", primary.GetAge()-startAge, elapsed)
-		testutil.RequireValue(t, "the time", primary.GetTime()-startTime, elapsed)
+		testutil.RequireValue(t, "the time", primary.ReadClock().Time-startTime, elapsed)
 	}
 }
 
 func TestTimeStepsBackOnlyWithLargeCorrection(t *testing.T) {
 	c := newTestCluster(t)
 	node, primary := c.nodes[0], c.nodes[0].getPrimary()
-	startAge, startTime := primary.GetAge(), primary.GetTime()
+	startAge, startTime := primary.GetAge(), primary.ReadClock().Time
 	for _, step := range []struct{ correction, expected id.Time }{{hour, hour}, {hour - 1000, hour}, {-hour, -hour}} {
-		node.clusterClock = clustertime.ResumeClock(node.host.now, &wire.ClusterTime{Time: int64(startTime + step.correction)})
-		testutil.RequireValue(t, "the change of the time", primary.GetTime()-startTime, step.expected)
+		node.setClusterTime(startTime + step.correction)
+		testutil.RequireValue(t, "the change of the time", primary.ReadClock().Time-startTime, step.expected)
 		testutil.RequireValue(t, "the age", primary.GetAge(), startAge)
 	}
 }

@@ -9,30 +9,6 @@ import (
 // No replica deletes an item by its own clock. The primary logs an expiry entry when a request meets an item whose time
 // has come, or when its files hold such items. See partition.Horizon.
 
-// GetExpiryTime implements partition.Primary.
-func (p *Primary) GetExpiryTime() id.Time {
-	if clock := p.host.environment.GetClusterClock(); clock != nil {
-		return clock.GetExpiryTime(p.host.now)
-	}
-	return 0
-}
-
-// GetLatestExpiryTime implements partition.Primary.
-func (p *Primary) GetLatestExpiryTime() id.Time {
-	if clock := p.host.environment.GetClusterClock(); clock != nil {
-		return clock.GetLatestExpiryTime(p.host.now, p.host.wallTime)
-	}
-	return p.host.wallTime
-}
-
-// GetLifetimeStart implements partition.Primary.
-func (p *Primary) GetLifetimeStart() id.Time {
-	if clock := p.host.environment.GetClusterClock(); clock != nil {
-		return clock.GetLifetimeStart(p.host.now, p.host.wallTime)
-	}
-	return 0
-}
-
 // GetHorizon implements partition.Primary.
 func (p *Primary) GetHorizon() partition.Horizon {
 	if p.proposedHorizon != nil {
@@ -42,8 +18,8 @@ func (p *Primary) GetHorizon() partition.Horizon {
 }
 
 // ProposeExpiry implements partition.Primary.
-func (p *Primary) ProposeExpiry(expiryTime, age id.Time) {
-	bound := partition.ItemHeader{Version: p.GetNextVersion(), ExpireTime: expiryTime, ExpireAge: age}
+func (p *Primary) ProposeExpiry(expiryTime id.Time) {
+	bound := partition.ItemHeader{Version: p.GetNextVersion(), ExpireTime: expiryTime}
 	p.proposedHorizon = p.GetHorizon().AddBound(bound)
 	p.appendEntry(wire.EntryKind_ENTRY_KIND_EXPIRY, bound.AppendTo(nil))
 }
@@ -55,7 +31,7 @@ func (h *Host) ExpireItems(partitionID id.Partition) {
 		return
 	}
 	code, _ := p.CheckDeleteCapacity()
-	if expiryTime := p.GetExpiryTime(); expiryTime > 0 && code == wire.Code_CODE_OK {
-		p.ProposeExpiry(expiryTime, 0)
+	if expiryTime := p.ReadClock().ExpiryTime; expiryTime > 0 && code == wire.Code_CODE_OK {
+		p.ProposeExpiry(expiryTime)
 	}
 }

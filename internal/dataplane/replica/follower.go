@@ -82,8 +82,6 @@ type follower struct {
 	isInDoubt  bool
 
 	confirmedRound uint64
-	// wallOffset is its wall clock minus the monotonic time, at cluster version 1.
-	wallOffset id.Time
 
 	// These conditions are the follower's own statements. They are independent of state and of each other.
 	isDiskFull, acceptsDeletes, isSuperseded, isDamaged bool
@@ -174,7 +172,6 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	}
 	f.isDiskFull, f.acceptsDeletes, f.spareBytes = message.DiskFull, message.AcceptsDeletes, message.SpareBytes
 	f.isInDoubt = message.DoubtToken != 0
-	f.wallOffset = id.Time(message.WallTime) - p.host.getMonotonicTime()
 	p.advanceCommit()
 	if f.next <= r.log.GetLastIndex() {
 		r.markDirty()

@@ -33,7 +33,7 @@ type Environment interface {
 	SaveSuffix(suffix *wire.Suffix) (isSaved bool)
 	// GetSpareBytes returns the size of the entries that a full disk can still store.
 	GetSpareBytes() uint64
-	// GetClusterClock returns the node's clock for the monotonic time of SetTime, or nil if the cluster's time is unknown.
+	// GetClusterClock returns the node's clock for the monotonic time of SetTime, which may be nil.
 	GetClusterClock() *clustertime.Clock
 	// GetClusterVersion returns the version that the node's directory has durably stored.
 	GetClusterVersion() id.ClusterVersion
@@ -89,11 +89,9 @@ type Host struct {
 	dropped      map[id.Partition]droppedPartition
 	droppedBases map[uint64]*wire.LogBase
 
-	now      time.Duration
-	wallTime id.Time
-	durable  id.Position
-	// nextTimeRecord is the time from which the next entry record carries the cluster's time.
-	nextTimeRecord time.Duration
+	now     time.Duration
+	clock   hostClock
+	durable id.Position
 
 	// Work lists. An idle replica is in none of them.
 	dirty, unsynced, scheduled []*replica
@@ -164,7 +162,7 @@ func NewHost(config Config) *Host {
 func (h *Host) SetTime(now time.Duration, wallTime id.Time) {
 	h.now = now
 	h.transfers.SetTime(now)
-	h.wallTime = wallTime
+	h.clock.setTime(h.environment.GetClusterClock(), now, wallTime)
 }
 
 // Flush sends the messages that the preceding events caused. Events between two calls share messages.

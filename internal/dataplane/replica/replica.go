@@ -169,7 +169,7 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 	record.State = state
 	record.ClearLog = clearLog
 	record.RewriteLastIndex = uint64(rewriteLastIndex)
-	h.stampRecord(record)
+	h.clock.stampRecord(record)
 	start, end := h.environment.AppendRecord(record)
 	r.writtenEnd = end
 	if !r.isUnsynced {

@@ -81,9 +81,6 @@ func (r *replica) sendAcknowledgement() {
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.primaryAddress, r.promised)
 	message.Index = uint64(index)
 	message.DurablePosition = uint64(h.durable)
-	if h.environment.GetClusterVersion() < id.ClusterVersion2 {
-		message.WallTime = int64(h.wallTime)
-	}
 	message.Damaged = r.data.Damage.IsReported()
 	message.Copying = r.data.IsCopying()
 	diskState := h.environment.GetDiskState()

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ func NewClockHandler(term *view.Term, nodeSet *view.NodeSet, tables *view.TableS
 
 func (ch *ClockHandler) handleAcceptTime(call *Call, request *keelsonv1.AcceptTimeRequest) {
 	ch.clock.UpdateClock()
-	step, succeeded := ch.clock.Estimator.AcceptStep(ch.term.Now, ch.clock.ListClockSources())
+	step, succeeded := ch.clock.Estimator.AcceptTime(ch.term.Now, ch.clock.ListClockSources())
 	if !succeeded {
 		call.respondWithError(wire.Code_CODE_UNAVAILABLE,
 			"no majority of the registered nodes has reported clocks that agree within %v; "+
@@ -46,15 +47,15 @@ func (ch *ClockHandler) handleAcceptTime(call *Call, request *keelsonv1.AcceptTi
 		call.recordResult(&keelsonv1.AcceptTimeResponse{StepSeconds: nodes.ConvertTime(step).Seconds()}))
 }
 
-// awaitNodeClocks answers call with body once every reachable node has reported the latest step and its settling.
+// awaitNodeClocks answers call with body once every node that may serve has reported the latest step and its settling.
+// An unreachable node may serve for as long as it is the primary of a partition.
 func (ch *ClockHandler) awaitNodeClocks(call *Call, body []byte) {
 	deadline := ch.term.Now + clockWaitTimeout
 	call.poll = func() {
 		index := slices.IndexFunc(ch.nodes.All, func(n *view.Node) bool {
-			// Releases before 0.3.0 report no SettleTime, so a lower one is no reason to wait.
-			return n.Condition.IsReachable && n.ClockReading != nil &&
-				(n.ClockReading.Revision < ch.clock.Proposed.GetRevision() ||
-					n.ClockReading.SettleTime > ch.clock.Proposed.GetSettleTime())
+			isPrimary := func(p *view.Partition) bool { return p.Primary == n.ID }
+			return !ch.clock.Estimator.HasFollowed(n.ID) &&
+				(n.Condition.IsReachable || n.IsRegistered() && slices.ContainsFunc(n.Partitions, isPrimary))
 		})
 		if index < 0 {
 			call.finishCall(&wire.Response{Body: body})
@@ -67,42 +68,54 @@ func (ch *ClockHandler) awaitNodeClocks(call *Call, body []byte) {
 
 // describeClocks adds the cluster's time to status, and the problems of wall clocks.
 func (ch *ClockHandler) describeClocks(problems *problem.List, status *keelsonv1.GetStatusResponse) {
-	reading := ch.clock.Estimator.EncodeReading(ch.term.Now)
-	status.ClusterTime = reading.GetTime()
-	status.UnsettledClockStepSeconds = nodes.ConvertTime(id.Time(reading.GetUnsettledStep())).Seconds()
-	if ch.clock.Estimator.HasUnmeasuredGap(ch.term.Now) && len(ch.tables.All) > 0 {
-		problems.Addf(problem.Clock,
-			"The length of the last outage is unknown, so writes with a time to live are refused, and "+
-				"workflows may wait. A majority of the registered nodes must run with correct clocks. Correct the "+
-				"clocks, and start "+
-				"or remove the nodes that are down.")
-	}
-	if step := nodes.ConvertTime(ch.clock.Estimator.GetPendingStep()); step != 0 {
-		status.PendingClockStepSeconds = step.Seconds()
-		direction := "ahead of"
-		if step < 0 {
-			direction = "behind"
-		}
-		users := "handlers and timers"
-		if reading.GetPresentTime() > reading.GetTime() {
-			users = "expiry and the timers from before the outage"
-		}
-		problems.Addf(problem.Clock,
-			"Most nodes' clocks are %v %s the cluster's time, which %s use. It steps to them in %v. "+
-				"If they are wrong, correct them first. If they are right, `keelson cluster accept-time` ends the "+
-				"wait, "+
-				"and with --settle also that of expiry.",
-			step.Abs().Round(time.Second), direction, users, ch.clock.Estimator.GetRemainingDelay().Round(time.Second))
-		return
-	}
-	var names []string
-	for _, source := range ch.clock.ListClockSources() {
-		if ch.clock.Estimator.HasWrongClock(source) {
-			names = append(names, ch.nodes.GetNode(source).GetName())
-		}
-	}
-	if len(names) > 0 {
+	clock := ch.clock.Estimator.GetStatus(ch.term.Now, ch.clock.ListClockSources())
+	status.ClusterTime = int64(clock.Time)
+	status.PendingClockStepSeconds = nodes.ConvertTime(clock.PendingStep).Seconds()
+	status.UnsettledClockStepSeconds = nodes.ConvertTime(clock.UnsettledStep).Seconds()
+	const advice = "If they are wrong, correct them first. If they are right, `keelson cluster accept-time` ends the wait."
+	const waiting = "Workflows and expiring items wait for the cluster's time on nodes that have rebooted."
+	switch remaining := clock.RemainingDelay.Round(time.Second); {
+	case clock.IsWaiting && len(ch.tables.All) == 0:
+	case clock.IsWaiting && clock.HasMedian:
+		problems.Addf(problem.Clock, "%s Most nodes' clocks are %s the last stored time, and it follows them within %v.%s %s",
+			waiting, formatLead(clock.Outage), remaining, ch.describeMissingVotes(clock), advice)
+	case clock.IsWaiting:
+		problems.Addf(problem.Clock, "%s The clocks of a majority of all nodes must agree within %v.%s "+
+			"Correct the clocks, and start or remove the nodes that are down.",
+			waiting, clustertime.StepThreshold, ch.describeMissingVotes(clock)+ch.listNodes("Nodes that disagree", clock.WrongNodes))
+	case clock.PendingStep != 0:
+		problems.Addf(problem.Clock, "Most nodes' clocks are %s the cluster's time. It steps to them in %v. %s",
+			formatLead(clock.PendingStep), remaining, advice)
+	case len(clock.WrongNodes) > 0:
 		problems.Addf(problem.Clock, "Nodes with a clock that differs from the cluster's time by more than %v: %s.",
-			clustertime.StepThreshold, formatSample(names))
+			clustertime.StepThreshold, ch.formatNodes(clock.WrongNodes))
 	}
+}
+
+func (ch *ClockHandler) describeMissingVotes(clock clustertime.Status) string {
+	return ch.listNodes("Nodes whose clock is not synchronized since their boot", clock.UnsettledNodes) +
+		ch.listNodes("Nodes that do not report", clock.SilentNodes)
+}
+
+// listNodes returns a sentence with a leading space, or "" if there are no nodes.
+func (ch *ClockHandler) listNodes(subject string, nodeIDs []id.Node) string {
+	if len(nodeIDs) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" %s: %s.", subject, ch.formatNodes(nodeIDs))
+}
+
+func (ch *ClockHandler) formatNodes(nodeIDs []id.Node) string {
+	names := make([]string, len(nodeIDs))
+	for index, nodeID := range nodeIDs {
+		names[index] = ch.nodes.GetNode(nodeID).GetName()
+	}
+	return formatSample(names)
+}
+
+func formatLead(lead id.Time) string {
+	if lead < 0 {
+		return nodes.ConvertTime(-lead).Round(time.Second).String() + " behind"
+	}
+	return nodes.ConvertTime(lead).Round(time.Second).String() + " ahead of"
 }

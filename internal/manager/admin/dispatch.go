@@ -80,8 +80,6 @@ func (dp *Dispatcher) startHandler(call *Call, invocation *wire.Invocation) {
 		invokeHandler(call, body, dp.nodeHandler.handleRemoveNode)
 	case "AcceptTime":
 		invokeHandler(call, body, dp.clockHandler.handleAcceptTime)
-	case "GetMedianTime":
-		invokeHandler(call, body, dp.clockHandler.handleGetMedianTime)
 	case "PlanUpgrade":
 		invokeHandler(call, body, dp.nodeHandler.handlePlanUpgrade)
 	case "DescribePartition":

@@ -35,7 +35,6 @@ func (a application) CaptureState() func() []byte {
 
 func (a application) Apply(command []byte) error {
 	a.hasNewInput = true
-	defer a.state.AnchorClusterTime(a.now)
 	return a.state.Apply(command)
 }
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/monotonic"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/manager/admin"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
@@ -34,9 +36,10 @@ type Config struct {
 	DefaultReplicaCount   int
 	InitialNodeCount      int
 
-	// ReplaceDelay, ClockStepDelay, BalanceDelay and CopiesPerNode are as in view.Options.
+	// ReplaceDelay, ClockStepDelay, MaxOutage, BalanceDelay and CopiesPerNode are as in view.Options.
 	ReplaceDelay   time.Duration
 	ClockStepDelay time.Duration
+	MaxOutage      time.Duration
 	BalanceDelay   time.Duration
 	CopiesPerNode  int
 
@@ -60,16 +63,18 @@ func (c *Config) completeFields() error {
 		return fmt.Errorf("the member's advertised address %s is not in the manager list %v", c.AdvertiseAddress, c.Peers)
 	case len(slices.Compact(slices.Sorted(slices.Values(c.Peers)))) != len(c.Peers):
 		return fmt.Errorf("the manager list %v repeats an address", c.Peers)
+	case c.MaxOutage < 0:
+		return fmt.Errorf("the maximum outage is %v; it must not be negative", c.MaxOutage)
 	case c.DefaultPartitionCount != 0:
 		return admin.ValidateTableShape(c.DefaultPartitionCount, c.DefaultReplicaCount)
 	}
 	return nil
 }
 
-func (c *Config) getOptions() view.Options {
+func (c *Config) getOptions(clock monotonic.Clock) view.Options {
 	return view.Options{
 		BootstrapPartitionCount: c.DefaultPartitionCount, BootstrapReplicaCount: c.DefaultReplicaCount,
 		BootstrapNodeCount: c.InitialNodeCount, ReplaceDelay: c.ReplaceDelay, BalanceDelay: c.BalanceDelay, ClockStepDelay: c.ClockStepDelay,
-		CopiesPerNode: c.CopiesPerNode,
+		CopiesPerNode: c.CopiesPerNode, MaxOutage: c.MaxOutage, Boot: clustertime.Boot(clock.DescribeBoot()),
 	}
 }

@@ -153,7 +153,7 @@ func (s *server) runMember(ctx context.Context) error {
 	disk := startDisk(log, s.config.Logger)
 	defer disk.closeLog()
 	member, err := managercore.New(s.getTime(), managercore.Config{
-		Address: s.config.AdvertiseAddress, Peers: s.config.Peers, Options: s.config.getOptions(), Disk: disk, Network: s.network,
+		Address: s.config.AdvertiseAddress, Peers: s.config.Peers, Options: s.config.getOptions(s.clock), Disk: disk, Network: s.network,
 		Versions: s, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: s.config.Logger,
 	}, &recovery, log.GetEnd())
 	if err != nil {

@@ -1,7 +1,6 @@
 package nodes
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -9,9 +8,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
-
-// timeCommitInterval adds to the gap of a cold start in an idle cluster.
-const timeCommitInterval = 10 * time.Second
 
 // Clock derives the cluster's time from the nodes' clocks, and commits it.
 type Clock struct {
@@ -21,9 +17,8 @@ type Clock struct {
 	tables *view.TableSet
 
 	Estimator *clustertime.Estimator
-	// Proposed is the latest reading that the Leader has put in a command, at proposalTime.
-	Proposed     *wire.ClusterTime
-	proposalTime time.Duration
+	// stepTotal is that of the latest proposal.
+	stepTotal int64
 }
 
 func NewClock(term *view.Term, lists *view.StoreLists, nodeSet *view.NodeSet, tables *view.TableSet) *Clock {
@@ -31,27 +26,16 @@ func NewClock(term *view.Term, lists *view.StoreLists, nodeSet *view.NodeSet, ta
 }
 
 func (ck *Clock) LoadClock() {
-	ck.term.State.AnchorClusterTime(ck.term.Now)
-	ck.Estimator = clustertime.NewEstimator(ck.term.Now, ck.term.Commands.LeaderID, ck.term.State.Time.Clock,
-		ck.findClockOrigin(), ck.term.Options.ClockStepDelay)
-}
-
-// findClockOrigin can change during a term, when a rebuilt manager learns the cluster version from a node.
-func (ck *Clock) findClockOrigin() clustertime.Origin {
-	switch {
-	case !ck.term.State.Identity.Rebuilt:
-		return clustertime.OriginWallClocks
-	case ck.term.ProposedClusterVersion < id.ClusterVersion2:
-		return clustertime.OriginNodesOrWallClocks
-	default:
-		return clustertime.OriginNodes
-	}
+	options, committed := &ck.term.Options, ck.term.State
+	config := clustertime.Config{StepDelay: options.ClockStepDelay, MaxOutage: options.MaxOutage, Boot: options.Boot}
+	ck.Estimator = clustertime.NewEstimator(ck.term.Now, config, ck.term.Commands.LeaderID, committed.Time, committed.Identity.Rebuilt)
+	ck.stepTotal = committed.Time.GetStepTotal()
 }
 
 // AddPendingReading takes the stored time of a node of this cluster whose admission has to wait.
 func (ck *Clock) AddPendingReading(heartbeat *wire.Heartbeat, admission wire.Admission) {
 	if admission == wire.Admission_ADMISSION_PENDING && heartbeat.ClusterId == ck.term.State.Identity.ClusterID {
-		ck.Estimator.AddReading(ck.term.Now, heartbeat.Clock.GetClusterTime())
+		ck.Estimator.AddStoredTime(ck.term.Now, heartbeat.Clock.GetClusterTime())
 	}
 }
 
@@ -72,72 +56,40 @@ func (ck *Clock) ListClockSources() []id.Node {
 
 // AddClockSample takes the clocks in an admitted heartbeat.
 func (ck *Clock) AddClockSample(n *view.Node, heartbeat *wire.Heartbeat) {
-	n.ClockReading = heartbeat.Clock.GetClusterTime()
-	if ck.Estimator.AddSample(ck.term.Now, n.ID, heartbeat.Clock) {
-		ck.UpdateClock()
-	}
+	ck.Estimator.AddSample(ck.term.Now, n.ID, heartbeat.Clock)
 }
 
+// UpdateClock runs at each tick.
 func (ck *Clock) UpdateClock() {
-	ck.Estimator.SetOrigin(ck.findClockOrigin())
-	ck.Estimator.SetLegacyNodes(slices.ContainsFunc(ck.nodes.All, func(n *view.Node) bool {
-		return n.IsRegistered() && n.HasHeartbeat &&
-			max(n.MaxClusterVersion, ck.term.ProposedClusterVersion) < id.ClusterVersion4
-	}))
-	ck.Estimator.UpdateClock(ck.term.Now, ck.ListClockSources(), len(ck.tables.All) > 0)
+	// A rebuilt manager learns of its tables late.
+	hasTables := len(ck.tables.All) > 0 || ck.term.State.Identity.Rebuilt
+	ck.Estimator.UpdateTime(ck.term.Now, ck.ListClockSources(), hasTables)
 	ck.CommitTime()
 }
 
-// CommitTime commits each pending, accepted or settled step at once, and otherwise the time at an interval.
+// CommitTime adds the time to the open command if that is due.
 func (ck *Clock) CommitTime() {
-	reading := ck.Estimator.EncodeReading(ck.term.Now)
-	previous := ck.Proposed
-	if reading == nil {
+	proposal := ck.Estimator.TakeProposal(ck.term.Now)
+	if proposal == nil {
 		return
 	}
-	isChanged := previous == nil || reading.Revision != previous.Revision || reading.HasGap != previous.HasGap ||
-		(reading.PendingStep == 0) != (previous.PendingStep == 0) || reading.SettleTime != previous.SettleTime ||
-		reading.IsStepBeforeGap != previous.IsStepBeforeGap ||
-		ConvertTime(id.Time(reading.PendingStep-previous.PendingStep)).Abs() > clustertime.StepThreshold
-	if !isChanged && ck.term.Now < ck.proposalTime+timeCommitInterval {
-		return
-	}
-	if previous != nil && reading.Revision != previous.Revision {
-		step := ConvertTime(id.Time(reading.Time-previous.Time)) - (ck.term.Now - ck.proposalTime)
+	if step := ConvertTime(id.Time(proposal.StepTotal - ck.stepTotal)); step != 0 {
 		ck.term.Options.Logger.Warn("the cluster's time has stepped", "step", step.Round(time.Millisecond).String())
 	}
-	ck.Proposed = reading
-	ck.proposalTime = ck.term.Now
-	ck.term.Commands.GetOpen().Message.ClusterTime = reading
+	ck.stepTotal, ck.term.Commands.GetOpen().Message.ClusterTime = proposal.StepTotal, proposal
 }
 
+// ConvertTime is the inverse of clustertime.ConvertDuration.
 func ConvertTime(difference id.Time) time.Duration {
 	return time.Duration(difference) * time.Microsecond
 }
 
 // DescribeTime adds the cluster's time to the response to an admitted heartbeat.
 func (ck *Clock) DescribeTime(heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
-	ck.Estimator.DescribeTime(ck.term.Now, heartbeat.Clock, response)
-	response.ClusterTime = ck.EncodeCommittedReading()
+	ck.Estimator.DescribeTime(ck.term.Now, ck.term.State.Time, id.Node(heartbeat.NodeId), heartbeat.Clock, response)
 }
 
-// EncodeCommittedReading returns the cluster's time for a node, or nil while a step or its settling is not committed.
+// EncodeCommittedReading returns the cluster's time for a node, or nil.
 func (ck *Clock) EncodeCommittedReading() *wire.ClusterTime {
-	reading, committed := ck.Estimator.EncodeReading(ck.term.Now), ck.term.State.Time.Reading
-	if committed != nil &&
-		(reading.GetRevision() != committed.Revision || reading.GetSettleTime() != committed.SettleTime ||
-			!isPresentTimeCommitted(reading, committed)) {
-		return nil
-	}
-	return reading
-}
-
-// isPresentTimeCommitted reports whether a leader that resumes from committed knows the step that handlers see in
-// reading.
-func isPresentTimeCommitted(reading, committed *wire.ClusterTime) bool {
-	step := reading.GetPresentTime() - reading.GetTime()
-	if committed.HasGap && !committed.IsStepBeforeGap {
-		step -= max(committed.PendingStep, 0)
-	}
-	return id.Time(step) <= clustertime.ConvertDuration(clustertime.StepThreshold)
+	return ck.Estimator.EncodeTime(ck.term.Now, ck.term.State.Time)
 }

@@ -2,6 +2,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,8 +26,9 @@ type State struct {
 	LeaderID uint64
 	Sequence uint64
 
-	ClusterVersion       id.ClusterVersion
-	Time                 CommittedTime
+	ClusterVersion id.ClusterVersion
+	// Time is nil until a leader has had the cluster's time.
+	Time                 *wire.ClusterTime
 	IsBootstrapped       bool
 	ReconfigurationCount uint64
 	CopyCount            uint64
@@ -78,7 +80,7 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 	}
 	s.LeaderID = command.LeaderId
 	s.Sequence = command.Sequence
-	s.Time.applyReading(command.ClusterTime)
+	s.Time = cmp.Or(command.ClusterTime, s.Time)
 	s.ClusterVersion = max(s.ClusterVersion, id.ClusterVersion(command.ClusterVersion))
 	s.IsBootstrapped = s.IsBootstrapped || command.Bootstrapped
 	s.ReconfigurationCount += command.ReconfigurationCount
@@ -183,7 +185,7 @@ func (s *State) Capture() Snapshot {
 		LeaderId: s.LeaderID, Sequence: s.Sequence, Bootstrapped: s.IsBootstrapped,
 		RoutingVersion:       s.Routing.GetVersion(),
 		ReconfigurationCount: s.ReconfigurationCount, CopyCount: s.CopyCount, NodeFailureCount: s.NodeFailureCount,
-		ClusterTime:    s.Time.Reading,
+		ClusterTime:    s.Time,
 		ClusterVersion: s.ClusterVersion.EncodeField(), AdminCalls: s.AdminCalls.listRecords(), StoreList: s.StoreList,
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.Nodes)) {

@@ -77,8 +77,6 @@ type Node struct {
 	// ObservationTime is the time at which the node sent the latest heartbeat that the manager has handled, or never.
 	// ObservedMonotonicTime is the process's own clock at that time, or 0.
 	ObservationTime, ObservedMonotonicTime time.Duration
-	// ClockReading is the cluster's time in the latest admitted heartbeat, or nil.
-	ClockReading *wire.ClusterTime
 	// CommittedContactDuration is that of the record's RestartWait in State.
 	CommittedContactDuration int64
 	// StoreHeartbeatTimes holds the start of the silence of each store that the node has left under this Leader.

@@ -27,6 +27,10 @@ type Options struct {
 	// ClockStepDelay is how long most nodes' clocks disagree with the cluster's time before it follows them. The
 	// default is 10 minutes.
 	ClockStepDelay time.Duration
+	// MaxOutage is the longest outage that counts as elapsed without ClockStepDelay. The default is 24 hours.
+	MaxOutage time.Duration
+	// Boot describes the member's machine.
+	Boot clustertime.Boot
 	// BalanceDelay is how long the set of nodes is unchanged before replicas and primaries move for balance. The
 	// default is 5 seconds.
 	BalanceDelay time.Duration
@@ -40,6 +44,7 @@ func (o Options) withDefaults() Options {
 	setDefault(&o.BootstrapReplicaCount, DefaultReplicaCount)
 	setDefault(&o.BootstrapNodeCount, o.BootstrapReplicaCount)
 	setDefault(&o.ClockStepDelay, clustertime.StepDelay)
+	setDefault(&o.MaxOutage, clustertime.MaxOutage)
 	setDefault(&o.ReplaceDelay, 5*time.Minute)
 	setDefault(&o.BalanceDelay, 5*time.Second)
 	setDefault(&o.CopiesPerNode, 4)

@@ -142,7 +142,7 @@ type Agent struct {
 	quarantinedStores []*wire.QuarantinedStore
 }
 
-// New returns an Agent whose first Tick is due. It calls no method of host.
+// New returns an Agent whose first Tick is due. Of host, it calls only SetClusterClock.
 func New(now time.Duration, identity Identity, host Host, random *rand.Rand, logger *slog.Logger) *Agent {
 	identity.QuarantinedStoreIDs = slices.Clone(identity.QuarantinedStoreIDs)
 	a := &Agent{
@@ -151,12 +151,13 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 		managers:  managerList{addresses: identity.ManagerAddresses},
 		proxy:     leaderProxy{directUntil: now + proxyDelay},
 		heartbeat: heartbeatState{sendAt: now},
-		clock:     clustertime.NewFollower(now, host.GetWallTime(), identity.Boot, identity.StoredTime),
+		clock:     clustertime.NewFollower(now, identity.Boot, identity.StoredTime),
 		admission: admission{isNew: identity.ClusterID == 0},
 		storeList: newStoreListState(&identity),
 		routing:   routingState{table: routing.New()},
 		admin:     adminState{lastID: random.Uint64()},
 	}
+	host.SetClusterClock(a.clock.GetClock())
 	a.watcher = liveness.NewWatcher(now, liveness.Candidate{ID: a.node, Rack: identity.Rack}, watcherOutput{a})
 	return a
 }

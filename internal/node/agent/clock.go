@@ -3,13 +3,13 @@ package agent
 import wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 
 // updateClock takes the cluster's time from a message of the leader. It precedes the message's other effects, so that
-// a promoted replica never has an earlier time than its predecessor.
+// a promoted replica misses no step that its predecessor has followed.
 func (a *Agent) updateClock(message *wire.ControlMessage) {
 	switch {
 	case message.HeartbeatResponse != nil && message.HeartbeatResponse.Incarnation == a.incarnation:
-		a.clock.HandleResponse(a.now, message.HeartbeatResponse)
+		a.clock.HandleResponse(a.now, a.host.GetWallTime(), message.HeartbeatResponse)
 	case message.ReplicaCommands != nil:
-		a.clock.HandleReading(a.now, message.ReplicaCommands.ClusterTime)
+		a.clock.HandleRevision(a.now, message.ReplicaCommands.ClusterTime.GetRevision())
 	default:
 		return
 	}

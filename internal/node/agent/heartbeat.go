@@ -12,7 +12,7 @@ import (
 const (
 	// urgentHeartbeatInterval applies while the node waits for its admission or for a handover.
 	urgentHeartbeatInterval = 100 * time.Millisecond
-	// searchInterval applies without a leader, when every member gets the heartbeats.
+	// searchInterval applies without a leader, when every member gets the heartbeats, and without the cluster's time.
 	searchInterval = 200 * time.Millisecond
 	// searchIntervalPerNode lengthens it in a large cluster, whose leader may be silent because it is overloaded.
 	searchIntervalPerNode = time.Millisecond
@@ -191,6 +191,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.SyncDuration = int64(health.SyncDuration)
 	heartbeat.HasSuffixes = health.HasSuffixes
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())
+	a.host.SetClusterClock(a.clock.GetClock())
 	heartbeat.Moved = a.identity.ActiveAddress != "" && a.identity.ActiveAddress != a.identity.Address
 	heartbeat.LacksLeader = !a.HasLeader()
 	heartbeat.AwaitsReadiness = !a.readiness.isRestored
@@ -202,7 +203,7 @@ func (a *Agent) sendHeartbeat() {
 	interval := liveness.HeartbeatInterval - liveness.PeerHeartbeatInterval/2
 	if a.isHeartbeatUrgent() {
 		interval = urgentHeartbeatInterval
-	} else if !a.HasLeader() {
+	} else if !a.HasLeader() || a.clock.AwaitsTime() {
 		interval = min(interval, max(searchInterval, time.Duration(a.routing.table.CountNodes())*searchIntervalPerNode)-liveness.PeerHeartbeatInterval/2)
 	}
 	a.heartbeat.health = health

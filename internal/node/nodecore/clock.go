@@ -21,8 +21,13 @@ func (c *clockState) replayRecord(record *wire.LogRecord) {
 	}
 }
 
-// GetClusterClock returns the clock for the monotonic time of GetTime, or nil if the cluster's time is unknown.
+// GetClusterClock returns the clock for the monotonic time of GetTime, which may be nil.
 func (n *Node) GetClusterClock() *clustertime.Clock { return n.clock.current.Load() }
+
+// ReadClock returns the cluster's time.
+func (n *Node) ReadClock() clustertime.Reading {
+	return n.GetClusterClock().Read(n.driver.GetTime(), n.driver.GetWallTime())
+}
 
 func (h agentHost) GetWallTime() id.Time { return h.driver.GetWallTime() }
 

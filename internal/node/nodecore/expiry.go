@@ -4,11 +4,11 @@ import "github.com/dilworth-freight/keelson/internal/dataplane/shard"
 
 // expireItems lets the replicas free expired items that no request meets. The primary's files stand for those of all.
 func (n *Node) expireItems() {
-	clock := n.GetClusterClock()
-	if clock == nil {
+	clock := n.ReadClock()
+	if !clock.IsKnown {
 		return
 	}
-	for _, partitionID := range n.database.ListExpiringPartitions(clock.GetExpiryTime(n.driver.GetTime())) {
+	for _, partitionID := range n.database.ListExpiringPartitions(clock.ExpiryTime) {
 		s := n.shards[shard.FindIndex(partitionID, len(n.shards))]
 		s.runAction(func() { s.ExpireItems(partitionID) })
 	}

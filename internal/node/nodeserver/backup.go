@@ -23,7 +23,7 @@ func (n *node) createBackupService() {
 		GetClusterVersion: func() id.ClusterVersion { return n.core.GetClusterVersion() },
 		GetClusterID:      func() uint64 { return n.core.GetClusterID() },
 		GetRunID:          func() uint64 { return n.core.GetRunID() },
-		GetClusterClock:   func() *clustertime.Clock { return n.core.GetClusterClock() },
+		ReadClock:         func() clustertime.Reading { return n.core.ReadClock() },
 		ReserveBandwidth:  func(byteCount int) time.Duration { return n.core.ReserveBackupBandwidth(byteCount) },
 	})
 }

@@ -157,7 +157,7 @@ func (n *node) recoverCore() error {
 		Identity: agent.Identity{
 			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
 			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses, AwaitsDownVoters: n.config.QuorumWait > 0,
-			Boot: clustertime.Boot{ID: monotonic.ReadBootID(), Offset: n.coreClock.GetOrigin(), ReadSuspendedTime: monotonic.ReadSuspendedTime},
+			Boot: clustertime.Boot(n.coreClock.DescribeBoot()),
 		},
 		ShardCount: n.getShardCount(), Driver: coreDriver{n}, Directory: directory, Logger: n.logger,
 		Limits: limits, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

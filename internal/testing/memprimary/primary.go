@@ -18,13 +18,11 @@ import (
 // Primary is the primary and only voter of a table with one partition. The fields replace its clocks and its limits.
 type Primary struct {
 	*replica.Primary
-	// Time is the cluster's time, and Time minus TimeStep is the age.
-	Time, TimeStep, TimeUncertainty id.Time
-	// UnacceptedGap is the present time minus Time.
-	UnacceptedGap  id.Time
-	UnconfirmedGap id.Time
-	TimeGap        clustertime.Gap
-	StepTotal      id.Time
+	// Time is the date, and Time minus TimeStep is the age.
+	Time, TimeStep id.Time
+	// StepTotal and PendingStep are as in clustertime.Reading.
+	StepTotal, PendingStep id.Time
+	LacksTime              bool
 	// Capacity is the result of CheckCapacity.
 	Capacity wire.Code
 	// ClusterVersion is the result of GetClusterVersion. 0 selects the newest.
@@ -96,8 +94,8 @@ func (p *Primary) Stop(keepUncommitted bool) *Primary {
 	if !keepUncommitted {
 		p.host.DiscardUnsyncedRecords()
 	}
-	next := &Primary{Time: p.Time, TimeStep: p.TimeStep, UnacceptedGap: p.UnacceptedGap, ClusterVersion: p.ClusterVersion, disk: p.disk}
-	next.TimeGap, next.StepTotal, next.UnconfirmedGap = p.TimeGap, p.StepTotal, p.UnconfirmedGap
+	next := &Primary{Time: p.Time, TimeStep: p.TimeStep, ClusterVersion: p.ClusterVersion, disk: p.disk}
+	next.StepTotal, next.PendingStep, next.LacksTime = p.StepTotal, p.PendingStep, p.LacksTime
 	next.startTerm(number + 1)
 	return next
 }
@@ -127,36 +125,15 @@ func (p *Primary) LoadMisses(done partition.LoadCompletion) {
 // GetAge implements partition.Primary.
 func (p *Primary) GetAge() id.Time { return p.Time - p.TimeStep }
 
-// GetTimeUncertainty implements partition.Primary.
-func (p *Primary) GetTimeUncertainty() id.Time { return max(p.TimeUncertainty, p.UnacceptedGap) }
-
-// GetTime implements partition.Primary.
-func (p *Primary) GetTime() id.Time { return p.Time }
-
-// GetPresentTime implements partition.Primary.
-func (p *Primary) GetPresentTime() id.Time { return p.Time + p.UnacceptedGap }
-
-// GetUnconfirmedGap implements partition.Primary.
-func (p *Primary) GetUnconfirmedGap() id.Time { return p.UnconfirmedGap }
-
-// GetExpiryTime implements partition.Primary.
-func (p *Primary) GetExpiryTime() id.Time { return p.Time }
-
-// GetLatestExpiryTime implements partition.Primary.
-func (p *Primary) GetLatestExpiryTime() id.Time { return p.GetPresentTime() }
-
-// GetTimeGap implements partition.Primary.
-func (p *Primary) GetTimeGap() clustertime.Gap { return p.TimeGap }
-
-// GetStepTotal implements partition.Primary.
-func (p *Primary) GetStepTotal() id.Time { return p.StepTotal }
-
-// GetLifetimeStart implements partition.Primary.
-func (p *Primary) GetLifetimeStart() id.Time {
-	if p.TimeGap > clustertime.GapMeasured {
-		return 0
+// ReadClock implements partition.Primary.
+func (p *Primary) ReadClock() clustertime.Reading {
+	if p.LacksTime {
+		return clustertime.Reading{Time: p.Time}
 	}
-	return p.Time + p.GetTimeUncertainty()
+	return clustertime.Reading{
+		IsKnown: true, Time: p.Time, StepTotal: p.StepTotal, PendingStep: p.PendingStep,
+		ExpiryTime: p.Time, LifetimeStart: p.Time + max(p.PendingStep, 0),
+	}
 }
 
 // CheckCapacity implements partition.Primary.

@@ -17,12 +17,13 @@ import (
 )
 
 // The clock family makes wall clocks wrong, and lets true time pass while the whole cluster is down. It checks against
-// the true time that no request ID is forgotten early and that no timer fires early.
+// the true time that each node's time is right, that no request ID is forgotten early and that no timer fires early.
 var _ = registerFamily(family{name: "clock", setUp: setUpClock, faults: []fault{
 	{"clock jump", 1, injectAlways(stepOneClock)},
 	{"clock jump on many machines", 1, injectAlways(stepManyClocks)},
 	{"cold start with wrong clocks", 1, injectAlways(startColdWithWrongClocks)},
 	{"long outage", 1, injectAlways(simulateLongOutage)},
+	{"suspend of all machines", 1, injectAlways(suspendAllMachines)},
 	{"cluster time accepted", 1, acceptTime},
 }})
 
@@ -36,6 +37,8 @@ const (
 	requestRetention = 24 * time.Hour
 	// canaryTolerance allows for wrong clocks within clustertime.StepThreshold, first behind and then ahead.
 	canaryTolerance = 2 * clustertime.StepThreshold
+	// plausibleOutage exceeds the sum of the long outages of a run, and is below the largest error of a clock.
+	plausibleOutage = 100 * longOutage
 )
 
 type clockFaults struct {
@@ -47,8 +50,13 @@ type clockFaults struct {
 	hasWrongFirstClock bool
 	// wrongNodes holds the nodes whose clocks have been wrong.
 	wrongNodes map[*machine]bool
-	// mayFollowWrongClock is true once the manager was entitled to accept a wrong time.
-	mayFollowWrongClock bool
+	// maxOutage is the manager's option. hidesClockErrors makes wrong clocks report that they are synchronized.
+	maxOutage        time.Duration
+	hidesClockErrors bool
+	// hasSuspended is true once the machines have been suspended.
+	hasSuspended bool
+	// hasLackedTime is true once a node has started without the time, or lacked it when a clock became wrong.
+	hasLackedTime bool
 	// canaryTimes holds the true time at which each canary was requested.
 	canaryTimes []id.Time
 	// requestTimes holds the true time at which each request ID was first appended to a log.
@@ -66,41 +74,55 @@ func (w *world) getTrueTime() id.Time {
 }
 
 // getClockStepDelay returns 0 for the default.
-func (w *world) getClockStepDelay() time.Duration {
-	return getState[clockFaults](w).shortStepDelay
-}
+func (w *world) getClockStepDelay() time.Duration { return getState[clockFaults](w).shortStepDelay }
 
 func setUpClock(w *world) {
 	c := getState[clockFaults](w)
+	c.maxOutage = plausibleOutage
 	c.wrongNodes = map[*machine]bool{}
 	c.requestTimes = map[string]id.Time{}
 	c.entries = map[entryName]entryTimes{}
 	w.hooks.onRecord.subscribe(func(event recordEvent) { c.checkRecord(w, event) })
+	w.hooks.onRecord.subscribe(func(event recordEvent) { c.checkNodeTime(w, event.node) })
+	w.hooks.onNodeStart.subscribe(func(n *node) {
+		c.hasLackedTime = c.hasLackedTime || (c.hasWrongClock || w.oracle.isTableFinalized()) && n.lacksTime()
+	})
 	w.hooks.onTask.subscribe(func(task *keelsonv1.Task) { c.checkTask(w, task) })
 	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) { c.checkStatus(w, status) })
 	if !w.isSelected("clock") {
 		return
 	}
 	c.shortStepDelay = chooseValue(w.random, 0, 0, time.Second, 3*time.Second)
+	c.hidesClockErrors = w.drawChance(0.3)
 	w.hooks.onFaultsStart.subscribe(func(*world) { c.runCanaryLoad(w) })
 	w.hooks.onFinalHeal.subscribe(func(*world) {
-		if w.getClockStepDelay() != 0 {
+		if w.getClockStepDelay() != 0 || !c.hasCorrectMajority() {
 			setClocks(w, w.machines, 0)
+		}
+		if c.mayTakeWrongOutage() || c.hasWrongFirstClock {
+			c.repeatAcceptTime(w)
 		}
 	})
 }
+
+// repeatAcceptTime ends the wait of corrected clocks that contradict a wrong stored time, which outlasts a run.
+func (c *clockFaults) repeatAcceptTime(w *world) {
+	w.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{}, nil)
+	w.runAfter(5*time.Second, func() { c.repeatAcceptTime(w) })
+}
+
+func (n *node) lacksTime() bool { return n.core == nil || !n.core.ReadClock().IsKnown }
 
 func setClocks(w *world, machines []*machine, offset time.Duration) {
 	c := getState[clockFaults](w)
 	for _, stepped := range machines {
 		w.writeTrace("the clock of %s is off by %v", stepped.name, offset)
-		stepped.wallOffset = clustertime.ConvertDuration(offset)
+		stepped.wallOffset, stepped.hidesClockError = clustertime.ConvertDuration(offset), c.hidesClockErrors
 		if _, isNode := stepped.program.(*node); isNode && offset != 0 {
 			c.hasWrongClock, c.wrongNodes[stepped] = true, true
+			c.hasLackedTime = c.hasLackedTime || slices.ContainsFunc(w.nodes, (*node).lacksTime)
 			// A cluster without tables follows a step at once.
 			c.hasWrongFirstClock = c.hasWrongFirstClock || !w.oracle.isTableFinalized()
-			c.mayFollowWrongClock = c.mayFollowWrongClock || c.hasWrongFirstClock ||
-				w.getClockStepDelay() != 0 && !c.hasCorrectMajority()
 		}
 	}
 }
@@ -108,6 +130,13 @@ func setClocks(w *world, machines []*machine, offset time.Duration) {
 // hasCorrectMajority reports whether wrong clocks cannot have been a majority, whichever nodes were registered.
 func (c *clockFaults) hasCorrectMajority() bool {
 	return len(c.wrongNodes) <= 1 && !c.hasWrongFirstClock
+}
+
+// mayTakeWrongOutage reports whether the assumption of the cluster's time may be violated: most wall clocks were wrong,
+// they had a vote, and nodes were without a running clock.
+func (c *clockFaults) mayTakeWrongOutage() bool {
+	haveVotes := c.hidesClockErrors || c.shortStepDelay != 0 || c.hasSuspended || c.hasWrongFirstClock
+	return !c.hasCorrectMajority() && haveVotes && (c.hasSuspended || c.hasLackedTime)
 }
 
 func drawClockOffset(w *world) time.Duration {
@@ -137,6 +166,20 @@ func startColdWithWrongClocks(w *world) {
 func simulateLongOutage(w *world) {
 	cutAllPower(w)
 	w.outageDuration += longOutage
+}
+
+func suspendAllMachines(w *world) {
+	suspendAllMachinesFor(w, chooseValue(w.random, 3*time.Second, time.Hour, longOutage))
+}
+
+// suspendAllMachinesFor stops every monotonic clock, and the messages in flight.
+func suspendAllMachinesFor(w *world, duration time.Duration) {
+	w.writeTrace("all machines are suspended for %v", duration)
+	getState[clockFaults](w).hasSuspended = true
+	w.outageDuration += duration
+	for _, suspended := range w.machines {
+		suspended.suspendedTime += duration
+	}
 }
 
 // acceptTime is the operator's command. A delayed request can arrive after any later step of the clocks.
@@ -192,24 +235,40 @@ func (c *clockFaults) checkTask(w *world, task *keelsonv1.Task) {
 	if task.Method != methodCanary {
 		return
 	}
-	w.counters["path: timer fired after a long outage or an accepted step"]++
+	w.counters["path: timer fired after a long outage"]++
 	elapsed := convertTime(w.getTrueTime() - c.canaryTimes[binary.BigEndian.Uint64(task.Input)])
-	if elapsed < canaryDelay-canaryTolerance && !c.mayFollowWrongClock {
+	if elapsed < canaryDelay-canaryTolerance && !c.mayTakeWrongOutage() {
 		w.reportViolation("early timer: workflow %q ran a delay of %v after %v", task.WorkflowId, canaryDelay, elapsed)
 	}
 }
 
-// checkStatus requires that pauses, delays and restarts of processes never look like a step. A power loss is a step forward.
+// checkNodeTime requires the exact time if every clock is right. A wrong minority may move it by the tolerance, and
+// a wrong majority may move only the date.
+func (c *clockFaults) checkNodeTime(w *world, checked *node) {
+	if checked.process == nil || checked.core == nil {
+		return
+	}
+	reading := checked.core.ReadClock()
+	offset := convertTime(reading.Time - w.getTrueTime())
+	steadyOffset := offset - convertTime(reading.StepTotal)
+	switch {
+	case !reading.IsKnown:
+		w.counters["path: record without the time"]++
+	case !c.hasWrongClock && offset.Abs() > expiryTolerance, c.hasCorrectMajority() && offset.Abs() > canaryTolerance:
+		w.reportViolation("wrong time: %s has the true time plus %v", checked.name, offset)
+	case steadyOffset.Abs() > canaryTolerance && !c.hasWrongFirstClock && !c.mayTakeWrongOutage():
+		w.reportViolation("steady time stepped: %s has the true time plus %v", checked.name, steadyOffset)
+	}
+}
+
+// checkStatus requires that pauses, delays, restarts and outages never look like a step.
 func (c *clockFaults) checkStatus(w *world, status *keelsonv1.GetStatusResponse) {
 	if status.PendingClockStepSeconds == 0 {
 		return
 	}
 	w.counters["path: clock step pending"]++
-	hasLostPower := slices.ContainsFunc(w.nodes, func(n *node) bool { return n.powerLossCount > 0 })
-	lag := convertTime(w.getTrueTime()-id.Time(status.ClusterTime)) + expiryTolerance
-	isDowntime := (hasLostPower || w.outageDuration > 0) && 0 < status.PendingClockStepSeconds && status.PendingClockStepSeconds <= lag.Seconds()
-	if !c.hasWrongClock && !isDowntime {
-		w.reportViolation("false step: every clock is right, but the status has a pending step of %v s at a lag of %v", status.PendingClockStepSeconds, lag)
+	if !c.hasWrongClock {
+		w.reportViolation("false step: every clock is right, but the status has a pending step of %v s", status.PendingClockStepSeconds)
 	}
 }
 

@@ -171,7 +171,7 @@ func checkExpiringRead(w *world, read itemAccess, accesses []itemAccess) {
 	if getState[clockFaults](w).hasWrongClock {
 		latestTime += clustertime.ConvertDuration(canaryTolerance)
 	}
-	if !slices.ContainsFunc(accesses, func(put itemAccess) bool {
+	if !getState[clockFaults](w).mayTakeWrongOutage() && !slices.ContainsFunc(accesses, func(put itemAccess) bool {
 		return put.isPut && (put.version == 0 || put.version >= knownVersion) && put.trueTime <= latestTime
 	}) {
 		w.reportViolation("item expired early: %+v has missed version %d", read, knownVersion)

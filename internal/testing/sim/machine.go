@@ -41,6 +41,10 @@ type machine struct {
 	isHeldDown     bool
 	wallOffset     id.Time
 	powerLossCount uint64
+	// bootTime is the simulated time of the last power loss, and suspendedTime the true time of the suspends since then.
+	bootTime, suspendedTime time.Duration
+	// hidesClockError makes the kernel report a wrong wall clock as synchronized.
+	hidesClockError bool
 }
 
 func (w *world) addMachine(name string, software program) *machine {
@@ -60,7 +64,13 @@ func (m *machine) getWallTime() id.Time {
 
 // getBoot returns the monotonic clock that the machine's processes share until it loses power.
 func (m *machine) getBoot() clustertime.Boot {
-	return clustertime.Boot{ID: (m.powerLossCount+1)*maxMachineCount + uint64(m.index), Offset: m.process.origin}
+	return clustertime.Boot{
+		ID: ((m.powerLossCount+1)*maxMachineCount + uint64(m.index)) << 32, Offset: m.process.origin,
+		ReadSuspendedTime: func() time.Duration { return m.suspendedTime },
+		ReadWallClockState: func() (isSynchronized bool, uptime time.Duration) {
+			return m.wallOffset == 0 || m.hidesClockError, max(m.world.now-m.bootTime+m.suspendedTime, 1)
+		},
+	}
 }
 
 // isRunning reports whether the machine has a process that handles events.
@@ -86,6 +96,7 @@ func (m *machine) stopProcess(losesPower bool) {
 	m.isSilent = losesPower
 	if losesPower {
 		m.powerLossCount++
+		m.bootTime, m.suspendedTime = w.now, 0
 	}
 	m.program.handleStop(losesPower)
 	for _, peer := range w.machines {

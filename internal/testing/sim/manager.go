@@ -92,7 +92,8 @@ func (m *managerMachine) startProcess(started *process) {
 		Address: m.address, Peers: w.listManagerAddresses(), CheckpointBytes: w.managerCheckpointBytes, CreationVersion: w.creationVersion,
 		Options: view.Options{
 			BootstrapPartitionCount: w.partitionCount, BootstrapReplicaCount: w.replicaCount,
-			ReplaceDelay: w.replaceDelay, BalanceDelay: w.balanceDelay, ClockStepDelay: w.getClockStepDelay(),
+			ReplaceDelay: w.replaceDelay, BalanceDelay: w.balanceDelay,
+			ClockStepDelay: w.getClockStepDelay(), MaxOutage: getState[clockFaults](w).maxOutage, Boot: m.getBoot(),
 		},
 		Versions: &m.versions, Disk: managerDisk{m}, Network: managerNetwork{m}, Random: w.random, Logger: m.newLogger(),
 	}, &recovery, m.device.log.GetEnd())

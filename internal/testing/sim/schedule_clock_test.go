@@ -73,11 +73,10 @@ func (s *script) acceptTime() {
 
 func (s *script) requireTrueTime() {
 	for _, checked := range s.nodes {
-		if checked.core.GetClusterClock() == nil {
+		if checked.lacksTime() {
 			s.reportViolation("wrong time: %s has none", checked.name)
 		}
-		clusterTime := checked.core.GetClusterClock().GetTime(checked.process.getTime())
-		if offset := convertTime(clusterTime - s.getTrueTime()); offset.Abs() > 100*time.Millisecond {
+		if offset := convertTime(checked.core.ReadClock().Time - s.getTrueTime()); offset.Abs() > expiryTolerance {
 			s.reportViolation("wrong time: %s has the true time plus %v", checked.name, offset)
 		}
 	}
@@ -149,16 +148,6 @@ func TestShortRestartLosesNoTime(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.restartServers(func() { s.runFor(20 * time.Second) })
 		s.runFor(3 * time.Second)
-		s.requireTrueTime()
-	})
-}
-
-func TestAcceptedGapFiresNoLaterTimer(t *testing.T) {
-	runScriptWith(t, 3, addWorker, func(s *script) {
-		s.restartServers(func() { s.outageDuration += longOutage })
-		s.sendCanaries()
-		s.acceptTime()
-		s.waitPastQueuePoll()
 		s.requireTrueTime()
 	})
 }
@@ -248,67 +237,6 @@ func TestRestoreRepeatsStoredKeysAndReusesNone(t *testing.T) {
 	}
 }
 
-// Idle nodes append nothing, so the time in their WALs is old.
-func TestCommittedTimeCoversIdleNodes(t *testing.T) {
-	runScript(t, 3, func(s *script) {
-		s.runFor(2 * time.Minute)
-		s.rebootServers(func() {})
-		s.runFor(3 * time.Second)
-		if gap := convertTime(s.primary.core.GetClusterClock().GetUnacceptedGap()); gap > 15*time.Second {
-			s.reportViolation("wrong time: a reboot without downtime has left a gap of %v", gap)
-		}
-	})
-}
-
-func TestColdStartWithClocksSlightlyAheadExpiresNothing(t *testing.T) {
-	runScript(t, 3, func(s *script) {
-		for _, restart := range []func(whileDown func()){s.restartServers, s.rebootServers} {
-			s.putExpiring("a", 40*time.Second)
-			restart(func() { setClocks(s.world, s.listServers(), 50*time.Second) })
-			s.runFor(2 * time.Second)
-			s.requireReadSuccess("a", false)
-			setClocks(s.world, s.listServers(), 0)
-			s.requireExpired("a", false)
-		}
-	})
-}
-
-func TestItemThatExpiredInOutageIsNeverRead(t *testing.T) {
-	runScript(t, 3, func(s *script) {
-		s.putExpiring("expired", canaryDelay)
-		s.putExpiring("live", 2*longOutage)
-		s.rebootServers(func() { s.outageDuration += longOutage })
-		for range 2 {
-			s.requireReadSuccess("expired", false)
-			s.requireReadSuccess("live", true)
-			s.acceptTime()
-		}
-		s.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{Settle: true}, nil)
-		s.requireExpired("expired", true)
-		s.requireExpired("live", false)
-	})
-}
-
-func TestAcceptTimeReturnsOnceEveryNodeHasTheTime(t *testing.T) {
-	runScript(t, 3, func(s *script) {
-		s.rebootServers(func() { s.outageDuration += longOutage })
-		s.runFor(3 * time.Second)
-		for _, settle := range []bool{false, true} {
-			hasReturned := false
-			s.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{Settle: settle}, func([]byte) {
-				hasReturned = true
-				s.requireTrueTime()
-				for _, checked := range s.nodes {
-					if settle && checked.core.GetClusterClock().EncodeReading(checked.process.getTime()).UnsettledStep != 0 {
-						s.reportViolation("wrong time: %s has an unsettled step", checked.name)
-					}
-				}
-			})
-			s.waitUntil("AcceptTime returns", func() bool { return hasReturned })
-		}
-	})
-}
-
 func TestAcceptedStepOfRunningClocksShortensNoDelay(t *testing.T) {
 	runScriptWith(t, 3, addWorker, func(s *script) {
 		s.runFor(3 * time.Second)
@@ -317,22 +245,6 @@ func TestAcceptedStepOfRunningClocksShortensNoDelay(t *testing.T) {
 		s.runFor(3 * time.Second)
 		s.acceptTime()
 		s.waitPastQueuePoll()
-	})
-}
-
-func TestOutageThatAllClocksMissedShortensNoLaterDelay(t *testing.T) {
-	runScriptWith(t, 3, addWorker, func(s *script) {
-		s.rebootServers(func() {
-			s.outageDuration += longOutage
-			setClocks(s.world, s.listServers(), -longOutage)
-		})
-		s.runFor(3 * time.Second)
-		s.sendCanaries()
-		setClocks(s.world, s.listServers(), 0)
-		s.runFor(3 * time.Second)
-		s.acceptTime()
-		s.waitPastQueuePoll()
-		s.requireTrueTime()
 	})
 }
 
@@ -362,18 +274,41 @@ func TestRestartAfterIdleHourLosesNoTime(t *testing.T) {
 	})
 }
 
-func TestItemFromAfterRebootExpiresOnTime(t *testing.T) {
+func TestAcceptTimeReturnsOnceEveryNodeHasTheTime(t *testing.T) {
 	runScript(t, 3, func(s *script) {
-		s.rebootServers(func() { s.outageDuration += longOutage })
-		for range 2 {
-			s.putExpiring("a", 10*time.Second)
-			primary := s.findLatestPrimary()
-			s.stopNodes(primary)
-			s.requireExpired("a", false)
-			s.startNodes(primary)
-			s.runFor(10 * time.Second)
-			s.requireExpired("a", true)
-			s.acceptTime()
+		setClocks(s.world, s.listServers(), longOutage)
+		s.runFor(3 * time.Second)
+		for _, settle := range []bool{false, true} {
+			hasReturned := false
+			s.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{Settle: settle}, func([]byte) {
+				hasReturned = true
+				for _, checked := range s.nodes {
+					if reading := checked.core.ReadClock(); reading.StepTotal == 0 || settle && reading.ExpiryTime != reading.Time {
+						s.reportViolation("wrong time: %s has the reading %+v", checked.name, reading)
+					}
+				}
+			})
+			s.waitUntil("AcceptTime returns", func() bool { return hasReturned })
 		}
+	})
+}
+
+// The voters of the partition still serve, without the manager and the other nodes.
+func TestAcceptTimeWaitsForCutOffPrimary(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		setClocks(s.world, s.listServers(), longOutage)
+		isCutOff := func(m *machine) bool { return m == s.primary.machine || m == s.secondaries[0].machine }
+		s.dropMessages(func(from, to *machine, _ any) bool { return isCutOff(from) != isCutOff(to) })
+		s.runFor(10 * time.Second)
+		hasReturned := false
+		acceptTime := func() {
+			s.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{Settle: true}, func([]byte) { hasReturned = true })
+		}
+		s.repeatUntil("the step is accepted", acceptTime, func() bool { return s.secondaries[1].core.ReadClock().StepTotal != 0 })
+		if s.runFor(20 * time.Second); hasReturned {
+			s.reportViolation("wrong time: AcceptTime has returned while the primary %s lacks the step", s.primary.name)
+		}
+		s.dropMessages()
+		s.repeatUntil("AcceptTime returns", acceptTime, func() bool { return hasReturned })
 	})
 }

@@ -68,7 +68,6 @@ func (s *script) waitForErasure() {
 
 func TestAcceptedWrongTimeExpiresNothing(t *testing.T) {
 	runScript(t, 3, func(s *script) {
-		getState[clockFaults](s.world).mayFollowWrongClock = true
 		for index, offset := range []time.Duration{longOutage, -longOutage, 0} {
 			s.putExpiring(fmt.Sprint("before-", index), canaryDelay)
 			setClocks(s.world, s.listServers(), offset)

@@ -12,7 +12,7 @@ func newAcceptTimeCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "accept-time",
 		Short:   "Set the cluster's time to the median of the nodes' clocks now",
-		Long:    "Set the cluster's time to the median of the nodes' clocks now. Use it after a long outage, or after correcting wrong clocks.",
+		Long:    "Set the cluster's time to the median of the nodes' clocks now. Use it when `keelson status` says that the time waits, and the clocks are right.",
 		Example: "  keelson cluster accept-time",
 		Args:    requireArguments,
 	}

@@ -74,6 +74,12 @@ func runDevCluster(command *cobra.Command, options devcluster.Options, output ou
 	if err != nil {
 		return err
 	}
+	options.Configure = func(spec *devcluster.Spec) {
+		if spec.Role == devcluster.RoleManager {
+			// All nodes share one clock, which a development machine need not synchronize, and may switch off for days.
+			spec.Flags = append(spec.Flags, "--clock-step-delay", "1s")
+		}
+	}
 	options.OnExit = func(process *devcluster.Process, err error) {
 		if err == nil {
 			err = errors.New("exit status 0")

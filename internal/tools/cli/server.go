@@ -194,6 +194,8 @@ func newManagerServerCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().IntVar(&config.InitialNodeCount, "initial-nodes", 0, `create the table "default" once this many nodes are up (default: --replicas)`)
 	command.Flags().DurationVar(&config.ClockStepDelay, "clock-step-delay", 10*time.Minute,
 		"time for which most nodes' clocks disagree with the cluster's time before it follows them")
+	command.Flags().DurationVar(&config.MaxOutage, "max-outage", 24*time.Hour,
+		"longest outage that the cluster's time follows without --clock-step-delay")
 	command.Flags().DurationVar(&config.ReplaceDelay, "replace-delay", 5*time.Minute, "time for which a node is down before its replicas are replaced")
 	command.Flags().DurationVar(&config.BalanceDelay, "balance-delay", 5*time.Second, "time for which the set of nodes is unchanged before rebalancing")
 	command.Flags().IntVar(&config.CopiesPerNode, "copies-per-node", 4, "maximum number of concurrent copies to one node")
@@ -208,6 +210,9 @@ func newManagerServerCommand(connection *connectionFlags) *cobra.Command {
 		config.AdvertiseAddress = flags.advertiseAddress
 		config.HTTPAddress = flags.httpListenAddress
 		config.QuorumWait = flags.quorumWait
+		if config.MaxOutage == 0 {
+			config.MaxOutage = time.Nanosecond // 0 would select the default.
+		}
 		return managerserver.Run(command.Context(), config)
 	}
 	return command

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -65,11 +64,9 @@ func TestFastClockOfCoordinatorWithoutManagerPostponesNoRestoredDelay(t *testing
 	c.WaitUntilHealthy()
 	c.Kill(c.ListManagers()...)
 	c.SetClockOffset(coordinator, clockError)
-	var violation error
 	if total := c.measureStepTotal(url); total > clockError/2 {
-		violation = fmt.Errorf("the backup has clock steps of %v, expected none", total)
+		t.Fatalf("the backup has clock steps of %v, expected none", total)
 	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func checkRestoredTimerKeepsDelay(t *testing.T, isStepAccepted bool) {
@@ -89,7 +86,9 @@ func checkRestoredTimerKeepsDelay(t *testing.T, isStepAccepted bool) {
 	}
 	original.WaitUntil(timeout, "a backup follows the step", func() error {
 		if !isStepAccepted {
-			original.createBackup(url)
+			if total := original.measureStepTotal(url); total < step/2 {
+				return fmt.Errorf("the sum of the steps is %v, expected %v", total, step)
+			}
 			return nil
 		}
 		if _, err := original.runCommand("cluster", "accept-time", "--yes"); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness/account"
 )
 
+// Without a reboot, the running clocks survive, and the shifted wall clocks are a step.
 func TestColdStartWithClocksAheadFiresNoTimer(t *testing.T) {
 	for name, losesManager := range map[string]bool{"restart": false, "manager rebuild": true} {
 		t.Run(name, func(t *testing.T) {
@@ -50,22 +51,20 @@ func TestManagerRebuildWithClocksAheadFiresNoTimer(t *testing.T) {
 }
 
 // The cluster was down for 25 hours, which the test represents by clocks that are ahead. One node's clock has missed
-// that time, and another node is still down. Work that starts meanwhile must not lose the 25 hours.
+// that time, and another node is still down. The time waits for that node, and then for the operator.
 func TestLongOutageShortensNothingThatStartsAfterIt(t *testing.T) {
 	f := startFixture(t, harness.Options{})
 	overdueCents := f.makeCents()
 	f.CallAccount("overdue", "", account.Command{Cents: overdueCents, TimerDelay: distantDelay})
 	nodes := f.ListNodes()
-	f.Kill(f.ListServers()...)
+	f.Reboot(f.ListServers()...)
 	f.StartWithClockOffset(longStep, f.ListManagers()[0], nodes[0])
 	f.StartProcesses(nodes[1])
-	requireIntact := f.addDayLongWork("after")
+	f.waitForWarning(`Nodes that do not report: 1, including ["` + nodes[2].Name)
 	f.StartWithClockOffset(longStep, nodes[2])
-	f.WaitUntilHealthy()
-	requireIntact()
-
-	f.waitForPendingStep(longStep)
+	f.waitForWarning("ahead of the last stored time")
 	f.RunConfirmed("cluster", "accept-time")
+	requireIntact := f.addDayLongWork("after")
 	f.WaitForKey(overdueCents)
 	f.waitForTimeOffset(longStep, stepTolerance)
 	requireIntact()

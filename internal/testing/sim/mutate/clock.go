@@ -1,96 +1,130 @@
 package main
 
 const (
+	bootPath      = "cluster/clustertime/boot.go"
+	clockPath     = "cluster/clustertime/clock.go"
 	estimatorPath = "cluster/clustertime/estimator.go"
 	followerPath  = "cluster/clustertime/follower.go"
+	publishPath   = "cluster/clustertime/publish.go"
 	samplePath    = "cluster/clustertime/sample.go"
 	timeStepPath  = "dataplane/activation/timestep.go"
 )
 
+// These mutants remove the rules of the cluster's time, of the age and of timers.
 var _ = registerMutants([]mutant{
+	{name: "majority-of-reporting-nodes", test: "TestClockAloneWithManagerMovesNoTime", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, "quorum.CountMajority(nodeCount)", "quorum.CountMajority(len(votes))"},
+	}},
+	{name: "only-wall-clocks-vote", test: "TestBriefStepOfAllClocksMovesNoTime", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, "return s.makeInterval(offset), isCurrent", "return s.makeInterval(offset), isCurrent && false"},
+	}},
+	{name: "wide-median-starts-clock", test: "TestSlowClockInBareMajorityGivesNoTime", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, "return median, median.isNarrow()", "return median, true"},
+	}},
+	{name: "no-outage-limit", test: "TestOutageAboveLimitWaitsForAcceptance", edits: []edit{
+		{estimatorPath, " && outage <= ConvertDuration(e.config.MaxOutage)", ""},
+	}},
+	{name: "median-before-stored-time-starts-clock", test: "TestImplausibleOutageWaitsForCorrection", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, " && -stepThreshold <= outage", ""},
+	}},
+	{name: "no-settle-delay", test: "TestStepThatIsCorrectedLateNeverSettles", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "e.getDate(now) >= e.steps.settleTime", "true"},
+	}},
+	{name: "step-moves-steady-time", test: "TestAcceptedStepOfRunningClocksShortensNoDelay", edits: []edit{
+		{estimatorPath, "e.steps.total += step", "e.bounds = e.bounds.addOffset(step)"},
+	}},
+	{name: "leader-ignores-own-pause", test: "TestPauseOfLeaderMovesNoTime", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "found && sendTime > now+StepThreshold", "false"},
+	}},
+	{name: "leader-ignores-suspend", test: "TestOutageCountsForTimersAndExpiry", edits: []edit{
+		{estimatorPath, "if e.suspends.hasSuspended() {", "if false {"},
+	}},
+	{name: "node-ignores-suspend", test: "TestOutageCountsForTimersAndExpiry", edits: []edit{
+		{followerPath, "if f.suspends.hasSuspended() {", "if false {"},
+	}},
+	{name: "request-precedes-suspend-check", test: "TestOutageCountsAsElapsed", testPackage: "cluster/clustertime", edits: []edit{
+		{clockPath, " || c.suspends.hasSuspended()", ""},
+	}},
+	{name: "response-spans-suspend", test: "TestResponseFromBeforeSuspendStartsNoClock", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, ", false, now", ", false, min(f.minSendTime, now)"},
+	}},
+	{name: "stored-clock-spans-suspend", test: "TestSuspendBetweenProcessesDropsStoredClock", testPackage: "cluster/clustertime", edits: []edit{
+		{bootPath, " + uint64(d.suspendedTime.Round(time.Second)/time.Second)", ""},
+	}},
+	{name: "no-round-trip-limit", test: "TestSlowRoundTripStartsNoClock", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, " || roundTrip > maxRoundTrip", ""},
+	}},
+	{name: "votes-never-expire", test: "TestWallClocksVoteAfterLongManagerOutage", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, " && now-f.readingTime <= runningLifetime", ""},
+	}},
+	{name: "unsynchronized-clock-votes", test: "TestUnsynchronizedClocksAtRebootExpireNothing", edits: []edit{
+		{samplePath, "return s.report.IsSynchronized ||", "return true ||"},
+	}},
+	{name: "uptime-gives-no-vote", test: "TestClocksWithoutNTPVoteFromUptimeOfStepDelay", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, ">= stepDelay", ">= 2*stepDelay"},
+	}},
+	{name: "running-clock-confirms-no-wall-clock", test: "TestRunningClockConfirmsUnsynchronizedClocks", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, "|| vote.isNarrow() &&", "|| false &&"},
+	}},
 	{name: "step-accepted-at-once", test: "TestStepOfAllClocksFiresNoTimer", edits: []edit{
-		{estimatorPath, "clock.pendingDuration >= e.stepDelay", "true"},
+		{estimatorPath, "\tcase !hasTables:\n", "\tcase true:\n"},
 	}},
-	{name: "long-gap-accepted-at-once", test: "TestColdStartWithClocksAheadFiresNoTimer", edits: []edit{
-		{estimatorPath, "median.lower <= e.maxGapOffset+e.legacyGapAllowance", "true"},
-	}},
-	{name: "short-gap-is-step", test: "TestShortRestartLosesNoTime", edits: []edit{
-		{"cluster/clustertime/boot.go", "b.ID == 0", "true"},
+	{name: "restart-drops-running-clock", test: "TestColdStartWithClocksAheadFiresNoTimer", edits: []edit{
+		{bootPath, "isCurrent && hasKeptRunning", "false"},
 	}},
 	{name: "time-not-stored-on-nodes", test: "TestColdRebuildResumesStoredTime", edits: []edit{
 		{"node/nodecore/clock.go", "c.stored = record.ClusterTime", "c.stored = nil"},
 	}},
-	{name: "time-not-committed", test: "TestCommittedTimeCoversIdleNodes", edits: []edit{
-		{"manager/nodes/clock.go", "ck.term.Commands.GetOpen().Message.ClusterTime = reading", ""},
+	{name: "time-committed-once", test: "TestShortOutageOfOldClusterDoesNotWait", edits: []edit{
+		{publishPath, " && now < e.proposalTime+commitInterval", ""},
+	}},
+	{name: "step-precedes-commit", test: "TestNodeLearnsStepOnlyAfterItsCommit", testPackage: "cluster/clustertime", edits: []edit{
+		{publishPath, " || !e.matchesSteps(committed)", ""},
 	}},
 	{name: "delayed-sample-is-exact", test: "TestPausesAreNoStep", edits: []edit{
-		{estimatorPath, "max(added.lower, wallTime-id.Time(report.LeaderClock.MonotonicTime))", "added.lower"},
+		{estimatorPath, "ConvertDuration(max(now-sendTime, 0))", "0"},
 	}},
-	{name: "sample-for-earlier-leader", test: "TestHeartbeatFromBeforeColdStartHidesNoDowntime", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "report.LeaderClock.GetLeaderId() == e.leaderID", "report.LeaderClock != nil"},
+	{name: "sample-for-earlier-leader", test: "TestDelayedFirstHeartbeatsStartNoClock", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "maxDelay: unbounded", "maxDelay: 0"},
 	}},
-	{name: "delayed-response-is-exact", test: "TestDelayedMessagesMoveNoClock", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, "next.offset+delay", "next.offset"},
+	{name: "delayed-response-is-exact", test: "TestStepInSlowResponseTakesNoTimeBack", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, " + ConvertDuration(roundTrip)}", "}"},
 	}},
-	{name: "reading-from-before-step", test: "TestReadingFromBeforeStepIsIgnored", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, "case next.revision == f.clock.revision:", "default:"},
+	{name: "response-omits-uncertainty", test: "TestDelaysBelowLimitCostNoPrecision", testPackage: "cluster/clustertime", edits: []edit{
+		{publishPath, "int64(e.bounds.upper - e.bounds.lower)", "0"},
 	}},
-	{name: "minority-of-clocks", test: "TestMinorityOfClocksHasNoEffect", testPackage: "cluster/clustertime", edits: []edit{
-		{samplePath, "lower: lowers[len(lowers)-majority], upper: uppers[majority-1]", "lower: slices.Max(lowers), upper: uppers[len(uppers)-1]"},
+	{name: "missed-step-is-ignored", test: "TestNodeThatHasMissedStepHasNoTime", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, " && !f.isOutdated", ""},
 	}},
-	{name: "running-nodes-confirm-time", test: "TestMinorityOfNodesDoesNotConfirmTime", testPackage: "cluster/clustertime", edits: []edit{
-		{samplePath, "nodeCount/2", "len(samples)/2"},
-	}},
-	{name: "reading-omits-dispute", test: "TestReadingCarriesDisputeOfLatestSample", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, " || next.isGapDisputed", " && true"},
-	}},
-	{name: "unbounded-samples-settle-step", test: "TestLeaderChangeSettlesNoCorrectedStep", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "isConfirmed := median.isNarrow() && ", "isConfirmed := "},
+	{name: "minority-of-clocks", test: "TestWrongMinorityAtRebootMovesNoTime", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, "lower: lowers[len(lowers)-majority], upper: uppers[majority-1]", "lower: slices.Max(lowers), upper: slices.Max(uppers)"},
 	}},
 	{name: "down-nodes-have-no-vote", test: "TestClockAloneWithManagerFiresNoTimer", edits: []edit{
 		{"manager/nodes/clock.go", "n.IsRegistered() || !n.Record.Removed && len(n.Partitions) > 0", "n.IsRegistered() && !n.Record.Down"},
 	}},
-	{name: "cold-start-gains-minute", test: "TestColdStartWithClocksSlightlyAheadExpiresNothing", edits: []edit{
-		{estimatorPath, "median.lower <= e.maxGapOffset", "median.lower <= e.maxGapOffset+ConvertDuration(time.Minute)"},
+	{name: "rebuild-trusts-empty-nodes", test: "TestRebuiltManagerWithoutStoredTimeWaits", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, " && !e.isRebuilt)", ")"},
 	}},
-	{name: "undecided-item-is-read", test: "TestItemThatExpiredInOutageIsNeverRead", edits: []edit{
-		{"dataplane/kv/expiry_check.go", "c.primary.GetLatestExpiryTime()+shift", "c.evaluationTime"},
+	{name: "accept-time-skips-cut-off-primary", test: "TestAcceptTimeWaitsForCutOffPrimary", edits: []edit{
+		{"manager/admin/clock.go", "n.IsRegistered() &&", "false &&"},
 	}},
-	{name: "expiry-age-not-stored", test: "TestItemFromAfterRebootExpiresOnTime", edits: []edit{
-		{"dataplane/kv/ttl.go", "return start + lifetime, expireAge", "return start + lifetime, 0"},
+	{name: "item-is-read-without-time", test: "TestOutageCountsForTimersAndExpiry", edits: []edit{
+		{"dataplane/kv/expiry_check.go", "case !c.primary.ReadClock().IsKnown:", "case false:"},
 	}},
-	{name: "expiry-age-ignored", test: "TestExpiryByAgeDeletesNoOtherItem", testPackage: "dataplane/kv", edits: []edit{
-		{"dataplane/partition/expiry.go", " && h.ExpireAge <= bound.ExpireAge", ""},
+	{name: "lifetime-starts-without-time", test: "TestOnlyExpiringItemsNeedTime", testPackage: "dataplane/kv", edits: []edit{
+		{"dataplane/kv/ttl.go", "if !clock.IsKnown {", "if false {"},
 	}},
-	{name: "suspend-is-ignored", test: "TestSuspendOfAllMachinesDelaysNoExpiry", testPackage: "cluster/clustertime", edits: []edit{
-		{"cluster/clustertime/suspend.go", "suspended <= StepThreshold", "true"},
+	{name: "workflow-runs-without-time", test: "TestWorkflowsWaitForTime", testPackage: "dataplane/activation", edits: []edit{
+		{timeStepPath, "if workflow.primary.ReadClock().IsKnown {", "if true {"},
 	}},
 	{name: "idle-node-stores-no-time", test: "TestRestartAfterIdleHourLosesNoTime", edits: []edit{
 		{"node/nodecore/maintenance.go", "maxScrubInterval = 5 * time.Minute", "maxScrubInterval = 5 * time.Hour"},
 	}},
-	{name: "step-counts-for-delay", test: "TestAcceptedStepOfRunningClocksShortensNoDelay", edits: []edit{
-		{estimatorPath, "clock.stepTotal += max(step, 0)", ""},
-	}},
-	{name: "missed-outage-counts-for-delay", test: "TestOutageThatAllClocksMissedShortensNoLaterDelay", edits: []edit{
-		{timeStepPath, "timer.TimeWithoutSteps != 0 && total != 0", "false"},
-	}},
-	{name: "leader-change-is-cold-start", test: "TestNewLeaderTakesNoStepOfRunningClocksForPresentTime", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "return s.isRunning", "return false"},
-	}},
-	{name: "delayed-report-closes-gap", test: "TestHeartbeatFromBeforeColdStartHidesNoDowntime", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "isFromThisTerm && reported.gap", "reported.gap"},
-	}},
-	{name: "rebuild-trusts-empty-nodes", test: "TestRebuiltManagerWaitsForStoredTime", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "!e.mayStartFromWallClocks(now, hasTables)", "false"},
-	}},
-	{name: "pending-node-drops-stored-time", test: "TestStoredTimeIsDroppedOnlyUnderReleasedManager", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, "response.Admission != wire.Admission_ADMISSION_ADMITTED || ", ""},
-	}},
 	{name: "age-follows-time", test: "TestAcceptedStepForgetsNoRequestID", edits: []edit{
-		{"dataplane/replica/clock.go", "if p.replica.log.GetAge() == 0 {", "if true {"},
+		{"dataplane/replica/clock.go", "if p.replica.log.GetAge() != 0 {", "if false {"},
 	}},
 	{name: "request-expiry-by-time", test: "TestAcceptedStepForgetsNoRequestID", edits: []edit{
-		{"dataplane/kv/deduplicate.go", "removeExpiredRequests(primary, batch, age)", "removeExpiredRequests(primary, batch, primary.GetTime())"},
+		{"dataplane/kv/deduplicate.go", "removeExpiredRequests(primary, batch, age)", "removeExpiredRequests(primary, batch, primary.ReadClock().Time)"},
 	}},
 	{name: "age-from-earlier-entry", test: "TestAgeDoesNotJumpWhenRunningReplicaReturns", edits: []edit{
 		{"dataplane/entrylog/log.go", "l.appendTime = now", "if l.appendTime == 0 {\nl.appendTime = now\n}"},
@@ -101,29 +135,20 @@ var _ = registerMutants([]mutant{
 	{name: "horizon-follows-step", test: "TestStepForwardShortensNoSession", testPackage: "dataplane/kv", edits: []edit{
 		{"dataplane/kv/session_clock.go", "min(c.pendingOffset, offset)", "offset"},
 	}},
-	{name: "timer-not-postponed", test: "TestAcceptedGapFiresNoLaterTimer", edits: []edit{
-		{timeStepPath, "latest := id.Time(timer.LatestTime)", "latest := id.Time(0)"},
+	{name: "step-counts-for-delay", test: "TestOutageThatAllClocksMissedShortensNoLaterDelay", edits: []edit{
+		{timeStepPath, "id.Time(timer.TimeWithoutSteps) + r.StepTotal", "id.Time(timer.TimeWithoutSteps)"},
 	}},
-	{name: "unconfirmed-gap-fires-date", test: "TestUnconfirmedGapDelaysOnlyDates", testPackage: "dataplane/activation", edits: []edit{
-		{timeStepPath, " - primary.GetUnconfirmedGap()", ""},
-	}},
-	{name: "wide-median-confirms-gap", test: "TestUnreportedCorrectionMakesNoDateDue", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "e.clock.unconfirmedGap = lead", ""},
-	}},
-	{name: "date-not-stored", test: "TestAcceptedGapFiresOnlyEarlierTimer", testPackage: "dataplane/activation", edits: []edit{
-		{timeStepPath, "if id.Time(timer.Time) != date {", "if false {"},
-	}},
-	{name: "present-time-waits-for-tick", test: "TestPresentTimeIsMedianFromSecondHeartbeatUntilAcceptance", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "return !isKnown ||", "return isKnown &&"},
+	{name: "date-not-stored", test: "TestPastDateIsKeptAfterStepBack", testPackage: "dataplane/activation", edits: []edit{
+		{timeStepPath, "case indexTime != condition.endTime || timer.MinAge != 0:", "case false:"},
 	}},
 	{name: "time-offset-not-stored", test: "TestStepBackKeepsDelaysAndDates", testPackage: "dataplane/activation", edits: []edit{
-		{timeStepPath, "if !primary.sweep.isRunning {", "if false {"},
+		{timeStepPath, "if !sweep.isRunning {", "if false {"},
 	}},
-	{name: "advanced-timer-unprotected", test: "TestWrongStepBackAndItsCorrectionFireNoTimerEarly", testPackage: "dataplane/activation", edits: []edit{
-		{timeStepPath, "timer.LatestTime = max(timer.LatestTime, timer.Time)", ""},
+	{name: "outage-hides-step-back", test: "TestOutageHidesNoStepBack", testPackage: "dataplane/activation", edits: []edit{
+		{timeStepPath, "primary.sweep.highestStepTotal-current.highestStepTotal", "0"},
 	}},
 	{name: "new-timer-misses-sweep", test: "TestStepBackDuringStepsKeepsDelays", testPackage: "dataplane/activation", edits: []edit{
-		{timeStepPath, "timer.Time = int64(primary.GetTime() + remaining)", "_ = remaining"},
+		{timeStepPath, "current.findEarlierIndex(timer); isLate", "current.findEarlierIndex(timer); isLate && false"},
 	}},
 	{name: "call-ordered-by-time", test: "TestStepBackDelaysNoMessageOrEffectAndKeepsOrder", testPackage: "dataplane/activation", edits: []edit{
 		{"dataplane/activation/instance.go", "w.removedMessageCount < queued.inboxPosition", "id.Time(next.message.Time) <= queued.time"},

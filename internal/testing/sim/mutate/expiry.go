@@ -3,7 +3,7 @@ package main
 // These mutants remove the rules of expiry and erasure.
 var _ = registerMutants([]mutant{
 	{name: "expiry-not-logged", focus: "expiry,clock", edits: []edit{
-		{"dataplane/kv/expiry_check.go", "c.primary.ProposeExpiry(bound.ExpireTime, bound.ExpireAge)", ""},
+		{"dataplane/kv/expiry_check.go", "c.primary.ProposeExpiry(expiryTime)", ""},
 		{"dataplane/kv/read.go", "r.awaitExpiry()\n\t\treturn true\n\t}\n\tr.hasResult = true", "found = false\n\t}\n\tr.hasResult = true"},
 	}},
 	{
@@ -24,10 +24,10 @@ var _ = registerMutants([]mutant{
 		enginePath + "commit.go", "deleteIfExpired(&row, horizon)", "if horizon.CoversRow(row.Key, row.Value) {\ncontinue\n}",
 	}}},
 	{name: "expiry-follows-unsettled-step", test: "TestAcceptedWrongTimeExpiresNothing", edits: []edit{{
-		"cluster/clustertime/settling.go", " - max(c.unsettledStep, 0)", "",
+		clockPath, " - max(c.steps.unsettled, 0)", "",
 	}}},
 	{name: "lifetime-starts-at-wrong-time", test: "TestAcceptedWrongTimeExpiresNothing", edits: []edit{{
-		"cluster/clustertime/settling.go", "max(start, c.GetTime(now)-c.unsettledStep)", "start",
+		clockPath, "-c.steps.unsettled, 0)", "0)",
 	}}},
 	{
 		name: "horizon-ignores-versions", testPackage: "dataplane/kv", test: "TestWrongTimeDeletesNothingThatIsWrittenAfterItsCorrection",

@@ -9,7 +9,7 @@ var _ = registerMutants([]mutant{
 		{"dataplane/activation/invocation.go", "RequestID: body.GetRequestId()", `RequestID: ""`},
 	}},
 	{name: "distant-timer-is-accepted", testPackage: "dataplane/activation", test: "TestDistantTimerFailsItsStep", edits: []edit{
-		{"dataplane/activation/timer.go", "dueTime > max(clocks.presentTime, workflow.primary.GetPresentTime())+convertDuration(MaxDelay)", "false"},
+		{"dataplane/activation/timer.go", "dueTime > max(clocks.Time, getTimerTime(workflow.primary))+convertDuration(MaxDelay)", "false"},
 	}},
 	{name: "resent-refusal-is-not-applied", testPackage: "rpc/gateway", test: "TestHTTPRequests", edits: []edit{
 		{"rpc/gateway/resend.go", "isRouted && coversEveryDelivery(routed, failure.Code)", "isRouted && routed != nil"},

@@ -15,9 +15,6 @@ var _ = registerMutants([]mutant{
 	{name: "inherited-verdict-ends-wait", test: "TestNewLeaderWaitsForHolderThatHasJustDied", edits: []edit{{
 		"manager/nodes/restart_wait.go", "max(n.ObservationTime, rt.verdictTimes[n.ID])", "n.ObservationTime",
 	}}},
-	{name: "delayed-samples-accept-time", testPackage: "cluster/clustertime", test: "TestDelayedSamplesAcceptNoTime", edits: []edit{{
-		"cluster/clustertime/estimator.go", "if !found || !median.isNarrow() {", "if !found {",
-	}}},
 	{name: "lagging-follower-is-caught-up", testPackage: "dataplane/replica", test: "TestFollowerWithoutEntriesOfEarlierTermIsNotCaughtUp", edits: []edit{{
 		"dataplane/replica/follower.go", " && f.match >= p.changeIndex &&", " &&",
 	}}},

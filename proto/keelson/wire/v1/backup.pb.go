@@ -86,7 +86,7 @@ func (x BackupTask_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupTask_Type.Descriptor instead.
 func (BackupTask_Type) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18, 0}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // RepositoryHeader marks a URL as a repository.
@@ -1423,15 +1423,14 @@ type BackupControlState struct {
 	ReplicaCount        uint32                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	ConfigurationNumber uint64                 `protobuf:"fixed64,4,opt,name=configuration_number,json=configurationNumber,proto3" json:"configuration_number,omitempty"`
 	Age                 int64                  `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
-	PresentTime         int64                  `protobuf:"varint,6,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
-	// ClusterTime.step_total, plus the table's TableOrigin.clock_step_offset.
+	// The date, or 0 if the node does not have the cluster's time.
+	PresentTime int64 `protobuf:"varint,6,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
+	// As in BackupSummary.
 	StepTotal int64 `protobuf:"varint,7,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
-	// The pending step forward that the manager has reported.
+	// The pending step forward. Only release 0.4.0 sets it, and does not include it in step_total.
 	UnacceptedStep int64 `protobuf:"varint,8,opt,name=unaccepted_step,json=unacceptedStep,proto3" json:"unaccepted_step,omitempty"`
-	// The node's wall clock minus present_time.
-	WallClockLead int64 `protobuf:"varint,9,opt,name=wall_clock_lead,json=wallClockLead,proto3" json:"wall_clock_lead,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupControlState) Reset() {
@@ -1520,104 +1519,6 @@ func (x *BackupControlState) GetUnacceptedStep() int64 {
 	return 0
 }
 
-func (x *BackupControlState) GetWallClockLead() int64 {
-	if x != nil {
-		return x.WallClockLead
-	}
-	return 0
-}
-
-// GetMedianTimeRequest is the body of the manager's internal method "GetMedianTime".
-type GetMedianTimeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In microseconds. Wall clocks that may have been read earlier do not count.
-	MaxSampleAge  int64 `protobuf:"varint,1,opt,name=max_sample_age,json=maxSampleAge,proto3" json:"max_sample_age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetMedianTimeRequest) Reset() {
-	*x = GetMedianTimeRequest{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetMedianTimeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetMedianTimeRequest) ProtoMessage() {}
-
-func (x *GetMedianTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetMedianTimeRequest.ProtoReflect.Descriptor instead.
-func (*GetMedianTimeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *GetMedianTimeRequest) GetMaxSampleAge() int64 {
-	if x != nil {
-		return x.MaxSampleAge
-	}
-	return 0
-}
-
-type GetMedianTimeResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// An upper bound of the median of the nodes' wall clocks, or 0 unless a majority agrees within 1 s.
-	Time          int64 `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetMedianTimeResponse) Reset() {
-	*x = GetMedianTimeResponse{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetMedianTimeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetMedianTimeResponse) ProtoMessage() {}
-
-func (x *GetMedianTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetMedianTimeResponse.ProtoReflect.Descriptor instead.
-func (*GetMedianTimeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *GetMedianTimeResponse) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
 // BackupTask is the body of the invocation "Backup" on the primary of a partition.
 type BackupTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1649,7 +1550,7 @@ type BackupTask struct {
 
 func (x *BackupTask) Reset() {
 	*x = BackupTask{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1562,7 @@ func (x *BackupTask) String() string {
 func (*BackupTask) ProtoMessage() {}
 
 func (x *BackupTask) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1575,7 @@ func (x *BackupTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTask.ProtoReflect.Descriptor instead.
 func (*BackupTask) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupTask) GetType() BackupTask_Type {
@@ -1818,7 +1719,7 @@ type BackupTaskResult struct {
 
 func (x *BackupTaskResult) Reset() {
 	*x = BackupTaskResult{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1731,7 @@ func (x *BackupTaskResult) String() string {
 func (*BackupTaskResult) ProtoMessage() {}
 
 func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1744,7 @@ func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskResult.ProtoReflect.Descriptor instead.
 func (*BackupTaskResult) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{19}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupTaskResult) GetErrorCode() string {
@@ -1925,7 +1826,7 @@ type VerificationPage struct {
 
 func (x *VerificationPage) Reset() {
 	*x = VerificationPage{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[20]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +1838,7 @@ func (x *VerificationPage) String() string {
 func (*VerificationPage) ProtoMessage() {}
 
 func (x *VerificationPage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[20]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +1851,7 @@ func (x *VerificationPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPage.ProtoReflect.Descriptor instead.
 func (*VerificationPage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{20}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VerificationPage) GetBackupId() string {
@@ -2120,7 +2021,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\frunner_token\x18\x0e \x01(\x06R\vrunnerToken\x12&\n" +
 	"\ftakeover_age\x18\x0f \x01(\x03H\x01R\vtakeoverAge\x88\x01\x01B\x15\n" +
 	"\x13_preceding_sequenceB\x0f\n" +
-	"\r_takeover_age\"\x82\x03\n" +
+	"\r_takeover_age\"\xe0\x02\n" +
 	"\x12BackupControlState\x128\n" +
 	"\acontrol\x18\x01 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\acontrol\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12#\n" +
@@ -2130,12 +2031,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\fpresent_time\x18\x06 \x01(\x03R\vpresentTime\x12\x1d\n" +
 	"\n" +
 	"step_total\x18\a \x01(\x03R\tstepTotal\x12'\n" +
-	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStep\x12&\n" +
-	"\x0fwall_clock_lead\x18\t \x01(\x03R\rwallClockLead\"<\n" +
-	"\x14GetMedianTimeRequest\x12$\n" +
-	"\x0emax_sample_age\x18\x01 \x01(\x03R\fmaxSampleAge\"+\n" +
-	"\x15GetMedianTimeResponse\x12\x12\n" +
-	"\x04time\x18\x01 \x01(\x03R\x04time\"\xaf\a\n" +
+	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStepJ\x04\b\t\x10\n" +
+	"\"\xaf\a\n" +
 	"\n" +
 	"BackupTask\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.BackupTask.TypeR\x04type\x12\x19\n" +
@@ -2199,7 +2096,7 @@ func file_keelson_wire_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(BackupTask_Type)(0),                // 0: keelson.wire.v1.BackupTask.Type
 	(*RepositoryHeader)(nil),            // 1: keelson.wire.v1.RepositoryHeader
@@ -2218,22 +2115,20 @@ var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(*BackupRun)(nil),                   // 14: keelson.wire.v1.BackupRun
 	(*BackupJobRecord)(nil),             // 15: keelson.wire.v1.BackupJobRecord
 	(*BackupControlState)(nil),          // 16: keelson.wire.v1.BackupControlState
-	(*GetMedianTimeRequest)(nil),        // 17: keelson.wire.v1.GetMedianTimeRequest
-	(*GetMedianTimeResponse)(nil),       // 18: keelson.wire.v1.GetMedianTimeResponse
-	(*BackupTask)(nil),                  // 19: keelson.wire.v1.BackupTask
-	(*BackupTaskResult)(nil),            // 20: keelson.wire.v1.BackupTaskResult
-	(*VerificationPage)(nil),            // 21: keelson.wire.v1.VerificationPage
-	(*v1.Backup)(nil),                   // 22: keelson.v1.Backup
-	(*v1.TableSettings)(nil),            // 23: keelson.v1.TableSettings
-	(*v1.SetBackupScheduleRequest)(nil), // 24: keelson.v1.SetBackupScheduleRequest
-	(*v1.BackupJob)(nil),                // 25: keelson.v1.BackupJob
-	(*v1.BackupLocation)(nil),           // 26: keelson.v1.BackupLocation
+	(*BackupTask)(nil),                  // 17: keelson.wire.v1.BackupTask
+	(*BackupTaskResult)(nil),            // 18: keelson.wire.v1.BackupTaskResult
+	(*VerificationPage)(nil),            // 19: keelson.wire.v1.VerificationPage
+	(*v1.Backup)(nil),                   // 20: keelson.v1.Backup
+	(*v1.TableSettings)(nil),            // 21: keelson.v1.TableSettings
+	(*v1.SetBackupScheduleRequest)(nil), // 22: keelson.v1.SetBackupScheduleRequest
+	(*v1.BackupJob)(nil),                // 23: keelson.v1.BackupJob
+	(*v1.BackupLocation)(nil),           // 24: keelson.v1.BackupLocation
 }
 var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
-	22, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
+	20, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
 	2,  // 1: keelson.wire.v1.BackupSummary.manifest:type_name -> keelson.wire.v1.ObjectReference
 	4,  // 2: keelson.wire.v1.BackupSummary.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	23, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
+	21, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
 	7,  // 4: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
 	6,  // 5: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
 	2,  // 6: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
@@ -2245,18 +2140,18 @@ var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
 	2,  // 12: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
 	2,  // 13: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
 	9,  // 14: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
-	24, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
+	22, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
 	15, // 16: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
 	14, // 17: keelson.wire.v1.BackupControl.runs:type_name -> keelson.wire.v1.BackupRun
 	13, // 18: keelson.wire.v1.BackupControl.calls:type_name -> keelson.wire.v1.BackupCall
-	25, // 19: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
-	26, // 20: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
+	23, // 19: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
+	24, // 20: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
 	2,  // 21: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
 	3,  // 22: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
 	12, // 23: keelson.wire.v1.BackupControlState.control:type_name -> keelson.wire.v1.BackupControl
-	23, // 24: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
+	21, // 24: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
 	0,  // 25: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
-	26, // 26: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
+	24, // 26: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
 	7,  // 27: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
 	7,  // 28: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
 	4,  // 29: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
@@ -2285,7 +2180,7 @@ func file_keelson_wire_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_backup_proto_rawDesc), len(file_keelson_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

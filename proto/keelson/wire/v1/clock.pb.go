@@ -21,45 +21,40 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ClusterTime is a reading of the cluster's time. It is a lower bound for every later moment of the same revision.
+// ClusterTime is the cluster's time in a message, in a node's WAL and in the manager's log.
 type ClusterTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unix microseconds.
+	// The date, in Unix microseconds.
 	Time int64 `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
 	// The number of steps that the manager has accepted. A higher revision replaces a lower one.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The time resumed from a stored or delayed value, and the time since that value is not accounted for yet.
+	// The sender does not have the time, and time is only a lower bound.
 	HasGap bool `protobuf:"varint,3,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
-	// pending_step if that is positive. Releases 0.2.0 and 0.3.0 have only this field.
-	SuspectedLag int64 `protobuf:"varint,4,opt,name=suspected_lag,json=suspectedLag,proto3" json:"suspected_lag,omitempty"`
-	// The time that handlers see during a gap: time plus a pending step forward. 0 while nothing is known about the gap.
-	PresentTime int64 `protobuf:"fixed64,5,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
 	// The sum of the steps, in microseconds, that expiry does not follow yet. The manager resets it from settle_time on.
 	UnsettledStep int64 `protobuf:"zigzag64,6,opt,name=unsettled_step,json=unsettledStep,proto3" json:"unsettled_step,omitempty"`
 	SettleTime    int64 `protobuf:"fixed64,7,opt,name=settle_time,json=settleTime,proto3" json:"settle_time,omitempty"`
-	// unsettled_step includes a step that closed a gap.
-	HasUnsettledOutage bool `protobuf:"varint,8,opt,name=has_unsettled_outage,json=hasUnsettledOutage,proto3" json:"has_unsettled_outage,omitempty"`
-	// present_time is at most 1 s behind, according to a majority of the wall clocks or to a machine's monotonic clock.
-	IsGapMeasured bool `protobuf:"varint,9,opt,name=is_gap_measured,json=isGapMeasured,proto3" json:"is_gap_measured,omitempty"`
 	// The median of the wall clocks minus time, in microseconds, while that waits for its acceptance.
 	PendingStep int64 `protobuf:"zigzag64,10,opt,name=pending_step,json=pendingStep,proto3" json:"pending_step,omitempty"`
-	// The nanoseconds for which a majority of the nodes has confirmed pending_step, under any leader.
-	PendingDuration int64 `protobuf:"varint,11,opt,name=pending_duration,json=pendingDuration,proto3" json:"pending_duration,omitempty"`
-	// The sum of the steps forward that were no outage, in microseconds.
+	// The signed sum of the steps, in microseconds. The steady time is time minus step_total.
 	StepTotal int64 `protobuf:"varint,12,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
-	// No majority agrees on the gap, and some wall clock contradicts present_time.
-	IsGapDisputed bool `protobuf:"varint,13,opt,name=is_gap_disputed,json=isGapDisputed,proto3" json:"is_gap_disputed,omitempty"`
-	// In a node's reading, the ID of its machine's monotonic clock or 0, and the nanoseconds on that clock.
+	// In a stored message, the ID of a period in which the machine's monotonic clock has kept running, or 0, and the
+	// nanoseconds on that clock at time.
 	BootId   uint64 `protobuf:"fixed64,14,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	BootTime int64  `protobuf:"varint,15,opt,name=boot_time,json=bootTime,proto3" json:"boot_time,omitempty"`
-	// pending_step began before the gap, so it is no outage, and step_total does not include it yet.
-	IsStepBeforeGap bool `protobuf:"varint,16,opt,name=is_step_before_gap,json=isStepBeforeGap,proto3" json:"is_step_before_gap,omitempty"`
-	// During a gap that is not measured, an upper bound of the missed time in microseconds, or 0 if there is none.
-	MaxGap int64 `protobuf:"varint,17,opt,name=max_gap,json=maxGap,proto3" json:"max_gap,omitempty"`
-	// The microseconds by which present_time exceeds the lower bound of the latest median, or 0 if that is at most 1 s.
-	UnconfirmedGap int64 `protobuf:"varint,18,opt,name=unconfirmed_gap,json=unconfirmedGap,proto3" json:"unconfirmed_gap,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// unsettled_step is an outage.
+	HasUnsettledOutage bool `protobuf:"varint,8,opt,name=has_unsettled_outage,json=hasUnsettledOutage,proto3" json:"has_unsettled_outage,omitempty"`
+	// Despite has_gap, time plus pending_step is at most 1 s behind.
+	IsGapMeasured bool `protobuf:"varint,9,opt,name=is_gap_measured,json=isGapMeasured,proto3" json:"is_gap_measured,omitempty"`
+	// These are ignored. They stay because a record with an unknown field is refused.
+	SuspectedLag    int64 `protobuf:"varint,4,opt,name=suspected_lag,json=suspectedLag,proto3" json:"suspected_lag,omitempty"`
+	PresentTime     int64 `protobuf:"fixed64,5,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
+	PendingDuration int64 `protobuf:"varint,11,opt,name=pending_duration,json=pendingDuration,proto3" json:"pending_duration,omitempty"`
+	IsGapDisputed   bool  `protobuf:"varint,13,opt,name=is_gap_disputed,json=isGapDisputed,proto3" json:"is_gap_disputed,omitempty"`
+	IsStepBeforeGap bool  `protobuf:"varint,16,opt,name=is_step_before_gap,json=isStepBeforeGap,proto3" json:"is_step_before_gap,omitempty"`
+	MaxGap          int64 `protobuf:"varint,17,opt,name=max_gap,json=maxGap,proto3" json:"max_gap,omitempty"`
+	UnconfirmedGap  int64 `protobuf:"varint,18,opt,name=unconfirmed_gap,json=unconfirmedGap,proto3" json:"unconfirmed_gap,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterTime) Reset() {
@@ -113,20 +108,6 @@ func (x *ClusterTime) GetHasGap() bool {
 	return false
 }
 
-func (x *ClusterTime) GetSuspectedLag() int64 {
-	if x != nil {
-		return x.SuspectedLag
-	}
-	return 0
-}
-
-func (x *ClusterTime) GetPresentTime() int64 {
-	if x != nil {
-		return x.PresentTime
-	}
-	return 0
-}
-
 func (x *ClusterTime) GetUnsettledStep() int64 {
 	if x != nil {
 		return x.UnsettledStep
@@ -137,6 +118,34 @@ func (x *ClusterTime) GetUnsettledStep() int64 {
 func (x *ClusterTime) GetSettleTime() int64 {
 	if x != nil {
 		return x.SettleTime
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetPendingStep() int64 {
+	if x != nil {
+		return x.PendingStep
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetStepTotal() int64 {
+	if x != nil {
+		return x.StepTotal
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetBootTime() int64 {
+	if x != nil {
+		return x.BootTime
 	}
 	return 0
 }
@@ -155,9 +164,16 @@ func (x *ClusterTime) GetIsGapMeasured() bool {
 	return false
 }
 
-func (x *ClusterTime) GetPendingStep() int64 {
+func (x *ClusterTime) GetSuspectedLag() int64 {
 	if x != nil {
-		return x.PendingStep
+		return x.SuspectedLag
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetPresentTime() int64 {
+	if x != nil {
+		return x.PresentTime
 	}
 	return 0
 }
@@ -169,32 +185,11 @@ func (x *ClusterTime) GetPendingDuration() int64 {
 	return 0
 }
 
-func (x *ClusterTime) GetStepTotal() int64 {
-	if x != nil {
-		return x.StepTotal
-	}
-	return 0
-}
-
 func (x *ClusterTime) GetIsGapDisputed() bool {
 	if x != nil {
 		return x.IsGapDisputed
 	}
 	return false
-}
-
-func (x *ClusterTime) GetBootId() uint64 {
-	if x != nil {
-		return x.BootId
-	}
-	return 0
-}
-
-func (x *ClusterTime) GetBootTime() int64 {
-	if x != nil {
-		return x.BootTime
-	}
-	return 0
 }
 
 func (x *ClusterTime) GetIsStepBeforeGap() bool {
@@ -225,10 +220,14 @@ type ClockSample struct {
 	WallTime int64 `protobuf:"fixed64,1,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Nanoseconds. The manager repeats it in its response.
 	MonotonicTime int64 `protobuf:"varint,2,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
-	// Unset if the node does not know the cluster's time.
+	// Unset if the node has neither received nor stored a time.
 	ClusterTime *ClusterTime `protobuf:"bytes,3,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// Unset until a leader has answered.
-	LeaderClock   *LeaderClock `protobuf:"bytes,4,opt,name=leader_clock,json=leaderClock,proto3" json:"leader_clock,omitempty"`
+	LeaderClock *LeaderClock `protobuf:"bytes,4,opt,name=leader_clock,json=leaderClock,proto3" json:"leader_clock,omitempty"`
+	// The kernel reports the wall clock as synchronized.
+	IsSynchronized bool `protobuf:"varint,5,opt,name=is_synchronized,json=isSynchronized,proto3" json:"is_synchronized,omitempty"`
+	// The nanoseconds since the machine's boot.
+	Uptime        int64 `protobuf:"varint,6,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,14 +290,34 @@ func (x *ClockSample) GetLeaderClock() *LeaderClock {
 	return nil
 }
 
+func (x *ClockSample) GetIsSynchronized() bool {
+	if x != nil {
+		return x.IsSynchronized
+	}
+	return false
+}
+
+func (x *ClockSample) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
+}
+
 // LeaderClock is a lower bound of a manager leader's monotonic clock. A node continues it from a heartbeat response and
 // returns it, which bounds the age of its ClockSample.
 type LeaderClock struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random for each leadership term.
+	// Random for each leadership term. It also changes when the leader's clock has been interrupted.
 	LeaderId uint64 `protobuf:"fixed64,1,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	// Microseconds.
 	MonotonicTime int64 `protobuf:"varint,2,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
+	// The committed ClusterTime.revision, also while the leader has no time.
+	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The microseconds by which the response's cluster_time may be behind.
+	TimeUncertainty int64 `protobuf:"varint,4,opt,name=time_uncertainty,json=timeUncertainty,proto3" json:"time_uncertainty,omitempty"`
+	// The nanoseconds between the heartbeat's arrival and the response.
+	HoldDuration  int64 `protobuf:"varint,5,opt,name=hold_duration,json=holdDuration,proto3" json:"hold_duration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +366,27 @@ func (x *LeaderClock) GetMonotonicTime() int64 {
 	return 0
 }
 
+func (x *LeaderClock) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *LeaderClock) GetTimeUncertainty() int64 {
+	if x != nil {
+		return x.TimeUncertainty
+	}
+	return 0
+}
+
+func (x *LeaderClock) GetHoldDuration() int64 {
+	if x != nil {
+		return x.HoldDuration
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_clock_proto_rawDesc = "" +
@@ -355,33 +395,38 @@ const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\vClusterTime\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
-	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\x12#\n" +
-	"\rsuspected_lag\x18\x04 \x01(\x03R\fsuspectedLag\x12!\n" +
-	"\fpresent_time\x18\x05 \x01(\x10R\vpresentTime\x12%\n" +
+	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\x12%\n" +
 	"\x0eunsettled_step\x18\x06 \x01(\x12R\runsettledStep\x12\x1f\n" +
 	"\vsettle_time\x18\a \x01(\x10R\n" +
-	"settleTime\x120\n" +
-	"\x14has_unsettled_outage\x18\b \x01(\bR\x12hasUnsettledOutage\x12&\n" +
-	"\x0fis_gap_measured\x18\t \x01(\bR\risGapMeasured\x12!\n" +
+	"settleTime\x12!\n" +
 	"\fpending_step\x18\n" +
-	" \x01(\x12R\vpendingStep\x12)\n" +
-	"\x10pending_duration\x18\v \x01(\x03R\x0fpendingDuration\x12\x1d\n" +
+	" \x01(\x12R\vpendingStep\x12\x1d\n" +
 	"\n" +
-	"step_total\x18\f \x01(\x03R\tstepTotal\x12&\n" +
-	"\x0fis_gap_disputed\x18\r \x01(\bR\risGapDisputed\x12\x17\n" +
+	"step_total\x18\f \x01(\x03R\tstepTotal\x12\x17\n" +
 	"\aboot_id\x18\x0e \x01(\x06R\x06bootId\x12\x1b\n" +
-	"\tboot_time\x18\x0f \x01(\x03R\bbootTime\x12+\n" +
+	"\tboot_time\x18\x0f \x01(\x03R\bbootTime\x120\n" +
+	"\x14has_unsettled_outage\x18\b \x01(\bR\x12hasUnsettledOutage\x12&\n" +
+	"\x0fis_gap_measured\x18\t \x01(\bR\risGapMeasured\x12#\n" +
+	"\rsuspected_lag\x18\x04 \x01(\x03R\fsuspectedLag\x12!\n" +
+	"\fpresent_time\x18\x05 \x01(\x10R\vpresentTime\x12)\n" +
+	"\x10pending_duration\x18\v \x01(\x03R\x0fpendingDuration\x12&\n" +
+	"\x0fis_gap_disputed\x18\r \x01(\bR\risGapDisputed\x12+\n" +
 	"\x12is_step_before_gap\x18\x10 \x01(\bR\x0fisStepBeforeGap\x12\x17\n" +
 	"\amax_gap\x18\x11 \x01(\x03R\x06maxGap\x12'\n" +
-	"\x0funconfirmed_gap\x18\x12 \x01(\x03R\x0eunconfirmedGap\"\xd3\x01\n" +
+	"\x0funconfirmed_gap\x18\x12 \x01(\x03R\x0eunconfirmedGap\"\x94\x02\n" +
 	"\vClockSample\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x10R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x12?\n" +
 	"\fcluster_time\x18\x03 \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\x12?\n" +
-	"\fleader_clock\x18\x04 \x01(\v2\x1c.keelson.wire.v1.LeaderClockR\vleaderClock\"Q\n" +
+	"\fleader_clock\x18\x04 \x01(\v2\x1c.keelson.wire.v1.LeaderClockR\vleaderClock\x12'\n" +
+	"\x0fis_synchronized\x18\x05 \x01(\bR\x0eisSynchronized\x12\x16\n" +
+	"\x06uptime\x18\x06 \x01(\x03R\x06uptime\"\xbd\x01\n" +
 	"\vLeaderClock\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12%\n" +
-	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTimeB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12)\n" +
+	"\x10time_uncertainty\x18\x04 \x01(\x03R\x0ftimeUncertainty\x12#\n" +
+	"\rhold_duration\x18\x05 \x01(\x03R\fholdDurationB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_clock_proto_rawDescOnce sync.Once
