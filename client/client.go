@@ -123,6 +123,7 @@ func newCluster(endpoints []string, settings *settings) *cluster {
 		searches:       map[id.Partition]*search{},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.clusterID.Store(settings.clusterID)
 	c.tables.Store(&map[string]*tableCache{})
 	c.transport = transport.Config{
 		Hello: func() *wire.Hello {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 )
 
@@ -20,6 +21,7 @@ type Option func(*settings) error
 type settings struct {
 	table          string
 	token          string
+	clusterID      uint64
 	defaultTimeout time.Duration
 	makeTLSConfig  func() *tls.Config
 	dialContext    func(ctx context.Context, network, address string) (net.Conn, error)
@@ -43,6 +45,15 @@ func WithTable(name string) Option {
 	return func(s *settings) error {
 		s.table = name
 		return nil
+	}
+}
+
+// WithClusterID makes the client refuse every node that does not belong to the cluster with the ID that its status shows.
+// Without it, or with an empty clusterID, the client keeps to the cluster of the first node that answers.
+func WithClusterID(clusterID string) Option {
+	return func(s *settings) (err error) {
+		s.clusterID, err = id.ParseClusterID(clusterID)
+		return err
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -88,6 +89,11 @@ func (c *cluster) connectPeer(ctx context.Context, target *peer) (*connection, e
 // runConnection dials target, and then reads responses until the connection closes.
 func (c *cluster) runConnection(target *peer, started *dial) {
 	conn, err := transport.Dial(c.lifetime, target.address, c.transport)
+	if clusterID := c.clusterID.Load(); err == nil && clusterID != 0 && conn.GetRemoteHello().ClusterId == 0 {
+		// The node could join another cluster while the connection lasts.
+		conn.Close()
+		err = fmt.Errorf("the node at %s has not joined cluster %016x", target.address, clusterID)
+	}
 	c.mutex.Lock()
 	started.err = err
 	if err != nil {

@@ -8,6 +8,7 @@ ARG VERSION
 RUN mkdir /data && CGO_ENABLED=0 go build -tags grpcnotrace -trimpath -buildvcs=false -o /keelson \
     -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=${VERSION}" ./cmd/keelson
 
+# Docker empties a container's /dev/shm at each restart. Run a server with -v /dev/shm:/dev/shm to keep its memory mark.
 FROM scratch
 COPY --from=build /keelson /usr/local/bin/keelson
 COPY --from=build --chown=65532:65532 /data /data

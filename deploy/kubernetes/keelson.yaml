@@ -6,6 +6,7 @@ metadata:
   name: keelson
 data:
   KEELSON_DATA_DIR: /data/keelson
+  KEELSON_RUNTIME_DIR: /run/keelson
   KEELSON_MANAGERS: keelson-manager-0.keelson-manager.keelson.svc:7400,keelson-manager-1.keelson-manager.keelson.svc:7400,keelson-manager-2.keelson-manager.keelson.svc:7400
   KEELSON_TLS_CA: /etc/keelson/ca.crt
   KEELSON_TLS_CERT: /etc/keelson/server.crt
@@ -100,8 +101,12 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: runtime, mountPath: /run/keelson}
             - {name: tls, mountPath: /etc/keelson, readOnly: true}
       volumes:
+        # The memory mark outlives the container, and proves to the next one that the disk has every write.
+        - name: runtime
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: tls
           secret: {secretName: keelson-tls, defaultMode: 0440}
   volumeClaimTemplates:
@@ -201,8 +206,12 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: runtime, mountPath: /run/keelson}
             - {name: tls, mountPath: /etc/keelson, readOnly: true}
       volumes:
+        # The memory mark outlives the container, and proves to the next one that the disk has every write.
+        - name: runtime
+          emptyDir: {medium: Memory, sizeLimit: 1Mi}
         - name: tls
           secret: {secretName: keelson-tls, defaultMode: 0440}
   volumeClaimTemplates:

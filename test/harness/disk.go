@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -64,12 +65,42 @@ func (c *Cluster) SnapshotData(process *Process) string {
 	return snapshot
 }
 
-// RollBackData replaces the data directory of a process that is not running with a result of SnapshotData.
+// RollBackData replaces the data directory of a process that is not running with a result of SnapshotData. The
+// files are copies, so the next process is suspected.
 func (c *Cluster) RollBackData(process *Process, snapshot string) {
 	c.t.Helper()
 	c.WipeData(process)
 	c.Logf("restore an old snapshot of %v", process)
 	c.requireNoError(os.CopyFS(process.BackingDirectory, os.DirFS(snapshot)))
+}
+
+// OverwriteData is RollBackData that writes into the existing files, which keep their identity. Only the memory mark shows it.
+func (c *Cluster) OverwriteData(process *Process, snapshot string) {
+	c.t.Helper()
+	c.Logf("overwrite the data of %v with an old snapshot", process)
+	c.prepareDataAccess(process)
+	c.requireNoError(filepath.WalkDir(process.BackingDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if _, err := os.Lstat(filepath.Join(snapshot, strings.TrimPrefix(path, process.BackingDirectory))); err == nil {
+			return nil
+		}
+		if err := os.RemoveAll(path); err != nil || !entry.IsDir() {
+			return err
+		}
+		return fs.SkipDir
+	}))
+	if output, err := exec.CommandContext(c.t.Context(), "cp", "-R", snapshot+"/.", process.BackingDirectory).CombinedOutput(); err != nil {
+		c.t.Fatalf("copy %s: %v: %s", snapshot, err, output)
+	}
+}
+
+// RollBackBlocks has the effect of a restored volume snapshot and a reboot, which leave no local evidence.
+func (c *Cluster) RollBackBlocks(process *Process, snapshot string) {
+	c.t.Helper()
+	c.OverwriteData(process, snapshot)
+	c.Reboot(process)
 }
 
 // ListDataFiles returns the sorted paths of the files below the backing directory whose base name matches pattern.

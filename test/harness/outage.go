@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// CrashDuringWrite kills all nodes of a cluster with one partition while only its primary, which it returns, has the
+// CrashDuringWrite reboots all nodes of a cluster with one partition while only its primary, which it returns, has the
 // put of an item with the partition key "key". The item's value is sortKey.
 func (c *Cluster) CrashDuringWrite(sortKey string) (primary *Process) {
 	c.t.Helper()
@@ -27,11 +27,11 @@ func (c *Cluster) CrashDuringWrite(sortKey string) (primary *Process) {
 		c.Pause(c.ListManagers()...)
 		return putItem("probe", syncTimeout)
 	})
-	c.Kill(Exclude(c.ListNodes(), primary)...)
+	c.Reboot(Exclude(c.ListNodes(), primary)...)
 	if putItem(sortKey, syncTimeout) == nil {
 		c.t.Fatalf("%s has acknowledged a write without a quorum", primary)
 	}
-	c.Kill(primary)
+	c.Reboot(primary)
 	c.Resume(c.ListManagers()...)
 	return primary
 }

@@ -202,7 +202,8 @@ func (r *replica) makeResponse(responseType wire.ResponseType, number id.Configu
 		Consistent: !r.data.IsCopying() && !r.isTombstone, Promotable: number != 0 && r.promotable == number,
 		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, InDoubt: r.doubt != nil, Quarantine: r.quarantine,
 		Damaged: r.data.Damage.IsReported(), DamagedRanges: wire.EncodeKeyRanges(r.data.Damage.GetRanges()),
-		Primary: r.primary != nil, Finalized: r.primary != nil && r.primary.isFinalized(),
+		Suspected: r.getDoubtLevel() == wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED,
+		Primary:   r.primary != nil, Finalized: r.primary != nil && r.primary.isFinalized(),
 	}
 	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS
 	if isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_SEALED || responseType == wire.ResponseType_RESPONSE_TYPE_ABSENT {

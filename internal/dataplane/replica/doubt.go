@@ -12,11 +12,13 @@ import (
 
 // doubt is the state of a replica whose disk may have been rolled back without the knowledge of any reachable holder
 // of a high-water mark. The replica acknowledges entries as usual, but the manager rests no failover on its log.
-// journal/replicas-in-doubt.md has the reasoning.
+// journal/restart-evidence.md has the reasoning.
 //
 // The doubt ends when the durable log holds all that an earlier process can have acknowledged: it has an entry of a
 // term above number, or it matches the primary of number up to an index that the primary named to this process.
 type doubt struct {
+	// level is never DOUBT_LEVEL_NONE.
+	level wire.DoubtLevel
 	// number is the highest number under which an earlier process can have acknowledged an entry.
 	number id.ConfigurationNumber
 	// index is the last index of the primary of the promised number at some time after this process started, or 0.
@@ -26,47 +28,102 @@ type doubt struct {
 	requestCount int
 }
 
-// AdmitReplicas applies the manager's admission. The driver calls it once, before any message or command. token is
-// random for each process and not 0. admission is nil if the manager runs release 0.1.0. isLocal selects the
-// partitions of this Host.
-func (h *Host) AdmitReplicas(admission *wire.ReplicaAdmission, token uint64, isLocal func(id.Partition) bool) {
+// absentReplica is a member that the admission has listed and that the store lacks. An earlier process may have held it.
+type absentReplica struct {
+	number id.ConfigurationNumber
+	level  wire.DoubtLevel
+	// isInitial is true if the member can be created again as a voter.
+	isInitial bool
+}
+
+// AdmitReplicas applies the manager's admission. The driver calls it once, before any message or command. storeLevel is
+// the doubt about the whole WAL. token is random for each process and not 0. isLocal selects the partitions of this Host.
+func (h *Host) AdmitReplicas(
+	admission *wire.ReplicaAdmission, storeLevel wire.DoubtLevel, token uint64, isLocal func(id.Partition) bool,
+) {
 	h.doubtToken = token
-	numbers := map[id.Partition]id.ConfigurationNumber{}
-	for index, partitionID := range admission.GetPartitions() {
-		if isLocal(id.Partition(partitionID)) {
-			numbers[id.Partition(partitionID)] = id.ConfigurationNumber(admission.Numbers[index])
+	getLevel := func(partitionID id.Partition, savedLevel wire.DoubtLevel) wire.DoubtLevel {
+		switch cleanStop := admission.GetCleanStop(); {
+		case cleanStop == nil:
+			return max(storeLevel, savedLevel)
+		case slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID)):
+			return max(storeLevel, savedLevel, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN)
+		default:
+			return wire.DoubtLevel_DOUBT_LEVEL_NONE
 		}
 	}
-	cleanStop := admission.GetCleanStop()
-	isTrusted := func(partitionID id.Partition) bool {
-		return cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))
+	numbers := map[id.Partition]id.ConfigurationNumber{}
+	for index, encoded := range admission.GetPartitions() {
+		partitionID := id.Partition(encoded)
+		if !isLocal(partitionID) {
+			continue
+		}
+		numbers[partitionID] = id.ConfigurationNumber(admission.Numbers[index])
+		level := getLevel(partitionID, wire.DoubtLevel_DOUBT_LEVEL_NONE)
+		if r := h.replicas[partitionID]; (r == nil || r.isTombstone) && level != wire.DoubtLevel_DOUBT_LEVEL_NONE {
+			isInitial := index >= len(admission.ReplicaIds) || id.Replica(admission.ReplicaIds[index]).IsInitial()
+			h.absentReplicas[partitionID] = absentReplica{numbers[partitionID], level, isInitial}
+		}
 	}
 	for _, r := range h.listReplicas() {
 		if r.isTombstone {
 			continue
 		}
 		number, isListed := numbers[r.partition]
-		delete(numbers, r.partition)
 		if !isListed {
 			r.minimumNumber = id.ConfigurationNumber(admission.GetUnlistedNumber())
 		}
-		switch {
+		switch level := getLevel(r.partition, r.savedDoubtLevel); {
 		case r.isQuarantinedWithoutEvidence():
 			r.releasedQuarantine, r.quarantine = r.quarantine, nil
 			r.stable = r.log.GetBaseIndex()
-			r.startDoubt(number)
+			r.startDoubt(number, max(level, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN))
 		case r.quarantine != nil:
-		case !isTrusted(r.partition):
-			r.startDoubt(number)
-		case isListed:
-			r.needsAnnouncement = true
+		case level != wire.DoubtLevel_DOUBT_LEVEL_NONE:
+			r.startDoubt(number, level)
+		default:
+			r.saveDoubt()
+			r.needsAnnouncement = isListed
 			r.scheduleTick(h.now)
 		}
 	}
-	for partitionID, number := range numbers {
-		if !isTrusted(partitionID) {
-			h.absentNumbers[partitionID] = number
-		}
+}
+
+// SetAdmissionNumber sets the number by which the primaries tell this process from an earlier one on a copy of its store.
+func (h *Host) SetAdmissionNumber(number uint64) { h.admissionNumber = number }
+
+// SaveDoubts reports whether the WAL's records describe every doubt. Before cluster version 5 they describe none.
+func (h *Host) SaveDoubts() (isSaved bool) {
+	isSaved = true
+	for _, r := range h.listReplicas() {
+		r.saveDoubt()
+		isSaved = isSaved && r.savedDoubtLevel >= r.getDoubtLevel()
+	}
+	for partitionID, absent := range h.absentReplicas {
+		_, isDropped := h.dropped[partitionID]
+		isSaved = isSaved && (!absent.isInitial || isDropped || h.replicas[partitionID] != nil)
+	}
+	return isSaved
+}
+
+func (r *replica) getDoubtLevel() wire.DoubtLevel {
+	if r.doubt == nil {
+		return wire.DoubtLevel_DOUBT_LEVEL_NONE
+	}
+	return r.doubt.level
+}
+
+// getStorableDoubtLevel returns the level for a state record. Release 0.4.0 refuses a record that has one.
+func (r *replica) getStorableDoubtLevel() wire.DoubtLevel {
+	if r.host.environment.GetClusterVersion() < id.ClusterVersion5 {
+		return wire.DoubtLevel_DOUBT_LEVEL_NONE
+	}
+	return r.getDoubtLevel()
+}
+
+func (r *replica) saveDoubt() {
+	if r.savedDoubtLevel != r.getStorableDoubtLevel() {
+		r.writeState(false)
 	}
 }
 
@@ -74,18 +131,20 @@ func (h *Host) AdmitReplicas(admission *wire.ReplicaAdmission, token uint64, isL
 func (r *replica) admitCreatedReplica() {
 	r.doubt = nil
 	r.minimumNumber = 0
-	if number, isAbsent := r.host.absentNumbers[r.partition]; isAbsent {
-		delete(r.host.absentNumbers, r.partition)
-		r.startDoubt(number)
+	if absent, isAbsent := r.host.absentReplicas[r.partition]; isAbsent {
+		delete(r.host.absentReplicas, r.partition)
+		r.startDoubt(absent.number, absent.level)
 	}
+	r.saveDoubt()
 }
 
 // startDoubt repeats any promise up to number that a rollback has undone.
-func (r *replica) startDoubt(number id.ConfigurationNumber) {
+func (r *replica) startDoubt(number id.ConfigurationNumber, level wire.DoubtLevel) {
+	r.doubt = &doubt{level: level, number: max(number, r.promised, r.minimumNumber)}
 	if number > r.promised {
 		r.raisePromise(number)
 	}
-	r.doubt = &doubt{number: max(r.promised, r.minimumNumber)}
+	r.saveDoubt()
 	r.scheduleTick(r.host.now)
 }
 
@@ -144,6 +203,31 @@ func (r *replica) listPossiblePrimaries() (targets []partition.Address) {
 	return targets
 }
 
+// carriesAdmissionNumber reports whether a message of the type can count in a quorum or end a doubt.
+func carriesAdmissionNumber(messageType wire.PeerMessageType) bool {
+	return messageType == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED ||
+		messageType == wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED ||
+		messageType == wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST
+}
+
+// acceptSender reports whether message is from the latest admitted process that the primary knows of. An earlier one can
+// still run on a copy of the store, and the manager seals only the latest.
+func (f *follower) acceptSender(message *wire.PeerMessage) bool {
+	f.admissionNumber = max(f.admissionNumber, message.AdmissionNumber)
+	return message.AdmissionNumber == f.admissionNumber || !carriesAdmissionNumber(message.Type)
+}
+
+// adoptAdmissions precedes the first message of the term.
+func (p *Primary) adoptAdmissions(admissions []*wire.StoreAdmission) {
+	for _, f := range p.followers {
+		for _, admission := range admissions {
+			if id.Store(admission.StoreId) == f.Store {
+				f.admissionNumber = admission.AdmissionNumber
+			}
+		}
+	}
+}
+
 // answerDoubt lowers the match index of a follower that has lost entries, and names the index that ends its doubt.
 func (p *Primary) answerDoubt(f *follower, request *wire.PeerMessage) {
 	log := &p.replica.log
@@ -193,6 +277,7 @@ func (r *replica) resolveDoubt() {
 	hasLaterTerm := r.log.FindNumber(r.durableIndex) > d.number
 	if hasLaterTerm || d.index != 0 && min(r.matched, r.durableIndex) >= d.index {
 		r.doubt = nil
+		r.saveDoubt()
 		// The next acknowledgement tells the primary.
 		r.isProbed = true
 		r.markDirty()
@@ -209,7 +294,7 @@ func (h *Host) StopReplicas() (doubted []id.Partition) {
 			doubted = append(doubted, r.partition)
 		}
 	}
-	for partitionID := range h.absentNumbers {
+	for partitionID := range h.absentReplicas {
 		doubted = append(doubted, partitionID)
 	}
 	slices.Sort(doubted)

@@ -80,6 +80,8 @@ type follower struct {
 	doubtToken uint64
 	doubtIndex id.Index
 	isInDoubt  bool
+	// admissionNumber is the highest that the primary has seen for the follower's store.
+	admissionNumber uint64
 
 	confirmedRound uint64
 

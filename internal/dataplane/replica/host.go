@@ -122,8 +122,9 @@ type Host struct {
 
 	// doubtToken identifies this process to the primaries.
 	doubtToken uint64
-	// absentNumbers holds the admitted numbers of the partitions that list the store and have no replica here.
-	absentNumbers map[id.Partition]id.ConfigurationNumber
+	// admissionNumber is the argument of SetAdmissionNumber.
+	admissionNumber uint64
+	absentReplicas  map[id.Partition]absentReplica
 	// isStopped is set by StopReplicas.
 	isStopped bool
 
@@ -140,15 +141,15 @@ type Host struct {
 // NewHost returns a Host without replicas. The driver passes it the WAL with Replay, then calls SetTime and Recover.
 func NewHost(config Config) *Host {
 	h := &Host{
-		config:        config,
-		environment:   config.Environment,
-		loadBudget:    loading.NewBudget(cmp.Or(config.LoadBytes, loading.DefaultBudgetBytes)),
-		replicas:      map[id.Partition]*replica{},
-		replayers:     map[id.Partition]*entrylog.Replayer{},
-		dropped:       map[id.Partition]droppedPartition{},
-		droppedBases:  map[uint64]*wire.LogBase{},
-		congested:     map[id.Node]bool{},
-		absentNumbers: map[id.Partition]id.ConfigurationNumber{},
+		config:         config,
+		environment:    config.Environment,
+		loadBudget:     loading.NewBudget(cmp.Or(config.LoadBytes, loading.DefaultBudgetBytes)),
+		replicas:       map[id.Partition]*replica{},
+		replayers:      map[id.Partition]*entrylog.Replayer{},
+		dropped:        map[id.Partition]droppedPartition{},
+		droppedBases:   map[uint64]*wire.LogBase{},
+		congested:      map[id.Node]bool{},
+		absentReplicas: map[id.Partition]absentReplica{},
 	}
 	h.transfers = transfer.NewHost(transfer.Config{
 		Environment: config.Environment, Store: config.Store, DamageLog: config.DamageLog, PollDamage: h.PollDamage,

@@ -106,7 +106,7 @@ func (c *testCluster) restartWithFormat2Quarantine() {
 
 func (c *testCluster) restartAndAdmitNode() {
 	c.nodes[0].restartHost()
-	c.nodes[0].host.AdmitReplicas(nil, 1, func(id.Partition) bool { return true })
+	c.nodes[0].host.AdmitReplicas(nil, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN, 1, func(id.Partition) bool { return true })
 }
 
 func TestSuffixIsNotTruncatedUntilItIsSaved(t *testing.T) {

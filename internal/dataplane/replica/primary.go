@@ -101,6 +101,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	r.primary = p
 	p.loader.SetHorizon(r.data.GetHorizon())
 	p.updateMembers()
+	p.adoptAdmissions(promotion.Admissions)
 	p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, mustMarshal(p.configuration))
 }
 
@@ -364,7 +365,7 @@ func (p *Primary) hasExceededStallTimeout(waitStart time.Duration) bool {
 
 func (p *Primary) handleResponse(from partition.Address, message *wire.PeerMessage) {
 	index := slices.IndexFunc(p.followers, func(f *follower) bool { return f.Address == from })
-	if index < 0 {
+	if index < 0 || !p.followers[index].acceptSender(message) {
 		return
 	}
 	f := p.followers[index]

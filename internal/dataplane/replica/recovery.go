@@ -41,6 +41,7 @@ func (h *Host) restoreReplica(partitionID id.Partition, replayed *entrylog.Repla
 	r.isTombstone = state.Tombstone
 	r.isTableDropped = state.TableDropped
 	r.quarantine = state.Quarantine
+	r.savedDoubtLevel = state.DoubtLevel
 	r.statePosition, r.commit, r.stable = replayed.StatePosition, replayed.Commit, replayed.Stable
 	h.replicas[partitionID] = r
 }

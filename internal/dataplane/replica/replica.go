@@ -55,6 +55,8 @@ type replica struct {
 	suffix             suffixState
 	// doubt is nil unless the replica is in doubt.
 	doubt *doubt
+	// savedDoubtLevel is that of the latest state record.
+	savedDoubtLevel wire.DoubtLevel
 	// needsAnnouncement is true from the admission after a clean stop until the next tick.
 	needsAnnouncement bool
 	// minimumNumber fences a replica that the admission did not list: a forced recovery may have abandoned it.
@@ -152,6 +154,9 @@ func (r *replica) makeMessage(messageType wire.PeerMessageType, to partition.Add
 		FromReplica: uint64(r.id), ToReplica: uint64(to.Replica), ToStore: uint64(to.Store),
 		ClusterVersion: r.host.environment.GetClusterVersion().EncodeField(),
 	}
+	if carriesAdmissionNumber(messageType) {
+		r.host.message.AdmissionNumber = r.host.admissionNumber
+	}
 	return &r.host.message
 }
 
@@ -180,9 +185,11 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 }
 
 func (r *replica) writeState(clearLog bool) {
+	r.savedDoubtLevel = r.getStorableDoubtLevel()
 	r.statePosition = r.writeRecord(nil, &wire.ReplicaState{
 		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.GetBase(), CopyEpoch: r.copyEpoch,
 		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, Quarantine: cmp.Or(r.quarantine, r.releasedQuarantine),
+		DoubtLevel: r.savedDoubtLevel,
 	}, clearLog, 0)
 }
 

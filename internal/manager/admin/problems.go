@@ -6,6 +6,8 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/manager/nodes"
+	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -40,6 +42,9 @@ func (re *Reporter) addClusterProblems(problems *problem.List, status *keelsonv1
 			max(re.term.Options.BootstrapNodeCount,
 				re.term.Options.BootstrapReplicaCount), re.nodes.CountEligibleNodes())
 	}
+	if status.PartitionsWithoutPrimary > 0 {
+		re.addDoubtProblems(problems)
+	}
 	if re.stalls.AreStallsWidespread() {
 		problems.Addf(problem.Overload,
 			"Primaries have stalled on many nodes, so the cluster or its network is probably overloaded. "+
@@ -60,6 +65,32 @@ func (re *Reporter) addClusterProblems(problems *problem.List, status *keelsonv1
 		problems.Addf(problem.RackSpread,
 			"%d partitions would lose their quorum with one rack. Tables with such partitions: %s.",
 			status.PartitionsOnTooFewRacks, formatSample(tableNames))
+	}
+}
+
+// addDoubtProblems names the nodes that failovers wait for, separately for the waits with and without a timeout.
+func (re *Reporter) addDoubtProblems(problems *problem.List) {
+	partitionCounts, awaitedNames := map[bool]int{}, map[bool][]string{}
+	for _, t := range re.tables.All {
+		for index := 0; t.UnavailableCount > 0 && index < len(t.Partitions); index++ {
+			if p := &t.Partitions[index]; promotion.IsAwaitingHolders(p) {
+				a := p.Task.Attempt
+				partitionCounts[a.IsWaitUnbounded]++
+				awaitedNames[a.IsWaitUnbounded] = append(awaitedNames[a.IsWaitUnbounded], re.nodes.ListNames(a.AwaitedVoters)...)
+			}
+		}
+	}
+	formatNames := func(names []string) string {
+		return view.FormatNames(slices.Compact(slices.Sorted(slices.Values(names))))
+	}
+	if count := partitionCounts[true]; count > 0 {
+		problems.Addf(problem.NodesNeeded, "%d partitions have a voter whose data directory may be an outdated copy, and wait "+
+			"without a timeout for %s. Start those nodes, or run `keelson node remove` for one that is gone for good.",
+			count, formatNames(awaitedNames[true]))
+	}
+	if count := partitionCounts[false]; count > 0 {
+		problems.Addf(problem.NodesNeeded, "%d partitions have a voter that has rebooted, and wait up to %v for %s. "+
+			"Starting those nodes ends the wait.", count, nodes.UnprovenRestartTimeout, formatNames(awaitedNames[false]))
 	}
 }
 

@@ -108,6 +108,9 @@ func (qh *QuarantineHandler) listStoreEntries(n *view.Node, store *view.Quaranti
 		entry.store = id.Store(store.StoreId)
 		entry.Reason = cmp.Or(qh.collector.ExplainQuarantinedReplica(replica), storeReason)
 		entry.SizeBytes = store.SizeBytes
+		if replica.Unreadable || store.Incomplete && replica.Consistent && replica.RecoverableIndex == 0 {
+			entry.LastIndex = 0
+		}
 		entries = append(entries, entry)
 	}
 	if store.Incomplete || len(entries) == 0 {

@@ -119,6 +119,9 @@ func (m *Member) Rebuild(clusterID uint64) error {
 		return fmt.Errorf("a rebuild %w: %w", ErrMembersMissing, err)
 	}
 	clusterID = cmp.Or(clusterID, m.group.GetClusterId(), m.creation.lostGroup.GetClusterId())
+	if expected := m.config.ClusterID; expected != 0 && clusterID != 0 && clusterID != expected {
+		return fmt.Errorf("the nodes belong to cluster %016x, but member %s has --cluster-id %016x", clusterID, m.config.Address, expected)
+	}
 	highest, err := m.checkRebuild(clusterID, peers)
 	if err != nil {
 		return err
@@ -229,6 +232,10 @@ func (m *Member) CheckReady() error {
 	case m.group != nil && m.isQuorumLost():
 		return fmt.Errorf("%w: a majority of the members has lost its log", ErrRebuildRequired)
 	case m.group != nil:
+		if address := m.findAwaitedVoter(m.getLogEnd()); address != "" && m.now >= m.ensurePeer(address).statusUntil {
+			return fmt.Errorf("the data directory may be an outdated copy, so the member casts no vote until member %s answers; "+
+				"start that member, on an empty directory if its own is lost", address)
+		}
 		return errors.New("no leader is known")
 	}
 	for _, other := range m.peers {

@@ -94,7 +94,7 @@ func (m *Member) compareOwnHighWaterMark(mark *wire.HighWaterMark, holder string
 
 // maybeFinishCheck requires answers from all other members, or from a majority of the nodes of which none has lost its
 // marks in a restart: it may have been the only node that saw an entry. Any other majority of all machines must make
-// progress too, but only after holderTimeout.
+// progress too, but only after holderTimeout unless the restart was exact.
 func (m *Member) maybeFinishCheck() {
 	if m.check == nil || m.err != nil {
 		return
@@ -121,14 +121,17 @@ func (m *Member) maybeFinishCheck() {
 	nodeCount = max(nodeCount, nodeAnswerCount)
 	hasMajority := 2*nodeAnswerCount > nodeCount || 2*(nodeAnswerCount+memberAnswerCount) > nodeCount+memberCount
 	m.check.measureWait(m.now, hasMajority)
+	isExact := m.doubt.level == wire.DoubtLevel_DOUBT_LEVEL_NONE
 	hasHolders := memberAnswerCount == memberCount || 2*nodeAnswerCount > nodeCount && m.check.countInformedNodes() == nodeAnswerCount ||
-		hasMajority && m.check.waitDuration >= holderTimeout
+		hasMajority && (isExact || m.check.waitDuration >= holderTimeout)
 	if hasHolders && m.now >= m.startTime+delay {
-		m.config.Logger.Info("manager log checked", "position", m.log.durable,
+		m.config.Logger.Info("manager log checked", "position", m.log.durable, "doubt", m.doubt.level.String(),
 			"member_answers", memberAnswerCount-1, "node_answers", nodeAnswerCount)
 		m.check = nil
-		m.doubt.endTick = m.election.tickCount + int(holderTimeout/tickInterval)
-		if memberAnswerCount < memberCount && !hasLeader {
+		if !isExact {
+			m.doubt.endTick = m.election.tickCount + int(holderTimeout/tickInterval)
+		}
+		if !isExact && memberAnswerCount < memberCount && !hasLeader {
 			m.skipTerms()
 		}
 		m.scheduleCampaign(0)

@@ -41,6 +41,8 @@ type testCluster struct {
 	hasFirstNodeRestarted bool
 	// isInitRequested makes the nodes forward InitCluster until they have joined a cluster.
 	isInitRequested bool
+	// configuredClusterID is the Config.ClusterID of the members that start.
+	configuredClusterID uint64
 
 	histories map[uint64][]string
 	leaders   map[string]string
@@ -53,11 +55,12 @@ type testMessage struct {
 }
 
 type testProcess struct {
-	cluster *testCluster
-	address string
-	peers   []string
-	member  *Member
-	disk    testDisk
+	cluster  *testCluster
+	address  string
+	peers    []string
+	member   *Member
+	disk     testDisk
+	evidence testEvidence
 	// A paused process keeps its messages; an isolated one loses them.
 	paused, isolated, stalled bool
 	removed                   bool
@@ -70,6 +73,33 @@ type testProcess struct {
 	group    *wire.Group
 	commands []string
 	leading  bool
+}
+
+// testEvidence makes a restart unproven unless the test sets isExact or level.
+type testEvidence struct {
+	level   wire.DoubtLevel
+	isExact bool
+	marked  []uint64
+}
+
+func (e *testEvidence) GetDoubtLevel() wire.DoubtLevel { return e.level }
+
+func (e *testEvidence) RaiseDoubtLevel(level wire.DoubtLevel) error {
+	e.level = max(e.level, level)
+	return nil
+}
+
+func (e *testEvidence) AddIncarnation(incarnation uint64) []uint64 {
+	if !e.isExact {
+		e.marked = nil
+	}
+	e.marked = append(e.marked, incarnation)
+	return e.marked
+}
+
+func (e *testEvidence) ClearDoubt() (bool, error) {
+	e.level = wire.DoubtLevel_DOUBT_LEVEL_NONE
+	return true, nil
 }
 
 // testDisk gives every record the length recordSize.
@@ -110,8 +140,8 @@ func (p *testProcess) startMember() {
 	p.group, p.commands, p.leading, p.paused, p.syncAt = nil, nil, false, false, 0
 	var err error
 	p.member, err = New(c.now, Config{
-		Versions: &MemoryVersionStore{},
-		Address:  p.address, Peers: p.peers, CheckpointBytes: 20 * recordSize, Application: p, Disk: p, Network: p, Random: c.random,
+		Versions: &MemoryVersionStore{}, Restart: &p.evidence, ClusterID: c.configuredClusterID,
+		Address: p.address, Peers: p.peers, CheckpointBytes: 20 * recordSize, Application: p, Disk: p, Network: p, Random: c.random,
 		Logger: slog.New(slog.DiscardHandler),
 	}, &recovery, id.Position(p.disk.durable)*recordSize)
 	if err != nil {

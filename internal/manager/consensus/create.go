@@ -12,7 +12,7 @@ import (
 )
 
 // ErrClusterExists means that a new cluster would hide the data of an existing one.
-var ErrClusterExists = errors.New("a node belongs to an existing cluster, so no new one is created; " +
+var ErrClusterExists = errors.New("no new cluster is created; " +
 	"restore the manager members' data directories, or run 'keelson manager rebuild'")
 
 // ErrMembersMissing means that the caller may repeat CreateCluster or Rebuild once every member runs.
@@ -29,8 +29,10 @@ func (m *Member) CreateCluster(callerClusterID uint64) error {
 		return nil
 	case m.group != nil || slices.ContainsFunc(m.peers, func(other *peer) bool { return other.group != nil }):
 		return fmt.Errorf("%w: a member holds the state of a cluster, and no leader is known", ErrInProgress)
+	case m.config.ClusterID != 0:
+		return fmt.Errorf("member %s has --cluster-id %016x: %w", m.config.Address, m.config.ClusterID, ErrClusterExists)
 	case callerClusterID != 0 || m.isCoordinatorAwareOfCluster():
-		return ErrClusterExists
+		return fmt.Errorf("a node belongs to an existing cluster: %w", ErrClusterExists)
 	case m.err != nil || m.check != nil || m.now < m.startTime+newClusterDelay:
 		return ErrInProgress
 	}

@@ -141,6 +141,9 @@ func (m *Member) installSnapshot(snapshot *raftpb.Snapshot) error {
 	if err := content.UnmarshalVT(snapshot.Data); err != nil {
 		return err
 	}
+	if expected := m.config.ClusterID; expected != 0 && content.Group.GetClusterId() != expected {
+		return fmt.Errorf("%w: it belongs to cluster %016x, but --cluster-id is %016x", errOtherCluster, content.Group.GetClusterId(), expected)
+	}
 	if err := m.config.Application.Restore(content.Group, content.State); err != nil {
 		return err
 	}

@@ -37,6 +37,9 @@ var (
 	ErrRemoved = errors.New("the member was removed from the manager")
 )
 
+// errOtherCluster leaves the log as it is.
+var errOtherCluster = errors.New("the manager's state is that of another cluster")
+
 // Disk is the member's write-ahead log.
 type Disk interface {
 	// Append buffers a record.
@@ -70,6 +73,9 @@ type Application interface {
 // Config configures a Member.
 type Config struct {
 	Versions VersionStore
+	Restart  RestartEvidence
+	// ClusterID, if not 0, is that of the existing cluster to which the member belongs. It then creates no other.
+	ClusterID uint64
 	// CreationVersion is the version of a cluster that this member creates. 0 selects the newest.
 	CreationVersion id.ClusterVersion
 	// Address is the member's own entry in Peers.
@@ -134,6 +140,9 @@ func New(now time.Duration, config Config, recovery *Recovery, end id.Position) 
 		membership: &wire.Membership{}, marks: recovery.marks, proposedChangeTime: now - changeRetryInterval,
 	}
 	m.log = raftLog{MemoryStorage: raft.NewMemoryStorage(), member: m, hardState: &raftpb.HardState{}, end: end, durable: end}
+	if err := m.judgeRestart(recovery.history); err != nil {
+		return nil, err
+	}
 	m.log.history = recovery.history.AddIncarnation(m.incarnation, end)
 	m.election = election{tickAt: now, campaignAt: now}
 	if m.id == 0 {
@@ -143,7 +152,9 @@ func New(now time.Duration, config Config, recovery *Recovery, end id.Position) 
 		m.log.identityEnd = m.log.end
 	} else {
 		m.check = &diskCheck{}
-		if err := m.restoreLog(recovery); err != nil {
+		if err := m.restoreLog(recovery); errors.Is(err, errOtherCluster) {
+			return nil, err
+		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDiskInvalid, err)
 		}
 	}
@@ -200,6 +211,7 @@ func (m *Member) Flush(now time.Duration) {
 			m.dispatchRaftMessage(message)
 		}
 	}
+	m.resolveDoubt()
 }
 
 func (m *Member) dispatchRaftMessage(message *raftpb.Message) {

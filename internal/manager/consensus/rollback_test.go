@@ -3,10 +3,13 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/highwater"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // rollBackWithoutHolders commits a command on two members, stops one, and rolls the other back. The nodes restart.
@@ -115,4 +118,53 @@ func TestMemberWaitsForHolderIfOneNodeHasRestarted(t *testing.T) {
 	}
 	holder.startMember()
 	c.waitUntilConverged()
+}
+
+func TestSuspectedMemberWaitsForHolderWithoutTimeout(t *testing.T) {
+	c := startCluster(t, 3)
+	holder, rolledBack := c.rollBackWithoutHolders()
+	rolledBack.killMember()
+	rolledBack.evidence.level = wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED
+	rolledBack.startMember()
+	c.runFor(2 * time.Minute)
+	if err := rolledBack.member.CheckReady(); c.findLeader() != nil || err == nil || !strings.Contains(err.Error(), holder.address) {
+		t.Fatalf("the leader is %v and the readiness %v, expected none and an error that names %s", c.findLeader(), err, holder.address)
+	}
+	holder.startMember()
+	c.waitUntilConverged()
+	if holder.discardCount != 0 || !slices.Contains(rolledBack.commands, "second") {
+		t.Fatalf("the holder discarded %d logs and the suspected member has %q, expected 0 and the committed command",
+			holder.discardCount, rolledBack.commands)
+	}
+	testutil.RequireValue(t, "the level under a leader", rolledBack.evidence.level, wire.DoubtLevel_DOUBT_LEVEL_NONE)
+}
+
+func TestMembersThatAreAllSuspectedElectLeader(t *testing.T) {
+	c := startCluster(t, 3)
+	c.commitCommand("second")
+	for _, process := range c.processes {
+		process.killMember()
+	}
+	c.nodeHighWaterMarks = highwater.Set{}
+	for _, process := range c.processes {
+		process.evidence.level = wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED
+		process.startMember()
+	}
+	c.waitForLeader(2 * time.Second)
+	c.commitCommand("third")
+}
+
+// One member stays down, and the nodes have lost their marks.
+func TestExactMembersElectLeaderWithoutWait(t *testing.T) {
+	c := startCluster(t, 3)
+	for _, process := range c.processes {
+		process.killMember()
+	}
+	c.nodeHighWaterMarks = highwater.Set{}
+	c.hasFirstNodeRestarted = true
+	for _, process := range c.processes[1:] {
+		process.evidence.isExact = true
+		process.startMember()
+	}
+	c.waitForLeader(2 * time.Second)
 }

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -54,7 +52,7 @@ func (c *fakeCluster) cloneProcess(n *fakeNode) *wire.Heartbeat {
 	clone := proto.CloneOf(n.heartbeat)
 	clone.Address = "clone:7410"
 	clone.Incarnation = c.random.Uint64()
-	clone.Active = false
+	clone.Active, clone.MarkedIncarnations, clone.ManagerContactDuration, clone.AdmissionNumber = false, nil, 0, 0
 	clone.RecoveredPosition = clone.DurablePosition
 	return clone
 }
@@ -140,10 +138,14 @@ func TestFormerStoreReturnsOnlyWithItsWholeHistory(t *testing.T) {
 	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesTotal, 0)
 }
 
+// The clean stop proves that the moved volume is complete.
 func TestStoreWithMoreVotesDisplacesRunningNode(t *testing.T) {
 	c := startCluster(t, 3, 3, 4, view.Options{})
 	c.holdsCopies = true
 	n := c.nodes[0]
+	n.heartbeat.CleanStop = &wire.CleanStop{}
+	c.sendHeartbeat(n)
+	n.heartbeat.CleanStop = nil
 	intact := c.unmountDirectory(n).heartbeat
 	intact.Address = "original:7410"
 	c.startNodes(n)
@@ -214,14 +216,38 @@ func TestCopyBehindForwardedMarkDoesNotDisplaceRunningNode(t *testing.T) {
 	testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_REFUSED)
 }
 
-// The manager gets the same messages as in TestMovedVolumeWithStaleMarkReturnsForQuorum; see journal/bugs/copy-displaces-node-during-restart.md.
 func TestCopyDoesNotDisplaceRunningNodeWhileVoterStaysDown(t *testing.T) {
 	c, clone := startWithOutdatedCopy(t)
-	var violation error
-	if c.awaitVerdict(clone, time.Minute) == wire.Admission_ADMISSION_ADMITTED {
-		violation = errors.New("the copy was admitted in place of the running node")
+	clone.Suspected = true
+	testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_REFUSED)
+}
+
+func TestCopyAtSameAddressDoesNotDisplaceRunningNode(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	clone := c.cloneProcess(c.nodes[0])
+	clone.Address, clone.Suspected = c.nodes[0].heartbeat.Address, true
+	testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_REFUSED)
+}
+
+// The manager misses the activation of the copy, which may have acknowledged writes.
+func TestOriginalRestartsAsSuspectedAfterAdmissionOfCopy(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	original := c.nodes[0]
+	original.isMuted = true
+	clone := c.cloneProcess(original)
+	clone.Suspected = true
+	testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_ADMITTED)
+	if number := c.state.GetNodeRecord(original.getID()).AdmissionNumber; number <= original.heartbeat.AdmissionNumber {
+		t.Fatalf("the copy has the admission number %x, expected one above %x", number, original.heartbeat.AdmissionNumber)
 	}
-	knownbug.ExpectFailure(t, violation)
+	c.replaceLeader()
+	testutil.RequireValue(t, "the admission of the active original",
+		c.awaitVerdict(original.heartbeat, time.Minute), wire.Admission_ADMISSION_RESTART_REQUIRED)
+	original.isMuted = false
+	c.killNodes(original)
+	c.startNodes(original)
+	c.runUntil(time.Minute, "the original is admitted", func() bool { return original.heartbeat.Active })
+	testutil.RequireValue(t, "suspected of its admission", original.response.ReplicaAdmission.GetSuspected(), true)
 }
 
 // The time for which the volume waits for its admission counts towards its restart wait, and a new leader continues it.
@@ -377,4 +403,39 @@ func TestDelayedHeartbeatsOfFormerStoreDisplaceNothing(t *testing.T) {
 		c.runFor(2 * nodes.ClaimDelay)
 		testutil.RequireValue(t, "the admission of the exited process", c.requestAdmission(delayed), wire.Admission_ADMISSION_PENDING)
 	}
+}
+
+// requireNoQuorumWith lets a voter answer with the admission number of an earlier process, and cuts the third one off.
+func (c *fakeCluster) requireNoQuorumWith(superseded *fakeNode, number uint64) {
+	c.t.Helper()
+	for _, n := range c.listOthers(c.listVoters(0)[0], superseded) {
+		n.isCutOff = true
+	}
+	superseded.getHost().SetAdmissionNumber(number)
+	if c.writeEntry(c.getPartition(0).ID) {
+		c.t.Fatalf("a write was acknowledged with the vote of admission number %x, expected only %x to count",
+			number, superseded.heartbeat.AdmissionNumber)
+	}
+}
+
+func TestPrimaryIgnoresProcessBeforeOneThatItHasHeard(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	secondary := c.listVoters(0)[1]
+	number := secondary.heartbeat.AdmissionNumber
+	c.rebootNode(secondary)
+	c.runFor(time.Second)
+	c.requireNoQuorumWith(secondary, number)
+}
+
+// The new primary never hears from the process that has answered the SEAL.
+func TestPrimaryIgnoresProcessBeforeOneThatWasSealed(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	voters := c.listVoters(0)
+	number := voters[1].heartbeat.AdmissionNumber
+	voters[1].isCutOff = true
+	c.rebootNode(voters[1])
+	c.runFor(time.Second)
+	c.invokeMethod("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: voters[2].heartbeat.Name}, &keelsonv1.MovePrimaryResponse{})
+	voters[1].isMuted, voters[1].isCutOff = true, false
+	c.requireNoQuorumWith(voters[1], number)
 }

@@ -1,23 +1,23 @@
 package leader
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// restartUnobserved restarts nodes while the manager is down, and leaves holder down.
-func (c *fakeCluster) restartUnobserved(holder *fakeNode, nodes ...*fakeNode) {
-	c.killNodes(append(nodes, holder)...)
-	// The verdicts are lost with the leader.
+// rebootWithLeader reboots nodes together with the manager, and leaves holder down.
+func (c *fakeCluster) rebootWithLeader(holder *fakeNode, nodes ...*fakeNode) {
+	c.cutPower(append(nodes, holder)...)
 	c.replaceLeader()
 	c.runFor(time.Millisecond)
 	c.startNodes(nodes...)
@@ -45,51 +45,70 @@ func TestVoterThatIsLongDeadCostsNoWait(t *testing.T) {
 	}
 }
 
-// A node that is down may be only cut off, so the age of its mark is the time since its last heartbeat.
-func TestWaitDependsOnAgeOfMark(t *testing.T) {
-	for silence, expected := range map[time.Duration]time.Duration{4 * time.Second: 0, 8 * time.Second: 20 * time.Second} {
-		c := startCluster(t, 3, 3, 1, view.Options{})
-		voters := c.listVoters(0)
-		c.killNodes(voters[0], voters[1])
-		c.runFor(silence)
-		c.startNodes(voters[1])
-		c.requireWaitEnd(expected)
-	}
-}
-
-// The kernel delivers the heartbeats of a dead process when its link heals.
-func TestDelayedHeartbeatDoesNotShortenWait(t *testing.T) {
-	c := startCluster(t, 3, 3, 1, view.Options{})
-	voters := c.listVoters(0)
-	heartbeat := proto.CloneOf(voters[1].heartbeat)
-	heartbeat.Clock = &wire.ClockSample{MonotonicTime: int64(time.Hour)}
-	c.requestAdmission(heartbeat)
-	c.killNodes(voters[0], voters[1])
-	c.runFor(time.Minute)
-	heartbeat.Clock.MonotonicTime += int64(time.Second)
-	c.requestAdmission(heartbeat)
-	c.startNodes(voters[1])
-	c.requireWaitEnd(20 * time.Second)
-}
-
-// Only a heartbeat that continues the clock of the new leader was certainly sent in its term.
-func TestNewLeaderDatesHeartbeatByItsOwnClock(t *testing.T) {
-	for hasLeaderClock, expected := range map[bool]time.Duration{false: nodes.UnobservedRestartTimeout, true: 0} {
-		c := startCluster(t, 3, 3, 1, view.Options{})
-		voters := c.listVoters(0)
-		heartbeat := proto.CloneOf(voters[1].heartbeat)
-		heartbeat.Clock = &wire.ClockSample{MonotonicTime: int64(time.Hour)}
-		c.killNodes(voters[0], voters[1])
-		c.runFor(time.Second)
-		c.replaceLeader()
-		c.runFor(time.Minute)
-		if hasLeaderClock {
-			heartbeat.Clock.LeaderClock = voters[2].response.LeaderClock
+// Neither the length of the outage nor a new leader matters.
+func TestWaitDependsOnlyOnLocalEvidence(t *testing.T) {
+	for _, outage := range []time.Duration{0, 4 * time.Second, 12 * time.Second, time.Minute} {
+		for _, replacesLeader := range []bool{false, true} {
+			for expected, stopNodes := range map[time.Duration]func(*fakeCluster, ...*fakeNode){
+				0: (*fakeCluster).killNodes, 20 * time.Second: (*fakeCluster).cutPower,
+			} {
+				c := startCluster(t, 3, 3, 1, view.Options{})
+				voters := c.listVoters(0)
+				stopNodes(c, voters[1])
+				c.runFor(outage)
+				c.killNodes(voters[0])
+				if replacesLeader {
+					c.replaceLeader()
+					c.runFor(time.Millisecond)
+				}
+				c.startNodes(voters[1])
+				c.requireWaitEnd(expected)
+				c.requireWrite(0)
+			}
 		}
-		c.requestAdmission(heartbeat)
-		c.startNodes(voters[1])
-		c.requireWaitEnd(expected)
 	}
+}
+
+// startSuspectedWait leaves the failover with a copied directory and without the former primary.
+func startSuspectedWait(t *testing.T) (c *fakeCluster, holder, copied *fakeNode) {
+	t.Helper()
+	c = startCluster(t, 3, 3, 1, view.Options{})
+	voters := c.listVoters(0)
+	holder, copied = voters[0], voters[1]
+	c.killNodes(holder)
+	c.replaceWithCopy(copied)
+	c.startNodes(copied)
+	c.runFor(10 * time.Second)
+	c.cutPower(copied)
+	c.replaceLeader()
+	c.startNodes(copied)
+	c.runFor(6 * time.Minute)
+	testutil.RequireValue(t, "the count of partitions without a primary", c.getStatus().PartitionsWithoutPrimary, 1)
+	return c, holder, copied
+}
+
+func TestSuspectedReplicaWaitsUntilHolderReturns(t *testing.T) {
+	c, holder, copied := startSuspectedWait(t)
+	described := &keelsonv1.DescribePartitionResponse{}
+	c.invokeMethod("DescribePartition", &keelsonv1.DescribePartitionRequest{}, described)
+	expected := fmt.Sprintf("The data directory of %s may be an outdated copy, so the failover waits for %s.",
+		copied.heartbeat.Name, holder.heartbeat.Name)
+	testutil.RequireValue(t, "the problem of the partition", described.Problem, expected)
+	if !slices.ContainsFunc(c.getStatus().Problems, func(listed *keelsonv1.Problem) bool {
+		return strings.Contains(listed.Message, "without a timeout for "+holder.heartbeat.Name)
+	}) {
+		t.Errorf("the problems are %v, expected one that names the wait for %s", c.getStatus().Problems, holder.heartbeat.Name)
+	}
+	c.startNodes(holder)
+	c.requireWaitEnd(0)
+	testutil.RequireValue(t, "unverified of the PROMOTE", c.findLastCommand(wire.CommandType_COMMAND_TYPE_PROMOTE).Unverified, false)
+}
+
+func TestRemovalOfHolderEndsWaitOfSuspectedReplica(t *testing.T) {
+	c, holder, _ := startSuspectedWait(t)
+	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: holder.heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
+	c.requireWaitEnd(0)
+	testutil.RequireValue(t, "unverified of the PROMOTE", c.findLastCommand(wire.CommandType_COMMAND_TYPE_PROMOTE).Unverified, true)
 }
 
 // The primary is cut off from the manager, but the restarted voter acknowledges its entries.
@@ -104,7 +123,7 @@ func TestServiceUnderCutOffPrimaryStartsNewWait(t *testing.T) {
 		c.startNodes(voters[1])
 		c.runFor(8 * time.Second)
 		c.requireWrite(0)
-		c.killNodes(voters[1])
+		c.cutPower(voters[1])
 	}
 	c.runFor(time.Minute)
 	c.startNodes(voters[1], voters[2])
@@ -113,10 +132,10 @@ func TestServiceUnderCutOffPrimaryStartsNewWait(t *testing.T) {
 		time.Duration(c.state.GetNodeRecord(voters[1].getID()).RestartWait.RequiredDuration), 20*time.Second)
 }
 
-func TestUnobservedRestartWaitsForHolder(t *testing.T) {
+func TestRebootWaitsForHolder(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
-	c.restartUnobserved(voters[0], voters[1])
+	c.rebootWithLeader(voters[0], voters[1])
 	c.requireWaitEnd(20 * time.Second)
 }
 
@@ -127,13 +146,14 @@ func TestFurtherRestartKeepsDeadline(t *testing.T) {
 			c.killNodes(voters[1])
 			c.startNodes(voters[1])
 		},
-		"leader and replica in doubt": func(c *fakeCluster, voters []*fakeNode) { c.restartUnobserved(voters[0], voters[1]) },
+		"machine of the replica in doubt": func(c *fakeCluster, voters []*fakeNode) { c.rebootNode(voters[1]) },
+		"leader and replica in doubt":     func(c *fakeCluster, voters []*fakeNode) { c.rebootWithLeader(voters[0], voters[1]) },
 	}
 	for name, restart := range restarts {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 3, 3, 1, view.Options{})
 			voters := c.listVoters(0)
-			c.restartUnobserved(voters[0], voters[1])
+			c.rebootWithLeader(voters[0], voters[1])
 			c.runFor(10200 * time.Millisecond)
 			restart(c, voters)
 			c.requireWaitEnd(10800 * time.Millisecond)
@@ -141,23 +161,36 @@ func TestFurtherRestartKeepsDeadline(t *testing.T) {
 	}
 }
 
-// The first process has acknowledged entries, so the second restart can hide a rollback of its own.
-func TestUnobservedRestartAfterServiceStartsNewWait(t *testing.T) {
+// No SEAL has been answered before the crash, so only the node's record has the wait.
+func TestCrashAfterRebootKeepsWait(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
-	c.restartUnobserved(voters[0], voters[1])
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_SEAL)
+	c.rebootWithLeader(voters[0], voters[1])
+	c.runFor(5 * time.Second)
+	c.killNodes(voters[1])
+	c.dropsCommand = nil
+	c.startNodes(voters[1])
+	c.requireWaitEnd(15 * time.Second)
+}
+
+// The first process has acknowledged entries, so the second restart can hide a rollback of its own.
+func TestRebootAfterServiceStartsNewWait(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	voters := c.listVoters(0)
+	c.rebootWithLeader(voters[0], voters[1])
 	c.startNodes(voters[0])
 	c.runFor(15 * time.Second)
 	c.requireWrite(0)
-	c.restartUnobserved(voters[0], voters[1])
+	c.rebootWithLeader(voters[0], voters[1])
 	c.requireWaitEnd(20 * time.Second)
 }
 
 func TestReplicaOutsideQuorumExtendsNoWait(t *testing.T) {
 	c := startCluster(t, 5, 5, 1, view.Options{BootstrapReplicaCount: 5})
 	voters := c.listVoters(0)
-	c.killNodes(voters[4])
-	c.restartUnobserved(voters[0], voters[1:4]...)
+	c.cutPower(voters[4])
+	c.rebootWithLeader(voters[0], voters[1:4]...)
 	c.runFor(15 * time.Second)
 	c.startNodes(voters[4])
 	c.requireWaitEnd(5 * time.Second)
@@ -166,24 +199,22 @@ func TestReplicaOutsideQuorumExtendsNoWait(t *testing.T) {
 func TestHolderThatStartsOnAnotherStoreExtendsNoWait(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
-	c.killNodes(voters[1])
 	c.unmountDirectory(voters[0])
-	c.runFor(time.Second)
+	c.rebootNode(voters[1])
+	c.runFor(15 * time.Second)
 	c.startNodes(voters[0])
-	c.runFor(3 * time.Second)
-	c.startNodes(voters[1])
-	c.requireWaitEnd(0)
+	c.requireWaitEnd(5 * time.Second)
 }
 
 // The former primary runs on an empty volume, and its directory may return with entries that the others lack.
 func TestNewLeaderWaitsForHolderThatRunsOnAnotherStore(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
-	c.killNodes(voters[1])
+	c.cutPower(voters[1])
 	c.unmountDirectory(voters[0])
 	c.dropCommands(wire.CommandType_COMMAND_TYPE_SEAL)
 	c.startNodes(voters[0], voters[1])
-	c.runFor(5 * time.Second)
+	c.runFor(25 * time.Second)
 	c.replaceLeader()
 	c.dropsCommand = nil
 	c.requireWaitEnd(3 * time.Second)
@@ -195,14 +226,15 @@ func restartHolderBeforeDeadline(t *testing.T, timeout time.Duration) (c *fakeCl
 	c = startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
 	holder = voters[0]
-	if timeout == nodes.UnobservedRestartTimeout {
-		c.restartUnobserved(holder, voters[1])
+	if timeout == nodes.UnprovenRestartTimeout {
+		c.rebootWithLeader(holder, voters[1])
 	} else {
-		c.killNodes(holder)
-		c.startNodes(holder) // Its last heartbeat, from which the wait counts, is now.
-		c.runFor(10 * time.Millisecond)
-		c.killNodes(holder, voters[1])
-		c.startNodes(voters[1])
+		// The restart wait ends before the first SEAL is answered.
+		c.dropCommands(wire.CommandType_COMMAND_TYPE_SEAL)
+		c.rebootWithLeader(holder, voters[1])
+		c.runFor(25 * time.Second)
+		c.dropsCommand = nil
+		c.replaceLeader()
 	}
 	c.runFor(timeout - 500*time.Millisecond)
 	testutil.RequireValue(t, "the count of partitions without a primary in the wait", c.getStatus().PartitionsWithoutPrimary, 1)
@@ -212,7 +244,7 @@ func restartHolderBeforeDeadline(t *testing.T, timeout time.Duration) (c *fakeCl
 }
 
 func TestFailoverWaitsForHolderThatReturnsBeforeDeadline(t *testing.T) {
-	for _, timeout := range []time.Duration{promotion.HolderTimeout, nodes.UnobservedRestartTimeout} {
+	for _, timeout := range []time.Duration{promotion.HolderTimeout, nodes.UnprovenRestartTimeout} {
 		t.Run(timeout.String(), func(t *testing.T) {
 			c, _ := restartHolderBeforeDeadline(t, timeout)
 			c.runFor(promotion.HolderTimeout / 2)
@@ -225,7 +257,7 @@ func TestFailoverWaitsForHolderThatReturnsBeforeDeadline(t *testing.T) {
 }
 
 func TestHolderInCrashLoopExtendsWaitOnce(t *testing.T) {
-	c, holder := restartHolderBeforeDeadline(t, nodes.UnobservedRestartTimeout)
+	c, holder := restartHolderBeforeDeadline(t, nodes.UnprovenRestartTimeout)
 	for range 5 {
 		c.runFor(time.Second)
 		c.killNodes(holder)
@@ -238,7 +270,7 @@ func TestHolderInCrashLoopExtendsNoWait(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
 	holder := voters[0]
-	c.restartUnobserved(holder, voters[1])
+	c.rebootWithLeader(holder, voters[1])
 	c.dropsCommand = func(n *fakeNode, _ *wire.ReplicaCommand) bool { return n == holder }
 	for range 18 {
 		c.runFor(time.Second)
@@ -255,7 +287,7 @@ func TestLaggingVoterFetchesLogDuringWait(t *testing.T) {
 	for range 100 {
 		c.requireWrite(0)
 	}
-	c.restartUnobserved(voters[0], voters[1], voters[2])
+	c.rebootWithLeader(voters[0], voters[1], voters[2])
 	c.runFor(time.Second)
 	testutil.RequireValue(t, "the count of partitions without a primary", c.getStatus().PartitionsWithoutPrimary, 1)
 	testutil.RequireValue(t, "the last index of the lagging voter",
@@ -264,14 +296,16 @@ func TestLaggingVoterFetchesLogDuringWait(t *testing.T) {
 
 // The primary has one more entry than the others, and reaches only the manager.
 func TestFailoverSkipsLogThatCannotBeFetched(t *testing.T) {
-	// The longer outage adds a restart wait.
-	for outage, timeout := range map[time.Duration]time.Duration{4 * time.Second: 20 * time.Second, time.Minute: 25 * time.Second} {
+	// The reboot adds a restart wait.
+	for timeout, stopNodes := range map[time.Duration]func(*fakeCluster, ...*fakeNode){
+		20 * time.Second: (*fakeCluster).killNodes, 25 * time.Second: (*fakeCluster).cutPower,
+	} {
 		c := startCluster(t, 3, 3, 1, view.Options{})
 		voters := c.listVoters(0)
-		c.killNodes(voters[1])
+		stopNodes(c, voters[1])
 		voters[0].isCutOff = true
 		c.writeEntry(c.getPartition(0).ID)
-		c.runFor(outage)
+		c.runFor(time.Minute)
 		c.startNodes(voters[1])
 		c.runUntil(timeout, "another voter is the primary", func() bool { return c.listVoters(0)[0] != voters[0] })
 		c.requireWrite(0)
@@ -288,7 +322,7 @@ func TestFailoverInDoubtStartsFromMostAdvancedLog(t *testing.T) {
 		lagging.isCutOff = true
 	}
 	c.writeEntry(p.ID)
-	c.restartUnobserved(voters[0], voters[1:]...)
+	c.rebootWithLeader(voters[0], voters[1:]...)
 	p = c.getPartition(0)
 	c.leader.work.GetTask(p)
 	c.leader.reconfigurer.RecordFailure(p, holder.getID())
@@ -314,11 +348,11 @@ func TestFailoverProposesAgainForReplicasAdmittedAfterProposal(t *testing.T) {
 	voters[0].isCutOff = true
 	c.writeEntry(p.ID)
 	c.dropCommands(wire.CommandType_COMMAND_TYPE_SEAL)
-	c.killNodes(voters...)
+	c.cutPower(voters...)
 	c.replaceLeader()
 	c.startNodes(voters...)
 	c.runFor(100 * time.Millisecond)
-	c.killNodes(voters...)
+	c.cutPower(voters...)
 	hasPromoted := c.dropCommands(wire.CommandType_COMMAND_TYPE_PROMOTE)
 	c.startNodes(voters...)
 	c.runUntil(time.Second, "PROMOTE is sent", hasPromoted)
@@ -337,7 +371,7 @@ func TestFailoverSkipsTwoLogsThatCannotBeFetched(t *testing.T) {
 	for index, n := range voters {
 		n.isCutOff = index < 2
 	}
-	c.killNodes(voters...)
+	c.cutPower(voters...)
 	c.replaceLeader()
 	c.runFor(time.Millisecond)
 	c.startNodes(voters...)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/memhost"
@@ -113,11 +114,17 @@ func (c *fakeCluster) sendHeartbeat(n *fakeNode) {
 	if n.isDown || n.isMuted {
 		return
 	}
+	if n.heartbeatTime != 0 {
+		n.heartbeat.ManagerContactDuration += int64(min(c.now-n.heartbeatTime, liveness.MaxContactGap))
+	}
+	n.heartbeatTime = c.now
 	c.leader.HandleHeartbeat(c.now, proto.CloneOf(n.heartbeat), func(response *wire.HeartbeatResponse) {
 		if n.response = response; response.Admission != wire.Admission_ADMISSION_ADMITTED || response.Incarnation != n.heartbeat.Incarnation {
 			return
 		}
 		n.heartbeat.ClusterId, n.heartbeat.Generation = response.ClusterId, response.Generation
+		n.heartbeat.AdmissionNumber = response.AdmissionNumber
+		n.getHost().SetAdmissionNumber(response.AdmissionNumber)
 		if !n.heartbeat.Active {
 			n.activateReplicas(response.ReplicaAdmission)
 			c.deliveries = append(c.deliveries, func() { c.sendHeartbeat(n) })
@@ -221,11 +228,28 @@ func (c *fakeCluster) rebuildManager(nonce uint64) {
 
 func (c *fakeCluster) killNodes(nodes ...*fakeNode) {
 	for _, n := range nodes {
+		n.heartbeat.MarkedIncarnations = append(n.heartbeat.MarkedIncarnations, n.heartbeat.Incarnation)
 		n.isDown, n.heartbeat.Active, n.heartbeat.Stopping, n.heartbeat.Incarnation = true, false, false, c.random.Uint64()
 		n.heartbeat.RecoveredPosition = n.heartbeat.DurablePosition
+		n.heartbeatTime, n.heartbeat.ManagerContactDuration = 0, 0
 		n.restartReplicas()
 		c.leader.SetAlive(c.now, n.getID(), false)
 	}
+}
+
+// cutPower is killNodes that also discards the memory marks.
+func (c *fakeCluster) cutPower(nodes ...*fakeNode) {
+	c.killNodes(nodes...)
+	for _, n := range nodes {
+		n.heartbeat.MarkedIncarnations = nil
+		n.doubtLevel = max(n.doubtLevel, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN)
+	}
+}
+
+// replaceWithCopy is cutPower that also gives the files of n another identity.
+func (c *fakeCluster) replaceWithCopy(n *fakeNode) {
+	c.cutPower(n)
+	n.doubtLevel, n.heartbeat.Suspected = wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED, true
 }
 
 func (c *fakeCluster) startNodes(nodes ...*fakeNode) {

@@ -20,6 +20,10 @@ type fakeNode struct {
 	heartbeat *wire.Heartbeat
 	response  *wire.HeartbeatResponse
 	isDown    bool
+	// heartbeatTime is that of the latest heartbeat of the process, or 0.
+	heartbeatTime time.Duration
+	// doubtLevel is the local evidence, until the replicas have stored it.
+	doubtLevel wire.DoubtLevel
 	// A muted node neither gets commands nor sends heartbeats, and the detector does not notice.
 	isMuted bool
 	// A cut-off node exchanges nothing with other nodes.
@@ -61,7 +65,10 @@ func (n *fakeNode) getHost() *memhost.Host {
 // activateReplicas follows an admission.
 func (n *fakeNode) activateReplicas(admission *wire.ReplicaAdmission) {
 	n.heartbeat.Active = true
-	n.getHost().AdmitReplicas(admission, n.heartbeat.Incarnation|1, func(id.Partition) bool { return true })
+	n.getHost().AdmitReplicas(admission, n.doubtLevel, n.heartbeat.Incarnation|1, func(id.Partition) bool { return true })
+	if n.heartbeat.Suspected = false; n.getHost().SaveDoubts() {
+		n.doubtLevel = wire.DoubtLevel_DOUBT_LEVEL_NONE
+	}
 }
 
 func (n *fakeNode) isRunning() bool { return !n.isDown && n.heartbeat.Active }

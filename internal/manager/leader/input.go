@@ -81,12 +81,5 @@ func (l *Leader) ListNeededNodesBelow(version id.ClusterVersion) (names []string
 	return l.registry.ListNeededVotersBelow(version)
 }
 
-// InheritObservations tells a new Leader that its predecessor handled the nodes' heartbeats until just now. The nodes
-// that are not down then count as heard at the start of the term, and the others at their verdictTimes. Those before
-// followerTime are only upper bounds: the member was not following the log yet.
-func (l *Leader) InheritObservations(verdictTimes map[id.Node]time.Duration, followerTime time.Duration) {
-	l.restarts.InheritVerdicts(verdictTimes, followerTime)
-}
-
 // CountAttempts returns the number of reconfigurations in flight at the last Flush.
 func (l *Leader) CountAttempts() int { return l.window.CountUsedSlots() }

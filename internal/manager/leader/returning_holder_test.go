@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -37,8 +36,8 @@ func (c *fakeCluster) requirePromotionAwaitsHolders(delay time.Duration, holders
 func TestFailoverWaitsForHolderThatIsStartingAtDeadline(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
-	c.restartUnobserved(voters[0], voters[1])
-	c.runFor(nodes.UnobservedRestartTimeout - 500*time.Millisecond)
+	c.rebootWithLeader(voters[0], voters[1])
+	c.runFor(nodes.UnprovenRestartTimeout - 500*time.Millisecond)
 	c.sendStartingHeartbeat(voters[0])
 	c.requirePromotionAwaitsHolders(2*time.Second, voters[0])
 }
@@ -47,11 +46,11 @@ func TestFailoverWaitsForSecondHolderThatReturnsBeforeDeadline(t *testing.T) {
 	c := startCluster(t, 5, 5, 1, view.Options{BootstrapReplicaCount: 5})
 	voters := c.listVoters(0)
 	c.killNodes(voters[1])
-	c.restartUnobserved(voters[0], voters[2:]...)
+	c.rebootWithLeader(voters[0], voters[2:]...)
 	c.dropsCommand = func(n *fakeNode, _ *wire.ReplicaCommand) bool { return n == voters[0] || n == voters[1] }
 	c.runFor(10 * time.Second)
 	c.startNodes(voters[1])
-	c.runFor(nodes.UnobservedRestartTimeout - 10500*time.Millisecond)
+	c.runFor(nodes.UnprovenRestartTimeout - 10500*time.Millisecond)
 	c.startNodes(voters[0])
 	c.runFor(1300 * time.Millisecond)
 	testutil.RequireValue(t, "the count of partitions without a primary before the second holder answers",
@@ -69,7 +68,7 @@ func (c *fakeCluster) runUntilSealedWaitsEnd() {
 func TestFailoverWaitsForHolderThatReturnsDuringCommitBeforePromotion(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
-	c.restartUnobserved(voters[0], voters[1])
+	c.rebootWithLeader(voters[0], voters[1])
 	c.runUntilSealedWaitsEnd()
 	c.sendStartingHeartbeat(voters[0])
 	c.requirePromotionAwaitsHolders(2*time.Second, voters[0])
@@ -80,9 +79,9 @@ func TestHolderThatNeverBecomesActiveDelaysPromotionByOneTimeout(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
 	c.killNodes(voters[0])
-	c.restartWithStaleMark(voters[1])
+	c.rebootNode(voters[1])
 	c.runFor(15 * time.Second)
-	c.restartWithStaleMark(voters[1])
+	c.rebootNode(voters[1])
 	c.runUntilSealedWaitsEnd()
 	c.sendStartingHeartbeat(voters[0])
 	c.runUntil(promotion.HolderTimeout+time.Second, "the partition has a primary", func() bool {
@@ -99,37 +98,20 @@ func TestWaitForHolderStartsAtItsVerdict(t *testing.T) {
 	holder.isMuted = true
 	c.runFor(2500 * time.Millisecond)
 	c.requireWrite(0)
-	c.killNodes(holder, voters[1])
+	c.cutPower(holder, voters[1])
 	holder.isMuted = false
 	c.startNodes(voters[1])
 	c.requirePromotionAwaitsHolders(promotion.HolderTimeout-300*time.Millisecond, holder)
 }
 
-// The holder is down for the manager, but a peer hears it until two seconds before the other voter restarts.
-func TestHolderThatPeersHearIsNotSilent(t *testing.T) {
+// The restart wait has long ended when the holder, which is down for the manager, stops serving.
+func TestHolderThatIsLongDownGetsTimeToAnswer(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	voters := c.listVoters(0)
-	holder, watcher := voters[1], voters[2]
-	c.killNodes(holder)
-	watcher.heartbeat.PeerMarks = []*wire.PeerMark{{NodeId: holder.heartbeat.NodeId, StoreId: holder.heartbeat.StoreId, IsRunning: true}}
-	c.runFor(10 * time.Second)
-	watcher.heartbeat.PeerMarks = nil
-	c.runFor(2 * time.Second)
-	c.killNodes(voters[0])
-	c.startNodes(voters[0])
-	c.requirePromotionAwaitsHolders(700*time.Millisecond, holder)
-}
-
-func TestNewLeaderAwaitsReportsOfHoldersWatchers(t *testing.T) {
-	c := startCluster(t, 3, 3, 1, view.Options{})
-	voters := c.listVoters(0)
-	holder := voters[1]
-	c.killNodes(holder)
-	verdictTimes := map[id.Node]time.Duration{holder.getID(): c.now}
-	c.runFor(10 * time.Second)
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_SEAL)
+	c.rebootWithLeader(voters[0], voters[1])
+	c.runFor(time.Minute)
+	c.dropsCommand = nil
 	c.replaceLeader()
-	c.leader.InheritObservations(verdictTimes, 0)
-	c.killNodes(voters[0])
-	c.startNodes(voters[0])
-	c.requirePromotionAwaitsHolders(1500*time.Millisecond, holder)
+	c.requirePromotionAwaitsHolders(promotion.HolderTimeout-300*time.Millisecond, voters[0])
 }

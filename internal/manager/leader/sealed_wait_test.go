@@ -11,9 +11,8 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-func (c *fakeCluster) restartWithStaleMark(n *fakeNode) {
-	c.killNodes(n)
-	c.runFor(nodes.ObservationTimeout + time.Second)
+func (c *fakeCluster) rebootNode(n *fakeNode) {
+	c.cutPower(n)
 	c.startNodes(n)
 }
 
@@ -25,10 +24,10 @@ func startInterruptedWait(t *testing.T) (c *fakeCluster, restarted *fakeNode) {
 	restarted = c.nodes[1]
 	c.killNodes(c.nodes[0])
 	c.runFor(5 * time.Second)
-	c.restartWithStaleMark(restarted)
+	c.rebootNode(restarted)
 	c.runFor(15 * time.Second)
 	testutil.RequireValue(t, "the count of partitions without a primary", c.getStatus().PartitionsWithoutPrimary, 3)
-	c.restartWithStaleMark(restarted)
+	c.rebootNode(restarted)
 	return c, restarted
 }
 
@@ -39,7 +38,7 @@ func TestServiceOfOtherPartitionsProlongsNoWait(t *testing.T) {
 	// Every partition has had a primary since, so each needs the whole wait.
 	c.killNodes(c.nodes[2])
 	c.startNodes(c.nodes[2])
-	c.restartWithStaleMark(restarted)
+	c.rebootNode(restarted)
 	c.runFor(18 * time.Second)
 	testutil.RequireValue(t, "the count of partitions without a primary", c.getStatus().PartitionsWithoutPrimary, 6)
 	c.requireWaitEnd(2 * time.Second)
@@ -61,13 +60,13 @@ func TestUnacknowledgedSealContinuesNoWait(t *testing.T) {
 	primary.isMuted = true
 	c.leader.SetAlive(c.now, primary.getID(), false)
 	c.dropsCommand = func(n *fakeNode, _ *wire.ReplicaCommand) bool { return n == restarted }
-	c.restartWithStaleMark(restarted)
+	c.rebootNode(restarted)
 	c.runFor(15 * time.Second)
 	c.requireWrite(0)
 	c.killNodes(primary)
 	c.dropsCommand = nil
-	c.restartWithStaleMark(restarted)
-	c.requireWaitEnd(nodes.UnobservedRestartTimeout)
+	c.rebootNode(restarted)
+	c.requireWaitEnd(nodes.UnprovenRestartTimeout)
 }
 
 // A promoted replica serves although the manager never learns that it is ready.
@@ -79,7 +78,7 @@ func TestUnfinalizedPromotionContinuesNoWait(t *testing.T) {
 			holder, restarted := voters[0], voters[1]
 			c.killNodes(holder)
 			c.killNodes(restarted)
-			c.restartWithStaleMark(restarted)
+			c.rebootNode(restarted)
 			c.runFor(15 * time.Second)
 			hasDropped := c.dropResponses(wire.ResponseType_RESPONSE_TYPE_READY)
 			c.startNodes(holder)
@@ -90,8 +89,8 @@ func TestUnfinalizedPromotionContinuesNoWait(t *testing.T) {
 				c.replaceLeader()
 			}
 			c.dropsResponse = nil
-			c.restartWithStaleMark(restarted)
-			c.requireWaitEnd(nodes.UnobservedRestartTimeout)
+			c.rebootNode(restarted)
+			c.requireWaitEnd(nodes.UnprovenRestartTimeout)
 		})
 	}
 }
@@ -102,7 +101,7 @@ func TestSealedWaitIsCommittedWithHighWaterMark(t *testing.T) {
 	voters := c.listVoters(0)
 	restarted := voters[1]
 	c.killNodes(voters[0], restarted)
-	c.restartWithStaleMark(restarted)
+	c.rebootNode(restarted)
 	records := c.state.Tables[c.getPartition(0).ID.GetTable()].Records
 	c.runFor(promotion.SealedWaitDelay / 2)
 	c.leader.registry.NextHighWaterMarks = c.now + time.Hour

@@ -1,7 +1,6 @@
 package managercore
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"time"
@@ -52,40 +51,6 @@ type leadership struct {
 	paddedUntil map[id.Node]time.Duration
 }
 
-// predecessorContact is the latest interval in which the member has heard, without a gap, from leaders that heard nodes.
-type predecessorContact struct{ start, end time.Duration }
-
-func (c *predecessorContact) recordContact(now time.Duration) {
-	if c.end == 0 || now-c.end > liveness.MaxContactGap {
-		c.start = now
-	}
-	c.end = now
-}
-
-// isCurrent reports whether the interval has just ended, and was long enough for a verdict on every silent node.
-func (c *predecessorContact) isCurrent(now time.Duration) bool {
-	return now-c.end <= liveness.MaxContactGap && c.end-c.start > liveness.MaxContactGap
-}
-
-// verdictTimes holds the time since which the member has known each node to be down.
-type verdictTimes struct {
-	nodeVersion uint64
-	byNode      map[id.Node]time.Duration
-}
-
-func (v *verdictTimes) recordVerdicts(now time.Duration, nodes *nodeList) {
-	if v.nodeVersion == nodes.version {
-		return
-	}
-	next := verdictTimes{nodes.version, map[id.Node]time.Duration{}}
-	for _, node := range nodes.sorted {
-		if !node.Alive {
-			next.byNode[id.Node(node.Id)] = cmp.Or(v.byNode[id.Node(node.Id)], now)
-		}
-	}
-	*v = next
-}
-
 func (m *Member) startLeading(number uint64) {
 	m.hasNewInput = true
 	m.term = &leadership{number: number, startTime: m.now, relays: map[string]id.Node{}, announceAt: m.now + announceInterval}
@@ -94,10 +59,6 @@ func (m *Member) startLeading(number uint64) {
 	options := m.config.Options
 	options.ClusterVersion = m.consensus.GetClusterVersion()
 	m.term.leader = leader.NewLeader(m.now, m.state, options, leaderOutput{m}, m.config.Random)
-	if m.predecessor.isCurrent(m.now) {
-		m.verdictTimes.recordVerdicts(m.now, m.getNodes())
-		m.term.leader.InheritObservations(m.verdictTimes.byNode, m.predecessor.start+liveness.MaxContactGap)
-	}
 	nodes := m.getNodes().sorted
 	m.detector.StartLeading(m.now, func(yield func(id.Node, bool) bool) {
 		for _, node := range nodes {

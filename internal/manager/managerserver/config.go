@@ -13,6 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/admin"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	"github.com/dilworth-freight/keelson/internal/storage/restart"
 )
 
 // Config configures one manager process.
@@ -20,6 +21,9 @@ type Config struct {
 	// QuorumWait is the time for which a stopping member waits while the manager's quorum depends on it.
 	QuorumWait time.Duration
 	// DataDirectory holds the member's Raft log.
+	Restart restart.Config
+	// ClusterID is as in consensus.Config.
+	ClusterID     uint64
 	DataDirectory string
 	// ListenAddress accepts nodes and other members.
 	ListenAddress string

@@ -20,6 +20,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/storage/restart"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -42,6 +43,9 @@ type server struct {
 	// stopped is closed when no event is handled any longer.
 	stopped   chan struct{}
 	keepalive keepalive
+	// mark belongs to the store at markedPath.
+	mark       *restart.Mark
+	markedPath string
 }
 
 // Run runs the member until ctx is cancelled. A leader transfers its leadership before Run returns.
@@ -152,8 +156,13 @@ func (s *server) runMember(ctx context.Context) error {
 	}
 	disk := startDisk(log, s.config.Logger)
 	defer disk.closeLog()
+	evidence, err := s.judgeLog(log)
+	if err != nil {
+		return err
+	}
 	member, err := managercore.New(s.getTime(), managercore.Config{
 		Address: s.config.AdvertiseAddress, Peers: s.config.Peers, Options: s.config.getOptions(s.clock), Disk: disk, Network: s.network,
+		Restart: evidence, ClusterID: s.config.ClusterID,
 		Versions: s, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: s.config.Logger,
 	}, &recovery, log.GetEnd())
 	if err != nil {
@@ -161,6 +170,14 @@ func (s *server) runMember(ctx context.Context) error {
 	}
 	loop := &eventLoop{server: s, member: member, disk: disk}
 	return loop.runEvents(ctx)
+}
+
+func (s *server) judgeLog(log *wal.Log) (*restart.Evidence, error) {
+	if path := s.directory.GetStorePath(); path != s.markedPath {
+		s.mark, s.markedPath = s.config.Restart.OpenMark(path, s.config.Logger), path
+	}
+	return restart.JudgeLog(log, s.mark,
+		restart.Options{AssumesRollback: s.config.Restart.AssumesRollback, GetClusterVersion: s.GetClusterVersion})
 }
 
 func (s *server) getTime() time.Duration { return s.clock.GetTime() }

@@ -19,7 +19,7 @@ const (
 	unconfirmedClaimDelay = 5 * time.Second
 	// movedNodeDelay is the time for which a rebuilt manager, which has no high-water marks, leaves a name to the
 	// original of a directory that may be a copy.
-	movedNodeDelay = UnobservedRestartTimeout
+	movedNodeDelay = UnprovenRestartTimeout
 	// duplicateEvidenceCount heartbeats of the recorded process during a claim show that two machines have one name.
 	// Fewer may be delayed messages.
 	duplicateEvidenceCount = 4
@@ -79,6 +79,14 @@ func (ad *Admitter) isClaimConfirmed(n *view.Node, c *view.Claim, heartbeat *wir
 
 // DecideAdmission changes no record, so a refused process and a delayed heartbeat have no effect on the cluster.
 func (ad *Admitter) DecideAdmission(heartbeat *wire.Heartbeat) Decision {
+	decided := ad.decideProcess(heartbeat)
+	if decided == admitted && missedSuspicion(ad.nodes.GetNode(id.Node(heartbeat.NodeId)), heartbeat) {
+		return makeVerdict(wire.Admission_ADMISSION_RESTART_REQUIRED, "a copy of the data directory has run in its place")
+	}
+	return decided
+}
+
+func (ad *Admitter) decideProcess(heartbeat *wire.Heartbeat) Decision {
 	switch {
 	case heartbeat.ClusterId != 0 && heartbeat.ClusterId != ad.term.State.Identity.ClusterID:
 		return makeVerdict(wire.Admission_ADMISSION_REFUSED,
@@ -123,20 +131,21 @@ func (ad *Admitter) decideClaim(n *view.Node, heartbeat *wire.Heartbeat) Decisio
 	isSuccessor := slices.Contains(heartbeat.QuarantinedStoreIds, r.StoreId) &&
 		!slices.Contains(r.PreviousStores, heartbeat.StoreId)
 	lag := explainLag(n, heartbeat, c)
-	// Two processes cannot listen on one address, so there the heartbeats of one were delayed, and silence tells which.
-	mayBothRun := heartbeat.Address != r.Address
-	isSuspected := isSuspectedCopy(n, heartbeat)
-	mayDisplace := mayBothRun && lag == "" && !hasQuarantinedLongerWAL(n, heartbeat) &&
-		(!isSuspected || ad.isVoteNeeded(n, id.Store(heartbeat.StoreId))) &&
+	// A second process at one address is a successor, or its heartbeats were delayed. Only a copy can run beside the
+	// recorded one, on a machine that resolves the address differently.
+	mayBothRun := heartbeat.Address != r.Address || heartbeat.Suspected
+	isOutdated := mayBeOutdated(n, heartbeat)
+	mayDisplace := mayBothRun && !heartbeat.Suspected && lag == "" && !hasQuarantinedLongerWAL(n, heartbeat) &&
+		(!isOutdated || ad.isVoteNeeded(n, id.Store(heartbeat.StoreId))) &&
 		ad.countVotes(n, heartbeat.StoreId) > ad.countVotes(n, r.StoreId)
 	// A failover would wait as long for the sender's replicas in doubt, and counts from the same moment.
-	mustAwaitVoters := isSuspected && max(ad.term.Now-c.Since,
-		time.Duration(heartbeat.ManagerContactDuration)) < UnobservedRestartTimeout
+	mustAwaitVoters := isOutdated && max(ad.term.Now-c.Since,
+		time.Duration(heartbeat.ManagerContactDuration)) < UnprovenRestartTimeout
 	switch {
 	case mayDisplace && mustAwaitVoters && !ad.isClaimConfirmed(n, c, heartbeat):
 		return makeVerdict(wire.Admission_ADMISSION_PENDING,
 			"the data directory may be an outdated copy of that of the running node %q; "+
-				"it takes over the name only if a quorum still needs its vote after %v", heartbeat.Name, UnobservedRestartTimeout)
+				"it takes over the name only if a quorum still needs its vote after %v", heartbeat.Name, UnprovenRestartTimeout)
 	case mayDisplace && ad.term.Now >= c.Since+ClaimDelay:
 		return admitted
 	case mayBothRun && isContradicted(c, n),
@@ -150,7 +159,7 @@ func (ad *Admitter) decideClaim(n *view.Node, heartbeat *wire.Heartbeat) Decisio
 		return makeVerdict(wire.Admission_ADMISSION_PENDING,
 			"the data directory is an outdated copy of that of node %q, which ran at another address; "+
 				"it takes over the name only when that node has been down for %v", heartbeat.Name, ad.term.Options.ReplaceDelay)
-	case (mayBeDelayed || !isAtHome || heartbeat.StoreId != r.StoreId && !isSuccessor && lag == "") &&
+	case (mayBeDelayed || heartbeat.Suspected || !isAtHome || heartbeat.StoreId != r.StoreId && !isSuccessor && lag == "") &&
 		!ad.isClaimConfirmed(n, c, heartbeat):
 		return Decision{Admission: wire.Admission_ADMISSION_PENDING}
 	case lag != "":

@@ -49,7 +49,6 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 		rg.work.BalanceTime = rg.term.Now + rg.term.Options.BalanceDelay
 	}
 	if r.StoreId != heartbeat.StoreId {
-		recordStoreSilence(n, rg.restarts.GetLastReachableTime(n))
 		rg.switchStore(n, heartbeat.StoreId)
 	}
 	isHistoryChanged := false
@@ -97,6 +96,7 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 		r.Incarnation)
 	r.Incarnation = heartbeat.Incarnation
 	r.Removed = false
+	rg.restarts.recordAdmission(n, heartbeat)
 	rg.nodes.WriteNode(n)
 }
 
@@ -133,7 +133,7 @@ func (rg *Registry) LoadNodes() {
 		n.IsActive = true
 		n.Rack = n.Record.Rack
 		n.CommittedHighWaterMark = n.Record.HighWaterMark
-		rg.restarts.loadRestartWait(n)
+		loadRestartWait(n)
 		rg.nodes.RefreshNode(n)
 		n.ReachableSince = view.Never
 		n.Flaps = view.FlapBackoff{}

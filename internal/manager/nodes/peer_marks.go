@@ -2,7 +2,6 @@ package nodes
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -25,9 +24,6 @@ func (rg *Registry) RaisePeerMarks(marks []*wire.PeerMark) {
 	for _, mark := range marks {
 		if n := rg.nodes.ByID[id.Node(mark.NodeId)]; n != nil && n.HoldsStore(id.Store(mark.StoreId)) {
 			n.Record.HighWaterMark = max(n.Record.HighWaterMark, mark.Position)
-			if mark.IsRunning {
-				n.PeerContactEnd = rg.term.Now + liveness.HeartbeatInterval
-			}
 		}
 	}
 }

@@ -1,36 +1,30 @@
 package nodes
 
 import (
-	"time"
+	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// RestartTracker records what the manager has observed of the end of each node's processes.
+// RestartTracker records the end of each node's processes, and tells the next one what it can rely on.
 type RestartTracker struct {
 	term   *view.Term
 	nodes  *view.NodeSet
 	tables *view.TableSet
-	clock  *Clock
-
-	// inheritsObservations, verdictTimes and followerTime are set by InheritObservations.
-	inheritsObservations bool
-	verdictTimes         map[id.Node]time.Duration
-	followerTime         time.Duration
 }
 
-func NewRestartTracker(term *view.Term, nodeSet *view.NodeSet, tables *view.TableSet, clock *Clock) *RestartTracker {
-	return &RestartTracker{term: term, nodes: nodeSet, tables: tables, clock: clock}
+func NewRestartTracker(term *view.Term, nodeSet *view.NodeSet, tables *view.TableSet) *RestartTracker {
+	return &RestartTracker{term: term, nodes: nodeSet, tables: tables}
 }
 
 // TrackRestart precedes UpdateNode for an admitted heartbeat, while the record still names the previous process.
 func (rt *RestartTracker) TrackRestart(n *view.Node, heartbeat *wire.Heartbeat) {
 	if r := n.Record; r.StoreId != 0 && r.StoreId != heartbeat.StoreId {
-		ensureHistory(n).HasRecentMark = rt.isEndObserved(n) && GetRemainingDuration(r.RestartWait) == 0
+		ensureHistory(n).HasRecentMark = n.HasStopped()
 	}
-	rt.advanceRestartWait(n, heartbeat)
+	advanceRestartWait(n, heartbeat)
 	if heartbeat.Incarnation == n.Record.Incarnation {
 		return
 	}
@@ -43,8 +37,11 @@ func (rt *RestartTracker) TrackRestart(n *view.Node, heartbeat *wire.Heartbeat) 
 
 // AnswerRestart follows UpdateNode, which has raised the store's high-water mark. response is sent after the commit.
 func (rt *RestartTracker) AnswerRestart(n *view.Node, heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
+	response.AdmissionNumber = n.Record.AdmissionNumber
 	if !heartbeat.Active {
 		response.ReplicaAdmission = rt.makeReplicaAdmission(n)
+		response.ReplicaAdmission.MarkIsCurrent = isMarkCurrent(n.Record, heartbeat)
+		response.ReplicaAdmission.Suspected = n.FindHistory(heartbeat.StoreId).GetSuspected()
 	}
 	if heartbeat.CleanStop == nil {
 		return
@@ -53,6 +50,34 @@ func (rt *RestartTracker) AnswerRestart(n *view.Node, heartbeat *wire.Heartbeat,
 	if !n.HasStopped() {
 		n.Record.CleanStop = &wire.CleanStop{Incarnation: heartbeat.Incarnation, DoubtedPartitions: heartbeat.CleanStop.DoubtedPartitions}
 		rt.nodes.WriteNode(n)
+	}
+}
+
+// isMarkCurrent reports whether each process since the directory's last activation has maintained the sender's memory mark.
+// One on another machine, or of release 0.4.0, has not. The sender is the recorded process.
+func isMarkCurrent(r *wire.NodeRecord, heartbeat *wire.Heartbeat) bool {
+	for _, earlier := range slices.Backward(r.EarlierIncarnations) {
+		switch {
+		case earlier == 0:
+			// The record starts here, as after a manager rebuild.
+		case !slices.Contains(heartbeat.MarkedIncarnations, earlier):
+			return false
+		case slices.Contains(heartbeat.ActivatedIncarnations, earlier):
+			return true
+		}
+	}
+	return true
+}
+
+// recordAdmission precedes the write of the record for a new process.
+func (rt *RestartTracker) recordAdmission(n *view.Node, heartbeat *wire.Heartbeat) {
+	if rt.term.State.GetClusterVersion() < id.ClusterVersion5 {
+		return
+	}
+	firstNumber := uint64(id.MakeNumber(rt.term.GetGeneration(), 0))
+	n.Record.AdmissionNumber = max(n.Record.AdmissionNumber, heartbeat.AdmissionNumber, firstNumber) + 1
+	if heartbeat.Suspected {
+		ensureHistory(n).Suspected = true
 	}
 }
 
@@ -73,6 +98,7 @@ func (rt *RestartTracker) makeReplicaAdmission(n *view.Node) *wire.ReplicaAdmiss
 			if m.Node == n.ID && n.HoldsStore(m.Store) {
 				admission.Partitions = append(admission.Partitions, uint64(p.ID))
 				admission.Numbers = append(admission.Numbers, uint64(max(p.Number, p.PendingNumber)))
+				admission.ReplicaIds = append(admission.ReplicaIds, uint64(m.Replica))
 				break
 			}
 		}

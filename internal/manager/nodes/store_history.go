@@ -87,10 +87,10 @@ func hasQuarantinedLongerWAL(n *view.Node, heartbeat *wire.Heartbeat) bool {
 	})
 }
 
-// isSuspectedCopy reports whether the sender, away from its store's last active address, may be outdated although it
+// mayBeOutdated reports whether the sender, away from its store's last active address, may be outdated although it
 // meets the high-water mark. That is so if the mark is stale, or if the registered process has quarantined that store,
 // of which two directories then exist. The sender may still be a volume that was moved.
-func isSuspectedCopy(n *view.Node, heartbeat *wire.Heartbeat) bool {
+func mayBeOutdated(n *view.Node, heartbeat *wire.Heartbeat) bool {
 	history := n.FindHistory(heartbeat.StoreId)
 	if address := history.GetAddress(); address == heartbeat.Address ||
 		address == "" && (!heartbeat.Moved || heartbeat.Active) {
@@ -106,7 +106,9 @@ func recordActivation(n *view.Node, heartbeat *wire.Heartbeat) (hasChanged bool)
 	if slices.Contains(heartbeat.ActivatedIncarnations, heartbeat.Incarnation) {
 		incarnation = heartbeat.Incarnation
 	}
-	hasChanged = history.Incarnation != incarnation || history.Address != heartbeat.Address
+	hasChanged = history.Incarnation != incarnation || history.Address != heartbeat.Address || history.Suspected
+	// The process has taken the suspicion over; see missedSuspicion.
+	history.Suspected = false
 	if history.Incarnation != incarnation {
 		start := &wire.ProcessStart{Incarnation: incarnation, Position: heartbeat.RecoveredPosition}
 		history.Starts = append(history.Starts[max(0, len(history.Starts)+1-maxProcessStartCount):], start)
@@ -166,4 +168,11 @@ func (rg *Registry) ListStores(n *view.Node) []id.Store {
 		}
 	}
 	return stores
+}
+
+// missedSuspicion reports whether the sender became active before a suspected copy of its directory was admitted. The copy
+// may have acknowledged entries since, and only a restart puts the sender's replicas in doubt.
+func missedSuspicion(n *view.Node, heartbeat *wire.Heartbeat) bool {
+	return heartbeat.Active && n.FindHistory(heartbeat.StoreId).GetSuspected() &&
+		heartbeat.AdmissionNumber != n.Record.AdmissionNumber
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
@@ -15,194 +14,128 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A high-water mark can be stale, so a replica of a restarted node may lack entries that it once acknowledged. It
-// reports that it is in doubt. A read quorum with such a response does not prove that the source holds every committed
-// entry, so the promotion waits for the other voters. journal/replicas-in-doubt.md has the reasoning.
+// This file collects the observations for DecideWait, and applies its result.
 
-// HolderTimeout is how long a promotion waits for a voter that may be the only holder of committed entries. It counts
-// from the start of that voter's silence or from the start of the DoubtWait, whichever is earlier.
-const HolderTimeout = 3 * time.Second
-
-// extendDeadline returns the deadline of source, extended until returnDeadline once it has passed. All returns together
-// extend it by at most HolderTimeout, so a holder in a crash loop cannot block the partition.
-func extendDeadline(
-	w *view.DoubtWait, now time.Duration, source id.Node, deadline, returnDeadline time.Duration,
-) time.Duration {
-	if now < deadline {
-		delete(w.ExtensionDeadlines, source)
-		return deadline
+// decideSourceWait starts the partition's wait if source is the first that needs one.
+func (se *Selector) decideSourceWait(
+	p *view.Partition, a *view.Attempt, source *view.Answer, voters, jointVoters []state.Member,
+) Wait {
+	if !slices.ContainsFunc(a.Answers, func(answer view.Answer) bool { return answer.Response.GetInDoubt() }) {
+		return Wait{Deadline: view.Never}
 	}
-	if now >= returnDeadline {
-		return deadline
+	started := p.Task.DoubtWait
+	if started.StartTime == 0 || started.Number != p.Number {
+		started = view.DoubtWait{Number: p.Number, StartTime: se.term.Now}
 	}
-	if w.ExtensionDeadlines == nil {
-		w.ExtensionDeadlines = map[id.Node]time.Duration{}
+	wait := DecideWait(started.StartTime, se.observeVoters(p, a, source, voters), se.observeVoters(p, a, source, jointVoters))
+	if len(wait.Holders) > 0 {
+		p.Task.DoubtWait = started
 	}
-	if _, isExtended := w.ExtensionDeadlines[source]; !isExtended {
-		w.ExtensionDeadlines[source] = now + HolderTimeout
-	}
-	return min(returnDeadline, w.ExtensionDeadlines[source])
+	return wait
 }
 
-// matchTrusted is MatchCovered without the replicas in doubt.
-func matchTrusted(a *view.Attempt, source *view.Answer) func(state.Member) bool {
+func (se *Selector) observeVoters(
+	p *view.Partition, a *view.Attempt, source *view.Answer, members []state.Member,
+) []Voter {
 	isCovered := MatchCovered(a, source)
-	return func(m state.Member) bool { return isCovered(m) && !view.FindAnswer(a.Answers, m).Response.InDoubt }
-}
-
-// isSourceVerified reports whether the log of source holds every entry that a quorum of voters has acknowledged, even
-// if the replicas in doubt were rolled back.
-func (se *Selector) isSourceVerified(a *view.Attempt, source *view.Answer, voters []state.Member) bool {
-	return len(voters) == 0 || state.HasMajority(voters, matchTrusted(a, source)) ||
-		len(se.ListPossibleHolders(a, source, voters)) == 0
-}
-
-// ListPossibleHolders returns those of voters that may hold entries beyond the log of source.
-func (se *Selector) ListPossibleHolders(
-	a *view.Attempt, source *view.Answer, voters []state.Member,
-) (holders []state.Member) {
-	isCovered := MatchCovered(a, source)
-	for _, m := range voters {
-		isAbsent := view.FindAnswer(a.Answers, m).GetResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT
-		if !isCovered(m) && !isAbsent && !se.nodes.GetNode(m.Node).Condition.IsRemoved {
-			holders = append(holders, m)
+	voters := make([]Voter, len(members))
+	for index, m := range members {
+		n, response := se.nodes.GetNode(m.Node), view.FindAnswer(a.Answers, m).GetResponse()
+		voter := Voter{Member: m, ReturnTime: view.Never}
+		switch {
+		case isCovered(m):
+			voter.Log, voter.Doubt, voter.RestartWaitEnd = LogCovered, getDoubtLevel(response), se.getRestartWaitEnd(p, n, m)
+		case n.Condition.IsRemoved:
+			voter.Log = LogRemoved
+		case response.GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT:
+			voter.Log = LogAbsent
+		case se.nodes.IsReachable(m):
+			voter.ReturnTime = n.ReachableSince
+		case n.HoldsStore(m.Store):
+			// A node that sends heartbeats but executes no commands, such as a starting one, returns with each heartbeat.
+			voter.ReturnTime = n.HeartbeatTime
 		}
+		voters[index] = voter
 	}
-	return holders
+	return voters
 }
 
-// isVerified is isSourceVerified for each voter set of which p needs a read quorum.
-func (se *Selector) isVerified(p *view.Partition, a *view.Attempt, source *view.Answer) bool {
-	return se.isSourceVerified(a, source, p.Voters) && se.isSourceVerified(a, source, p.GetJointVoters())
+func getDoubtLevel(response *wire.ReplicaResponse) wire.DoubtLevel {
+	switch {
+	case response.Suspected:
+		return wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED
+	case response.InDoubt:
+		return wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN
+	default:
+		return wire.DoubtLevel_DOUBT_LEVEL_NONE
+	}
 }
 
-// MayLackEntries reports whether a promotion from source must record a fork. The removal of a node ends the wait for
-// it, but its directory can still return as a quarantined store.
-func (se *Selector) MayLackEntries(p *view.Partition, a *view.Attempt, source *view.Answer) bool {
-	isCovered := MatchCovered(a, source)
-	isSkipped := func(m state.Member) bool { return !isCovered(m) && se.nodes.GetNode(m.Node).Condition.IsRemoved }
-	return !se.isVerified(p, a, source) ||
-		!p.HasQuorum(matchTrusted(a, source)) && slices.ContainsFunc(p.ListMembers(), isSkipped)
+// getRestartWaitEnd returns the earliest end of the wait for the replica m of p. The wait advances only while the Leader
+// handles the heartbeats of n.
+func (se *Selector) getRestartWaitEnd(p *view.Partition, n *view.Node, m state.Member) time.Duration {
+	remaining := getRequiredDuration(p, n, m) - n.ContactDuration
+	if remaining > liveness.MaxContactGap || remaining > 0 && !n.HasHeartbeat {
+		return max(n.HeartbeatTime+remaining, se.term.Now+view.TickInterval)
+	}
+	return n.HeartbeatTime + remaining
 }
 
-// AwaitDiscoveryVoters sets a.AwaitedVoters to those for which a manager rebuild must wait before it adopts the
-// configuration in the log of source, and reports whether it must wait. A silent voter may hold a later one.
+// AwaitHolders makes a wait until the deadline of wait, or until a response or a node changes.
+func (se *Selector) AwaitHolders(p *view.Partition, a *view.Attempt, wait Wait) {
+	a.AwaitedVoters, a.IsWaitUnbounded = wait.Holders, wait.Deadline == NoDeadline
+	if !a.IsWaitUnbounded {
+		se.work.WakeAt(p, wait.Deadline)
+	}
+	se.recordSealedWaits(p, a)
+}
+
+// AwaitDiscoveryVoters reports whether a manager rebuild must wait before it adopts the configuration in the log of
+// source. A silent voter may hold a later one.
 func (se *Selector) AwaitDiscoveryVoters(p *view.Partition, a *view.Attempt, source *view.Answer) bool {
 	a.AwaitedVoters = nil
 	current, joint := state.GetRequiredVoters(source.Response.Configuration)
-	if se.isSourceVerified(a, source, current) && se.isSourceVerified(a, source, joint) {
-		return false
-	}
-	if deadline := se.updateDoubtDeadline(p, a, source, current, joint); se.term.Now < deadline {
-		se.work.WakeAt(p, deadline)
-		a.AwaitedVoters = se.ListPossibleHolders(a, source, slices.Concat(current, joint))
-		se.RecordSealedWaits(p, a)
+	wait := se.decideSourceWait(p, a, source, current, joint)
+	if se.term.Now < wait.Deadline {
+		se.AwaitHolders(p, a, wait)
 		return true
 	}
-	// The promotion that follows does not wait a second time.
-	p.Task.DoubtWait.Number = id.ConfigurationNumber(source.Response.Configuration.Number)
+	if len(wait.Holders) > 0 {
+		// The promotion that follows does not wait a second time.
+		p.Task.DoubtWait.Number = id.ConfigurationNumber(source.Response.Configuration.Number)
+	}
 	return false
 }
 
-// updateDoubtDeadline starts the partition's wait, if necessary, and returns the time from which a promotion may rest
-// on source although it is not verified for one of voterSets.
-func (se *Selector) updateDoubtDeadline(
-	p *view.Partition, a *view.Attempt, source *view.Answer, voterSets ...[]state.Member,
-) time.Duration {
-	wait := &p.Task.DoubtWait
-	if wait.StartTime == 0 || wait.Number != p.Number {
-		*wait = view.DoubtWait{Number: p.Number, StartTime: se.term.Now}
-	}
-	deadline, returnTime := view.Never, view.Never
-	for _, voters := range voterSets {
-		if se.isSourceVerified(a, source, voters) {
-			continue
-		}
-		deadline = max(deadline, se.getQuorumRestartDeadline(p, a, source, voters))
-		for _, m := range se.ListPossibleHolders(a, source, voters) {
-			deadline = max(deadline, min(se.getSilenceStart(m), wait.StartTime)+HolderTimeout)
-			returnTime = max(returnTime, se.getReturnTime(m))
-		}
-	}
-	return extendDeadline(wait, se.term.Now, source.Node, deadline, returnTime+HolderTimeout)
-}
-
-// getReturnTime returns the time from which the holder m could answer a SEAL. A node that sends heartbeats but executes
-// no commands, such as a starting one, returns with each heartbeat.
-func (se *Selector) getReturnTime(m state.Member) time.Duration {
-	if se.nodes.IsReachable(m) {
-		return se.nodes.GetNode(m.Node).ReachableSince
-	}
-	return se.restarts.GetLastHeartbeatTime(m)
-}
-
-// getQuorumRestartDeadline returns the time at which a quorum of voters that source covers has no restart wait left.
-// The other replicas in doubt do not count.
-func (se *Selector) getQuorumRestartDeadline(
-	p *view.Partition, a *view.Attempt, source *view.Answer, voters []state.Member,
-) time.Duration {
-	isCovered := MatchCovered(a, source)
-	var deadlines []time.Duration
-	for _, m := range voters {
-		switch {
-		case !isCovered(m):
-		case view.FindAnswer(a.Answers, m).Response.InDoubt:
-			deadlines = append(deadlines, se.getRestartDeadline(p, m))
-		default:
-			deadlines = append(deadlines, view.Never)
-		}
-	}
-	slices.Sort(deadlines)
-	return deadlines[quorum.CountMajority(len(voters))-1]
-}
-
-// getSilenceStart returns the time from which the holder m counts as silent. It can acknowledge entries after its last
-// heartbeat, so that is not before its node became unreachable, for the manager and for the peers that watch it.
-func (se *Selector) getSilenceStart(m state.Member) time.Duration {
-	if n := se.nodes.GetNode(m.Node); n.HoldsStore(m.Store) {
-		// A new Leader requests the watchers' reports in one heartbeat, and gets them in the next.
-		firstReportTime := se.term.LoadTime + 2*liveness.HeartbeatInterval
-		start := max(se.restarts.GetLastHeartbeatTime(m), se.restarts.GetLastReachableTime(n),
-			firstReportTime-HolderTimeout)
-		if n.PeerContactEnd != 0 {
-			start = max(start, n.PeerContactEnd)
-		}
-		return start
-	}
-	return se.restarts.GetLastHeartbeatTime(m)
-}
-
-// ExplainDoubt is ExplainHealth for a partition whose attempt has AwaitedVoters.
-func (se *Selector) ExplainDoubt(p *view.Partition) (problem, remedy string) {
-	names := se.nodes.ListNames(p.Task.Attempt.AwaitedVoters)
-	slices.Sort(names)
-	problem = fmt.Sprintf("A voter has restarted without a clean stop, so its disk may lack writes that only these "+
-		"nodes hold: %s.",
-		strings.Join(slices.Compact(names), ", "))
-	return problem, fmt.Sprintf("Start those nodes. The partition continues without them within %s, or at once "+
-		"after `keelson node remove`.",
-		nodes.UnobservedRestartTimeout)
-}
-
+// IsAwaitingHolders reports whether ExplainDoubt applies to p.
 func IsAwaitingHolders(p *view.Partition) bool {
 	return p.Task != nil && p.Task.Attempt != nil && !p.Task.Attempt.HasFailed && len(p.Task.Attempt.AwaitedVoters) > 0
 }
 
-// getRestartDeadline returns the earliest end of the wait for the replica m of p. It advances only while the Leader
-// handles the heartbeats of that node.
-func (se *Selector) getRestartDeadline(p *view.Partition, m state.Member) time.Duration {
-	n := se.nodes.GetNode(m.Node)
-	wait := n.Record.RestartWait
-	if wait.GetRequiredDuration() == 0 {
-		return view.Never
+// ExplainDoubt says what the failover of p waits for, and what the operator can do.
+func (se *Selector) ExplainDoubt(p *view.Partition) (problem, remedy string) {
+	a := p.Task.Attempt
+	var doubted []state.Member
+	for _, answer := range a.Answers {
+		if answer.Response.GetSuspected() || answer.Response.GetInDoubt() && !a.IsWaitUnbounded {
+			doubted = append(doubted, answer.Member)
+		}
 	}
-	remaining := time.Duration(getRemainingWait(p, n, m))
-	deadline := n.HeartbeatTime + remaining
-	if remaining == 0 {
-		deadline = view.Never
-	} else if remaining > liveness.MaxContactGap || !n.HasHeartbeat {
-		deadline = max(deadline, se.term.Now+view.TickInterval)
+	doubtedNames, holderNames := se.formatNodeNames(doubted), se.formatNodeNames(a.AwaitedVoters)
+	if a.IsWaitUnbounded {
+		return fmt.Sprintf("The data directory of %s may be an outdated copy, so the failover waits for %s.",
+				doubtedNames, holderNames),
+			fmt.Sprintf("Start %s on its own data directory; there is no timeout. If that is gone for good, stop the node "+
+				"and run `keelson node remove`, which may lose the writes since the copy was made.", holderNames)
 	}
-	// A holder needs time to reach a new leader.
-	return max(deadline, se.term.LoadTime+HolderTimeout)
+	return fmt.Sprintf("After a reboot, %s cannot prove that its disk has every write, so the failover waits for %s.",
+			doubtedNames, holderNames),
+		fmt.Sprintf("Start %s. Otherwise the partition continues %v after that restart, or at once after "+
+			"`keelson node remove`.", holderNames, nodes.UnprovenRestartTimeout)
+}
+
+func (se *Selector) formatNodeNames(members []state.Member) string {
+	names := se.nodes.ListNames(members)
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), ", ")
 }

@@ -3,7 +3,6 @@ package promotion
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
@@ -24,24 +23,25 @@ type Selector struct {
 	nodes    *view.NodeSet
 	tables   *view.TableSet
 	sender   *view.Sender
-	restarts *nodes.RestartTracker
 	registry *nodes.Registry
 }
 
 func NewSelector(
 	term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet, tables *view.TableSet, sender *view.Sender,
-	restarts *nodes.RestartTracker, registry *nodes.Registry,
+	registry *nodes.Registry,
 ) *Selector {
 	return &Selector{
-		term: term, work: work, nodes: nodeSet, tables: tables, sender: sender, restarts: restarts, registry: registry,
+		term: term, work: work, nodes: nodeSet, tables: tables, sender: sender, registry: registry,
 	}
 }
 
 // Pair is a possible promotion. source is primary, or has a more advanced log.
 type Pair struct {
 	Source, Primary *view.Answer
-	// IsVerified is false if the log of source may lack committed entries.
+	// IsVerified is false if a voter that the operator has not removed may hold committed entries that Source lacks.
 	IsVerified bool
+	// Wait has ended, unless the attempt is a forced recovery.
+	Wait Wait
 }
 
 // PairChoice is the result of ChoosePair.
@@ -50,10 +50,10 @@ type PairChoice struct {
 	Pair
 	// HasSource is true if any log covers a read quorum.
 	HasSource bool
-	// DelayedSource is the most advanced source that needs a longer wait for holders, or nil. deadline is the earliest
-	// end of any such wait.
-	DelayedSource *view.Answer
-	Deadline      time.Duration
+	// Delay is the wait of the source that is permitted first, among those that are not permitted yet. Its Holders are
+	// those of the most advanced of them, delayedSource.
+	Delay         Wait
+	delayedSource *view.Answer
 }
 
 func (se *Selector) ChoosePair(p *view.Partition, a *view.Attempt) (choice PairChoice) {
@@ -65,15 +65,14 @@ func (se *Selector) ChoosePair(p *view.Partition, a *view.Attempt) (choice PairC
 		choice.HasSource = true
 		// In a forced recovery the operator has accepted the loss, and no term of the recovered configuration has
 		// begun.
-		isVerified := a.Reason == view.ReasonRecover || se.isVerified(p, a, source)
-		if !isVerified {
-			if deadline := se.updateDoubtDeadline(p, a, source, p.Voters, p.GetJointVoters()); se.term.Now < deadline {
-				choice.addDelayedSource(source, deadline)
-				continue
-			}
+		wait := se.decideSourceWait(p, a, source, p.Voters, p.GetJointVoters())
+		isVerified := a.Reason == view.ReasonRecover || len(wait.Holders) == 0
+		if !isVerified && se.term.Now < wait.Deadline {
+			choice.addDelayedSource(source, wait)
+			continue
 		}
 		for _, m := range p.GetNewVoters() {
-			candidate := Pair{source, view.FindAnswer(a.Answers, m), isVerified}
+			candidate := Pair{source, view.FindAnswer(a.Answers, m), isVerified, wait}
 			if se.canContinueLog(candidate.Primary, source) &&
 				(choice.Primary == nil || se.comparePairs(p, a, candidate, choice.Pair) < 0) {
 				choice.Pair = candidate
@@ -83,12 +82,15 @@ func (se *Selector) ChoosePair(p *view.Partition, a *view.Attempt) (choice PairC
 	return choice
 }
 
-func (c *PairChoice) addDelayedSource(source *view.Answer, deadline time.Duration) {
-	if c.DelayedSource == nil || deadline < c.Deadline {
-		c.Deadline = deadline
+// IsDelayed reports whether a source needs a longer wait.
+func (c *PairChoice) IsDelayed() bool { return c.delayedSource != nil }
+
+func (c *PairChoice) addDelayedSource(source *view.Answer, wait Wait) {
+	if !c.IsDelayed() || wait.Deadline < c.Delay.Deadline {
+		c.Delay.Deadline = wait.Deadline
 	}
-	if c.DelayedSource == nil || view.CompareLogs(source.Response, c.DelayedSource.Response) > 0 {
-		c.DelayedSource = source
+	if !c.IsDelayed() || view.CompareLogs(source.Response, c.delayedSource.Response) > 0 {
+		c.delayedSource, c.Delay.Holders = source, wait.Holders
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/manager/nodes"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 )
@@ -29,8 +28,8 @@ func findSealedWait(p *view.Partition, m state.Member) int {
 	return slices.IndexFunc(listSealedWaits(p), func(wait state.SealedWait) bool { return wait.Member == m })
 }
 
-// RecordSealedWaits commits the waits of the replicas that have answered the SEAL of a, which waits for holders.
-func (se *Selector) RecordSealedWaits(p *view.Partition, a *view.Attempt) {
+// recordSealedWaits commits the waits of the replicas that have answered the SEAL of a, which waits for holders.
+func (se *Selector) recordSealedWaits(p *view.Partition, a *view.Attempt) {
 	if deadline := p.Task.DoubtWait.StartTime + SealedWaitDelay; se.term.Now < deadline {
 		se.work.WakeAt(p, deadline)
 		return
@@ -58,13 +57,12 @@ func (se *Selector) WriteSealedWaits(p *view.Partition, waits []state.SealedWait
 	se.tables.WriteRecord(p, next)
 }
 
-// getRemainingWait returns the part of the restart wait of n that p requires for its replica m, in nanoseconds.
-func getRemainingWait(p *view.Partition, n *view.Node, m state.Member) int64 {
+// getRequiredDuration returns the Node.ContactDuration that p requires of n for its replica m. It can be negative.
+func getRequiredDuration(p *view.Partition, n *view.Node, m state.Member) time.Duration {
 	wait := n.Record.RestartWait
-	remaining := nodes.GetRemainingDuration(wait)
+	required := wait.GetRequiredDuration()
 	if index := findSealedWait(p, m); index >= 0 && n.HoldsStore(m.Store) {
-		remaining = min(remaining,
-			max(0, listSealedWaits(p)[index].EndContactDuration-nodes.GetTotalContactDuration(wait)))
+		required = min(required, listSealedWaits(p)[index].EndContactDuration-wait.GetEarlierContactDuration())
 	}
-	return remaining
+	return time.Duration(required)
 }

@@ -22,11 +22,8 @@ func (rc *Reconfigurer) tryPromotion(p *view.Partition, a *view.Attempt) {
 		rc.failAttempt(p, 0, "a replica that has restarted needs a new number to become the primary")
 		return
 	}
-	if primary == nil && choice.DelayedSource != nil {
-		a.AwaitedVoters = rc.selector.ListPossibleHolders(a, choice.DelayedSource,
-			slices.Concat(p.Voters, p.GetJointVoters()))
-		rc.work.WakeAt(p, choice.Deadline)
-		rc.selector.RecordSealedWaits(p, a)
+	if primary == nil && choice.IsDelayed() {
+		rc.selector.AwaitHolders(p, a, choice.Delay)
 		return
 	}
 	if rc.isAwaitingAbandoned(p, a) {
@@ -95,10 +92,10 @@ func (rc *Reconfigurer) promotePair(p *view.Partition, a *view.Attempt, choice p
 	primary, source := choice.Primary, choice.Source
 	rc.term.LogStep(p, "quorum sealed", "primary", rc.nodes.GetNode(primary.Node).Record.Name, "source",
 		rc.nodes.GetNode(source.Node).Record.Name)
-	a.IsUnverified = rc.selector.MayLackEntries(p, a, source)
+	a.IsUnverified = choice.Wait.NeedsFork
 	if a.IsUnverified && a.Reason != view.ReasonRecover {
 		rc.term.Options.Logger.Warn("a failover rests on a replica in doubt", "partition", p.GetName(),
-			"silent_nodes", rc.nodes.ListNames(rc.selector.ListPossibleHolders(a, source, p.Voters)))
+			"silent_nodes", rc.nodes.ListNames(choice.Wait.Holders))
 	}
 	a.Source = *source
 	a.Table = p.Table.GetCommittedInfo()
@@ -108,8 +105,8 @@ func (rc *Reconfigurer) promotePair(p *view.Partition, a *view.Attempt, choice p
 	// source.
 	doublingCount := min(p.Task.FailureCount, promotion.CountPairFailures(p.Task, choice.Pair)+1)
 	a.ReadyTimeout = retry.DoubleDelay(minPromoteTimeout, doublingCount, maxPromoteTimeout)
-	if choice.DelayedSource != nil {
-		a.ReadyTimeout = min(a.ReadyTimeout, max(minPromoteTimeout, choice.Deadline-rc.term.Now))
+	if choice.IsDelayed() {
+		a.ReadyTimeout = min(a.ReadyTimeout, max(minPromoteTimeout, choice.Delay.Deadline-rc.term.Now))
 	}
 	a.Incarnation = rc.nodes.GetNode(primary.Node).Condition.Incarnation
 	a.Answers = nil
@@ -141,9 +138,9 @@ func (rc *Reconfigurer) awaitReady(p *view.Partition, a *view.Attempt) {
 func (rc *Reconfigurer) makePromotion(p *view.Partition, a *view.Attempt) *wire.ReplicaCommand {
 	return &wire.ReplicaCommand{
 		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Number: uint64(p.PendingNumber),
-		Unverified: a.IsUnverified,
-		Lineage:    &wire.Lineage{RecoveryCount: getRecoveryCount(a, p), Forks: a.Source.Response.Configuration.GetForks()},
-		Source:     a.Source.EncodeMember(), LastNumber: a.Source.Response.LastNumber,
+		Unverified: a.IsUnverified, Admissions: rc.listAdmissions(p),
+		Lineage: &wire.Lineage{RecoveryCount: getRecoveryCount(a, p), Forks: a.Source.Response.Configuration.GetForks()},
+		Source:  a.Source.EncodeMember(), LastNumber: a.Source.Response.LastNumber,
 		LastIndex: a.Source.Response.LastIndex,
 		Configuration: &wire.Configuration{
 			Number: uint64(p.PendingNumber), OldVoters: state.EncodeMembers(p.Voters),
@@ -151,6 +148,17 @@ func (rc *Reconfigurer) makePromotion(p *view.Partition, a *view.Attempt) *wire.
 			PrimaryNodeId: uint64(a.Primary.Node), Table: a.Table, RecoveryCount: getRecoveryCount(a, p),
 		},
 	}
+}
+
+// listAdmissions returns the committed admission numbers of the voters. A primary would ignore the running process for a
+// number that is lost with this Leader.
+func (rc *Reconfigurer) listAdmissions(p *view.Partition) (admissions []*wire.StoreAdmission) {
+	for _, m := range p.ListMembers() {
+		if record := rc.term.State.GetNodeRecord(m.Node); record.GetAdmissionNumber() != 0 && record.StoreId == uint64(m.Store) {
+			admissions = append(admissions, &wire.StoreAdmission{StoreId: record.StoreId, AdmissionNumber: record.AdmissionNumber})
+		}
+	}
+	return admissions
 }
 
 // getRecoveryCount never falls below the count in the source's log, so no version is reused.

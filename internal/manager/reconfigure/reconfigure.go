@@ -162,6 +162,8 @@ func (rc *Reconfigurer) sealReplicas(p *view.Partition, a *view.Attempt, members
 			s = &a.Answers[len(a.Answers)-1]
 		}
 		if s.Response != nil {
+			// A later process refuses the PROMOTE, and that would cost the partition its sealed waits.
+			s.Response.Promotable = s.Response.Promotable && s.Incarnation == rc.nodes.GetNode(m.Node).Condition.Incarnation
 			continue
 		}
 		rc.sender.SendWithBackoff(p, m, &s.Seal, func() *wire.ReplicaCommand {
@@ -237,7 +239,7 @@ func (rc *Reconfigurer) HandleAttemptResponse(p *view.Partition, sender state.Me
 		hasPrefetched := s.IsSealed() && response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED &&
 			view.CompareLogs(response, s.Response) > 0
 		if s != nil && s.Response == nil || hasPrefetched {
-			s.Response = response
+			s.Response, s.Incarnation = response, rc.nodes.GetNode(s.Node).Condition.Incarnation
 			rc.tables.RecordConsistency(p, sender, response.Consistent && !response.Damaged || !s.IsSealed())
 		} else if sender == a.Primary && response.Type == wire.ResponseType_RESPONSE_TYPE_REFUSED && !a.IsReady &&
 			!a.HasFailed {
@@ -246,7 +248,7 @@ func (rc *Reconfigurer) HandleAttemptResponse(p *view.Partition, sender state.Me
 	case wire.ResponseType_RESPONSE_TYPE_ABSENT:
 		for index := range a.Answers {
 			if s := &a.Answers[index]; s.Response == nil && view.IsReportedAbsent(s.Member, sender, response) {
-				s.Response = response
+				s.Response, s.Incarnation = response, rc.nodes.GetNode(s.Node).Condition.Incarnation
 				rc.tables.RecordPresence(p, s.Member, false)
 			}
 		}

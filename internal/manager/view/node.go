@@ -55,8 +55,6 @@ type Node struct {
 	// QuarantinedStoreIDs are as in the heartbeat, and QuarantinedStores those that an inventory has described.
 	QuarantinedStoreIDs []uint64
 	QuarantinedStores   []*QuarantinedStore
-	// PeerContactEnd is the time of the next report of the last peer that has heard the node while it was down.
-	PeerContactEnd time.Duration
 	// AwaitsDownVoters is as in the heartbeat. MayExit is true once the stopping process has been told so.
 	AwaitsDownVoters, MayExit bool
 	// RespondToHandover answers the latest heartbeat of a stopping node.
@@ -74,13 +72,10 @@ type Node struct {
 	Inventory         Inventory
 	StoreList         NodeStoreList
 	Quarantine        QuarantineList
-	// ObservationTime is the time at which the node sent the latest heartbeat that the manager has handled, or never.
-	// ObservedMonotonicTime is the process's own clock at that time, or 0.
-	ObservationTime, ObservedMonotonicTime time.Duration
 	// CommittedContactDuration is that of the record's RestartWait in State.
 	CommittedContactDuration int64
-	// StoreHeartbeatTimes holds the start of the silence of each store that the node has left under this Leader.
-	StoreHeartbeatTimes map[id.Store]time.Duration
+	// ContactDuration is that of the record's RestartWait at HeartbeatTime, except that it continues after the wait.
+	ContactDuration time.Duration
 }
 
 // Condition holds every property of a node on which the reconciliation of a partition depends.

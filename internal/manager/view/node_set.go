@@ -35,7 +35,7 @@ func (ns *NodeSet) GetNode(nodeID id.Node) *Node {
 	if n == nil {
 		n = &Node{
 			Node: placement.Node{ID: nodeID}, Record: &wire.NodeRecord{Id: uint64(nodeID)},
-			HeartbeatTime: ns.term.Now, ObservationTime: Never, UnreachableSince: ns.term.Now, ReadyTime: Never,
+			HeartbeatTime: ns.term.Now, UnreachableSince: ns.term.Now, ReadyTime: Never,
 		}
 		ns.ByID[nodeID] = n
 		ns.All = append(ns.All, n)

@@ -93,6 +93,8 @@ type Attempt struct {
 	QuorumTime time.Duration
 	// AwaitedVoters lists the voters for which the attempt waits because other replicas are in doubt.
 	AwaitedVoters []state.Member
+	// IsWaitUnbounded is true if the wait for AwaitedVoters has no timeout.
+	IsWaitUnbounded bool
 	// ClearedWaits are the sealed waits that the attempt has removed from the record. They hold until its promotion.
 	ClearedWaits []state.SealedWait
 
@@ -114,7 +116,9 @@ type Attempt struct {
 type Answer struct {
 	state.Member
 	// Response is nil until the replica answers.
-	Response       *wire.ReplicaResponse
+	Response *wire.ReplicaResponse
+	// Incarnation is the process that was registered when a response to SEAL arrived.
+	Incarnation    uint64
 	Seal, Prefetch Resender
 }
 
@@ -177,6 +181,4 @@ type FailedPair struct {
 type DoubtWait struct {
 	Number    id.ConfigurationNumber
 	StartTime time.Duration
-	// ExtensionDeadlines has an entry for each source whose wait has been extended for a returning holder.
-	ExtensionDeadlines map[id.Node]time.Duration
 }

@@ -24,6 +24,9 @@ const (
 // ErrStoreQuarantined means that the node must continue with a new, empty store.
 var ErrStoreQuarantined = errors.New("store is quarantined")
 
+// ErrRestartRequired means that the node must start again on the same store.
+var ErrRestartRequired = errors.New("the manager requires a restart")
+
 type phase int
 
 const (
@@ -44,8 +47,11 @@ type admission struct {
 	isNew bool
 	// registeredNodes is set if a rebuilt manager had no routing table.
 	registeredNodes []*wire.NodeRoute
-	// replicas is that of the latest admission.
+	// markedIncarnations is as in wire.Heartbeat.
+	markedIncarnations []uint64
+	// replicas and number are those of the latest admission.
 	replicas *wire.ReplicaAdmission
+	number   uint64
 	// pendingPeers have not answered.
 	pendingPeers []*wire.NodeRoute
 	checkTime    time.Duration
@@ -70,10 +76,10 @@ func (a *Agent) stopNode(err error) {
 }
 
 // handleForeignMessage stops a starting node whose disk belongs to another cluster. A running node keeps serving.
-func (a *Agent) handleForeignMessage(message *wire.ControlMessage) {
+func (a *Agent) handleForeignMessage(clusterID uint64, message *wire.ControlMessage) {
 	if a.admission.phase == phaseRegistering && message.Manager.GetLeaderTerm() != 0 {
 		a.stopNode(fmt.Errorf("the data directory belongs to cluster %016x, but the manager at %s to cluster %016x",
-			a.identity.ClusterID, message.Manager.Address, message.ClusterId))
+			clusterID, message.Manager.Address, message.ClusterId))
 	}
 }
 
@@ -84,8 +90,10 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wi
 		a.stopNode(fmt.Errorf("the manager refused node %q: %s", a.identity.Name, response.Error))
 	case wire.Admission_ADMISSION_STORE_QUARANTINED:
 		a.stopNode(fmt.Errorf("%w: the manager refused store %016x: %s", ErrStoreQuarantined, uint64(a.identity.Store), response.Error))
+	case wire.Admission_ADMISSION_RESTART_REQUIRED:
+		a.stopNode(fmt.Errorf("%w: %s", ErrRestartRequired, response.Error))
 	case wire.Admission_ADMISSION_ADMITTED:
-		a.admission.replicas = response.ReplicaAdmission
+		a.adoptAdmission(response)
 		// The manager can be lost and rebuilt while the node waits for its table.
 		// A longer node list can name a holder that has registered since.
 		isListLonger := len(assignment.GetNodes()) > len(a.admission.registeredNodes)
@@ -93,6 +101,33 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wi
 			a.beginPeerCheck(response, assignment)
 		}
 	}
+}
+
+// adoptAdmission never takes a number without the ReplicaAdmission that belongs to it. The answer to an active node has
+// none, and a higher number after a manager rebuild.
+func (a *Agent) adoptAdmission(response *wire.HeartbeatResponse) {
+	check := &a.admission
+	switch {
+	case check.phase < phaseActivating && response.AdmissionNumber >= check.number:
+		check.replicas, check.number = response.ReplicaAdmission, response.AdmissionNumber
+	case response.ReplicaAdmission == nil && response.AdmissionNumber > check.number:
+		check.number = response.AdmissionNumber
+		a.host.SetAdmissionNumber(check.number)
+	}
+}
+
+// activateNode raises the doubt first, because the manager takes an activated incarnation as proof of that.
+func (a *Agent) activateNode() {
+	check := &a.admission
+	check.phase = phaseActivating
+	if check.replicas.GetSuspected() {
+		a.host.RaiseDoubtLevel(wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED)
+	} else if !check.replicas.GetMarkIsCurrent() {
+		a.host.RaiseDoubtLevel(wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN)
+	}
+	a.host.SetAdmissionNumber(check.number)
+	a.saveIncarnation()
+	a.host.Activate(check.replicas, a.incarnation)
 }
 
 // beginPeerCheck needs a routing table or a node list. Without either, the node repeats its heartbeat.
@@ -152,9 +187,7 @@ func (a *Agent) advancePeerCheck() {
 		return id.Node(peer.Id) == a.node || a.now >= check.checkTime+peerCheckTimeout || !peer.Alive && a.now >= check.checkTime+deadPeerTimeout
 	})
 	if len(check.pendingPeers) == 0 {
-		check.phase = phaseActivating
-		a.saveIncarnation()
-		a.host.Activate(check.replicas, a.incarnation)
+		a.activateNode()
 	} else if a.now >= check.retryAt {
 		check.retryAt = a.now + peerRetryInterval
 		request := &wire.HighWaterMarkRequest{Id: uint64(a.identity.Store), Incarnation: a.incarnation}

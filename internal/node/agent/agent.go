@@ -28,6 +28,8 @@ type Identity struct {
 	ManagerAddresses []string
 	// AwaitsDownVoters makes a stopping node on which a quorum depends wait for voters that are down.
 	AwaitsDownVoters bool
+	// ExpectedClusterID, if not 0, is the only cluster that an empty directory joins.
+	ExpectedClusterID uint64
 
 	// ClusterID and Generation are the values of the last SaveCluster, or 0.
 	ClusterID  uint64
@@ -45,6 +47,8 @@ type Identity struct {
 	Incarnations []uint64
 	// ActiveAddress is the Address of the last of them, or "".
 	ActiveAddress string
+	// IsSuspected is true if the local evidence is wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED.
+	IsSuspected bool
 	// StoredTime is the last reading of the cluster's time in the WAL, or nil.
 	StoredTime *wire.ClusterTime
 	// Boot measures the time since StoredTime, unless the machine has restarted.
@@ -97,6 +101,10 @@ type Host interface {
 	SaveCluster(clusterID uint64, generation id.Generation)
 	// SaveClusterVersion durably records a higher cluster version. The data plane may use it from then on.
 	SaveClusterVersion(version id.ClusterVersion)
+	// RaiseDoubtLevel adds the manager's evidence to the local one, for this process and the next.
+	RaiseDoubtLevel(level wire.DoubtLevel)
+	// SetAdmissionNumber sets the number that the replicas send to their primaries.
+	SetAdmissionNumber(number uint64)
 	// SaveIncarnations durably records the latest processes that were activated on the store.
 	SaveIncarnations(incarnations []uint64)
 	// SaveStoreList durably records list, and then calls Agent.HandleStoreListSaved. It may fail silently.
@@ -162,6 +170,11 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 	return a
 }
 
+// RecordIncarnation precedes the first Tick. addToMark is restart.Evidence.AddIncarnation.
+func (a *Agent) RecordIncarnation(addToMark func(incarnation uint64) (marked []uint64)) {
+	a.admission.markedIncarnations = addToMark(a.incarnation)
+}
+
 // GetDeadline returns the time of the next Tick. An active node does all its periodic work when it sends its peer heartbeats.
 func (a *Agent) GetDeadline() time.Duration {
 	if a.isHeartbeatUrgent() {
@@ -185,9 +198,9 @@ func (a *Agent) Tick(now time.Duration) {
 // HandleMessage handles a message from a node or a manager member. It retains message.
 func (a *Agent) HandleMessage(now time.Duration, message *wire.ControlMessage) {
 	a.now = now
-	if a.admission.phase == phaseStopped ||
-		message.ClusterId != 0 && a.identity.ClusterID != 0 && message.ClusterId != a.identity.ClusterID {
-		a.handleForeignMessage(message)
+	clusterID := cmp.Or(a.identity.ClusterID, a.identity.ExpectedClusterID)
+	if a.admission.phase == phaseStopped || message.ClusterId != 0 && clusterID != 0 && message.ClusterId != clusterID {
+		a.handleForeignMessage(clusterID, message)
 		return
 	}
 	a.adoptClusterVersion(message)

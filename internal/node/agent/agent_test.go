@@ -62,6 +62,8 @@ func (h *testHost) GetPeerHighWaterMark(id.Store) id.Position { return 0 }
 func (h *testHost) DeleteQuarantinedStore(id.Store)           {}
 func (h *testHost) Stop(err error)                            { h.stopErr = err }
 func (h *testHost) StopReplicas()                             { h.calls = append(h.calls, "stop replicas") }
+func (h *testHost) RaiseDoubtLevel(wire.DoubtLevel)           {}
+func (h *testHost) SetAdmissionNumber(uint64)                 {}
 func (h *testHost) Activate(*wire.ReplicaAdmission, uint64)   { h.calls = append(h.calls, "activate") }
 func (h *testHost) GetWallTime() id.Time                      { return 0 }
 func (h *testHost) SetRunID(runID uint64)                     { h.hostRunID = runID }

@@ -182,6 +182,10 @@ func (a *Agent) sendHeartbeat() {
 		heartbeat.WarningKinds = append(heartbeat.WarningKinds, reported.Kind)
 	}
 	heartbeat.ManagerContactDuration = int64(a.managers.getContactDuration(a.now))
+	heartbeat.AdmissionNumber = a.admission.number
+	if !a.IsActive() {
+		heartbeat.MarkedIncarnations, heartbeat.Suspected = a.admission.markedIncarnations, a.identity.IsSuspected
+	}
 	heartbeat.PeerMarks = a.listPeerMarks()
 	heartbeat.CleanStop = a.cleanStop.message
 	heartbeat.RunId = a.runID

@@ -36,6 +36,7 @@ func (n *Node) createAgent() error {
 	identity.StoreList, identity.IsStoreListDamaged = n.readStoreList()
 	identity.StoredTime = n.clock.stored
 	identity.RecoveredPosition = n.log.GetEnd()
+	identity.IsSuspected = n.restart.evidence.GetDoubtLevel() == wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED
 	identity.QuarantinedStoreIDs = quarantinedStoreIDs
 	identity.Incarnations, identity.ActiveAddress, err = n.directory.LoadIncarnations(n.storeID)
 	if err != nil {
@@ -45,6 +46,7 @@ func (n *Node) createAgent() error {
 	suffixes, err := n.directory.ListSuffixes()
 	n.hasSuffixes.Store(len(suffixes) > 0 || err != nil)
 	n.control.agent = agent.New(n.driver.GetTime(), identity, agentHost{n}, n.config.Random, n.logger)
+	n.control.agent.RecordIncarnation(n.restart.evidence.AddIncarnation)
 	for _, store := range quarantinedStoreIDs {
 		n.scheduleStoreScan(store)
 	}
@@ -99,6 +101,9 @@ func (n *Node) saveClusterVersion(version id.ClusterVersion) error {
 		return err
 	}
 	n.clusterVersion.Store(uint32(version))
+	if n.restart.awaitsClusterVersion {
+		return n.clearDoubt()
+	}
 	return nil
 }
 

@@ -107,6 +107,8 @@ type Directory interface {
 	OpenDatabase() (Database, error)
 	// OpenLog opens the WAL of the current store and passes each record to visit.
 	OpenLog(visit func(start id.Position, data []byte) error) (Log, error)
+	// JudgeLog follows OpenLog. It compares the WAL with its memory mark and its file identity.
+	JudgeLog() (RestartEvidence, error)
 }
 
 // Log is the node's WAL. See wal.Log.

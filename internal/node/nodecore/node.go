@@ -67,6 +67,7 @@ type Node struct {
 	checkpoints checkpointer
 	eraser      eraser
 	damage      damageTracker
+	restart     restartState
 	control     controlState
 	clock       clockState
 	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
@@ -120,6 +121,10 @@ func (n *Node) HandleStop(cause error) error {
 	if errors.Is(cause, store.ErrCorrupt) {
 		// The WAL is intact, so the replicas keep their votes.
 		n.logger.Error("restarting to rebuild all replicas in place", "cause", cause)
+		return nil
+	}
+	if errors.Is(cause, agent.ErrRestartRequired) {
+		n.logger.Warn("restarting", "cause", cause)
 		return nil
 	}
 	if !requiresNewStore(cause) {

@@ -39,8 +39,8 @@ func (n *Node) makeLogScanner(store id.Store) quarantinedstore.LogScanner {
 func (n *Node) scheduleStoreScan(store id.Store) {
 	n.driver.ScheduleTask(QueueCleanup, 0, func() error {
 		summary, scanErr := quarantinedstore.Summarize(store, n.makeLogScanner(store))
-		if scanErr == nil && summary.Incomplete && len(summary.Replicas) > 0 {
-			scanErr = n.setRecoverableIndexes(summary)
+		if err := n.inspectStoreData(summary); err != nil {
+			n.logger.Warn("the data of a quarantined store is unreadable", "store", fmt.Sprintf("%016x", uint64(store)), "error", err)
 		}
 		incarnations, _, loadErr := n.directory.LoadIncarnations(store)
 		summary.ActivatedIncarnations = incarnations
@@ -54,11 +54,21 @@ func (n *Node) scheduleStoreScan(store id.Store) {
 	})
 }
 
-func (n *Node) setRecoverableIndexes(summary *wire.QuarantinedStore) error {
+// inspectStoreData completes summary with what only the applied data shows.
+func (n *Node) inspectStoreData(summary *wire.QuarantinedStore) error {
+	if len(summary.Replicas) == 0 {
+		return nil
+	}
 	store := id.Store(summary.StoreId)
 	data, err := n.directory.OpenQuarantinedData(store)
+	for _, replica := range summary.Replicas {
+		replica.Unreadable = err != nil
+	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(quarantinedstore.SetRecoverableIndexes(summary, data, n.makeLogScanner(store)), data.Close())
+	if summary.Incomplete {
+		err = quarantinedstore.SetRecoverableIndexes(summary, data, n.makeLogScanner(store))
+	}
+	return errors.Join(err, data.Close())
 }

@@ -27,6 +27,10 @@ func (n *Node) Recover() error {
 	if err != nil {
 		return err
 	}
+	n.restart.evidence, err = n.directory.JudgeLog()
+	if err != nil {
+		return err
+	}
 	n.commit.durable.Store(uint64(n.log.GetDurable()))
 	n.setAdmissionEnd(n.log.GetDurable())
 	n.checkpoints.position.Store(uint64(n.log.GetFirst()))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	"github.com/dilworth-freight/keelson/internal/storage/restart"
 )
 
 // Defaults of Config.
@@ -51,6 +52,9 @@ type Config struct {
 	// Name identifies the node across restarts and disk replacements.
 	Name, Rack    string
 	DataDirectory string
+	// ClusterID, if not 0, is the only cluster that the node joins.
+	ClusterID uint64
+	Restart   restart.Config
 	// ListenAddress serves the native protocol and HTTPListenAddress the gateway.
 	ListenAddress, HTTPListenAddress string
 	// Address and HTTPAddress are the addresses that others dial. They default to the listen addresses.

@@ -107,6 +107,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if stored := directory.GetIdentity().ClusterID; config.ClusterID != 0 && stored != 0 && stored != config.ClusterID {
+		return fmt.Errorf("the data directory belongs to cluster %016x, but --cluster-id is %016x", stored, config.ClusterID)
+	}
 	n := newNode(config, directory)
 	n.coreCount = tuning.ConfigureProcessors()
 	n.loop, err = newEventLoop(n)
@@ -157,7 +160,8 @@ func (n *node) recoverCore() error {
 		Identity: agent.Identity{
 			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
 			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses, AwaitsDownVoters: n.config.QuorumWait > 0,
-			Boot: clustertime.Boot(n.coreClock.DescribeBoot()),
+			Boot:              clustertime.Boot(n.coreClock.DescribeBoot()),
+			ExpectedClusterID: n.config.ClusterID,
 		},
 		ShardCount: n.getShardCount(), Driver: coreDriver{n}, Directory: directory, Logger: n.logger,
 		Limits: limits, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

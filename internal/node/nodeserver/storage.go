@@ -8,6 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/restart"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
@@ -65,6 +66,12 @@ func (d *nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error
 	options := wal.Options{SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8)), Reads: &d.node.logReads}
 	d.node.log, err = wal.Open(d.GetWALPath(), options, visit)
 	return d.node.log, err
+}
+
+func (d *nodeDirectory) JudgeLog() (nodecore.RestartEvidence, error) {
+	n := d.node
+	return restart.JudgeLog(n.log, n.config.Restart.OpenMark(d.GetStorePath(), n.logger),
+		restart.Options{AssumesRollback: n.config.Restart.AssumesRollback, GetClusterVersion: n.core.GetClusterVersion})
 }
 
 // nodeDatabase is a store.DB as a nodecore.Database.

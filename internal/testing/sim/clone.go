@@ -42,6 +42,7 @@ func startClone(i *injector, s *identityFaults) bool {
 		return false
 	}
 	clone := newClone(original)
+	clone.heartbeat.Suspected = w.drawChance(0.5)
 	w.runAfter(w.drawTailDelay(2*time.Second), clone.startMachine)
 	return true
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -103,6 +104,15 @@ func (d nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error)
 	d.world.oracle.observeDurable(d.node)
 	return observedLog{d.device.log, d.node}, nil
 }
+
+func (d nodeDirectory) JudgeLog() (nodecore.RestartEvidence, error) {
+	evidence, err := d.device.judgeLog(d.getStorePath(), d.core.GetClusterVersion)
+	d.evidence = evidence
+	return evidence, err
+}
+
+// getStorePath differs for a copy on another machine.
+func (n *node) getStorePath() string { return fmt.Sprint(n.hostPrefix, n.storeID) }
 
 // observedLog shows the oracle what a node does with its WAL.
 type observedLog struct {

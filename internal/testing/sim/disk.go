@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/restart"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 )
@@ -25,6 +26,10 @@ type logDevice struct {
 	log *wal.Log
 	// onSynced, which only a manager member has, runs in the process at or after the end of a sync.
 	onSynced func(durable id.Position)
+	// marks holds the memory marks by the path of their store. A reboot discards them.
+	marks map[string]*restart.Mark
+	// assumesRollback is --assume-disk-rollback.
+	assumesRollback bool
 	// syncStart is the simulated time at which the running sync was requested, or 0.
 	syncStart time.Duration
 	// Faults last until these simulated times.
@@ -39,6 +44,22 @@ func (d *logDevice) openLog(visit func(start id.Position, record []byte) error) 
 		d.exitOnError(err)
 	}
 	return err
+}
+
+// judgeLog follows openLog.
+func (d *logDevice) judgeLog(storePath string, getClusterVersion func() id.ClusterVersion) (*restart.Evidence, error) {
+	if d.marks == nil {
+		d.marks = map[string]*restart.Mark{}
+	}
+	if d.marks[storePath] == nil {
+		d.marks[storePath] = &restart.Mark{}
+	}
+	options := restart.Options{AssumesRollback: d.assumesRollback, GetClusterVersion: getClusterVersion}
+	evidence, err := restart.JudgeLog(d.log, d.marks[storePath], options)
+	if err == nil {
+		d.machine.world.counters["path: restart with "+evidence.GetDoubtLevel().String()]++
+	}
+	return evidence, err
 }
 
 // exitOnError ends the process after an I/O error.
@@ -121,6 +142,9 @@ func (d *logDevice) handleStop(losesPower bool) {
 	d.files.FailOperation(0)
 	if losesPower && d.files.LosePower(w.random) {
 		w.counters["path: power loss during a WAL write"]++
+	}
+	if losesPower {
+		d.marks = nil
 	}
 	d.log = nil
 }

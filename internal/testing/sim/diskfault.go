@@ -122,10 +122,9 @@ func (n *node) captureImage() *nodeImage {
 }
 
 // restoreImage stops the node and replaces its disk.
-func (n *node) restoreImage(image *nodeImage) {
-	n.stopProcess(true)
+func (n *node) restoreImage(image *nodeImage, method restoreMethod) {
+	n.device.restoreLog(image.files, method)
 	n.nodeDisk = image.nodeDisk
-	n.device.files = image.files
 	n.world.oracle.getStore(image.storeID).isDamaged = true
 }
 
@@ -150,7 +149,7 @@ func (i *injector) restoreNodeImage(faultTarget *node, image *nodeImage) {
 	}
 	w.writeTrace("FAULT the disk of %s is rolled back to position %d", faultTarget.name, image.end)
 	w.counters["path: node disk rolled back"]++
-	faultTarget.restoreImage(image)
+	faultTarget.restoreImage(image, w.drawRestoreMethod())
 	i.suspendFaults(func() bool { return faultTarget.storeID != image.storeID || faultTarget.isActive })
 }
 
@@ -208,8 +207,7 @@ func (i *injector) restoreManagerImage(faultTarget *managerMachine, image *memdi
 	}
 	w.writeTrace("FAULT the disk of %s is rolled back", faultTarget.name)
 	w.counters["path: manager disk rolled back"]++
-	faultTarget.stopProcess(true)
-	faultTarget.device.files = image
+	faultTarget.device.restoreLog(image, w.drawRestoreMethod())
 	faultTarget.isDamaged = true
 	i.suspendFaults(func() bool { return faultTarget.member != nil && faultTarget.member.GetConsensus().CheckReady() == nil })
 }

@@ -137,10 +137,11 @@ func remountVolume(i *injector, s *identityFaults) bool {
 }
 
 type memberVolume struct {
-	files     *memdisk.Disk
-	versions  consensus.MemoryVersionStore
-	memberID  uint64
-	isDamaged bool
+	files       *memdisk.Disk
+	versions    consensus.MemoryVersionStore
+	memberID    uint64
+	isDamaged   bool
+	storeNumber int
 }
 
 // swapMemberVolume restarts a manager member on its other directory, which is empty at first. A log whose member ID has
@@ -152,13 +153,14 @@ func swapMemberVolume(i *injector, s *identityFaults) bool {
 	m.restartAfter(w.drawTailDelay(time.Second), w.drawChance(0.5))
 	attached, found := s.memberVolumes[m]
 	if !found {
-		attached = memberVolume{files: memdisk.New()}
+		attached = memberVolume{files: memdisk.New(), storeNumber: w.makeStoreNumber()}
 	}
-	s.memberVolumes[m] = memberVolume{m.device.files, m.versions, m.memberID, m.isDamaged}
+	s.memberVolumes[m] = memberVolume{m.device.files, m.versions, m.memberID, m.isDamaged, m.storeNumber}
 	m.device.files = attached.files
 	m.versions = attached.versions
 	m.memberID = attached.memberID
 	m.isDamaged = attached.isDamaged
+	m.storeNumber = attached.storeNumber
 	return true
 }
 
@@ -180,6 +182,9 @@ func replaceByCopy(i *injector, s *identityFaults) bool {
 		return false
 	}
 	copied, end := copyVolume(target)
+	if w.drawChance(0.5) {
+		copied.files.CopyCount++
+	}
 	w.runAfter(w.drawDelay(time.Second), func() {
 		if !i.canSuspendFaults() || len(s.detached) >= maxDetachedCount || target.storeID != copied.storeID ||
 			w.oracle.getStore(target.storeID).isDamaged || w.oracle.findMarkHolder(target, end) == nil {

@@ -31,41 +31,34 @@ func rollBackNodeWithStaleMarks(i *injector) bool {
 		_, isToManager := to.program.(*managerMachine)
 		return isManagerCut && isToManager && from.index >= len(w.managers) || lagging != target && to == lagging.machine
 	})
-	requiresRestartWait := w.drawChance(0.25) && w.stopManagers(duration, target)
+	if w.drawChance(0.25) {
+		for _, stopped := range w.managers {
+			stopped.restartAfter(duration+time.Millisecond+w.drawDelay(time.Second), false)
+		}
+	}
 	w.runAfter(duration, func() {
 		store := w.oracle.getStore(image.storeID)
 		if !i.canSuspendFaults() || target.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) {
 			return
 		}
-		w.restoreImageUnseen(target, image)
-		if requiresRestartWait && !slices.ContainsFunc(w.managers, func(m *managerMachine) bool { return m.process != nil }) {
-			w.counters["path: rollback while the manager is down"]++
-			store.restartWaitEnd = w.now + minRestartWait
-		}
-		target.restartAfter(w.drawDelay(100*time.Millisecond), true)
+		w.restoreImageUnseen(target, image, w.drawRestoreMethod())
+		w.runAfter(w.drawDelay(100*time.Millisecond), target.startMachine)
 		i.hideHolders(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == target || n == lagging }))
 	})
 	return true
 }
 
-// stopManagers stops all manager members for at least duration, so that they cannot observe a crash of target. It reports
-// whether that crash must start the longer wait.
-func (w *world) stopManagers(duration time.Duration, target *node) (requiresRestartWait bool) {
-	requiresRestartWait = getState[forkOracle](w).requiresRestartWait(target)
-	for _, stopped := range w.managers {
-		stopped.restartAfter(duration+time.Millisecond+w.drawDelay(time.Second), false)
-	}
-	return requiresRestartWait
-}
-
 // restoreImageUnseen stops a node and rolls its disk back, without the oracle's expectation that a peer detects that.
-func (w *world) restoreImageUnseen(target *node, image *nodeImage) {
+func (w *world) restoreImageUnseen(target *node, image *nodeImage, method restoreMethod) {
 	w.writeTrace("FAULT the disk of %s is rolled back to position %d, with stale marks", target.name, image.end)
 	w.counters["path: node disk rolled back with stale marks"]++
 	getState[forkOracle](w).startSampling()
-	target.restoreImage(image)
+	target.restoreImage(image, method)
 	store := w.oracle.getStore(image.storeID)
-	store.restartWaitEnd = 0
+	store.rollback = target.recordRollback(method)
+	if store.rollback.isRecorded || store.rollback.hasMark {
+		w.counters["path: rollback with local evidence"]++
+	}
 	store.rolledBackIndexes = map[id.Partition]id.Index{}
 	for partitionID, written := range store.replicas {
 		for index := range written.entries {
@@ -123,7 +116,7 @@ func rollBackMemberWithStaleMarks(i *injector) bool {
 		for _, stopped := range w.listServers() {
 			stopped.restartAfter(w.drawTailDelay(maxFaultDuration), true)
 		}
-		target.device.files = image
+		target.device.restoreLog(image, chooseValue(w.random, restoreBlocks, restoreFiles))
 		target.isDamaged = true
 		// The holders answer within the member's wait.
 		i.suspensionCount++

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -24,6 +25,8 @@ type managerMachine struct {
 	member *managercore.Member
 	// memberID is the ID in the latest message of the current log, or 0.
 	memberID uint64
+	// storeNumber stands for the path of the current log.
+	storeNumber int
 	// isDamaged means that a fault has changed the log, so the member may discard it.
 	isDamaged bool
 }
@@ -87,7 +90,8 @@ func (m *managerMachine) startProcess(started *process) {
 	w := m.world
 	var recovery consensus.Recovery
 	m.handleError(m.device.openLog(recovery.VisitRecord), true)
-	var err error
+	evidence, err := m.device.judgeLog(fmt.Sprint(m.storeNumber), m.versions.GetClusterVersion)
+	m.device.exitOnError(err)
 	m.member, err = managercore.New(started.getTime(), managercore.Config{
 		Address: m.address, Peers: w.listManagerAddresses(), CheckpointBytes: w.managerCheckpointBytes, CreationVersion: w.creationVersion,
 		Options: view.Options{
@@ -95,14 +99,20 @@ func (m *managerMachine) startProcess(started *process) {
 			ReplaceDelay: w.replaceDelay, BalanceDelay: w.balanceDelay,
 			ClockStepDelay: w.getClockStepDelay(), MaxOutage: getState[clockFaults](w).maxOutage, Boot: m.getBoot(),
 		},
-		Versions: &m.versions, Disk: managerDisk{m}, Network: managerNetwork{m}, Random: w.random, Logger: m.newLogger(),
+		Restart: evidence, Versions: &m.versions, Disk: managerDisk{m}, Network: managerNetwork{m}, Random: w.random, Logger: m.newLogger(),
 	}, &recovery, m.device.log.GetEnd())
 	m.handleError(err, false)
+}
+
+func (w *world) makeStoreNumber() int {
+	w.storeCount++
+	return w.storeCount
 }
 
 func (m *managerMachine) eraseDisk() {
 	m.device.files = memdisk.New()
 	m.device.log = nil
+	m.storeNumber = m.world.makeStoreNumber()
 	m.memberID = 0
 	m.isDamaged = false
 }
@@ -111,6 +121,9 @@ func (m *managerMachine) eraseDisk() {
 func (m *managerMachine) handleError(err error, isCorrupt bool) {
 	if err == nil {
 		return
+	}
+	if errors.Is(err, syscall.EIO) {
+		m.device.exitOnError(err)
 	}
 	w := m.world
 	// A rebuild discards the logs that remain.

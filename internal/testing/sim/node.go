@@ -11,6 +11,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
+	"github.com/dilworth-freight/keelson/internal/storage/restart"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -23,6 +25,8 @@ type node struct {
 	device logDevice
 	// mayBeRemoved means that the operator has asked for the removal of the node. A delayed request removes its new store.
 	mayBeRemoved bool
+	// provenFiles is the disk on which a crash has left no reason for a doubt, or nil.
+	provenFiles *memdisk.Disk
 	nodeProcess
 }
 
@@ -30,6 +34,7 @@ type node struct {
 type nodeProcess struct {
 	core     *nodecore.Node
 	database *nodeDatabase
+	evidence *restart.Evidence
 	shards   []*nodecore.Shard
 	agent    *agent.Agent
 	isActive bool
@@ -117,6 +122,7 @@ func (n *node) stopOnError(cause error) {
 }
 
 func (n *node) handleStop(losesPower bool) {
+	n.recordProof(losesPower)
 	n.device.handleStop(losesPower)
 	n.stopStore(losesPower)
 	n.nodeProcess = nodeProcess{}
@@ -137,6 +143,7 @@ func (n *node) flushProcess() time.Duration {
 		}
 	}
 	if len(n.replicaResponses) > 0 {
+		n.checkDoubts(n.replicaResponses)
 		n.core.SendResponses(n.replicaResponses)
 		n.replicaResponses = nil
 	}

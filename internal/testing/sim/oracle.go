@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -58,8 +57,8 @@ type storeRecord struct {
 	isDamaged bool
 	// rolledBackIndexes is not nil after a rollback with stale marks. It holds the last index of each replica before that.
 	rolledBackIndexes map[id.Partition]id.Index
-	// restartWaitEnd is the earliest time at which that rollback may cost entries, if the manager was down during it.
-	restartWaitEnd time.Duration
+	// rollback is set together with rolledBackIndexes.
+	rollback *rollbackRecord
 }
 
 type replicaRecord struct {

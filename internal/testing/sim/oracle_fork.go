@@ -9,15 +9,16 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Two things may cost a partition committed entries: a forced recovery, and a rollback whose holders are all gone or
-// silent. The oracle then starts a new true history at that promotion, and requires that the copies of the old one
+// Two things may cost a partition committed entries: a forced recovery, and a rollback whose holders were removed by the
+// operator, or that has left no local evidence and whose holders are silent for 20 s.
+// The oracle then starts a new true history at that promotion, and requires that the copies of the old one
 // stay intact until the operator deletes or uses them.
 var _ = registerFamily(family{name: "fork", setUp: setUpForkChecks})
 
 const (
 	// minHolderWait is the manager's wait for a holder, less a tolerance for the rate of its clock.
 	minHolderWait = 2900 * time.Millisecond
-	// minRestartWait is the same for a restart that the manager has not observed.
+	// minRestartWait is the same for an unproven restart.
 	minRestartWait     = 19300 * time.Millisecond
 	forkSampleInterval = 50 * time.Millisecond
 	// deposalTimeout after the final heal allows for one heartbeat and one inventory. The final reads can end sooner.
@@ -104,6 +105,11 @@ func setUpForkChecks(w *world) {
 	*o = forkOracle{world: w, protected: map[copyKey]protectedCopy{}, heartbeatTimes: map[heartbeatPath]time.Duration{},
 		lastHeartbeatTimes: map[id.Store]time.Duration{}, firstSeals: map[id.Partition]firstSeal{}}
 	w.hooks.onRecord.subscribe(o.observeRecord)
+	w.hooks.onNodeStart.subscribe(func(n *node) {
+		if rollback := w.oracle.getStore(n.storeID).rollback; rollback != nil {
+			rollback.observeStart()
+		}
+	})
 	w.hooks.onDeletion.subscribe(func(deleted deletion) { o.checkChange(deleted, "deletes") })
 	var healTime time.Duration
 	w.hooks.onFinalHeal.subscribe(func(*world) { healTime = w.now })
@@ -169,7 +175,7 @@ func (o *forkOracle) permitLoss(record *partitionRecord, command *wire.ReplicaCo
 	if !isLossy {
 		o.recordLateLoss(record, command)
 	}
-	if id.ConfigurationNumber(command.Number) < record.forks.firstNumber || !isRecovery && (!isRollback || !o.areHoldersSilent(record)) {
+	if id.ConfigurationNumber(command.Number) < record.forks.firstNumber || !isRecovery && (!isRollback || !o.permitsRollbackLoss(record)) {
 		return false
 	}
 	if isRecovery {
@@ -240,18 +246,6 @@ func (o *forkOracle) observeHeartbeat(receiver *managerMachine, heartbeat *wire.
 	}
 }
 
-// requiresRestartWait reports whether a restart of n would start a wait of its own if all manager members stopped now.
-// It would not after a verdict about n's process.
-func (o *forkOracle) requiresRestartWait(n *node) bool {
-	const maxHeartbeatAge = 300 * time.Millisecond
-	leader := o.world.findLeader()
-	if leader == nil || o.world.now > o.heartbeatTimes[heartbeatPath{leader, n.storeID}]+maxHeartbeatAge {
-		return false
-	}
-	record := leader.member.GetState().GetNodeRecord(n.id)
-	return record != nil && !record.Down
-}
-
 // observeCommand precedes oracle.observeCommand.
 func (o *forkOracle) observeCommand(sender *managerMachine, command *wire.ReplicaCommand) {
 	o.sender = sender
@@ -275,10 +269,15 @@ func (o *forkOracle) areHoldersSilent(record *partitionRecord) bool {
 	})
 }
 
+func (o *forkOracle) permitsRollbackLoss(record *partitionRecord) bool {
+	isRemoved := func(member *wire.Member) bool { return o.world.nodesByID[id.Node(member.NodeId)].mayBeRemoved }
+	return o.areHoldersSilent(record) &&
+		(o.hasRestartWaitEnded(record) || slices.ContainsFunc(slices.Concat(record.listVoterSets()...), isRemoved))
+}
+
 func (o *forkOracle) hasRestartWaitEnded(record *partitionRecord) bool {
 	return slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
-		store := o.world.oracle.getStore(id.Store(member.StoreId))
-		return store.rolledBackIndexes != nil && o.world.now >= store.restartWaitEnd
+		return o.world.oracle.getStore(id.Store(member.StoreId)).rollback.permitsLoss()
 	})
 }
 

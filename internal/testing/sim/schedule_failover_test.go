@@ -52,22 +52,35 @@ func TestCrashBesideDeadVoterNeedsNoWait(t *testing.T) {
 	})
 }
 
-func TestNextLeaderObservesCrashOfItsPredecessorsRack(t *testing.T) {
+func TestCrashTogetherWithLeaderNeedsNoWait(t *testing.T) {
 	runScriptWithThreeMembers(t, 3, func(s *script) {
 		s.stopNodes(s.secondaries[1])
 		s.runFor(3 * time.Second)
 		s.findLeader().stopProcess(true)
-		s.primary.stopProcess(true)
-		s.runFor(5 * time.Second)
+		s.stopNodes(s.primary)
+		s.runFor(time.Minute)
 		s.startNodes(s.primary)
 		s.requireWriteWithin(s.now, 2*time.Second)
 	})
 }
 
-func TestOverlappingCrashesWaitBriefly(t *testing.T) {
+func TestOverlappingCrashesNeedNoWait(t *testing.T) {
 	runScriptWithThreeMembers(t, 3, func(s *script) {
 		s.stopNodes(s.primary, s.secondaries[0])
 		s.startNodes(s.primary)
+		s.requireWriteWithin(s.now, 2*time.Second)
+	})
+}
+
+func TestCrashOfAllProcessesNeedsNoWait(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		for _, server := range s.listServers() {
+			server.stopProcess(false)
+		}
+		s.runFor(time.Minute)
+		s.managers[0].startMachine()
+		s.managers[1].startMachine()
+		s.startNodes(s.secondaries...)
 		s.requireWriteWithin(s.now, 5*time.Second)
 	})
 }

@@ -13,17 +13,17 @@ func TestPrimaryThatReceivesNothingIsReplaced(t *testing.T) {
 	})
 }
 
-// The previous leader has heard the holder less than 3 s ago, although the new one inherits it as down.
 func TestNewLeaderWaitsForHolderThatHasJustDied(t *testing.T) {
 	runScriptWith(t, 3, func(p *parameters) { p.managerCount = 3 }, func(s *script) {
 		holder, restarted := s.primary, s.secondaries[0]
 		s.runFor(5 * time.Second)
-		s.stopNodes(holder, restarted)
+		s.stopNodes(holder)
+		restarted.stopProcess(true)
 		s.requireNoNewPrimary(func() {
 			s.runFor(100 * time.Millisecond)
 			s.findLeader().stopProcess(false)
 			s.startNodes(restarted)
-			s.runFor(1800 * time.Millisecond)
+			s.runFor(19 * time.Second)
 		})
 		s.requirePromptWrite()
 	})

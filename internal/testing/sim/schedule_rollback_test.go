@@ -18,6 +18,10 @@ func (s *script) rollBackWrite() (holder, rolledBack, lagging *node) { return s.
 
 // rollBackWrites is rollBackWrite for writeCount writes. The primary has recorded the commit of all but the last.
 func (s *script) rollBackWrites(writeCount int) (holder, rolledBack, lagging *node) {
+	return s.rollBackWritesWith(writeCount, restoreBlocks)
+}
+
+func (s *script) rollBackWritesWith(writeCount int, method restoreMethod) (holder, rolledBack, lagging *node) {
 	holder, rolledBack, lagging = s.primary, s.secondaries[0], s.secondaries[1]
 	s.managers[0].stopProcess(false)
 	s.stopNodes(lagging)
@@ -26,8 +30,7 @@ func (s *script) rollBackWrites(writeCount int) (holder, rolledBack, lagging *no
 		s.commitWrite()
 	}
 	s.stopNodes(holder)
-	s.restoreImageUnseen(rolledBack, image)
-	s.oracle.getStore(image.storeID).restartWaitEnd = s.now + minRestartWait
+	s.restoreImageUnseen(rolledBack, image, method)
 	return holder, rolledBack, lagging
 }
 
@@ -123,7 +126,7 @@ func TestRolledBackFollowerCatchesUpWithIdlePrimary(t *testing.T) {
 		image := rolledBack.captureImage()
 		s.commitWrite()
 		s.runFor(time.Second)
-		s.restoreImageUnseen(rolledBack, image)
+		s.restoreImageUnseen(rolledBack, image, restoreBlocks)
 		s.dropMessages(isPeerHighWaterMarkRequest)
 		s.startWithManager(rolledBack)
 		s.runFor(3 * time.Second)
@@ -151,7 +154,7 @@ func TestAdmissionRepeatsPromiseThatRollbackUndid(t *testing.T) {
 		index := 1 - slices.Index(s.secondaries, s.findLatestPrimary())
 		rolledBack, successor := s.secondaries[index], s.secondaries[1-index]
 		s.stopNodes(successor)
-		s.restoreImageUnseen(rolledBack, images[index])
+		s.restoreImageUnseen(rolledBack, images[index], restoreBlocks)
 		s.dropMessages(isIsolated, isPeerHighWaterMarkRequest, matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
 		s.startWithManager(rolledBack)
 		s.dropMessages(func(from, to *machine, _ any) bool { return from == manager.machine || to == manager.machine })
@@ -338,7 +341,7 @@ func TestLearnerCopiesNothingFromConflictingVoter(t *testing.T) {
 			s.commitWrite()
 		}
 		s.stopNodes(holder)
-		s.restoreImageUnseen(rolledBack, image)
+		s.restoreImageUnseen(rolledBack, image, restoreBlocks)
 		s.startWithManager(rolledBack, lagging)
 		s.commitWrite()
 		var chunk capturedMessage

@@ -48,7 +48,11 @@ func formatQuarantineEntry(entry *keelsonv1.QuarantineInfo) []any {
 	if entry.Table == "" {
 		return []any{entry.Id, "-", "-", "-", humanize.IBytes(entry.SizeBytes), reason}
 	}
-	return []any{entry.Id, fmt.Sprintf("%s/%d", entry.Table, entry.Partition), entry.Consistent, entry.LastIndex, humanize.IBytes(entry.SizeBytes), reason}
+	var lastIndex any = entry.LastIndex
+	if entry.LastIndex == 0 {
+		lastIndex = "unknown"
+	}
+	return []any{entry.Id, fmt.Sprintf("%s/%d", entry.Table, entry.Partition), entry.Consistent, lastIndex, humanize.IBytes(entry.SizeBytes), reason}
 }
 
 func newQuarantineDeleteCommand(connection *connectionFlags) *cobra.Command {

@@ -16,6 +16,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/managerserver"
 	"github.com/dilworth-freight/keelson/internal/node/nodeserver"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	"github.com/dilworth-freight/keelson/internal/storage/restart"
 )
 
 // processFlags are the flags of every long-running process.
@@ -62,6 +63,7 @@ func (f *processFlags) startLogging(command *cobra.Command, json bool) (*slog.Lo
 // serverFlags are the flags that nodes and manager members share.
 type serverFlags struct {
 	quorumWait time.Duration
+	restart    restart.Config
 	processFlags
 	dataDirectory                                      string
 	listenAddress, httpListenAddress, advertiseAddress string
@@ -74,6 +76,10 @@ func (f *serverFlags) registerFlags(command *cobra.Command, port int, nameUsage 
 	f.processFlags.registerFlags(command, nameUsage)
 	flags := command.Flags()
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory (required)")
+	flags.StringVar(&f.restart.RuntimeDirectory, "runtime-dir", restart.DefaultRuntimeDirectory,
+		"directory on a tmpfs that outlives the process; with it, a failover after a crash needs no wait")
+	flags.BoolVar(&f.restart.AssumesRollback, "assume-disk-rollback", false,
+		"after a reboot without a clean stop, treat the disk as a restored snapshot: a failover that needs it waits for all voters")
 	flags.StringVar(&f.listenAddress, "listen", fmt.Sprintf("127.0.0.1:%d", port), "address of the native protocol")
 	flags.StringVar(&f.httpListenAddress, "http-listen", fmt.Sprintf("127.0.0.1:%d", port+1), "address of the HTTP server")
 	flags.StringVar(&f.advertiseAddress, "advertise", "", "address that other processes dial (default: --listen)")
@@ -169,6 +175,7 @@ func newNodeServerCommand(connection *connectionFlags) *cobra.Command {
 		config.Address = flags.advertiseAddress
 		config.HTTPAddress = cmp.Or(config.HTTPAddress, flags.getHTTPAdvertiseAddress())
 		config.QuorumWait = flags.quorumWait
+		config.Restart, config.ClusterID = flags.restart, uint64(connection.clusterID)
 		config.FlushLog = flags.log.flushLines
 		return nodeserver.Run(command.Context(), config)
 	}
@@ -210,6 +217,7 @@ func newManagerServerCommand(connection *connectionFlags) *cobra.Command {
 		config.AdvertiseAddress = flags.advertiseAddress
 		config.HTTPAddress = flags.httpListenAddress
 		config.QuorumWait = flags.quorumWait
+		config.Restart, config.ClusterID = flags.restart, uint64(connection.clusterID)
 		if config.MaxOutage == 0 {
 			config.MaxOutage = time.Nanosecond // 0 would select the default.
 		}

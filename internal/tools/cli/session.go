@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -32,6 +33,25 @@ type connectionFlags struct {
 	timeout   time.Duration
 	files     security.Files
 	token     string
+	clusterID clusterIDFlag
+}
+
+// clusterIDFlag is a cluster ID in the hexadecimal form of the status, or 0.
+type clusterIDFlag uint64
+
+func (f *clusterIDFlag) Type() string { return "id" }
+
+func (f *clusterIDFlag) String() string {
+	if *f == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", uint64(*f))
+}
+
+func (f *clusterIDFlag) Set(text string) error {
+	clusterID, err := id.ParseClusterID(text)
+	*f = clusterIDFlag(clusterID)
+	return err
 }
 
 func (c *connectionFlags) registerFlags(flags *pflag.FlagSet) {
@@ -40,6 +60,7 @@ func (c *connectionFlags) registerFlags(flags *pflag.FlagSet) {
 		devEndpoints = append(devEndpoints, fmt.Sprintf("127.0.0.1:%d", defaultNodePort+2*index))
 	}
 	flags.StringSliceVarP(&c.endpoints, "endpoints", "e", devEndpoints, "native addresses of one or more nodes")
+	flags.Var(&c.clusterID, "cluster-id", `ID that "keelson status" shows; any other cluster is refused, and so is "cluster init"`)
 	flags.StringVarP(&c.table, "table", "t", "default", "table name")
 	flags.BoolVar(&c.json, "json", false, "print JSON")
 	flags.DurationVar(&c.timeout, "timeout", defaultTimeout, "deadline of each request, with its retries")
@@ -76,7 +97,7 @@ func (c *connectionFlags) newClient() (*client.Client, error) {
 		return nil, newUsageError("--timeout %s is not positive", c.timeout)
 	}
 	return client.New(c.endpoints, client.WithTable(c.table), client.WithToken(c.token), client.WithDefaultTimeout(c.timeout),
-		client.WithCredentialFiles(c.files.CAFile, c.files.CertFile, c.files.KeyFile))
+		client.WithClusterID(c.clusterID.String()), client.WithCredentialFiles(c.files.CAFile, c.files.CertFile, c.files.KeyFile))
 }
 
 // commandSession is one run of a client command.

@@ -162,7 +162,7 @@ type GetStatusResponse struct {
 	RebuildWaiting bool `protobuf:"varint,31,opt,name=rebuild_waiting,json=rebuildWaiting,proto3" json:"rebuild_waiting,omitempty"`
 	// The nodes with a store that has not answered that rebuild.
 	RebuildAwaitedNodes []string `protobuf:"bytes,32,rep,name=rebuild_awaited_nodes,json=rebuildAwaitedNodes,proto3" json:"rebuild_awaited_nodes,omitempty"`
-	// Unix microseconds. 0 while a majority of the nodes have yet to report a clock.
+	// Unix microseconds. While the manager waits for the nodes' clocks, it is the last stored time, or 0.
 	ClusterTime int64 `protobuf:"varint,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The median of the nodes' wall clocks minus the cluster's time, while that step waits to be accepted. Otherwise 0.
 	PendingClockStepSeconds float64 `protobuf:"fixed64,41,opt,name=pending_clock_step_seconds,json=pendingClockStepSeconds,proto3" json:"pending_clock_step_seconds,omitempty"`
@@ -3266,6 +3266,7 @@ type QuarantineInfo struct {
 	Table     string `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
 	Partition uint32 `protobuf:"varint,6,opt,name=partition,proto3" json:"partition,omitempty"`
 	Reason    string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The last index that ForceRecover reaches, or 0 if that is unknown because the store cannot be opened.
 	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The copy is complete, so ForceRecover can use it.
 	Consistent bool `protobuf:"varint,9,opt,name=consistent,proto3" json:"consistent,omitempty"`

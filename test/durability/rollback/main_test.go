@@ -82,10 +82,16 @@ func (f *fixture) stopManagers() {
 // rollBackWrites leaves acknowledged writes only on the holder, which is the only process that still runs.
 func (f *fixture) rollBackWrites() {
 	f.t.Helper()
+	f.RollBackBlocks(f.rolledBack, f.writeAfterSnapshot())
+}
+
+// writeAfterSnapshot is rollBackWrites without the restore.
+func (f *fixture) writeAfterSnapshot() (snapshot string) {
+	f.t.Helper()
 	f.Kill(f.lagging)
 	f.stopManagers()
 	f.Pause(f.rolledBack)
-	snapshot := f.t.TempDir()
+	snapshot = f.t.TempDir()
 	if err := os.CopyFS(snapshot, os.DirFS(f.rolledBack.BackingDirectory)); err != nil {
 		f.t.Fatal(err)
 	}
@@ -94,7 +100,7 @@ func (f *fixture) rollBackWrites() {
 		f.putItem(fmt.Sprint("acknowledged-", index))
 	}
 	f.Kill(f.rolledBack)
-	f.RollBackData(f.rolledBack, snapshot)
+	return snapshot
 }
 
 // startOthers starts every process but the holder, and waits until the two nodes take part in the partition.

@@ -21,8 +21,8 @@ func TestRollbackOfManagerMemberLosesNoTable(t *testing.T) {
 	if _, err := f.RunCommand(t.Context(), "table", "create", "late", "--partitions", "1", "--timeout", "90s"); err != nil {
 		t.Fatal(err)
 	}
-	f.Kill(f.ListProcesses()...)
-	f.RollBackData(rolledBack, snapshot)
+	f.Reboot(f.ListProcesses()...)
+	f.RollBackBlocks(rolledBack, snapshot)
 
 	f.StartProcesses(holder)
 	f.WaitUntil(stepTimeout, "the holder runs", func() error {

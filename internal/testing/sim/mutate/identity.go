@@ -22,9 +22,9 @@ var _ = registerMutants([]mutant{
 	{name: "diverged-store-deleted", test: "TestOriginalWithLongerWALLacksWritesOfCopy", edits: []edit{
 		{"manager/recovery/quarantined_store.go", "starts[index+1].Position < store.EndPosition", "false"},
 	}},
-	{name: "exact-copy-admitted-at-once", test: "TestCloneNeitherDisplacesNorHidesOriginal", edits: []edit{
-		{admissionPath, "mayBeDelayed || !isAtHome ||", "mayBeDelayed ||"},
-	}},
+	{name: "exact-copy-admitted-at-once", test: "TestCloneNeitherDisplacesNorHidesOriginal", edits: []edit{{
+		admissionPath, "heartbeat.Suspected || !isAtHome ||", "heartbeat.Suspected ||",
+	}}},
 	{name: "outdated-copy-does-not-wait", test: "TestCloneNeitherDisplacesNorHidesOriginal", edits: []edit{
 		{admissionPath, "ad.term.Now < n.HeartbeatTime+ad.term.Options.ReplaceDelay", "false"},
 	}},
@@ -37,12 +37,12 @@ var _ = registerMutants([]mutant{
 	{name: "quarantined-wal-ignored", test: "TestCopyBehindQuarantinedStoreDoesNotDisplaceRunningNode", testPackage: "manager/leader", edits: []edit{
 		{admissionPath, " && !hasQuarantinedLongerWAL(n, heartbeat)", ""},
 	}},
-	{name: "suspected-copy-displaces", test: "TestCopyAtAnotherAddressDoesNotDisplaceRunningNode", testPackage: "manager/leader", edits: []edit{
-		{admissionPath, "isSuspected := isSuspectedCopy(n, heartbeat)", "isSuspected := false"},
-	}},
-	{name: "suspected-copy-awaits-no-voter", test: "TestCopyDoesNotDisplaceRunningNodeDuringRestartOfVoter", testPackage: "manager/leader", edits: []edit{
-		{admissionPath, "mustAwaitVoters := isSuspected && ", "mustAwaitVoters := false && "},
-	}},
+	{name: "suspected-copy-displaces", test: "TestCopyAtAnotherAddressDoesNotDisplaceRunningNode", testPackage: "manager/leader", edits: []edit{{
+		admissionPath, "isOutdated := mayBeOutdated(n, heartbeat)", "isOutdated := false",
+	}}},
+	{name: "suspected-copy-awaits-no-voter", test: "TestCopyDoesNotDisplaceRunningNodeDuringRestartOfVoter", testPackage: "manager/leader", edits: []edit{{
+		admissionPath, "mustAwaitVoters := isOutdated && ", "mustAwaitVoters := false && ",
+	}}},
 	{name: "votes-decide-at-one-address", test: "TestDelayedHeartbeatsOfFormerStoreDisplaceNothing", testPackage: "manager/leader", edits: []edit{
 		{admissionPath, "mayBothRun := heartbeat.Address != r.Address", "mayBothRun := true"},
 	}},

@@ -19,7 +19,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/commands.go", " && r.deferCommand(command) {", " && false {",
 	}}},
 	{name: "other-store-extends-doubt-wait", test: "TestHolderThatStartsOnAnotherStoreExtendsNoWait", testPackage: "manager/leader", edits: []edit{{
-		"manager/nodes/restart_wait.go", "n.StoreHeartbeatTimes[m.Store]", "n.HeartbeatTime",
+		"manager/promotion/doubt.go", "case n.HoldsStore(m.Store):", "default:",
 	}}},
 	{name: "member-change-repeated", test: "TestDelayedAttemptOfMemberChangeTakesNoEffect", edits: []edit{{
 		"manager/managercore/admin.go", "case !isComplete:", "case !isComplete || true:",

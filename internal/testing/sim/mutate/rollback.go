@@ -3,13 +3,13 @@ package main
 // The rules for replicas in doubt, for the manager members' high-water marks, and for quarantine.
 var _ = registerMutants([]mutant{
 	{name: "failover-rests-on-doubt", test: "TestFailoverWaitsForRestartedHolder", edits: []edit{{
-		"manager/promotion/doubt.go", " && !view.FindAnswer(a.Answers, m).Response.InDoubt", "",
+		"manager/promotion/doubt.go", "return answer.Response.GetInDoubt() })", "return false })",
 	}}},
 	{name: "doubt-wait-counts-pause", test: "TestPauseOfManagerIsNoSilenceOfHolder", edits: []edit{{
 		"node/agent/heartbeat.go", "min(now-m.contactTime, liveness.MaxContactGap)", "now - m.contactTime",
 	}}},
 	{name: "clean-stop-ends-doubt", test: "TestCleanStopDoesNotEndDoubt", edits: []edit{{
-		"dataplane/replica/doubt.go", "cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))", "cleanStop != nil",
+		"dataplane/replica/doubt.go", "case slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID)):", "case false:",
 	}}},
 	{name: "clean-stop-ignored", test: "TestFailoverAfterCleanStopsRecordsNoFork", edits: []edit{{
 		"manager/nodes/restart.go", "if n.HasStopped() && n.Record.StoreId == heartbeat.StoreId {", "if false {",
@@ -24,7 +24,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/lineage.go", "!promotion.Unverified && ", "",
 	}}},
 	{name: "no-fork-after-removal", test: "TestRemovalOfHolderEndsWaitAndRecordsFork", edits: []edit{{
-		"manager/promotion/doubt.go", "return !isCovered(m) && se.nodes.GetNode(m.Node).Condition.IsRemoved", "return !isCovered(m) && false",
+		"manager/promotion/wait.go", " || voter.Log == LogRemoved", "",
 	}}},
 	{name: "fork-not-inherited", test: "TestLostWriteIsNotReplacedByCopy", edits: []edit{{
 		"dataplane/replica/lineage.go", "return previous.GetForks()", "return nil",
@@ -61,7 +61,7 @@ var _ = registerMutants([]mutant{
 		"manager/consensus/check.go", "m.check.countInformedNodes() == nodeAnswerCount", "2*m.check.countInformedNodes() > nodeCount",
 	}}},
 	{name: "member-elects-shorter-log", testPackage: "manager/consensus", test: "TestMemberWaitsForHolderIfNodesHaveRestarted", edits: []edit{{
-		"manager/consensus/doubt.go", "return !m.isInDoubt() || ", "return true || ",
+		"manager/consensus/doubt.go", "(!m.isInDoubt() || ", "(true || ",
 	}}},
 	{name: "late-mark-discards-serving-member", testPackage: "manager/consensus", test: "TestLateHolderCostsAtMostOneLog", edits: []edit{{
 		"manager/consensus/check.go", "case !m.hasJoinedLeader || ", "case true || ",

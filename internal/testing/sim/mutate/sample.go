@@ -12,9 +12,6 @@ var _ = registerMutants([]mutant{
 	{name: "unsaved-store-list-reported", testPackage: "node/agent", test: "TestRebuildGetsOnlySavedStoreList", edits: []edit{{
 		"node/agent/store_list.go", "StoreList: a.storeList.savedList}", "StoreList: a.storeList.accepted}",
 	}}},
-	{name: "inherited-verdict-ends-wait", test: "TestNewLeaderWaitsForHolderThatHasJustDied", edits: []edit{{
-		"manager/nodes/restart_wait.go", "max(n.ObservationTime, rt.verdictTimes[n.ID])", "n.ObservationTime",
-	}}},
 	{name: "lagging-follower-is-caught-up", testPackage: "dataplane/replica", test: "TestFollowerWithoutEntriesOfEarlierTermIsNotCaughtUp", edits: []edit{{
 		"dataplane/replica/follower.go", " && f.match >= p.changeIndex &&", " &&",
 	}}},

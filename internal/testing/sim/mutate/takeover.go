@@ -2,17 +2,17 @@ package main
 
 // The waits of a failover in doubt, and the choice of its source.
 var _ = registerMutants([]mutant{
-	{name: "new-leader-skips-doubt-wait", test: "TestNewLeaderWaitsForHolderThatRunsOnAnotherStore", testPackage: "manager/leader", edits: []edit{
-		{"manager/nodes/restart_wait.go", "max(rt.term.LoadTime, n.StoreHeartbeatTimes[m.Store])", "n.StoreHeartbeatTimes[m.Store]"},
-	}},
+	{name: "new-leader-skips-doubt-wait", test: "TestNewLeaderWaitsForHolderThatRunsOnAnotherStore", testPackage: "manager/leader", edits: []edit{{
+		"manager/promotion/wait.go", "deadline, startTime+HolderTimeout)", "deadline)",
+	}}},
 	{name: "doubt-prefers-shorter-log", test: "TestFailoverInDoubtStartsFromMostAdvancedLog", testPackage: "manager/leader", edits: []edit{{
 		"manager/promotion/pair.go", "if !x.IsVerified && !y.IsVerified {", "if false {",
 	}}},
-	{name: "every-death-observed", test: "TestUnobservedRestartWaitsForHolder", testPackage: "manager/leader", edits: []edit{{
-		"manager/nodes/restart_wait.go", " && rt.isEndObserved(n):", ":",
+	{name: "reboot-needs-no-wait", test: "TestRebootWaitsForHolder", testPackage: "manager/leader", edits: []edit{{
+		"manager/nodes/restart_wait.go", "n.HasStopped() || slices", "true || slices",
 	}}},
 	{name: "verdict-dates-mark", test: "TestRollbackAfterManagerLinkCutWaitsForHolder", edits: []edit{{
-		"manager/nodes/restart_wait.go", "return n.HasStopped() || ", "return n.HasStopped() || n.Record.Down || ",
+		"manager/nodes/restart_wait.go", "n.HasStopped() || slices", "n.HasStopped() || r.Down || slices",
 	}}},
 	{name: "peer-mark-not-forwarded", test: "TestHolderForwardsMarkOfCutOffNode", edits: []edit{{
 		"manager/leader/heartbeat.go", "l.registry.RaisePeerMarks(heartbeat.PeerMarks)", "",
@@ -21,11 +21,11 @@ var _ = registerMutants([]mutant{
 		{"dataplane/replica/doubt.go", "if message.DoubtToken == r.host.doubtToken {", "{"},
 		{"dataplane/replica/doubt.go", "id.Index(message.HintIndex)", "id.Index(max(message.HintIndex, message.CommitIndex))"},
 	}},
-	{name: "restart-ends-restart-wait", test: "TestFurtherRestartKeepsDeadline", testPackage: "manager/leader", edits: []edit{{
-		"manager/nodes/restart_wait.go", "wait.RequiredDuration = remaining", "wait.RequiredDuration = 0 * remaining",
+	{name: "restart-ends-restart-wait", test: "TestCrashAfterRebootKeepsWait", testPackage: "manager/leader", edits: []edit{{
+		"manager/nodes/restart_wait.go", "previous.GetRequiredDuration() - previous.GetContactDuration()", "0",
 	}}},
-	{name: "served-process-keeps-deadline", test: "TestUnobservedRestartAfterServiceStartsNewWait", testPackage: "manager/leader", edits: []edit{{
-		"manager/nodes/restart_wait.go", " && rt.isEndObserved(n):", " && (rt.isEndObserved(n) || remaining > 0):",
+	{name: "served-process-keeps-deadline", test: "TestRebootAfterServiceStartsNewWait", testPackage: "manager/leader", edits: []edit{{
+		"manager/nodes/restart_wait.go", "n.HasStopped() || slices", "n.HasStopped() || previous.GetContactDuration() < previous.GetRequiredDuration() || slices",
 	}}},
 	{name: "sealed-wait-survives-promotion", test: "TestUnfinalizedPromotionContinuesNoWait", testPackage: "manager/leader", edits: []edit{{
 		"manager/reconfigure/promote.go", "if len(p.SealedWaits) > 0 {", "if false {",

@@ -486,8 +486,10 @@ type ReplicaResponse struct {
 	NeedsVerification bool `protobuf:"varint,40,opt,name=needs_verification,json=needsVerification,proto3" json:"needs_verification,omitempty"`
 	// In an incomplete QuarantinedStore: the last index that an import reaches, or 0 if that is unknown.
 	RecoverableIndex uint64 `protobuf:"varint,45,opt,name=recoverable_index,json=recoverableIndex,proto3" json:"recoverable_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a QuarantinedStore: the applied data is unreadable, so last_index says nothing about what an import reaches.
+	Unreadable    bool `protobuf:"varint,46,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaResponse) Reset() {
@@ -693,6 +695,13 @@ func (x *ReplicaResponse) GetRecoverableIndex() uint64 {
 		return x.RecoverableIndex
 	}
 	return 0
+}
+
+func (x *ReplicaResponse) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
+	}
+	return false
 }
 
 type FollowerStatus struct {
@@ -1153,7 +1162,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"admissionsJ\x04\b \x10!\"V\n" +
 	"\x0eStoreAdmission\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12)\n" +
-	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xc6\a\n" +
+	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xe6\a\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1191,7 +1200,10 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x0edamaged_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12\x18\n" +
 	"\adamaged\x18\x1f \x01(\bR\adamaged\x12-\n" +
 	"\x12needs_verification\x18( \x01(\bR\x11needsVerification\x12+\n" +
-	"\x11recoverable_index\x18- \x01(\x04R\x10recoverableIndex\"\xc6\x02\n" +
+	"\x11recoverable_index\x18- \x01(\x04R\x10recoverableIndex\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18. \x01(\bR\n" +
+	"unreadable\"\xc6\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +

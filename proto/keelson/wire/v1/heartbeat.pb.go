@@ -471,7 +471,7 @@ type PeerMark struct {
 	NodeId   uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	StoreId  uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	// The sender still receives the node's peer heartbeats.
+	// The sender still receives the node's peer heartbeats. Only a leader of release 0.4.0 reads it.
 	IsRunning     bool `protobuf:"varint,4,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

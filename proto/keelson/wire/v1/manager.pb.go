@@ -431,14 +431,14 @@ func (x *NodeRecord) GetAdmissionNumber() uint64 {
 }
 
 // RestartWait is the time for which a process must be in contact with the manager before a failover may rest on its
-// replicas in doubt. Durations are in nanoseconds.
+// unproven replicas. Durations are in nanoseconds.
 type RestartWait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The message is void unless this is NodeRecord.incarnation: an earlier release keeps it across restarts.
 	Incarnation      uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	RequiredDuration int64  `protobuf:"varint,2,opt,name=required_duration,json=requiredDuration,proto3" json:"required_duration,omitempty"`
 	ContactDuration  int64  `protobuf:"varint,3,opt,name=contact_duration,json=contactDuration,proto3" json:"contact_duration,omitempty"`
-	// Always set. Without it, a leader that runs release 0.3.0 continues the wait across a restart that it has not observed.
+	// Set by releases 0.3.0 and 0.4.0, and no longer read.
 	HasServed bool `protobuf:"varint,4,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
 	// The sum of contact_duration of the earlier processes since the node last changed stores.
 	EarlierContactDuration int64 `protobuf:"varint,5,opt,name=earlier_contact_duration,json=earlierContactDuration,proto3" json:"earlier_contact_duration,omitempty"`
@@ -579,7 +579,7 @@ type StoreHistory struct {
 	FinalHighWaterMark uint64 `protobuf:"varint,5,opt,name=final_high_water_mark,json=finalHighWaterMark,proto3" json:"final_high_water_mark,omitempty"`
 	// The latest processes that were active on the store, oldest first.
 	Starts []*ProcessStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
-	// With former: final_high_water_mark lacks at most the last seconds in which the store was active.
+	// With former: the store's last process stopped cleanly. Release 0.4.0 also set it if final_high_water_mark was recent.
 	HasRecentMark bool `protobuf:"varint,7,opt,name=has_recent_mark,json=hasRecentMark,proto3" json:"has_recent_mark,omitempty"`
 	// From cluster version 5 on: a suspected directory has been admitted, and no process has reported its activation since.
 	// That directory may have acknowledged entries that neither incarnation nor the high-water mark shows.

@@ -1321,8 +1321,6 @@ type PeerMessage struct {
 	Round uint64 `protobuf:"varint,13,opt,name=round,proto3" json:"round,omitempty"`
 	// APPEND, APPEND_ACCEPTED: the sender's durable WAL position, for the detection of disk rollbacks.
 	DurablePosition uint64 `protobuf:"varint,14,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
-	// APPEND_ACCEPTED, at cluster version 1: the sender's wall clock in Unix microseconds.
-	WallTime int64 `protobuf:"fixed64,15,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// APPEND_ACCEPTED: the sender's copy is incomplete.
 	Copying bool `protobuf:"varint,16,opt,name=copying,proto3" json:"copying,omitempty"`
 	// APPEND_REJECTED: the highest index that may match. FETCH: the sender's last index.
@@ -1481,13 +1479,6 @@ func (x *PeerMessage) GetRound() uint64 {
 func (x *PeerMessage) GetDurablePosition() uint64 {
 	if x != nil {
 		return x.DurablePosition
-	}
-	return 0
-}
-
-func (x *PeerMessage) GetWallTime() int64 {
-	if x != nil {
-		return x.WallTime
 	}
 	return 0
 }
@@ -1819,7 +1810,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\x8f\b\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xf8\a\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1836,8 +1827,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\fstable_index\x18\v \x01(\x04R\vstableIndex\x12!\n" +
 	"\fretain_index\x18\f \x01(\x04R\vretainIndex\x12\x14\n" +
 	"\x05round\x18\r \x01(\x04R\x05round\x12)\n" +
-	"\x10durable_position\x18\x0e \x01(\x04R\x0fdurablePosition\x12\x1b\n" +
-	"\twall_time\x18\x0f \x01(\x10R\bwallTime\x12\x18\n" +
+	"\x10durable_position\x18\x0e \x01(\x04R\x0fdurablePosition\x12\x18\n" +
 	"\acopying\x18\x10 \x01(\bR\acopying\x12\x1d\n" +
 	"\n" +
 	"hint_index\x18\x11 \x01(\x04R\thintIndex\x12,\n" +
@@ -1855,7 +1845,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
 	"doubtToken\x12\x18\n" +
 	"\adamaged\x18\x1b \x01(\bR\adamaged\x12)\n" +
-	"\x10admission_number\x18( \x01(\x06R\x0fadmissionNumber\"\xb7\x02\n" +
+	"\x10admission_number\x18( \x01(\x06R\x0fadmissionNumberJ\x04\b\x0f\x10\x10\"\xb7\x02\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +

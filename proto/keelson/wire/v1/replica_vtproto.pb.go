@@ -1086,12 +1086,6 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.WallTime != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WallTime))
-		i--
-		dAtA[i] = 0x79
-	}
 	if m.DurablePosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurablePosition))
 		i--
@@ -1674,9 +1668,6 @@ func (m *PeerMessage) SizeVT() (n int) {
 	}
 	if m.DurablePosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DurablePosition))
-	}
-	if m.WallTime != 0 {
-		n += 9
 	}
 	if m.Copying {
 		n += 3
@@ -4106,16 +4097,6 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
-			}
-			m.WallTime = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Copying", wireType)
@@ -7054,16 +7035,6 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
-			}
-			m.WallTime = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 16:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Copying", wireType)

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// restoreMethod is the way in which an old image replaces a disk.
+type restoreMethod struct {
+	// copiesFiles gives the files another identity. Otherwise the blocks or the files' contents are overwritten.
+	copiesFiles bool
+	reboots     bool
+}
+
+var (
+	// restoreBlocks is the only method that leaves no local evidence.
+	restoreBlocks  = restoreMethod{reboots: true}
+	restoreInPlace = restoreMethod{}
+	restoreFiles   = restoreMethod{copiesFiles: true, reboots: true}
+)
+
+func (w *world) drawRestoreMethod() restoreMethod {
+	return chooseValue(w.random, restoreBlocks, restoreBlocks, restoreInPlace, restoreFiles, restoreMethod{copiesFiles: true})
+}
+
+// restoreLog stops the machine and replaces its log.
+func (d *logDevice) restoreLog(image *memdisk.Disk, method restoreMethod) {
+	d.machine.world.writeTrace("the log of %s is restored with %+v", d.machine.name, method)
+	d.machine.stopProcess(method.reboots)
+	if method.copiesFiles {
+		image.CopyCount++
+	}
+	d.files = image
+}
+
+// rollbackRecord is what the oracle knows about the rollback of a store.
+type rollbackRecord struct {
+	owner *node
+	time  time.Duration
+	// isRecorded is true if the disk shows the rollback, and hasMark if memory does until the power loss after powerLossCount.
+	isRecorded, hasMark bool
+	powerLossCount      uint64
+}
+
+// recordRollback follows the restore of n's disk.
+func (n *node) recordRollback(method restoreMethod) *rollbackRecord {
+	return &rollbackRecord{
+		owner: n, time: n.world.now, isRecorded: n.device.assumesRollback || method.copiesFiles && hasFileIdentity(n.device.files),
+		hasMark: n.device.marks[n.getStorePath()] != nil, powerLossCount: n.powerLossCount,
+	}
+}
+
+// hasFileIdentity is false for an image from before the first activation at cluster version 5.
+func hasFileIdentity(image *memdisk.Disk) bool {
+	probe := image.Clone()
+	probe.CopyCount++
+	log, err := wal.Open(walDirectory, wal.Options{FS: probe, SegmentSize: segmentSize}, func(id.Position, []byte) error { return nil })
+	return err == nil && log.IsCopy()
+}
+
+func (r *rollbackRecord) isShownByMark() bool {
+	return r.hasMark && r.owner.powerLossCount == r.powerLossCount
+}
+
+// observeStart requires that a process at cluster version 5 records what the mark shows.
+func (r *rollbackRecord) observeStart() {
+	r.isRecorded = r.isRecorded || r.isShownByMark() && r.owner.clusterVersion >= id.ClusterVersion5
+}
+
+// permitsLoss is the assumption of the guarantees: the rollback has left no evidence, and the whole wait has passed.
+func (r *rollbackRecord) permitsLoss() bool {
+	return r != nil && !r.isRecorded && !r.isShownByMark() && r.owner.world.now >= r.time+minRestartWait
+}
+
+// recordProof precedes the end of n's process.
+func (n *node) recordProof(losesPower bool) {
+	if n.isActive && n.device.log != nil {
+		n.provenFiles = nil
+		doubtCount := 0
+		for _, s := range n.shards {
+			doubtCount += s.GetStatistics().InDoubt
+		}
+		if log := n.device.log; doubtCount == 0 && log.GetDurable() == log.GetEnd() && n.evidence.GetDoubtLevel() == 0 {
+			n.provenFiles = n.device.files
+		}
+	}
+	if losesPower {
+		n.provenFiles = nil
+	}
+}
+
+// checkDoubts requires that a crash of the process alone makes no failover wait.
+func (n *node) checkDoubts(responses []*wire.ReplicaResponse) {
+	identity := getState[identityFaults](n.world)
+	if n.provenFiles != n.device.files || identity.hasSwapped || identity.clone != nil {
+		return
+	}
+	for _, response := range responses {
+		if response.InDoubt {
+			n.world.reportViolation("needless doubt: the replica of partition %v on %s is in doubt after a crash of its process",
+				id.Partition(response.Partition), n.name)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// requireWaitForHolder starts all but the holder, runs steps, and requires that no failover precedes the holder's return.
+func (s *script) requireWaitForHolder(method restoreMethod, steps func(rolledBack *node)) {
+	holder, rolledBack, lagging := s.rollBackWritesWith(1, method)
+	s.requireNoNewPrimary(func() {
+		s.startWithManager(rolledBack, lagging)
+		steps(rolledBack)
+		s.runFor(2 * time.Minute)
+	})
+	s.startNodes(holder)
+	s.requirePromptWrite()
+}
+
+func TestRollbackWithSilentHolderLosesNoWrite(t *testing.T) {
+	for name, method := range map[string]restoreMethod{"copy of the files": restoreFiles, "overwrite in place": restoreInPlace} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 3, func(s *script) { s.requireWaitForHolder(method, func(*node) {}) })
+		})
+	}
+}
+
+// The node records its new file identity, and a new leader has none of the earlier responses.
+func TestSuspicionSurvivesSecondRestart(t *testing.T) {
+	for name, losesPower := range map[string]bool{"crash": false, "reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 3, func(s *script) {
+				s.requireWaitForHolder(restoreFiles, func(rolledBack *node) {
+					s.runFor(time.Second)
+					rolledBack.restartAfter(0, losesPower)
+					s.managers[0].restartAfter(0, false)
+				})
+			})
+		})
+	}
+}
+
+// No state record holds the doubt at cluster version 4.
+func TestSuspicionSurvivesCrashBeforeFinalization(t *testing.T) {
+	runScriptWith(t, 3, func(p *parameters) { p.creationVersion = id.ClusterVersion4 }, func(s *script) {
+		s.requireWaitForHolder(restoreInPlace, func(rolledBack *node) {
+			s.runFor(time.Second)
+			rolledBack.restartAfter(0, false)
+			s.managers[0].restartAfter(0, false)
+		})
+	})
+}
+
+// The first process has seen the mark, and was never admitted.
+func TestSuspicionSurvivesRebootBeforeAdmission(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, rolledBack, lagging := s.rollBackWritesWith(1, restoreInPlace)
+		s.startNodes(rolledBack)
+		rolledBack.stopProcess(true)
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(rolledBack, lagging)
+			s.runFor(time.Minute)
+		})
+		s.startNodes(holder)
+		s.requirePromptWrite()
+	})
+}
+
+// The next two tests are the boundary of the guarantees' assumption about block-level rollbacks.
+func TestBlockRollbackLosesNoWriteWhoseHolderReturnsInTime(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, rolledBack, lagging := s.rollBackWrite()
+		start := s.now
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(rolledBack, lagging)
+			s.runFor(start + 19*time.Second - s.now)
+		})
+		s.startNodes(holder)
+		if s.requirePromptWrite(); s.oracle.partitions[0].forks.firstNumber != 0 {
+			s.reportViolation("lost write: the partition has continued without it, although its holder returned after 19s")
+		}
+	})
+}
+
+func TestBlockRollbackLosesWriteWhoseHolderStaysSilent(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		_, rolledBack, lagging := s.rollBackWrite()
+		s.startWithManager(rolledBack, lagging)
+		if s.commitWrite(); s.oracle.partitions[0].forks.firstNumber == 0 {
+			s.reportViolation("the partition has a primary with every write, expected the loss of the rolled-back one")
+		}
+	})
+}
+
+func TestAssumedRollbackWaitsForHolderAfterReboot(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.secondaries[0].device.assumesRollback = true
+		s.requireWaitForHolder(restoreBlocks, func(*node) {})
+	})
+}
+
+func TestClusterThatIsRestoredWholeStarts(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		for _, device := range s.listDevices() {
+			device.machine.stopProcess(true)
+		}
+		for _, device := range s.listDevices() {
+			device.files.CopyCount++
+			device.machine.startMachine()
+		}
+		s.requireWriteWithin(s.now, 5*time.Second)
+	})
+}
+
+// The rebooted voter has matched the primary, so its later crash leaves no doubt.
+func TestCrashAfterResolvedRebootNeedsNoWait(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.secondaries[0].restartAfter(0, true)
+		s.runFor(3 * time.Second)
+		s.stopNodes(s.primary, s.secondaries[0])
+		s.startNodes(s.secondaries[0])
+		s.requireWriteWithin(s.now, 2*time.Second)
+	})
+}
