@@ -19,7 +19,6 @@ type (
 	acceptedMessage struct {
 		peerHeader
 		index, durablePosition, doubtToken uint64
-		wallTime                           int64
 		isCopying, isDiskFull, isDamaged   bool
 	}
 	confirmMessage struct {
@@ -40,7 +39,7 @@ func makeAppendMessage(m *PeerMessage) appendMessage {
 }
 
 func makeAcceptedMessage(m *PeerMessage) acceptedMessage {
-	return acceptedMessage{makePeerHeader(m), m.Index, m.DurablePosition, m.DoubtToken, m.WallTime, m.Copying, m.DiskFull, m.Damaged}
+	return acceptedMessage{makePeerHeader(m), m.Index, m.DurablePosition, m.DoubtToken, m.Copying, m.DiskFull, m.Damaged}
 }
 
 // retainedMessage stands for a shard's queue, which makes a message escape to the heap.
