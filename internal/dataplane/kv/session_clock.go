@@ -17,27 +17,27 @@ type sessionClock struct {
 	pendingOffset, pendingAge id.Time
 }
 
-func makeSessionClock(primary partition.Primary, horizon id.Time) sessionClock {
-	age := primary.GetAge()
-	return sessionClock{confirmedOffset: horizon + SessionRetention - age, pendingOffset: primary.ReadClock().Time - age, pendingAge: age}
+func makeSessionClock(clock partition.Clock, horizon id.Time) sessionClock {
+	age := clock.GetAge()
+	return sessionClock{confirmedOffset: horizon + SessionRetention - age, pendingOffset: clock.ReadClock().Time - age, pendingAge: age}
 }
 
 // getIssueTime returns the issue time that a new operation should have. It exceeds the cluster's time only after a step back.
-func (c *sessionClock) getIssueTime(primary partition.Primary) id.Time {
-	return max(primary.ReadClock().Time, primary.GetAge()+c.confirmedOffset)
+func (c *sessionClock) getIssueTime(clock partition.Clock) id.Time {
+	return max(clock.ReadClock().Time, clock.GetAge()+c.confirmedOffset)
 }
 
 // raiseIssueTime makes getIssueTime continue from minimum if it is lower. The horizon follows, which only refuses more retries.
-func (c *sessionClock) raiseIssueTime(primary partition.Primary, minimum id.Time) {
-	if c.getIssueTime(primary) < minimum {
-		c.confirmedOffset = minimum - primary.GetAge()
+func (c *sessionClock) raiseIssueTime(clock partition.Clock, minimum id.Time) {
+	if c.getIssueTime(clock) < minimum {
+		c.confirmedOffset = minimum - clock.GetAge()
 	}
 }
 
 // advanceHorizon returns the highest issue time that is at least SessionRetention old.
-func (c *sessionClock) advanceHorizon(primary partition.Primary, age id.Time) id.Time {
-	if age-c.pendingAge >= SessionRetention && primary.ReadClock().IsKnown {
-		offset := primary.ReadClock().Time - age
+func (c *sessionClock) advanceHorizon(clock partition.Clock, age id.Time) id.Time {
+	if age-c.pendingAge >= SessionRetention && clock.ReadClock().IsKnown {
+		offset := clock.ReadClock().Time - age
 		c.confirmedOffset = max(c.confirmedOffset, min(c.pendingOffset, offset))
 		c.pendingOffset = offset
 		c.pendingAge = age

@@ -11,7 +11,7 @@ import (
 // after false the event can run again from its start.
 
 // LoadAndRetry runs retry when the primary's misses are loaded. If they cannot be, it answers the request instead.
-func LoadAndRetry(primary partition.Primary, respond partition.Responder, retry func()) {
+func LoadAndRetry(primary partition.LoadingReader, respond partition.Responder, retry func()) {
 	if err := primary.ShedMisses(); err != nil {
 		respond(MakeError(err.Code, err.Message))
 		return

@@ -57,11 +57,29 @@ type Store interface {
 // registers it. If succeeded is false, the primary has stopped and must not be used; a proposed batch may still commit.
 type Completion func(succeeded bool)
 
-// Primary is one term of service of a replica, under one configuration number.
-//
-// Its Reader sees applied state plus uncommitted mutations. Nothing
-// that depends on such a read may leave the process before a later Propose or Barrier has succeeded.
+// Primary is one term of service of a replica, under one configuration number. A function that needs only some of its
+// parts takes those.
 type Primary interface {
+	Term
+	LoadingReader
+	Proposer
+	Clock
+	Capacity
+}
+
+// Term identifies a Primary.
+type Term interface {
+	GetID() id.Partition
+	GetTable() *wire.Table
+	GetRange() keys.Range
+	GetNumber() id.ConfigurationNumber
+	// GetClusterVersion returns the version whose formats a batch may use. It can rise during a term.
+	GetClusterVersion() id.ClusterVersion
+}
+
+// LoadingReader reads applied state plus uncommitted mutations. Nothing that depends on such a read may leave the process
+// before a later Propose or AddBarrier has succeeded.
+type LoadingReader interface {
 	Reader
 	// GetCommitted reads applied state only. A result is linearizable once a later Confirm has succeeded, and so is
 	// one that is read in the completion of a Confirm.
@@ -73,23 +91,15 @@ type Primary interface {
 	ShedMisses() *LoadError
 	// DiscardMisses forgets the misses of an event that will not run again.
 	DiscardMisses()
-	GetID() id.Partition
-	GetTable() *wire.Table
-	GetRange() keys.Range
-	GetNumber() id.ConfigurationNumber
-	// GetClusterVersion returns the version whose formats a batch may use. It can rise during a term.
-	GetClusterVersion() id.ClusterVersion
+	// GetHorizon includes uncommitted entries. A Reader omits only the items that applied entries cover.
+	GetHorizon() Horizon
+}
+
+// Proposer appends to the log, and confirms the term.
+type Proposer interface {
 	// GetNextVersion returns the version of the next proposed batch. Versions rise across all primaries of the
 	// partition. The bits above VersionIndexBits count forced recoveries.
 	GetNextVersion() uint64
-	// GetAge returns the partition's age, by which records expire and backoffs end. Across all primaries it never
-	// decreases, and never rises faster than real time.
-	GetAge() id.Time
-	// ReadClock returns the cluster's time, which stands still during an event. The StepTotal of a restored table
-	// continues that of its backup.
-	ReadClock() clustertime.Reading
-	// GetHorizon includes uncommitted entries. A Reader omits only the items that applied entries cover.
-	GetHorizon() Horizon
 	// ProposeExpiry appends an entry that deletes the items with an expiry time up to expiryTime, which is positive.
 	// It may be called during a scan, and after a miss.
 	ProposeExpiry(expiryTime id.Time)
@@ -100,6 +110,20 @@ type Primary interface {
 	Confirm(done Completion)
 	// AddBarrier is Confirm that also waits until every batch proposed so far is applied.
 	AddBarrier(done Completion)
+}
+
+// Clock is the time of a partition.
+type Clock interface {
+	// GetAge returns the partition's age, by which records expire and backoffs end. Across all primaries it never
+	// decreases, and never rises faster than real time.
+	GetAge() id.Time
+	// ReadClock returns the cluster's time, which stands still during an event. The StepTotal of a restored table
+	// continues that of its backup.
+	ReadClock() clustertime.Reading
+}
+
+// Capacity is the admission control of writes.
+type Capacity interface {
 	// CheckCapacity returns wire.Code_CODE_OK if the node has room for a new client write. Otherwise it returns
 	// CODE_OVERLOADED, or CODE_RESOURCE_EXHAUSTED if the disk is full, with a message.
 	CheckCapacity() (wire.Code, string)

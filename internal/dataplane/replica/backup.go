@@ -42,7 +42,7 @@ func (p *Primary) HoldLog(holderID uint64, firstIndex id.Index, done func(*wire.
 // getUnheldIndex returns the highest index up to limit that no backup needs. It forgets the holds that have ended.
 // A full disk ends all of them, because the next backup can do without the log.
 func (r *replica) getUnheldIndex(limit id.Index) id.Index {
-	if r.quarantine != nil || r.host.environment.GetDiskState() >= partition.DiskFull {
+	if r.role == roleQuarantined || r.host.environment.GetDiskState() >= partition.DiskFull {
 		return limit
 	}
 	age := r.makePrimaryClock().ageOffset + r.host.getMonotonicTime()

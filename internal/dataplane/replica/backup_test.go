@@ -48,7 +48,7 @@ func TestLogHoldLastsUntilItsEnd(t *testing.T) {
 func TestDiscardMarksBackupControlAsLost(t *testing.T) {
 	c := newTestCluster(t)
 	p := c.nodes[0].getPrimary()
-	p.proposeDiscard(&wire.ReplicaCommand{}, keys.RangeSet{keys.MakeOwnRecordRange(p.GetRange())}, nil)
+	p.discarder.proposeDiscard(&wire.ReplicaCommand{}, keys.RangeSet{keys.MakeOwnRecordRange(p.GetRange())}, nil)
 	c.runUntilIdle()
 	stored, _ := p.Get(keys.AppendPartitionPrefix(nil, p.GetRange(), keys.KindBackupControl))
 	control := &wire.BackupControl{}

@@ -271,7 +271,7 @@ func TestFullVoterRejectsEntriesBeyondReportedSpace(t *testing.T) {
 	full := c.nodes[2]
 	full.diskState, full.spareBytes = partition.DiskFull, 5*maxAppendBytes
 	c.nodes[1].onSend = func(message *wire.PeerMessage) {
-		if full.host.replicas[testPartition].reportedSpareBytes != 0 && len(message.Entries) > 0 {
+		if full.host.replicas[testPartition].secondary.reportedSpareBytes != 0 && len(message.Entries) > 0 {
 			full.spareBytes = 0
 		}
 	}

@@ -25,7 +25,7 @@ func (h *Host) BeginCheckpoint() {
 	h.needsCheckpoint = false
 	for _, r := range h.replicas {
 		r.checkpoint = checkpointState{
-			applied: r.getApplied(), isDropped: r.isTombstone && !r.needsDrop, isDropDurable: r.checkpoint.isDropDurable,
+			applied: r.getApplied(), isDropped: r.role == roleTombstone && !r.needsDrop, isDropDurable: r.checkpoint.isDropDurable,
 		}
 	}
 	h.transfers.BeginCheckpoint(h.listData())
@@ -53,7 +53,7 @@ func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewr
 
 func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 	l := &r.log
-	if r.quarantine != nil {
+	if r.role == roleQuarantined {
 		// No other replica reads this log.
 		r.stable = r.commit
 		r.retain = r.commit
@@ -71,7 +71,7 @@ func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 
 // requestCommit asks an idle primary for the indexes that a lost message or a restart has left this replica without.
 func (r *replica) requestCommit() {
-	if r.quarantine != nil {
+	if r.role == roleQuarantined {
 		return
 	}
 	configuration := r.getConfiguration()
@@ -89,7 +89,7 @@ func (r *replica) requestCommit() {
 // limit. The exception is damage that every voter has: no log brings it back, and it lasts until the operator acts.
 // journal/deletion-oracle.md has the counterexample.
 func (r *replica) getTruncationLimit() id.Index {
-	if r.quarantine == nil && r.data.Damage.IsRepairable() {
+	if r.role != roleQuarantined && r.data.Damage.IsRepairable() {
 		return r.log.GetBaseIndex()
 	}
 	return r.stable

@@ -14,7 +14,7 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	if h.isStopped {
 		return
 	}
-	if r != nil && r.quarantine != nil && command.Type != wire.CommandType_COMMAND_TYPE_DROP {
+	if r != nil && r.role == roleQuarantined && command.Type != wire.CommandType_COMMAND_TYPE_DROP {
 		r.handleQuarantinedCommand(command)
 		return
 	}
@@ -25,7 +25,7 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		r.handleDelete(command)
 		return
 	}
-	replacesTombstone := command.ReplacesTombstone && r != nil && r.isTombstone && !r.isTableDropped &&
+	replacesTombstone := command.ReplacesTombstone && r != nil && r.role == roleTombstone && !r.isTableDropped &&
 		id.ConfigurationNumber(command.Number) > r.promised
 	if replacesTombstone && !r.checkpoint.isDropDurable {
 		// After a crash, the new replica would find the deleted data. The manager repeats its command.
@@ -37,18 +37,18 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		if r == nil {
 			r = h.addReplica(partitionID)
 		}
-		r.isTombstone = false
+		r.setRole(roleSecondary)
 		r.copyEpoch = 0
 		r.id = replicaID
 		r.promised = id.InitialNumber
 		r.replaceLog(&wire.LogBase{Index: 1, Number: uint64(id.InitialNumber), Configuration: command.Configuration})
-		r.admitCreatedReplica()
+		r.restart.admitCreatedReplica()
 	}
 	switch {
 	case r == nil:
 		h.environment.SendResponse(&wire.ReplicaResponse{Type: wire.ResponseType_RESPONSE_TYPE_ABSENT, Partition: command.Partition, Number: command.Number})
-	case r.isTombstone || r.id != replicaID:
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
+	case r.role == roleTombstone || r.id != replicaID:
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
 	case command.Abandon:
 		r.handleAbandon(command)
 	case command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
@@ -61,13 +61,13 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT:
 		r.handleInspect(id.ConfigurationNumber(command.Number))
 	case command.Type == wire.CommandType_COMMAND_TYPE_DELETE_QUARANTINED:
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))
-	case r.primary == nil || r.promised != id.ConfigurationNumber(command.Number):
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, id.ConfigurationNumber(command.Number))
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))
+	case r.role != rolePrimary || r.promised != id.ConfigurationNumber(command.Number):
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, id.ConfigurationNumber(command.Number))
 	case command.Type == wire.CommandType_COMMAND_TYPE_FINALIZE:
 		r.primary.finalizeConfiguration()
 		if command.ProbeFollowers {
-			r.primary.probeFollowers()
+			r.primary.members.probeFollowers()
 		}
 		if command.VerifyData && r.primary.isFinalized() {
 			r.primary.verification.Start()
@@ -75,7 +75,7 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	case command.Type == wire.CommandType_COMMAND_TYPE_SET_LEARNERS:
 		r.primary.setLearners(command.Learners)
 	case command.Type == wire.CommandType_COMMAND_TYPE_DISCARD_RANGES:
-		r.primary.discardRanges(command)
+		r.primary.discarder.discardRanges(command)
 	}
 }
 
@@ -85,50 +85,51 @@ func (h *Host) ListReplicas() []*wire.ReplicaResponse {
 	replicaResponses := make([]*wire.ReplicaResponse, 0, len(h.replicas)+len(h.dropped))
 	for _, r := range append(h.listReplicas(), h.listCompactedTombstones()...) {
 		responseType := wire.ResponseType_RESPONSE_TYPE_STATUS
-		if r.isTombstone || r.quarantine != nil {
+		if r.role == roleTombstone || r.role == roleQuarantined {
 			responseType = wire.ResponseType_RESPONSE_TYPE_ABSENT
 		}
-		replicaResponses = append(replicaResponses, r.makeResponse(responseType, r.promised))
+		replicaResponses = append(replicaResponses, r.responder.makeResponse(responseType, r.promised))
 	}
 	return replicaResponses
 }
 
 func (r *replica) handleSeal(number id.ConfigurationNumber) {
 	if number < r.promised {
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
 		return
 	}
 	if number > r.promised {
 		r.raisePromise(number)
 		r.promotable = number
 	}
-	r.noteSeal()
-	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, number)
+	r.restart.noteSeal()
+	r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, number)
 }
 
 func (r *replica) handlePromote(command *wire.ReplicaCommand) {
 	number := id.ConfigurationNumber(command.Number)
-	if number == r.promised && (r.fetch != nil || r.primary != nil) {
-		if r.primary != nil {
+	if number == r.promised && r.hasTerm() {
+		if r.role == rolePrimary {
 			r.primary.respondReady()
 		}
 		return
 	}
 	// A second term under one number could write a different entry at an index that the first term has sent.
 	if number != r.promotable || r.data.IsCopying() || !partition.ListsReplica(command.Configuration.GetNewVoters(), r.id) {
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
 		return
 	}
-	if r.conflictsWith(command.Lineage) {
+	if r.history.conflictsWith(command.Lineage) {
 		r.quarantineForConflict(command.Lineage)
 		return
 	}
-	if r.deferCommand(command) {
+	if r.history.deferCommand(command) {
 		return
 	}
 	r.promotable = 0
-	r.fetch = &fetch{command: command, cursor: r.commit}
-	r.continueFetch()
+	r.setRole(rolePromoted)
+	r.fetch = &fetch{replica: r, command: command, cursor: r.commit}
+	r.fetch.continueFetch()
 }
 
 func (r *replica) handleDelete(command *wire.ReplicaCommand) {
@@ -141,8 +142,8 @@ func (r *replica) handleDelete(command *wire.ReplicaCommand) {
 		r.isTableDropped = true
 		r.becomeTombstone(r.getConfiguration())
 	case isVacant && replicaID > r.id, !isVacant && replicaID == r.id && r.promised <= id.ConfigurationNumber(configuration.GetNumber()):
-		reason := r.findReasonToKeep(configuration, command.Lineage)
-		if reason == wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED && r.deferCommand(command) {
+		reason := r.history.findReasonToKeep(configuration, command.Lineage)
+		if reason == wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED && r.history.deferCommand(command) {
 			return
 		}
 		r.id = replicaID
@@ -153,13 +154,13 @@ func (r *replica) handleDelete(command *wire.ReplicaCommand) {
 		}
 		r.becomeTombstone(configuration)
 	case !isVacant && replicaID == r.id:
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))
 		return
 	case !isVacant:
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
 		return
 	}
-	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
+	r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
 }
 
 // becomeTombstone deletes the data after the tombstone is durable.
@@ -170,53 +171,7 @@ func (r *replica) becomeTombstone(configuration *wire.Configuration) {
 		configuration.Table = table
 		r.needsDrop = true
 	}
-	r.isTombstone = true
-	r.quarantine = nil
-	r.doubt = nil
+	r.setRole(roleTombstone)
+	r.restart.doubt = nil
 	r.replaceLog(&wire.LogBase{Configuration: configuration})
-}
-
-func (r *replica) sendResponse(responseType wire.ResponseType, number id.ConfigurationNumber) {
-	r.host.environment.SendResponse(r.makeResponse(responseType, number))
-}
-
-// respondWhenDurable sends the replica's present state after every record written so far is durable.
-func (r *replica) respondWhenDurable(responseType wire.ResponseType, number id.ConfigurationNumber) {
-	r.pendingResponse = r.makeResponse(responseType, number)
-	r.pendingResponseEnd = r.writtenEnd
-	r.sendPendingResponse()
-}
-
-func (r *replica) sendPendingResponse() {
-	if r.pendingResponse != nil && r.pendingResponseEnd <= r.host.durable {
-		r.host.environment.SendResponse(r.pendingResponse)
-		r.pendingResponse = nil
-	}
-}
-
-func (r *replica) makeResponse(responseType wire.ResponseType, number id.ConfigurationNumber) *wire.ReplicaResponse {
-	last := r.log.GetLastIndex()
-	response := &wire.ReplicaResponse{
-		Type: responseType, Partition: uint64(r.partition), Number: uint64(number), ReplicaId: uint64(r.id), Promised: uint64(r.promised),
-		LastNumber: uint64(r.log.GetLastNumber()), LastIndex: uint64(last), BaseIndex: r.log.GetBase().Index,
-		Consistent: !r.data.IsCopying() && !r.isTombstone, Promotable: number != 0 && r.promotable == number,
-		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, InDoubt: r.doubt != nil, Quarantine: r.quarantine,
-		Damaged: r.data.Damage.IsReported(), DamagedRanges: wire.EncodeKeyRanges(r.data.Damage.GetRanges()),
-		Suspected: r.getDoubtLevel() == wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED,
-		Primary:   r.primary != nil, Finalized: r.primary != nil && r.primary.isFinalized(),
-	}
-	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS
-	if isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_SEALED || responseType == wire.ResponseType_RESPONSE_TYPE_ABSENT {
-		response.Configuration = r.getConfiguration()
-	}
-	if r.primary != nil && (isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_STALLED) {
-		response.Followers = r.primary.describeFollowers()
-		response.NeedsVerification = !r.primary.verification.IsVerified()
-	}
-	if isStatus && r.data.IsCopying() {
-		response.CopiedBytes, response.TotalBytes = r.data.GetCopyProgress()
-	} else if isStatus || r.quarantine != nil {
-		response.TotalBytes = r.data.GetEstimatedBytes()
-	}
-	return response
 }

@@ -24,6 +24,7 @@ const (
 // confirmation holds the reads that wait for a quorum to confirm that it has promised no higher number. Round IDs
 // rise within a term, and a confirmed round covers all earlier ones.
 type confirmation struct {
+	primary *Primary
 	// round is the latest round that has begun.
 	round uint64
 	reads []waitingRead
@@ -47,24 +48,25 @@ func (p *Primary) Confirm(done partition.Completion) {
 }
 
 // AreReadsStalled reports whether reads have waited too long for a quorum. New reads should be refused.
-func (p *Primary) AreReadsStalled() bool { return p.hasExceededStallTimeout(p.confirmation.waitStart) }
+func (p *Primary) AreReadsStalled() bool {
+	return p.host.hasExceededStallTimeout(p.confirmation.waitStart)
+}
 
-func (p *Primary) startRound() {
-	c := &p.confirmation
+func (c *confirmation) startRound() {
 	if len(c.reads) == 0 || c.reads[len(c.reads)-1].round <= c.round {
 		return
 	}
 	c.round++
 	if c.waitStart == 0 {
-		p.restartRoundTimers()
+		c.restartRoundTimers()
 	}
-	p.sendRound()
+	c.sendRound()
 	// The primary may be a quorum by itself.
-	p.completeReads()
+	c.completeReads()
 }
 
-func (p *Primary) restartRoundTimers() {
-	c := &p.confirmation
+func (c *confirmation) restartRoundTimers() {
+	p := c.primary
 	now := p.host.now
 	c.waitStart = now
 	c.hedgeDeadline = now + max(hedgeFactor*p.host.meanRoundTime, minHedgeDelay)
@@ -72,10 +74,10 @@ func (p *Primary) restartRoundTimers() {
 	p.replica.scheduleTick(c.hedgeDeadline)
 }
 
-func (p *Primary) sendRound() {
-	c := &p.confirmation
+func (c *confirmation) sendRound() {
+	p := c.primary
 	r := p.replica
-	for index, f := range p.followers {
+	for index, f := range p.members.followers {
 		if c.targets.Contains(index+1) && f.confirmedRound < c.round {
 			message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM, f.Address, r.promised)
 			message.Round = c.round
@@ -84,36 +86,36 @@ func (p *Primary) sendRound() {
 	}
 }
 
-func (p *Primary) hedgeRound() {
-	c := &p.confirmation
+func (c *confirmation) hedgeRound() {
+	p := c.primary
 	now := p.host.now
 	// A change of the quorum can complete a round without a message.
-	p.completeReads()
+	c.completeReads()
 	if c.waitStart == 0 {
 		return
 	}
 	if now >= c.hedgeDeadline {
-		c.targets = p.quorum.Old | p.quorum.New
+		c.targets = p.members.getVoters()
 		c.hedgeDeadline = now + min(max(now-c.waitStart, hedgeInterval), maxHedgeInterval)
-		p.sendRound()
+		c.sendRound()
 	}
 	p.replica.scheduleTick(c.hedgeDeadline)
 }
 
-func (p *Primary) completeReads() {
-	c := &p.confirmation
+func (c *confirmation) completeReads() {
+	p := c.primary
 	if len(c.reads) == 0 {
 		return
 	}
-	round := findAgreed(p, p.quorum, c.round, func(f *follower) uint64 { return f.confirmedRound })
+	round := findAgreed(&p.members, p.members.quorum, c.round, func(f *follower) uint64 { return f.confirmedRound })
 	if round < c.reads[0].round {
 		return
 	}
-	c.targets = p.selectMembers(func(f *follower) bool { return f.confirmedRound >= round })
+	c.targets = p.members.selectMembers(func(f *follower) bool { return f.confirmedRound >= round })
 	p.host.meanRoundTime += (min(p.host.now-c.waitStart, hedgeInterval) - p.host.meanRoundTime) / 16
 	c.waitStart = 0
 	if round < c.round {
-		p.restartRoundTimers()
+		c.restartRoundTimers()
 	}
 	count := 0
 	for ; count < len(c.reads) && c.reads[count].round <= round; count++ {
@@ -123,11 +125,18 @@ func (p *Primary) completeReads() {
 	p.host.waitingReadCount -= count
 }
 
-func (p *Primary) failReads() {
-	reads := p.confirmation.reads
-	p.confirmation.reads = nil
-	p.host.waitingReadCount -= len(reads)
+func (c *confirmation) failReads() {
+	reads := c.reads
+	c.reads = nil
+	c.primary.host.waitingReadCount -= len(reads)
 	for _, read := range reads {
 		read.done(false)
+	}
+}
+
+// probeQuorum starts a round unless a read waits for one.
+func (c *confirmation) probeQuorum() {
+	if len(c.reads) == 0 {
+		c.primary.Confirm(func(bool) {})
 	}
 }

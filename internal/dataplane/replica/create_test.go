@@ -10,7 +10,7 @@ import (
 // A replica that was imported from a quarantined store keeps its ID, and so does its tombstone.
 func TestLearnerReplacesTombstoneOfVoterOnlyIfThatIsInAnotherStore(t *testing.T) {
 	const localStore, otherStore = 1, 2
-	tombstone := &replica{id: 2, isTombstone: true}
+	tombstone := &replica{id: 2, role: roleTombstone}
 	for voterStore, expected := range map[uint64]bool{localStore: false, otherStore: true} {
 		reset := &wire.PeerMessage{ToStore: localStore, ToReplica: 1000, Learner: true, Base: &wire.LogBase{
 			Configuration: &wire.Configuration{NewVoters: []*wire.Member{{StoreId: voterStore, ReplicaId: 2}}},
@@ -42,7 +42,7 @@ func TestEmptyReplicaFindsNoDataOfDeletedLearner(t *testing.T) {
 	deleteLearner()
 	c.number++
 	node.member.ReplicaId = 1
-	for attempt := 0; node.getReplica().isTombstone; attempt++ {
+	for attempt := 0; node.getReplica().role == roleTombstone; attempt++ {
 		switch attempt {
 		case 1:
 			node.runCheckpoint(false)

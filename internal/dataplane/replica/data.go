@@ -18,7 +18,7 @@ func (o dataOwner) GetStatus() transfer.ReplicaStatus {
 	r := o.replica
 	return transfer.ReplicaStatus{
 		ID: r.id, Promised: r.promised, Commit: r.commit, IsLogDurable: r.resetEnd <= r.host.durable,
-		IsTombstone: r.isTombstone, IsQuarantined: r.quarantine != nil, IsStopped: r.host.isStopped,
+		IsTombstone: r.role == roleTombstone, IsQuarantined: r.role == roleQuarantined, IsStopped: r.host.isStopped,
 	}
 }
 
@@ -34,22 +34,17 @@ func (o dataOwner) ApplyCommitted()                     { o.replica.applyCommitt
 // AnnounceStatus does not wait for a request, because an idle primary sends none.
 func (o dataOwner) AnnounceStatus() {
 	r := o.replica
-	if r.primary != nil {
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
+	if r.role == rolePrimary {
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 		return
 	}
-	r.isProbed = true
-	r.markDirty()
-	if r.matched == 0 {
+	r.secondary.requestAcknowledgement()
+	if r.secondary.matched == 0 {
 		r.requestCommit()
 	}
 }
 
-func (o dataOwner) HandleCopyEnd() {
-	r := o.replica
-	r.isProbed = true
-	r.markDirty()
-}
+func (o dataOwner) HandleCopyEnd() { o.replica.secondary.requestAcknowledgement() }
 
 func (o dataOwner) HandleRepair(keyRange keys.Range, puts partition.Batch) {
 	if p := o.replica.primary; p != nil {

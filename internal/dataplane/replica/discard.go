@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -9,11 +10,20 @@ import (
 // maxKeptBytes bounds the rows that one entry of a discard reads and keeps.
 const maxKeptBytes = 1 << 20
 
+// discarder executes the DISCARD_RANGES commands of a term.
+type discarder struct {
+	primary *Primary
+	// lastIndex is the latest entry that deletes damaged ranges.
+	lastIndex id.Index
+	isLoading bool
+}
+
 // discardRanges deletes damaged ranges for the operator. It proposes ordinary entries, so every release applies them.
-func (p *Primary) discardRanges(command *wire.ReplicaCommand) {
+func (d *discarder) discardRanges(command *wire.ReplicaCommand) {
+	p := d.primary
 	r := p.replica
 	// An applied entry ends the damage. A repeated one could delete what clients write afterwards.
-	if !p.isServing() || p.isLoadingDiscard || r.getApplied() < p.discardIndex {
+	if !p.isServing() || d.isLoading || r.getApplied() < d.lastIndex {
 		return
 	}
 	discarded := r.data.Damage.GetRanges().Intersect(wire.DecodeKeyRanges(command.KeyRanges))
@@ -21,28 +31,29 @@ func (p *Primary) discardRanges(command *wire.ReplicaCommand) {
 	switch {
 	case len(discarded) == 0:
 	case !command.KeepItems:
-		p.proposeDiscard(command, discarded, nil)
+		d.proposeDiscard(command, discarded, nil)
 	case len(ownRecords) > 0:
-		p.proposeDiscard(command, ownRecords, nil)
+		d.proposeDiscard(command, ownRecords, nil)
 	default:
-		p.loadKeptItems(command, discarded[0])
+		d.loadKeptItems(command, discarded[0])
 	}
 }
 
 // loadKeptItems discards the beginning of damaged, except for the items that this replica still has there. On a voter
 // that was rebuilt in place, those are its complete older version. Other records are never kept: an older inbox, timer
 // or outbox would repeat finished work.
-func (p *Primary) loadKeptItems(command *wire.ReplicaCommand, damaged keys.Range) {
+func (d *discarder) loadKeptItems(command *wire.ReplicaCommand, damaged keys.Range) {
+	p := d.primary
 	r := p.replica
 	read := r.host.config.Store.GetCache(r.partition).BeginSnapshot(&partition.Query{Range: damaged, ByteLimit: maxKeptBytes})
 	rows := &partition.Rows{}
 	var isComplete bool
-	p.isLoadingDiscard = true
+	d.isLoading = true
 	r.host.environment.StartLoad(partition.FunctionLoad{
 		Class:  partition.LoadSnapshot,
 		OnRead: func() { isComplete = read.Execute(rows) },
 		OnFinish: func() {
-			p.isLoadingDiscard = false
+			d.isLoading = false
 			if !p.isServing() || !isComplete || !r.data.Damage.GetRanges().Covers(rows.Covered) {
 				return // The manager repeats its command.
 			}
@@ -52,13 +63,14 @@ func (p *Primary) loadKeptItems(command *wire.ReplicaCommand, damaged keys.Range
 					items.Put(row.Key, row.Value)
 				}
 			}
-			p.proposeDiscard(command, keys.RangeSet{rows.Covered}, items)
+			d.proposeDiscard(command, keys.RangeSet{rows.Covered}, items)
 		},
 	})
 }
 
 // proposeDiscard replaces discarded by the puts in kept, and then continues with command.
-func (p *Primary) proposeDiscard(command *wire.ReplicaCommand, discarded keys.RangeSet, kept partition.Batch) {
+func (d *discarder) proposeDiscard(command *wire.ReplicaCommand, discarded keys.RangeSet, kept partition.Batch) {
+	p := d.primary
 	var batch partition.Batch
 	for _, keyRange := range discarded {
 		batch.DeleteRange(keyRange.Start, keyRange.End)
@@ -72,12 +84,12 @@ func (p *Primary) proposeDiscard(command *wire.ReplicaCommand, discarded keys.Ra
 		done, isLoaded = prepareDiscard(p, discarded, lost, &batch)
 	}
 	if !isLoaded {
-		p.isLoadingDiscard = true
+		d.isLoading = true
 		p.LoadMisses(func(err *partition.LoadError) {
-			p.isLoadingDiscard = false
+			d.isLoading = false
 			// A repair may have ended during the load. The manager repeats its command.
 			if err == nil && p.isServing() && len(discarded.Subtract(p.replica.data.Damage.GetRanges())) == 0 {
-				p.proposeDiscard(command, discarded, kept)
+				d.proposeDiscard(command, discarded, kept)
 			}
 		})
 		return
@@ -87,8 +99,8 @@ func (p *Primary) proposeDiscard(command *wire.ReplicaCommand, discarded keys.Ra
 			done(succeeded)
 		}
 		if succeeded {
-			p.discardRanges(command)
+			d.discardRanges(command)
 		}
 	})
-	p.discardIndex = p.replica.log.GetLastIndex()
+	d.lastIndex = p.replica.log.GetLastIndex()
 }

@@ -17,6 +17,7 @@ import (
 // The doubt ends when the durable log holds all that an earlier process can have acknowledged: it has an entry of a
 // term above number, or it matches the primary of number up to an index that the primary named to this process.
 type doubt struct {
+	replica *replica
 	// level is never DOUBT_LEVEL_NONE.
 	level wire.DoubtLevel
 	// number is the highest number under which an earlier process can have acknowledged an entry.
@@ -26,6 +27,19 @@ type doubt struct {
 	// deadline is the time of the next request for index.
 	deadline     time.Duration
 	requestCount int
+}
+
+// restartState is what the admission of this process has told a replica.
+type restartState struct {
+	replica *replica
+	// doubt is nil unless the replica is in doubt.
+	doubt *doubt
+	// savedDoubtLevel is that of the latest state record.
+	savedDoubtLevel wire.DoubtLevel
+	// needsAnnouncement is true from the admission after a clean stop until the next tick.
+	needsAnnouncement bool
+	// minimumNumber fences a replica that the admission did not list: a forced recovery may have abandoned it.
+	minimumNumber id.ConfigurationNumber
 }
 
 // absentReplica is a member that the admission has listed and that the store lacks. An earlier process may have held it.
@@ -60,30 +74,31 @@ func (h *Host) AdmitReplicas(
 		}
 		numbers[partitionID] = id.ConfigurationNumber(admission.Numbers[index])
 		level := getLevel(partitionID, wire.DoubtLevel_DOUBT_LEVEL_NONE)
-		if r := h.replicas[partitionID]; (r == nil || r.isTombstone) && level != wire.DoubtLevel_DOUBT_LEVEL_NONE {
+		if r := h.replicas[partitionID]; (r == nil || r.role == roleTombstone) && level != wire.DoubtLevel_DOUBT_LEVEL_NONE {
 			isInitial := index >= len(admission.ReplicaIds) || id.Replica(admission.ReplicaIds[index]).IsInitial()
 			h.absentReplicas[partitionID] = absentReplica{numbers[partitionID], level, isInitial}
 		}
 	}
 	for _, r := range h.listReplicas() {
-		if r.isTombstone {
+		if r.role == roleTombstone {
 			continue
 		}
 		number, isListed := numbers[r.partition]
 		if !isListed {
-			r.minimumNumber = id.ConfigurationNumber(admission.GetUnlistedNumber())
+			r.restart.minimumNumber = id.ConfigurationNumber(admission.GetUnlistedNumber())
 		}
-		switch level := getLevel(r.partition, r.savedDoubtLevel); {
+		switch level := getLevel(r.partition, r.restart.savedDoubtLevel); {
 		case r.isQuarantinedWithoutEvidence():
-			r.releasedQuarantine, r.quarantine = r.quarantine, nil
+			r.history.releasedQuarantine = r.quarantine
+			r.setRole(roleSecondary)
 			r.stable = r.log.GetBaseIndex()
-			r.startDoubt(number, max(level, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN))
-		case r.quarantine != nil:
+			r.restart.startDoubt(number, max(level, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN))
+		case r.role == roleQuarantined:
 		case level != wire.DoubtLevel_DOUBT_LEVEL_NONE:
-			r.startDoubt(number, level)
+			r.restart.startDoubt(number, level)
 		default:
-			r.saveDoubt()
-			r.needsAnnouncement = isListed
+			r.restart.saveDoubt()
+			r.restart.needsAnnouncement = isListed
 			r.scheduleTick(h.now)
 		}
 	}
@@ -96,8 +111,8 @@ func (h *Host) SetAdmissionNumber(number uint64) { h.admissionNumber = number }
 func (h *Host) SaveDoubts() (isSaved bool) {
 	isSaved = true
 	for _, r := range h.listReplicas() {
-		r.saveDoubt()
-		isSaved = isSaved && r.savedDoubtLevel >= r.getDoubtLevel()
+		r.restart.saveDoubt()
+		isSaved = isSaved && r.restart.savedDoubtLevel >= r.restart.getDoubtLevel()
 	}
 	for partitionID, absent := range h.absentReplicas {
 		_, isDropped := h.dropped[partitionID]
@@ -106,79 +121,82 @@ func (h *Host) SaveDoubts() (isSaved bool) {
 	return isSaved
 }
 
-func (r *replica) getDoubtLevel() wire.DoubtLevel {
-	if r.doubt == nil {
+func (s *restartState) getDoubtLevel() wire.DoubtLevel {
+	if s.doubt == nil {
 		return wire.DoubtLevel_DOUBT_LEVEL_NONE
 	}
-	return r.doubt.level
+	return s.doubt.level
 }
 
 // getStorableDoubtLevel returns the level for a state record. Release 0.4.0 refuses a record that has one.
-func (r *replica) getStorableDoubtLevel() wire.DoubtLevel {
-	if r.host.environment.GetClusterVersion() < id.ClusterVersion5 {
+func (s *restartState) getStorableDoubtLevel() wire.DoubtLevel {
+	if s.replica.host.environment.GetClusterVersion() < id.ClusterVersion5 {
 		return wire.DoubtLevel_DOUBT_LEVEL_NONE
 	}
-	return r.getDoubtLevel()
+	return s.getDoubtLevel()
 }
 
-func (r *replica) saveDoubt() {
-	if r.savedDoubtLevel != r.getStorableDoubtLevel() {
-		r.writeState(false)
+func (s *restartState) saveDoubt() {
+	if s.savedDoubtLevel != s.getStorableDoubtLevel() {
+		s.replica.writeState(false)
 	}
 }
 
 // admitCreatedReplica puts a new replica in doubt if an earlier process may have held it.
-func (r *replica) admitCreatedReplica() {
-	r.doubt = nil
-	r.minimumNumber = 0
+func (s *restartState) admitCreatedReplica() {
+	r := s.replica
+	s.doubt = nil
+	s.minimumNumber = 0
 	if absent, isAbsent := r.host.absentReplicas[r.partition]; isAbsent {
 		delete(r.host.absentReplicas, r.partition)
-		r.startDoubt(absent.number, absent.level)
+		s.startDoubt(absent.number, absent.level)
 	}
-	r.saveDoubt()
+	s.saveDoubt()
 }
 
 // startDoubt repeats any promise up to number that a rollback has undone.
-func (r *replica) startDoubt(number id.ConfigurationNumber, level wire.DoubtLevel) {
-	r.doubt = &doubt{level: level, number: max(number, r.promised, r.minimumNumber)}
+func (s *restartState) startDoubt(number id.ConfigurationNumber, level wire.DoubtLevel) {
+	r := s.replica
+	s.doubt = &doubt{replica: r, level: level, number: max(number, r.promised, s.minimumNumber)}
 	if number > r.promised {
 		r.raisePromise(number)
 	}
-	r.saveDoubt()
+	s.saveDoubt()
 	r.scheduleTick(r.host.now)
 }
 
 // noteSeal follows a SEAL of the promised number. The manager addresses a SEAL to one process and sends none after the
 // promotion, so no earlier process has acknowledged an entry of that term.
-func (r *replica) noteSeal() {
-	r.minimumNumber = 0
-	if r.doubt != nil {
-		r.doubt.number = min(r.doubt.number, r.promised-1)
+func (s *restartState) noteSeal() {
+	s.minimumNumber = 0
+	if s.doubt != nil {
+		s.doubt.number = min(s.doubt.number, s.replica.promised-1)
 	}
 }
 
-// tickRestart contacts the primary, whose probes of a node that was down have backed off.
-func (r *replica) tickRestart() {
+// handleTick contacts the primary, whose probes of a node that was down have backed off.
+func (s *restartState) handleTick() {
+	r := s.replica
 	switch {
 	case r.host.isStopped:
-	case r.doubt != nil:
-		r.tickDoubt()
-	case r.needsAnnouncement:
-		r.needsAnnouncement = false
+	case s.doubt != nil:
+		s.doubt.handleTick()
+	case s.needsAnnouncement:
+		s.needsAnnouncement = false
 		r.requestCommit()
 	}
 }
 
-// tickDoubt asks the primary for its last index. An idle primary would otherwise never contact the replica.
-func (r *replica) tickDoubt() {
-	d := r.doubt
-	if r.minimumNumber > r.promised {
+// handleTick asks the primary for its last index. An idle primary would otherwise never contact the replica.
+func (d *doubt) handleTick() {
+	r := d.replica
+	if r.restart.minimumNumber > r.promised {
 		return
 	}
 	if r.host.now >= d.deadline {
 		d.deadline = r.host.now + retry.DoubleDelay(maintenanceInterval, d.requestCount, maxProbeInterval)
 		d.requestCount++
-		for _, target := range r.listPossiblePrimaries() {
+		for _, target := range d.listPossiblePrimaries() {
 			last := r.log.GetLastIndex()
 			request := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST, target, r.promised)
 			request.DoubtToken = r.host.doubtToken
@@ -191,9 +209,10 @@ func (r *replica) tickDoubt() {
 	r.scheduleTick(d.deadline)
 }
 
-func (r *replica) listPossiblePrimaries() (targets []partition.Address) {
-	if r.primaryAddress.Replica != 0 {
-		return []partition.Address{r.primaryAddress}
+func (d *doubt) listPossiblePrimaries() (targets []partition.Address) {
+	r := d.replica
+	if r.secondary.primaryAddress.Replica != 0 {
+		return []partition.Address{r.secondary.primaryAddress}
 	}
 	for _, member := range r.getConfiguration().GetNewVoters() {
 		if target := partition.GetAddress(member); target.Replica != r.id {
@@ -219,7 +238,7 @@ func (f *follower) acceptSender(message *wire.PeerMessage) bool {
 
 // adoptAdmissions precedes the first message of the term.
 func (p *Primary) adoptAdmissions(admissions []*wire.StoreAdmission) {
-	for _, f := range p.followers {
+	for _, f := range p.members.followers {
 		for _, admission := range admissions {
 			if id.Store(admission.StoreId) == f.Store {
 				f.admissionNumber = admission.AdmissionNumber
@@ -229,7 +248,8 @@ func (p *Primary) adoptAdmissions(admissions []*wire.StoreAdmission) {
 }
 
 // answerDoubt lowers the match index of a follower that has lost entries, and names the index that ends its doubt.
-func (p *Primary) answerDoubt(f *follower, request *wire.PeerMessage) {
+func (f *follower) answerDoubt(request *wire.PeerMessage) {
+	p := f.primary
 	log := &p.replica.log
 	heldIndex := id.Index(request.CommitIndex)
 	if log.ContainsEntry(id.ConfigurationNumber(request.IndexNumber), id.Index(request.Index)) {
@@ -240,7 +260,7 @@ func (p *Primary) answerDoubt(f *follower, request *wire.PeerMessage) {
 		f.consistentMatch = min(f.consistentMatch, heldIndex)
 		f.resetIndex = 0
 		f.bulkIndex = 0
-		p.startProbing(f, heldIndex)
+		f.startProbing(heldIndex)
 	}
 	if f.doubtToken != request.DoubtToken {
 		f.doubtToken = request.DoubtToken
@@ -248,39 +268,40 @@ func (p *Primary) answerDoubt(f *follower, request *wire.PeerMessage) {
 		f.isInDoubt = true
 	}
 	f.next = max(f.next, log.GetBaseIndex()+1)
-	answer := p.makeAppend(f)
+	answer := f.makeAppend()
 	answer.Probe = true
 	answer.DoubtToken = f.doubtToken
 	answer.HintIndex = uint64(f.doubtIndex)
 	p.host.environment.Send(f.Node, f.selectTrafficClass(0), answer)
 }
 
-// recordDoubtIndex takes the index that ends the doubt from an APPEND. It asks a primary that was unknown at once.
-func (r *replica) recordDoubtIndex(message *wire.PeerMessage, isNewPrimary bool) {
+// recordIndex takes the index that ends the doubt from an APPEND. It asks a primary that was unknown at once.
+func (d *doubt) recordIndex(message *wire.PeerMessage, isNewPrimary bool) {
+	r := d.replica
 	if isNewPrimary {
-		r.doubt.deadline = r.host.now
-		r.doubt.requestCount = 0
+		d.deadline = r.host.now
+		d.requestCount = 0
 		r.scheduleTick(r.host.now)
 	}
 	// Any other APPEND can have been sent before this process started.
 	if message.DoubtToken == r.host.doubtToken {
-		r.doubt.index = id.Index(message.HintIndex)
+		d.index = id.Index(message.HintIndex)
 	}
 }
 
 // resolveDoubt ends the doubt if the durable log allows it.
-func (r *replica) resolveDoubt() {
-	d := r.doubt
+func (s *restartState) resolveDoubt() {
+	r := s.replica
+	d := s.doubt
 	if d == nil || r.resetEnd > r.host.durable {
 		return
 	}
 	hasLaterTerm := r.log.FindNumber(r.durableIndex) > d.number
-	if hasLaterTerm || d.index != 0 && min(r.matched, r.durableIndex) >= d.index {
-		r.doubt = nil
-		r.saveDoubt()
+	if hasLaterTerm || d.index != 0 && min(r.secondary.matched, r.durableIndex) >= d.index {
+		s.doubt = nil
+		s.saveDoubt()
 		// The next acknowledgement tells the primary.
-		r.isProbed = true
-		r.markDirty()
+		r.secondary.requestAcknowledgement()
 	}
 }
 
@@ -290,7 +311,7 @@ func (h *Host) StopReplicas() (doubted []id.Partition) {
 	h.isStopped = true
 	for _, r := range h.listReplicas() {
 		r.leaveTerm()
-		if r.doubt != nil {
+		if r.restart.doubt != nil {
 			doubted = append(doubted, r.partition)
 		}
 	}

@@ -42,7 +42,8 @@ func (r *replica) compactTombstone() {
 func (h *Host) expandTombstone(partitionID id.Partition) *replica {
 	dropped := h.dropped[partitionID]
 	r := h.newReplica(partitionID, entrylog.MakeLog(dropped.base))
-	r.isTombstone, r.isTableDropped = true, true
+	r.setRole(roleTombstone)
+	r.isTableDropped = true
 	r.id, r.promised, r.copyEpoch, r.statePosition = dropped.id, dropped.promised, dropped.copyEpoch, dropped.statePosition
 	return r
 }

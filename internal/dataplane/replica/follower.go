@@ -6,7 +6,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -48,6 +47,7 @@ const (
 // follower is the primary's view of another voter or a learner.
 type follower struct {
 	partition.Address
+	primary *Primary
 	// match is the highest acknowledged index, and consistentMatch the highest one acknowledged with complete data.
 	match, consistentMatch id.Index
 	next                   id.Index
@@ -98,10 +98,6 @@ type inflightAppend struct {
 	byteCount int
 }
 
-func (p *Primary) makeFollower(target partition.Address) *follower {
-	return &follower{Address: target, next: p.replica.log.GetLastIndex() + 1}
-}
-
 func (f *follower) isReplicating() bool { return f.state == followerReplicating }
 
 // stopReplicating forgets the entries in flight.
@@ -123,13 +119,14 @@ func (f *follower) recordPresence() {
 func (f *follower) isConsistent() bool { return f.match != 0 && f.consistentMatch == f.match }
 
 // startProbing forgets the entries in flight and asks whether f holds the entry at previous.
-func (p *Primary) startProbing(f *follower, previous id.Index) {
+func (f *follower) startProbing(previous id.Index) {
 	f.stopReplicating()
 	f.next = previous + 1
-	p.sendIndexes(f, true)
+	f.sendIndexes(true)
 }
 
-func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
+func (f *follower) handleAccepted(message *wire.PeerMessage) {
+	p := f.primary
 	r := p.replica
 	h := p.host
 	index := id.Index(message.Index)
@@ -153,7 +150,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	}
 	if f.isDamaged != message.Damaged {
 		f.isDamaged = message.Damaged
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 	}
 	// A probe proves that the follower is alive, not that its disk makes progress.
 	// While it has not synced through the base, ending the probe would only start the next one at once.
@@ -179,57 +176,59 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		r.markDirty()
 	}
 	r.scheduleMaintenance()
-	if !f.hasCaughtUp && p.isCaughtUp(f) {
+	if !f.hasCaughtUp && f.isCaughtUp() {
 		f.hasCaughtUp = true
-		if p.isLearner(f) {
-			r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
+		if f.isLearner() {
+			r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 		}
 	}
 }
 
-func (p *Primary) handleRejected(f *follower, message *wire.PeerMessage) {
+func (f *follower) handleRejected(message *wire.PeerMessage) {
+	p := f.primary
 	f.recordPresence()
 	rejected := id.Index(message.Index)
 	if rejected <= f.match || (!f.isReplicating() && rejected != f.next-1) {
 		return // The answer to an older message.
 	}
 	if rejected <= p.replica.log.GetBaseIndex() {
-		p.sendReset(f, p.replica.stable)
+		f.sendReset(p.replica.stable)
 		return
 	}
 	f.probeInterval = 0
-	p.startProbing(f, max(f.match, min(id.Index(message.HintIndex), rejected-1)))
+	f.startProbing(max(f.match, min(id.Index(message.HintIndex), rejected-1)))
 }
 
 // handleMissing creates a learner, or an initial member that has missed every Seal.
-func (p *Primary) handleMissing(f *follower) {
+func (f *follower) handleMissing() {
+	p := f.primary
 	r := p.replica
 	wasReplicating := f.isReplicating()
 	f.state = followerMissing
 	switch {
 	case wasReplicating:
-		p.startProbing(f, f.next-1)
+		f.startProbing(f.next - 1)
 	case f.match != 0:
-	case p.isLearner(f) && r.stable >= p.finalIndex:
-		p.sendReset(f, r.stable)
-	case p.isLearner(f) && slices.ContainsFunc(p.followers, p.isVoterWithPausedCopy):
+	case f.isLearner() && r.stable >= p.finalIndex:
+		f.sendReset(r.stable)
+	case f.isLearner() && slices.ContainsFunc(p.members.followers, (*follower).isVoterWithPausedCopy):
 		// The stable index may not reach ConfigFinal until the learner is a voter. hasConsistentQuorum restores its invariant.
-		p.sendReset(f, p.finalIndex)
+		f.sendReset(p.finalIndex)
 	case f.Replica.IsInitial() && r.log.GetBaseIndex() == 1:
-		p.sendReset(f, 1)
+		f.sendReset(1)
 	case f.Replica.IsInitial():
-		p.sendReset(f, r.stable)
+		f.sendReset(r.stable)
 	}
 }
 
 // isMissing reports whether f has no replica and could not be created, so that the manager has to replace it.
-func (p *Primary) isMissing(f *follower) bool {
-	return f.state == followerMissing && p.hasExceededStallTimeout(f.waitStart)
+func (f *follower) isMissing() bool {
+	return f.state == followerMissing && f.primary.host.hasExceededStallTimeout(f.waitStart)
 }
 
 // sendReset makes f follow the log from index and copy the data.
-func (p *Primary) sendReset(f *follower, index id.Index) {
-	r := p.replica
+func (f *follower) sendReset(index id.Index) {
+	r := f.primary.replica
 	if f.resetIndex >= r.log.GetBaseIndex() && f.resetIndex > f.match {
 		// An unanswered RESET may have arrived, and a later base would restart its copy.
 		index = f.resetIndex
@@ -241,115 +240,65 @@ func (p *Primary) sendReset(f *follower, index id.Index) {
 	f.bulkIndex = 0
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.Address, r.promised)
 	message.Base = r.log.MakeBase(index)
-	message.Learner = p.isLearner(f)
-	message.Lineage = p.getLineage(f)
+	message.Learner = f.isLearner()
+	message.Lineage = f.getLineage()
 	r.sendMessage(f.Address, message)
-	p.startWaiting(f)
+	f.startWaiting()
 }
 
-// tickFollower resends what may be lost, and reports whether f needs further ticks.
-func (p *Primary) tickFollower(f *follower) (isActive bool) {
+// handleTick resends what may be lost, and reports whether f needs further ticks.
+func (f *follower) handleTick() (isActive bool) {
+	p := f.primary
 	r := p.replica
 	now := p.host.now
 	switch {
 	case len(f.inflight) > 0:
 		if now >= f.deadline {
 			// A slow follower has the entries and accepts this probe, so nothing is sent twice.
-			p.sendIndexes(f, true)
+			f.sendIndexes(true)
 		}
 	case !f.isReplicating() || f.isDiskFull || f.isInDoubt || f.isDamaged || !f.isConsistent():
 		if now >= f.deadline {
-			p.sendIndexes(f, true)
+			f.sendIndexes(true)
 		}
 	case f.next <= r.log.GetLastIndex():
 	case f.sentCommit == r.commit && f.sentStable == r.stable && f.sentRetain == r.retain:
 		return false
 	case now-f.lastSendTime >= commitNoticeDelay:
-		p.sendIndexes(f, false)
+		f.sendIndexes(false)
 	}
-	if f.isReplicating() && p.hasExceededStallTimeout(f.waitStart) {
-		p.startProbing(f, f.next-1)
+	if f.isReplicating() && p.host.hasExceededStallTimeout(f.waitStart) {
+		f.startProbing(f.next - 1)
 	}
-	p.sendEntries(f)
+	f.sendEntries()
 	return true
 }
 
-func (p *Primary) handleDisconnect(node id.Node) {
-	for index, f := range p.followers {
-		if f.Node != node {
-			continue
-		}
-		if len(f.inflight) > 0 {
-			f.stopReplicating()
-			f.deadline = p.host.now
-			f.bulkIndex = 0
-		}
-		if p.confirmation.targets.Contains(index + 1) {
-			p.confirmation.hedgeDeadline = p.host.now
-			p.replica.scheduleTick(p.host.now)
-		}
-	}
+func (f *follower) isLearner() bool {
+	members := &f.primary.members
+	return !members.getVoters().Contains(slices.Index(members.followers, f) + 1)
 }
 
-func (p *Primary) isLearner(f *follower) bool {
-	return !(p.quorum.Old | p.quorum.New).Contains(slices.Index(p.followers, f) + 1)
-}
-
-func (p *Primary) isCaughtUp(f *follower) bool {
-	if f.isDamaged && p.isLearner(f) {
+func (f *follower) isCaughtUp() bool {
+	if f.isDamaged && f.isLearner() {
 		return false
 	}
-	return f.isConsistent() && p.isLogCaughtUp(f)
+	return f.isConsistent() && f.isLogCaughtUp()
 }
 
-func (p *Primary) isLogCaughtUp(f *follower) bool {
+func (f *follower) isLogCaughtUp() bool {
+	p := f.primary
 	// A voter that an earlier term has left out is deleted on this status, so f must hold all entries of those terms.
 	return f.isReplicating() && !f.isInDoubt && f.match >= p.changeIndex &&
 		f.match+caughtUpEntryCount >= p.replica.commit
 }
 
 // isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.
-func (p *Primary) isLagging(f *follower) bool {
+func (f *follower) isLagging() bool {
+	p := f.primary
 	log := &p.replica.log
 	limit := p.host.config.MaxLagBytes
 	return limit != 0 && f.match >= log.GetBaseIndex() && f.match < log.GetLastIndex() &&
 		log.GetPosition(log.GetLastIndex())-log.GetPosition(f.match+1) > limit &&
-		p.host.now-f.lastProgressTime <= stallTimeout && !p.isLearner(f)
-}
-
-// hasWritableQuorum reports whether a quorum exists without the members that are full or unresponsive.
-func (p *Primary) hasWritableQuorum() bool { return p.hasQuorumWithSpace(false) }
-
-func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
-	members := p.selectMembers(func(f *follower) bool {
-		return (!f.isDiskFull || isDeleteOnly && f.acceptsDeletes) && !p.hasExceededStallTimeout(f.waitStart)
-	})
-	if !isDeleteOnly && p.host.environment.GetDiskState() >= partition.DiskFull {
-		members &^= quorum.Set(0).With(0)
-	}
-	return p.quorum.IsMetBy(members)
-}
-
-// probeFollowers asks each follower that owes no answer for one. A lost probe is not repeated, and starts no timeout.
-func (p *Primary) probeFollowers() {
-	for _, f := range p.followers {
-		if f.waitStart == 0 && f.next > p.replica.log.GetBaseIndex() {
-			message := p.makeAppend(f)
-			message.Probe = true
-			p.host.environment.Send(f.Node, f.selectTrafficClass(0), message)
-		}
-	}
-}
-
-func (p *Primary) describeFollowers() []*wire.FollowerStatus {
-	statuses := make([]*wire.FollowerStatus, len(p.followers))
-	for index, f := range p.followers {
-		statuses[index] = &wire.FollowerStatus{
-			Member:  &wire.Member{NodeId: uint64(f.Node), StoreId: uint64(f.Store), ReplicaId: uint64(f.Replica)},
-			Learner: p.isLearner(f), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), CaughtUp: p.isCaughtUp(f),
-			Damaged: f.isDamaged, Unresponsive: p.hasExceededStallTimeout(f.waitStart), Missing: p.isMissing(f),
-			CopyPaused: p.isVoterWithPausedCopy(f) && p.isLogCaughtUp(f), Idle: p.host.now-f.acceptTime > followerIdleTimeout,
-		}
-	}
-	return statuses
+		p.host.now-f.lastProgressTime <= stallTimeout && !f.isLearner()
 }

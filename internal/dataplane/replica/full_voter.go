@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -27,8 +28,8 @@ func (h *Host) getExcessLimit() uint64 {
 }
 
 // needsSpaceReport reports whether the primary has sent entries because the last acknowledgement overstated the disk's space.
-func (r *replica) needsSpaceReport(entries []*wire.Entry) bool {
-	spareBytes := r.host.getSpareBytes()
+func (s *secondary) needsSpaceReport(entries []*wire.Entry) bool {
+	spareBytes := s.replica.host.getSpareBytes()
 	if spareBytes == 0 {
 		return false
 	}
@@ -38,40 +39,43 @@ func (r *replica) needsSpaceReport(entries []*wire.Entry) bool {
 			byteCount += entrylog.MeasureEntry(entry)
 		}
 	}
-	if r.reportedSpareBytes == 0 {
+	if s.reportedSpareBytes == 0 {
 		return byteCount > 0
 	}
-	return spareBytes < byteCount && byteCount <= r.reportedSpareBytes
+	return spareBytes < byteCount && byteCount <= s.reportedSpareBytes
 }
 
 // exceedsSpace reports whether f cannot store the entries that it lacks through last. They have at least minBytes.
-func (p *Primary) exceedsSpace(f *follower, last id.Index, minBytes uint64) bool {
+func (f *follower) exceedsSpace(last id.Index, minBytes uint64) bool {
+	p := f.primary
 	missedBytes := max(p.replica.log.EstimateBytes(f.next, last), minBytes)
 	return f.spareBytes != 0 && missedBytes > f.spareBytes && missedBytes-f.spareBytes+f.excessBytes > p.host.getExcessLimit()
 }
 
-// canCommitWithout reports whether a quorum without f is responsive and can store the entries that it has missed.
-func (p *Primary) canCommitWithout(f *follower) bool {
-	return p.quorum.IsMetBy(p.selectMembers(func(other *follower) bool {
-		return other != f && !p.hasExceededStallTimeout(other.waitStart) && !p.exceedsSpace(other, p.replica.stable, 0)
-	}))
+// isDispensable reports whether a quorum without f is responsive and can store the entries that it has missed.
+func (f *follower) isDispensable() bool {
+	p := f.primary
+	return p.members.hasQuorum(func(other *follower) bool {
+		return other != f && !p.host.hasExceededStallTimeout(other.waitStart) && !other.exceedsSpace(p.replica.stable, 0)
+	})
 }
 
-// withholdsEntries reports whether f keeps both its data and its lag.
-func (p *Primary) withholdsEntries(f *follower) bool {
-	return f.isDiskFull && (p.hasWritableQuorum() || p.exceedsSpace(f, p.replica.stable, 0) && p.canCommitWithout(f))
+// keepsLag reports whether f keeps both its data and its lag.
+func (f *follower) keepsLag() bool {
+	p := f.primary
+	return f.isDiskFull && (p.hasQuorumWithSpace(false) || f.exceedsSpace(p.replica.stable, 0) && f.isDispensable())
 }
 
 // resetIfOutOfSpace precedes an APPEND of byteCount bytes to f. It reports whether it has sent a RESET instead.
-func (p *Primary) resetIfOutOfSpace(f *follower, byteCount uint64) bool {
+func (f *follower) resetIfOutOfSpace(byteCount uint64) bool {
 	// A damaged primary may need the data of f.
-	limit := p.replica.getTruncationLimit()
+	limit := f.primary.replica.getTruncationLimit()
 	if f.spareBytes == 0 || f.next > limit {
 		f.excessBytes = 0
 		return false
 	}
-	if p.exceedsSpace(f, limit, byteCount) && !p.canCommitWithout(f) {
-		p.sendReset(f, limit)
+	if f.exceedsSpace(limit, byteCount) && !f.isDispensable() {
+		f.sendReset(limit)
 		return true
 	}
 	f.excessBytes += byteCount - min(byteCount, f.spareBytes)
@@ -79,13 +83,14 @@ func (p *Primary) resetIfOutOfSpace(f *follower, byteCount uint64) bool {
 }
 
 // isVoterWithPausedCopy reports whether f is a voter whose copy waits for space.
-func (p *Primary) isVoterWithPausedCopy(f *follower) bool {
-	return f.isDiskFull && f.match != 0 && !f.isConsistent() && !p.isLearner(f)
+func (f *follower) isVoterWithPausedCopy() bool {
+	return f.isDiskFull && f.match != 0 && !f.isConsistent() && !f.isLearner()
 }
 
-// exceedsFetchSpace takes the entries of a FETCHED message, and reports whether the promoted replica must leave the term to
+// exceedsSpace takes the entries of a FETCHED message, and reports whether the promoted replica must leave the term to
 // another one. Entries beyond commit are not counted, since every voter of the quorum has to take them.
-func (r *replica) exceedsFetchSpace(entries []*wire.Entry, commit id.Index) bool {
+func (f *fetch) exceedsSpace(entries []*wire.Entry, commit id.Index) bool {
+	r := f.replica
 	spareBytes := r.host.getSpareBytes()
 	if spareBytes == 0 {
 		return false
@@ -96,6 +101,17 @@ func (r *replica) exceedsFetchSpace(entries []*wire.Entry, commit id.Index) bool
 			byteCount += entrylog.MeasureEntry(entry)
 		}
 	}
-	r.fetch.excessBytes += byteCount - min(byteCount, spareBytes)
-	return r.fetch.excessBytes > r.host.getExcessLimit()
+	f.excessBytes += byteCount - min(byteCount, spareBytes)
+	return f.excessBytes > r.host.getExcessLimit()
+}
+
+// hasQuorumWithSpace reports whether a quorum exists without the members that are full or unresponsive.
+func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
+	members := p.members.selectMembers(func(f *follower) bool {
+		return (!f.isDiskFull || isDeleteOnly && f.acceptsDeletes) && !p.host.hasExceededStallTimeout(f.waitStart)
+	})
+	if !isDeleteOnly && p.host.environment.GetDiskState() >= partition.DiskFull {
+		members &^= quorum.Set(0).With(0)
+	}
+	return p.members.quorum.IsMetBy(members)
 }

@@ -172,10 +172,10 @@ func (h *Host) Flush() {
 	for index := 0; index < len(h.dirty); index++ { //nolint:intrange // The length is not constant.
 		r := h.dirty[index]
 		r.isDirty = false
-		if r.primary != nil {
+		if r.role == rolePrimary {
 			r.primary.flushMessages()
 		} else {
-			r.sendAcknowledgement()
+			r.secondary.sendAcknowledgement()
 		}
 	}
 	clear(h.dirty)
@@ -233,7 +233,7 @@ func (h *Host) Tick() {
 func (h *Host) HandleDisconnect(node id.Node) {
 	h.transfers.HandleDisconnect(node)
 	for _, r := range h.scheduled {
-		if r.primary != nil {
+		if r.role == rolePrimary {
 			r.primary.handleDisconnect(node)
 		}
 		r.data.HandleDisconnect(node)
@@ -254,12 +254,12 @@ func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHin
 	switch {
 	case r == nil:
 		return nil, nil
-	case r.primary != nil && r.primary.isServing():
+	case r.role == rolePrimary && r.primary.isServing():
 		return r.primary, nil
-	case r.isTombstone && r.log.GetBase().Configuration.GetPrimaryNodeId() != 0:
+	case r.role == roleTombstone && r.log.GetBase().Configuration.GetPrimaryNodeId() != 0:
 		return nil, &wire.PrimaryHint{Number: r.log.GetBase().Configuration.Number, NodeId: r.log.GetBase().Configuration.PrimaryNodeId}
-	case r.primaryAddress.Replica != 0:
-		return nil, &wire.PrimaryHint{Number: uint64(r.promised), NodeId: uint64(r.primaryAddress.Node)}
+	case r.secondary.primaryAddress.Replica != 0:
+		return nil, &wire.PrimaryHint{Number: uint64(r.promised), NodeId: uint64(r.secondary.primaryAddress.Node)}
 	default:
 		return nil, nil
 	}
@@ -270,17 +270,17 @@ func (h *Host) GetStatistics() Statistics {
 	statistics := Statistics{Statistics: h.transfers.GetStatistics()}
 	statistics.UnreadableMessages = h.unreadableMessageCount + statistics.InvalidChunks
 	for _, r := range h.replicas {
-		if r.quarantine != nil {
+		if r.role == roleQuarantined {
 			statistics.Quarantined++
 			continue
 		}
-		if r.doubt != nil {
+		if r.restart.doubt != nil {
 			statistics.InDoubt++
 		}
-		if !r.isTombstone {
+		if r.role != roleTombstone {
 			statistics.Replicas++
 		}
-		if r.primary != nil {
+		if r.role == rolePrimary {
 			statistics.Primaries++
 		}
 		if r.data.IsCopying() {

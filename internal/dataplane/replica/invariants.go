@@ -17,7 +17,7 @@ func (h *Host) AssertInvariants() {
 		for _, entry := range r.log.ListCachedEntries(r.log.GetFirstCachedIndex()) {
 			cachedBytes += len(entry.Payload)
 		}
-		if r.primary != nil {
+		if r.role == rolePrimary {
 			unappliedBytes += r.primary.unappliedBytes
 		}
 	}
@@ -39,9 +39,12 @@ func (r *replica) findViolation() string {
 		return "a replica with an unsynced record waits for HandleDurable"
 	case r.deadline != 0 && (h.deadline == 0 || r.deadline < h.deadline):
 		return "the Host's deadline is the earliest of its replicas"
-	case r.isTombstone && (r.primary != nil || r.fetch != nil || r.data.IsCopying() || l.CountEntries() > 0):
-		return "a tombstone has no role and no entries"
-	case r.isTombstone:
+	case (r.fetch != nil) != (r.role == rolePromoted), (r.primary != nil) != (r.role == rolePrimary),
+		(r.quarantine != nil) != (r.role == roleQuarantined):
+		return "fetch, primary and quarantine are set in their role alone"
+	case r.role == roleTombstone && (r.data.IsCopying() || l.CountEntries() > 0):
+		return "a tombstone has no copy and no entries"
+	case r.role == roleTombstone:
 		return ""
 	case r.getApplied() < l.GetBaseIndex() || r.getApplied() > min(r.commit, r.durableIndex):
 		return "base <= applied <= min(commit, durable)"
@@ -52,9 +55,9 @@ func (r *replica) findViolation() string {
 	case l.GetFirstCachedIndex() <= l.GetBaseIndex() ||
 		l.GetFirstCachedIndex() <= last && id.Index(l.GetCachedEntry(last).Index) != last:
 		return "the cached entries are a suffix of the log"
-	case r.primary != nil && r.fetch != nil || r.data.IsCopying() && (r.primary != nil || r.fetch != nil):
-		return "at most one of fetch, primary and copy is set"
-	case r.primary != nil:
+	case r.hasTerm() && r.data.IsCopying():
+		return "a promoted replica has complete data"
+	case r.role == rolePrimary:
 		return r.primary.findViolation()
 	default:
 		return ""
@@ -76,7 +79,7 @@ func (p *Primary) findViolation() string {
 	case len(p.completions) > 0 && p.completions[0].index <= r.getApplied():
 		return "the completion of an applied entry has run"
 	}
-	for _, f := range p.followers {
+	for _, f := range p.members.followers {
 		if f.consistentMatch > f.match || f.match > last || f.next > last+1 {
 			return "a follower has consistentMatch <= match <= last and next <= last+1"
 		}

@@ -155,7 +155,7 @@ func TestPausedSecondarySavesSuffixBeforeDeletion(t *testing.T) {
 	c.promoteInDoubt(0)
 	c.deleteReplica(c.listForks())
 	c.requireSavedSuffix()
-	testutil.RequireValue(t, "the tombstone", c.nodes[0].getReplica().isTombstone, true)
+	testutil.RequireValue(t, "the tombstone", c.nodes[0].getReplica().role == roleTombstone, true)
 }
 
 func TestSuffixIsSavedAfterItsForkIsDropped(t *testing.T) {

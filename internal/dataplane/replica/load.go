@@ -66,39 +66,6 @@ func (l loaderHost) FindIntactBeginning(keyRange keys.Range, isReverse bool) key
 	return l.replica.data.Damage.FindIntactBeginning(keyRange, isReverse)
 }
 
-// LoadMisses implements partition.Primary.
-func (p *Primary) LoadMisses(done partition.LoadCompletion) { p.loader.LoadMisses(done) }
-
-// DiscardMisses implements partition.Primary.
-func (p *Primary) DiscardMisses() { p.loader.DiscardMisses() }
-
-// ShedMisses implements partition.Primary. It does not waste the earlier loads of a request, unless they were small
-// and the next is large.
-func (p *Primary) ShedMisses() *partition.LoadError {
-	h := p.host
-	loadCount := h.serviceLoadCount + h.loadBudget.CountWaitingSmallLoads()
-	hasRoom := loadCount < minShedLoads || loadCount < maxServiceLoads && h.serviceLoadDelay <= maxLoadDelay
-	if (hasRoom || p.loader.IsRetrying() || p.loader.IsLight()) && !p.loader.IsQueueFull() {
-		return nil
-	}
-	p.loader.DiscardMisses()
-	return errTooManyLoads
-}
-
-// loadMessageEntries reads the entries of one message from the WAL. done receives none if the log no longer has them.
-func (r *replica) loadMessageEntries(first id.Index, class partition.LoadClass, done func(entries []*wire.Entry, byteCount int)) {
-	count := min(int(r.log.GetFirstCachedIndex()-first), maxLoadedEntries)
-	read := r.log.PrepareRead(r.host.environment, r.partition, first, count, maxAppendBytes)
-	r.host.environment.StartLoad(partition.FunctionLoad{Class: class, OnRead: read.Execute, OnFinish: func() {
-		r.log.AssertNotReleased(read)
-		if r.log.ContainsEntries(read.Entries) {
-			done(read.Entries, read.ByteCount)
-		} else {
-			done(nil, 0)
-		}
-	}})
-}
-
 // canAnswerAs reports whether the replica that received a request before a load may still send messages.
 func (r *replica) canAnswerAs(replicaID id.Replica) bool {
 	return dataOwner{r}.GetStatus().CanAnswerAs(replicaID)
@@ -110,7 +77,7 @@ func (r *replica) handleInspect(number id.ConfigurationNumber) {
 	r.data.LoadSizeEstimate(func() {
 		// Otherwise the manager repeats the command.
 		if r.canAnswerAs(replicaID) {
-			r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, number)
+			r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, number)
 		}
 	})
 }
@@ -118,8 +85,8 @@ func (r *replica) handleInspect(number id.ConfigurationNumber) {
 // reportQuarantinedSize tells the manager the size of a replica that has entered quarantine.
 func (r *replica) reportQuarantinedSize() {
 	r.data.LoadSizeEstimate(func() {
-		if r.quarantine != nil && !r.host.isStopped {
-			r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, r.promised)
+		if r.role == roleQuarantined && !r.host.isStopped {
+			r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, r.promised)
 		}
 	})
 }

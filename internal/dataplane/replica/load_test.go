@@ -109,10 +109,10 @@ func TestLoadedEntriesAreSentOnlyAtTheirPosition(t *testing.T) {
 	c.advanceTime(2 * stallTimeout)
 	node := c.nodes[0]
 	primary := node.getPrimary()
-	lagging := primary.followers[1]
+	lagging := primary.members.followers[1]
 	lagging.state = followerReplicating
 	lagging.next = lagging.match + 2
-	primary.sendEntries(lagging)
+	lagging.sendEntries()
 	load := node.takeLoad()
 	lagging.next--
 	node.onSend = func(message *wire.PeerMessage) {

@@ -28,7 +28,7 @@ func (h *Host) HandleMessage(peer partition.Peer, message *wire.PeerMessage) {
 	}
 	from := partition.Address{Peer: peer, Replica: id.Replica(message.FromReplica)}
 	r := h.findReplica(id.Partition(message.Partition))
-	if r == nil || r.isTombstone || r.quarantine != nil || r.id != id.Replica(message.ToReplica) {
+	if r == nil || r.role == roleTombstone || r.role == roleQuarantined || r.id != id.Replica(message.ToReplica) {
 		h.handleMisaddressed(r, from, message)
 		return
 	}
@@ -47,16 +47,16 @@ func (h *Host) HandleMessage(peer partition.Peer, message *wire.PeerMessage) {
 func (r *replica) handlePrimaryMessage(from partition.Address, message *wire.PeerMessage) {
 	number := id.ConfigurationNumber(message.Number)
 	switch {
-	case number < max(r.promised, r.minimumNumber):
+	case number < max(r.promised, r.restart.minimumNumber):
 		r.sendMessage(from, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, from, number))
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM:
 		response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED, from, number)
 		response.Round = message.Round
 		r.sendMessage(from, response)
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET:
-		r.followPrimary(from, message)
+		r.secondary.followPrimary(from, message)
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH:
-		r.handleFetch(from, message)
+		r.logSource.handleFetch(from, message)
 	default:
 		r.data.Scrubber.HandleDivergence(id.Index(message.Index))
 	}
@@ -66,15 +66,15 @@ func (r *replica) handleResponse(from partition.Address, message *wire.PeerMessa
 	switch {
 	case r.data.HandleResponse(from, message):
 	case r.data.IsCopying() || id.ConfigurationNumber(message.Number) != r.promised:
-	case r.primary != nil:
+	case r.role == rolePrimary:
 		r.primary.handleResponse(from, message)
 	case r.updatePrefetch() && from == partition.GetAddress(r.prefetch.command.Source):
-		r.handlePrefetchResponse(message)
-	case r.fetch == nil || from != partition.GetAddress(r.fetch.command.Source):
+		r.prefetch.handlePrefetchResponse(message)
+	case r.role != rolePromoted || from != partition.GetAddress(r.fetch.command.Source):
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED:
-		r.handleFetched(message)
+		r.fetch.handleFetched(message)
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING:
-		r.abortFetch()
+		r.fetch.abortPromotion()
 	}
 }
 
@@ -108,7 +108,7 @@ func canCreate(existing *replica, reset *wire.PeerMessage) bool {
 	isExisting := func(voter *wire.Member) bool {
 		return id.Replica(voter.ReplicaId) == existing.id && voter.StoreId == reset.ToStore
 	}
-	return reset.Learner && !existing.isTableDropped && existing.quarantine == nil && replicaID > existing.id &&
+	return reset.Learner && !existing.isTableDropped && existing.role != roleQuarantined && replicaID > existing.id &&
 		id.ConfigurationNumber(reset.Number) >= existing.promised &&
 		!slices.ContainsFunc(reset.Base.Configuration.NewVoters, isExisting)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -22,7 +21,8 @@ func (f *follower) selectTrafficClass(byteCount int) wire.TrafficClass {
 	return selectTrafficClass(byteCount)
 }
 
-func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
+func (f *follower) makeAppend() *wire.PeerMessage {
+	p := f.primary
 	r := p.replica
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, f.Address, r.promised)
 	message.Index = uint64(f.next - 1)
@@ -32,7 +32,7 @@ func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 	message.RetainIndex = uint64(r.retain)
 	// A primary acknowledges nothing to its followers, so only this makes them holders of its high-water mark.
 	message.DurablePosition = uint64(p.host.durable)
-	message.Lineage = p.getLineage(f)
+	message.Lineage = f.getLineage()
 	f.sentCommit = r.commit
 	f.sentStable = r.stable
 	f.sentRetain = r.retain
@@ -40,68 +40,60 @@ func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 	return message
 }
 
-func (p *Primary) acceptsEntries(f *follower) bool {
-	return f.isReplicating() && f.next <= p.replica.log.GetLastIndex() && !p.withholdsEntries(f)
+func (f *follower) acceptsEntries() bool {
+	return f.isReplicating() && f.next <= f.primary.replica.log.GetLastIndex() && !f.keepsLag()
 }
 
 // sendEntries pipelines entries to f, including those that the primary has not synced yet.
-func (p *Primary) sendEntries(f *follower) {
-	log := &p.replica.log
+func (f *follower) sendEntries() {
+	log := &f.primary.replica.log
 	switch {
-	case !p.acceptsEntries(f):
+	case !f.acceptsEntries():
 	case f.next <= log.GetBaseIndex():
-		p.startProbing(f, f.next-1)
+		f.startProbing(f.next - 1)
 	case f.next < log.GetFirstCachedIndex():
-		p.loadEntries(f)
+		f.loadEntries()
 	default:
 		for isSent := true; isSent && f.next <= log.GetLastIndex() && f.inflightBytes < maxInflightBytes; {
 			entries, byteCount := log.GetCachedEntries(f.next, maxAppendBytes)
-			isSent = p.sendAppend(f, entries, byteCount)
+			isSent = f.sendAppend(entries, byteCount)
 		}
 	}
 }
 
 // loadEntries reads the next message for f from the WAL, and sends it.
-func (p *Primary) loadEntries(f *follower) {
+func (f *follower) loadEntries() {
+	p := f.primary
 	if f.isLoading || f.inflightBytes >= maxCatchUpInflightBytes || p.host.congested[f.Node] {
 		return
 	}
 	first := f.next
 	f.isLoading = true
-	p.replica.loadMessageEntries(first, p.selectLoadClass(), func(entries []*wire.Entry, byteCount int) {
+	p.replica.logSource.loadMessageEntries(first, p.members.selectLoadClass(&p.replica.log), func(entries []*wire.Entry, byteCount int) {
 		f.isLoading = false
-		if p.state == primaryStopped || !slices.Contains(p.followers, f) {
+		if p.state == primaryStopped || !slices.Contains(p.members.followers, f) {
 			return
 		}
-		if len(entries) > 0 && f.next == first && p.acceptsEntries(f) {
-			p.sendAppend(f, entries, byteCount)
+		if len(entries) > 0 && f.next == first && f.acceptsEntries() {
+			f.sendAppend(entries, byteCount)
 		}
 		p.replica.markDirty()
 	})
 }
 
-// selectLoadClass gives priority to the followers of a partition that cannot commit without one that is catching up.
-func (p *Primary) selectLoadClass() partition.LoadClass {
-	firstCached := p.replica.log.GetFirstCachedIndex()
-	if p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return f.isReplicating() && f.next >= firstCached })) {
-		return partition.LoadBackground
-	}
-	return partition.LoadForeground
-}
-
 // sendAppend sends the entries from f.next on. It returns false if the follower's queue or disk is full.
-func (p *Primary) sendAppend(f *follower, entries []*wire.Entry, byteCount int) bool {
-	h := p.host
-	if p.resetIfOutOfSpace(f, uint64(byteCount)) {
+func (f *follower) sendAppend(entries []*wire.Entry, byteCount int) bool {
+	h := f.primary.host
+	if f.resetIfOutOfSpace(uint64(byteCount)) {
 		return false
 	}
 	lastIndex := f.next - 1 + id.Index(len(entries))
-	message := p.makeAppend(f)
+	message := f.makeAppend()
 	message.Entries = entries
 	if len(f.inflight) == 0 {
 		f.deadline = h.now + appendTimeout
 	}
-	p.startWaiting(f)
+	f.startWaiting()
 	if !h.environment.Send(f.Node, f.selectTrafficClass(byteCount), message) {
 		h.congested[f.Node] = true
 		return false
@@ -115,7 +107,8 @@ func (p *Primary) sendAppend(f *follower, entries []*wire.Entry, byteCount int) 
 	return true
 }
 
-func (p *Primary) startWaiting(f *follower) {
+func (f *follower) startWaiting() {
+	p := f.primary
 	if f.waitStart == 0 {
 		f.waitStart = p.host.now
 	}
@@ -123,14 +116,15 @@ func (p *Primary) startWaiting(f *follower) {
 }
 
 // sendIndexes sends an APPEND without entries.
-func (p *Primary) sendIndexes(f *follower, isProbe bool) {
+func (f *follower) sendIndexes(isProbe bool) {
+	p := f.primary
 	f.next = max(f.next, p.replica.log.GetBaseIndex()+1)
-	message := p.makeAppend(f)
+	message := f.makeAppend()
 	message.Probe = isProbe
 	p.host.environment.Send(f.Node, f.selectTrafficClass(0), message)
 	if isProbe {
 		f.probeInterval = min(max(2*f.probeInterval, maintenanceInterval), maxProbeInterval)
 		f.deadline = p.host.now + f.probeInterval
-		p.startWaiting(f)
+		f.startWaiting()
 	}
 }

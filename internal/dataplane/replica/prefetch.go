@@ -14,23 +14,24 @@ import (
 func (r *replica) startPrefetch(command *wire.ReplicaCommand) {
 	isRunning := r.prefetch != nil && partition.GetAddress(r.prefetch.command.Source) == partition.GetAddress(command.Source)
 	if id.ConfigurationNumber(command.Number) == r.promised && !isRunning {
-		r.prefetch = &fetch{command: command, cursor: r.commit}
+		r.prefetch = &fetch{replica: r, command: command, cursor: r.commit}
 		if r.updatePrefetch() {
-			r.sendFetch(r.prefetch)
+			r.prefetch.sendRequest()
 		}
 	}
 }
 
 // updatePrefetch ends the prefetch once the log is complete or belongs to a primary, and reports whether it continues.
 func (r *replica) updatePrefetch() bool {
-	if r.prefetch != nil && (r.fetch != nil || r.primary != nil || r.data.IsCopying() || r.primaryAddress.Replica != 0 ||
+	if r.prefetch != nil && (r.hasTerm() || r.data.IsCopying() || r.secondary.primaryAddress.Replica != 0 ||
 		r.log.GetLastIndex() >= id.Index(r.prefetch.command.LastIndex)) {
 		r.prefetch = nil
 	}
 	return r.prefetch != nil
 }
 
-func (r *replica) handlePrefetchResponse(message *wire.PeerMessage) {
+func (f *fetch) handlePrefetchResponse(message *wire.PeerMessage) {
+	r := f.replica
 	previous := id.Index(message.Index)
 	last := r.log.GetLastIndex()
 	switch {
@@ -45,16 +46,16 @@ func (r *replica) handlePrefetchResponse(message *wire.PeerMessage) {
 		}
 		return
 	case len(message.Entries) == 0 || r.host.environment.GetDiskState() >= partition.DiskBacklogged:
-		return // tickFetch repeats the request.
+		return // handleTick repeats the request.
 	}
 	// Later entries belong to the primary of the promised number.
-	count := min(len(message.Entries), int(id.Index(r.prefetch.command.LastIndex)-last))
+	count := min(len(message.Entries), int(id.Index(f.command.LastIndex)-last))
 	r.mergeEntries(message.Entries[:count])
-	r.prefetch.cursor = r.log.GetLastIndex()
-	r.commit = max(r.commit, min(id.Index(message.CommitIndex), r.prefetch.cursor))
+	f.cursor = r.log.GetLastIndex()
+	r.commit = max(r.commit, min(id.Index(message.CommitIndex), f.cursor))
 	// If the source fails now, this log is the best substitute.
-	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, r.promised)
+	r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, r.promised)
 	if r.updatePrefetch() {
-		r.sendFetch(r.prefetch)
+		f.sendRequest()
 	}
 }

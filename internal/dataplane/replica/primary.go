@@ -41,19 +41,15 @@ const (
 
 // Primary is a replica's term as the primary of one configuration number. It implements partition.Primary.
 type Primary struct {
-	replica *replica
-	host    *Host
-	// loader reads the applied data.
-	loader *loading.Loader
+	primaryReader
+	host *Host
 	// configuration is the term's ConfigChange entry.
 	configuration *wire.Configuration
 	// The indexes of the term's ConfigChange and ConfigFinal entries. finalIndex is 0 until the manager finalizes.
 	changeIndex, finalIndex id.Index
 
-	// followers[i] is member i+1 of quorum's sets. Member 0 is the primary itself.
-	followers []*follower
-	learners  []*wire.Member
-	quorum    quorum.Joint
+	members  memberSet
+	learners []*wire.Member
 
 	state primaryState
 	// voterSetHash identifies the nodes of the voters. representsVoterSet is true from a choice by ProbeQuorums until a stall.
@@ -66,15 +62,12 @@ type Primary struct {
 	writeWaitStart time.Duration
 
 	confirmation confirmation
-	overlay      overlay
 	clock        primaryClock
 	scrubVote    *scrubVote
 	verification transfer.Verification
 	// proposedHorizon is nil until the term has an expiry entry.
 	proposedHorizon partition.Horizon
-	// discardIndex is the latest entry that deletes damaged ranges.
-	discardIndex     id.Index
-	isLoadingDiscard bool
+	discarder       discarder
 
 	nextReadyResponse, nextStallResponse time.Duration
 }
@@ -88,16 +81,20 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	h := r.host
 	command := promotion.Configuration
 	p := &Primary{
-		replica: r, host: h, loader: loading.New(h.config.Store.GetCache(r.partition), loaderHost{r}, h.loadBudget),
-		state: primaryStarting, changeIndex: r.log.GetLastIndex() + 1, clock: r.makePrimaryClock(),
+		primaryReader: primaryReader{
+			replica: r, loader: loading.New(h.config.Store.GetCache(r.partition), loaderHost{r}, h.loadBudget),
+		},
+		host: h, state: primaryStarting, changeIndex: r.log.GetLastIndex() + 1, clock: r.makePrimaryClock(),
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: command.OldVoters, NewVoters: command.NewVoters, PrimaryNodeId: uint64(h.config.Node),
-			Table: command.Table, RecoveryCount: command.RecoveryCount, Forks: r.makeForks(promotion),
+			Table: command.Table, RecoveryCount: command.RecoveryCount, Forks: r.history.makeForks(promotion),
 		},
 	}
 	p.verification = transfer.MakeVerification(&r.data)
 	p.loader.SetTable(r.partition.GetTable())
-	p.voterSetHash = p.hashVoterSet()
+	p.voterSetHash = hashVoterSet(command.NewVoters)
+	p.confirmation.primary, p.discarder.primary = p, p
+	r.setRole(rolePrimary)
 	r.primary = p
 	p.loader.SetHorizon(r.data.GetHorizon())
 	p.updateMembers()
@@ -115,53 +112,16 @@ func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
 
 // updateMembers derives the followers and the quorum from the configuration and the learners.
 func (p *Primary) updateMembers() {
-	previous := p.followers
-	p.followers = nil
-	addMembers := func(members []*wire.Member) (set quorum.Set) {
-		for _, member := range members {
-			target := partition.GetAddress(member)
-			isTarget := func(f *follower) bool { return f.Address == target }
-			if target.Replica != p.replica.id && !slices.ContainsFunc(p.followers, isTarget) {
-				if index := slices.IndexFunc(previous, isTarget); index >= 0 {
-					p.followers = append(p.followers, previous[index])
-				} else {
-					p.followers = append(p.followers, p.makeFollower(target))
-				}
-			}
-			set = set.With(slices.IndexFunc(p.followers, isTarget) + 1)
-		}
-		return set
-	}
-	p.quorum = quorum.Joint{New: addMembers(p.configuration.NewVoters)}
+	var oldVoters, learners []*wire.Member
 	if p.finalIndex == 0 {
-		p.quorum.Old = addMembers(p.configuration.OldVoters)
+		oldVoters = p.configuration.OldVoters
 	}
 	if p.isFinalized() {
-		addMembers(p.learners)
+		learners = p.learners
 	}
-	p.confirmation.targets = p.quorum.Old | p.quorum.New
+	p.members.replaceMembers(p, p.configuration.NewVoters, oldVoters, learners)
+	p.confirmation.targets = p.members.getVoters()
 	p.replica.markDirty()
-}
-
-// selectMembers returns the primary and the followers for which keep is true.
-func (p *Primary) selectMembers(keep func(*follower) bool) quorum.Set {
-	members := quorum.Set(0).With(0)
-	for index, f := range p.followers {
-		if keep(f) {
-			members = members.With(index + 1)
-		}
-	}
-	return members
-}
-
-// findAgreed returns the highest value that a quorum of joint has reached.
-func findAgreed[T ~uint64 | ~int64](p *Primary, joint quorum.Joint, own T, getValue func(*follower) T) T {
-	var buffer [16]T
-	values := append(buffer[:0], own)
-	for _, f := range p.followers {
-		values = append(values, getValue(f))
-	}
-	return quorum.FindAgreed(joint, values)
 }
 
 func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
@@ -173,7 +133,7 @@ func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
 	index := r.log.GetLastIndex() + 1
 	r.appendEntry(&wire.Entry{Number: uint64(r.promised), Index: uint64(index), Time: int64(p.GetAge()), Kind: kind, Payload: payload})
 	p.addUnappliedBytes(len(payload) + entrylog.OverheadBytes)
-	for _, f := range p.followers {
+	for _, f := range p.members.followers {
 		f.credit = max(f.credit-len(payload)-entrylog.OverheadBytes, 0)
 	}
 	if p.writeWaitStart == 0 {
@@ -193,14 +153,14 @@ func (p *Primary) addUnappliedBytes(byteCount int) {
 // quorum holds can still lose against a higher number in a later Seal.
 func (p *Primary) advanceCommit() {
 	r := p.replica
-	agreed := findAgreed(p, p.quorum, r.durableIndex, func(f *follower) id.Index { return f.match })
+	agreed := findAgreed(&p.members, p.members.quorum, r.durableIndex, func(f *follower) id.Index { return f.match })
 	if agreed < p.changeIndex {
 		return
 	}
 	r.commit = max(r.commit, agreed)
-	r.stable = max(r.stable, min(r.commit, findAgreed(p, p.quorum, r.durableIndex, getConsistentMatch)))
+	r.stable = max(r.stable, min(r.commit, findAgreed(&p.members, p.members.quorum, r.durableIndex, getConsistentMatch)))
 	r.retain = r.durableIndex
-	for _, f := range p.followers {
+	for _, f := range p.members.followers {
 		r.retain = min(r.retain, f.match)
 	}
 	r.applyCommitted()
@@ -215,8 +175,8 @@ func getConsistentMatch(f *follower) id.Index { return f.consistentMatch }
 
 // hasConsistentQuorum reports whether New can take over the invariant of replica.stable from Old.
 func (p *Primary) hasConsistentQuorum() bool {
-	return p.quorum.Old == p.quorum.New ||
-		findAgreed(p, quorum.Joint{New: p.quorum.New}, p.replica.durableIndex, getConsistentMatch) >= p.changeIndex
+	return p.members.quorum.Old == p.members.quorum.New ||
+		findAgreed(&p.members, quorum.Joint{New: p.members.quorum.New}, p.replica.durableIndex, getConsistentMatch) >= p.changeIndex
 }
 
 // evictEntries keeps applied entries in memory only while a responsive follower has yet to be sent them.
@@ -225,7 +185,7 @@ func (p *Primary) evictEntries() {
 	h := p.host
 	through := r.getApplied()
 	if h.entryCache.GetCachedBytes() <= maxCachedBytes {
-		for _, f := range p.followers {
+		for _, f := range p.members.followers {
 			if f.isReplicating() && !f.isDiskFull && f.next >= r.log.GetFirstCachedIndex() {
 				through = min(through, f.next-1)
 			}
@@ -254,7 +214,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 		h.config.Observer.StartPrimary(p)
 	case p.finalIndex:
 		p.updateMembers()
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 	}
 	count := 0
 	for ; count < len(p.completions) && p.completions[count].index <= index; count++ {
@@ -265,7 +225,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 
 func (p *Primary) respondReady() {
 	if p.state == primaryReady {
-		p.replica.sendResponse(wire.ResponseType_RESPONSE_TYPE_READY, p.replica.promised)
+		p.replica.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_READY, p.replica.promised)
 		p.nextReadyResponse = p.host.now + readyResponseInterval
 	}
 }
@@ -274,7 +234,7 @@ func (p *Primary) respondReady() {
 func (p *Primary) finalizeConfiguration() {
 	switch {
 	case p.isFinalized():
-		p.replica.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.replica.promised)
+		p.replica.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.replica.promised)
 	case p.state == primaryReady && p.finalIndex == 0:
 		change := p.configuration
 		p.finalIndex = p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL, mustMarshal(&wire.Configuration{
@@ -295,21 +255,21 @@ func (p *Primary) setLearners(learners []*wire.Member) {
 	p.learners = learners
 	p.updateMembers()
 	p.replica.scheduleMaintenance()
-	p.replica.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.replica.promised)
+	p.replica.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.replica.promised)
 }
 
 // stopServing ends the term. The replica never serves under this number again.
 func (p *Primary) stopServing() {
 	wasServing := p.isServing()
 	p.state = primaryStopped
-	p.replica.primary = nil
+	p.replica.setRole(roleSecondary)
 	p.addUnappliedBytes(-p.unappliedBytes)
 	p.replica.log.EvictThrough(&p.host.entryCache, p.replica.getApplied())
 	for _, completion := range p.completions {
 		completion.done(false)
 	}
 	p.completions = nil
-	p.failReads()
+	p.confirmation.failReads()
 	p.verification.Stop()
 	p.loader.Stop()
 	if wasServing {
@@ -318,77 +278,73 @@ func (p *Primary) stopServing() {
 }
 
 func (p *Primary) flushMessages() {
-	for _, f := range p.followers {
-		p.sendEntries(f)
+	for _, f := range p.members.followers {
+		f.sendEntries()
 	}
-	p.startRound()
+	p.confirmation.startRound()
 }
 
 func (p *Primary) handleTick() {
 	r := p.replica
 	h := p.host
 	isActive := p.writeWaitStart != 0 || p.finalIndex == 0
-	for _, f := range p.followers {
-		isActive = p.tickFollower(f) || isActive
+	for _, f := range p.members.followers {
+		isActive = f.handleTick() || isActive
 	}
 	p.evictEntries()
-	p.hedgeRound()
+	p.confirmation.hedgeRound()
 	p.verification.Continue()
 	if p.finalIndex == 0 && h.now >= p.nextReadyResponse {
 		p.respondReady()
 	}
 	if (p.areWritesStalled() || p.AreReadsStalled()) && h.now >= p.nextStallResponse {
 		p.nextStallResponse = h.now + stallResponseInterval
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, r.promised)
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, r.promised)
 		p.widenQuorumProbe()
 	}
-	if p.isFinalized() && h.now >= p.nextReadyResponse && slices.ContainsFunc(p.followers, p.isIncompleteVoter) {
+	if p.isFinalized() && h.now >= p.nextReadyResponse && slices.ContainsFunc(p.members.followers, (*follower).isIncompleteVoter) {
 		p.nextReadyResponse = h.now + readyResponseInterval
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 	}
 	if isActive {
 		r.scheduleMaintenance()
 	}
 }
 
-func (p *Primary) isIncompleteVoter(f *follower) bool {
-	return (f.match != 0 && !f.isConsistent() || p.isMissing(f)) && !p.isLearner(f)
+func (f *follower) isIncompleteVoter() bool {
+	return (f.match != 0 && !f.isConsistent() || f.isMissing()) && !f.isLearner()
 }
 
 func (p *Primary) areWritesStalled() bool {
-	return p.hasExceededStallTimeout(p.writeWaitStart) && p.hasExceededStallTimeout(p.writeWaitStart+p.host.getSyncAllowance())
-}
-
-func (p *Primary) hasExceededStallTimeout(waitStart time.Duration) bool {
-	return waitStart != 0 && p.host.now-waitStart > stallTimeout
+	return p.host.hasExceededStallTimeout(p.writeWaitStart) && p.host.hasExceededStallTimeout(p.writeWaitStart+p.host.getSyncAllowance())
 }
 
 func (p *Primary) handleResponse(from partition.Address, message *wire.PeerMessage) {
-	index := slices.IndexFunc(p.followers, func(f *follower) bool { return f.Address == from })
-	if index < 0 || !p.followers[index].acceptSender(message) {
+	index := slices.IndexFunc(p.members.followers, func(f *follower) bool { return f.Address == from })
+	if index < 0 || !p.members.followers[index].acceptSender(message) {
 		return
 	}
-	f := p.followers[index]
+	f := p.members.followers[index]
 	switch message.Type {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED:
 		f.confirmedRound = max(f.confirmedRound, message.Round)
-		p.completeReads()
+		p.confirmation.completeReads()
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED:
-		p.handleAccepted(f, message)
+		f.handleAccepted(message)
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED:
-		p.handleRejected(f, message)
+		f.handleRejected(message)
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING:
-		p.handleMissing(f)
+		f.handleMissing()
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED:
 		p.handleSuperseded(f)
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST:
 		if message.DoubtToken != 0 {
-			p.answerDoubt(f, message)
+			f.answerDoubt(message)
 		} else {
-			p.sendIndexes(f, false)
+			f.sendIndexes(false)
 		}
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_DIGEST:
-		p.countDigest(from, id.Index(message.Index), message.Digest)
+		p.scrubVote.addBallot(from, id.Index(message.Index), message.Digest)
 	default:
 	}
 }
@@ -398,11 +354,32 @@ func (p *Primary) handleResponse(from partition.Address, message *wire.PeerMessa
 func (p *Primary) handleSuperseded(f *follower) {
 	r := p.replica
 	f.isSuperseded = true
-	if !p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return !f.isSuperseded })) {
+	if !p.members.hasQuorum(func(f *follower) bool { return !f.isSuperseded }) {
 		p.stopServing()
 	} else if p.host.now < p.nextStallResponse {
 		return
 	}
 	p.nextStallResponse = p.host.now + stallResponseInterval
-	r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, r.promised)
+	r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, r.promised)
+}
+
+func (h *Host) hasExceededStallTimeout(waitStart time.Duration) bool {
+	return waitStart != 0 && h.now-waitStart > stallTimeout
+}
+
+func (p *Primary) handleDisconnect(node id.Node) {
+	for index, f := range p.members.followers {
+		if f.Node != node {
+			continue
+		}
+		if len(f.inflight) > 0 {
+			f.stopReplicating()
+			f.deadline = p.host.now
+			f.bulkIndex = 0
+		}
+		if p.confirmation.targets.Contains(index + 1) {
+			p.confirmation.hedgeDeadline = p.host.now
+			p.replica.scheduleTick(p.host.now)
+		}
+	}
 }

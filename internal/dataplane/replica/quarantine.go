@@ -17,15 +17,16 @@ import (
 // enterQuarantine takes the replica out of its partition. recoveryCount is that of the winning history, if known.
 func (r *replica) enterQuarantine(reason wire.QuarantineReason, recoveryCount uint32) {
 	r.leaveTerm()
-	r.doubt = nil
+	r.restart.doubt = nil
 	r.data.CancelRequests()
-	r.releasedQuarantine = nil
+	r.history.releasedQuarantine = nil
+	r.setRole(roleQuarantined)
 	r.quarantine = &wire.Quarantine{
 		Reason: reason, RecoveryCount: max(recoveryCount, r.getConfiguration().GetRecoveryCount()),
 		HasEvidence: reason == wire.QuarantineReason_QUARANTINE_REASON_CONFLICT,
 	}
 	r.writeState(false)
-	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, r.promised)
+	r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, r.promised)
 	r.reportQuarantinedSize()
 }
 
@@ -47,7 +48,7 @@ func (r *replica) handleQuarantinedCommand(command *wire.ReplicaCommand) {
 	isRelease := command.Type == wire.CommandType_COMMAND_TYPE_SEAL && !command.Abandon && command.RecoveryCount > r.quarantine.RecoveryCount
 	switch {
 	case isAddressed && isRelease && number > r.promised && !r.data.IsCopying():
-		r.quarantine = nil
+		r.setRole(roleSecondary)
 		r.stable = r.log.GetBaseIndex()
 		r.handleSeal(number)
 		return
@@ -55,14 +56,14 @@ func (r *replica) handleQuarantinedCommand(command *wire.ReplicaCommand) {
 		// A release raises the promised number, so a delayed command cannot delete a later quarantine of this replica.
 		r.becomeTombstone(r.getConfiguration())
 	}
-	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, number)
+	r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, number)
 }
 
 // handleAbandon quarantines a replica that a forced recovery has left out, unless a later one has sealed it.
 func (r *replica) handleAbandon(command *wire.ReplicaCommand) {
 	number := id.ConfigurationNumber(command.Number)
 	if number < r.promised {
-		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
+		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
 		return
 	}
 	r.promised = number
@@ -117,7 +118,7 @@ func (r *replica) isImporting() bool {
 }
 
 func (r *replica) canRestartImport() bool {
-	return r.isTombstone && !r.isTableDropped || r.isImporting() && !bytes.Equal(r.data.GetCopyCursor(), r.data.GetRange().Start)
+	return r.role == roleTombstone && !r.isTableDropped || r.isImporting() && !bytes.Equal(r.data.GetCopyCursor(), r.data.GetRange().Start)
 }
 
 // startImport replaces r, which may be nil, by an empty quarantined replica.
@@ -127,7 +128,7 @@ func (h *Host) startImport(r *replica, chunk *ImportedChunk) *replica {
 	}
 	r.id = chunk.ReplicaID
 	r.promised = max(r.promised, id.ConfigurationNumber(chunk.Base.Number))
-	r.isTombstone = false
+	r.setRole(roleQuarantined)
 	r.needsDrop = false
 	r.quarantine = &wire.Quarantine{
 		Reason: wire.QuarantineReason_QUARANTINE_REASON_IMPORTED, RecoveryCount: chunk.Base.Configuration.RecoveryCount,

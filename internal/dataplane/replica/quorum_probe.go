@@ -3,6 +3,8 @@ package replica
 import (
 	"maps"
 	"slices"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // A primary reports a stall only while a request waits. If it is cut off from its voters, the requests of their side never
@@ -21,22 +23,16 @@ func (h *Host) ProbeQuorums() {
 	}
 	for _, hash := range slices.Sorted(maps.Keys(probed)) {
 		probed[hash].representsVoterSet = true
-		probed[hash].probeQuorum()
+		probed[hash].confirmation.probeQuorum()
 	}
 }
 
 // hashVoterSet does not depend on the order of the voters. Node IDs are hashes.
-func (p *Primary) hashVoterSet() (hash uint64) {
-	for _, voter := range p.configuration.NewVoters {
+func hashVoterSet(voters []*wire.Member) (hash uint64) {
+	for _, voter := range voters {
 		hash += voter.NodeId
 	}
 	return hash
-}
-
-func (p *Primary) probeQuorum() {
-	if len(p.confirmation.reads) == 0 {
-		p.Confirm(func(bool) {})
-	}
 }
 
 // widenQuorumProbe follows a stall of p.
@@ -47,7 +43,7 @@ func (p *Primary) widenQuorumProbe() {
 	p.representsVoterSet = false
 	for _, r := range p.host.listReplicas() {
 		if other := r.primary; other != nil && other.isServing() && other.voterSetHash == p.voterSetHash {
-			other.probeQuorum()
+			other.confirmation.probeQuorum()
 		}
 	}
 }

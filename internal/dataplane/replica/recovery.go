@@ -38,10 +38,17 @@ func (h *Host) restoreReplica(partitionID id.Partition, replayed *entrylog.Repla
 	r.id = id.Replica(state.ReplicaId)
 	r.promised = id.ConfigurationNumber(state.Promised)
 	r.copyEpoch = state.CopyEpoch
-	r.isTombstone = state.Tombstone
 	r.isTableDropped = state.TableDropped
-	r.quarantine = state.Quarantine
-	r.savedDoubtLevel = state.DoubtLevel
+	switch {
+	case state.Tombstone:
+		r.setRole(roleTombstone)
+	case state.Quarantine != nil:
+		r.setRole(roleQuarantined)
+		r.quarantine = state.Quarantine
+	default:
+		r.setRole(roleSecondary)
+	}
+	r.restart.savedDoubtLevel = state.DoubtLevel
 	r.statePosition, r.commit, r.stable = replayed.StatePosition, replayed.Commit, replayed.Stable
 	h.replicas[partitionID] = r
 }
@@ -72,7 +79,7 @@ func (h *Host) Recover(walEnd id.Position) error {
 
 // recoverState takes the ranges that the store has lost, and that the saved progress may not list.
 func (r *replica) recoverState(lost keys.RangeSet) error {
-	if r.isTombstone {
+	if r.role == roleTombstone {
 		r.data.RecoverTombstone(lost)
 		return nil
 	}
@@ -88,7 +95,7 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 	r.commit = min(max(r.commit, r.getApplied()), r.durableIndex)
 	r.stable = max(min(r.stable, r.commit), r.log.GetBaseIndex())
 	r.recoverEntries()
-	if r.quarantine != nil {
+	if r.role == roleQuarantined {
 		r.data.RecoverSizeEstimate()
 	}
 	return nil

@@ -24,9 +24,7 @@ type replica struct {
 	id             id.Replica
 	promised       id.ConfigurationNumber
 	copyEpoch      uint64
-	isTombstone    bool
 	isTableDropped bool
-	quarantine     *wire.Quarantine
 	log            entrylog.Log
 	data           transfer.Data
 
@@ -42,41 +40,25 @@ type replica struct {
 	statePosition id.Position
 	// The ends of the latest records that changed the promise, that replaced the log, and of any kind.
 	promiseEnd, resetEnd, writtenEnd id.Position
-	// pendingResponse waits until pendingResponseEnd is durable.
-	pendingResponse    *wire.ReplicaResponse
-	pendingResponseEnd id.Position
-	needsDrop          bool
+	responder                        responder
+	needsDrop                        bool
 
 	// promotable is the number of the Seal that raised promised in this process, until a Promote consumes it.
 	promotable id.ConfigurationNumber
-	// releasedQuarantine is a quarantine without evidence that the admission has suspended. It stays in the state records
-	// until the log continues.
-	releasedQuarantine *wire.Quarantine
-	suffix             suffixState
-	// doubt is nil unless the replica is in doubt.
-	doubt *doubt
-	// savedDoubtLevel is that of the latest state record.
-	savedDoubtLevel wire.DoubtLevel
-	// needsAnnouncement is true from the admission after a clean stop until the next tick.
-	needsAnnouncement bool
-	// minimumNumber fences a replica that the admission did not list: a forced recovery may have abandoned it.
-	minimumNumber id.ConfigurationNumber
+	history    historyGuard
+	restart    restartState
 
-	// The primary of promised, once it has sent a message, and the indexes known to match its log and reported to it.
-	primaryAddress        partition.Address
-	matched, acknowledged id.Index
-	isProbed              bool
-	// reportedSpareBytes is the SpareBytes of the latest acknowledgement to that primary.
-	reportedSpareBytes uint64
+	secondary secondary
 
-	// At most one of fetch and primary is set, and neither during a copy.
-	fetch   *fetch
-	primary *Primary
+	// role tells which of fetch, primary and quarantine is set. Only setRole changes it.
+	role       role
+	quarantine *wire.Quarantine
+	fetch      *fetch
+	primary    *Primary
 	// prefetch is valid only if updatePrefetch returns true.
 	prefetch *fetch
 
-	// isLoadingFetch is true while entries for a FETCH are read from the WAL.
-	isLoadingFetch bool
+	logSource logSource
 
 	checkpoint checkpointState
 
@@ -86,6 +68,8 @@ type replica struct {
 
 func (h *Host) newReplica(partitionID id.Partition, log entrylog.Log) *replica {
 	r := &replica{host: h, partition: partitionID, log: log}
+	r.secondary.replica, r.history.replica, r.logSource.replica, r.responder.replica = r, r, r, r
+	r.restart.replica = r
 	r.data.Initialize(h.transfers, dataOwner{r}, partitionID, &r.log)
 	return r
 }
@@ -95,9 +79,6 @@ func (h *Host) addReplica(partitionID id.Partition) *replica {
 	h.replicas[partitionID] = r
 	return r
 }
-
-// isVacant reports whether r is a tombstone or has just been added.
-func (r *replica) isVacant() bool { return r.isTombstone || r.id == 0 }
 
 func (r *replica) getApplied() id.Index { return r.data.GetApplied() }
 
@@ -132,18 +113,18 @@ func (r *replica) scheduleMaintenance() {
 }
 
 func (r *replica) handleTick() {
-	r.tickRestart()
+	r.restart.handleTick()
 	if !r.host.isStopped {
 		r.data.HandleTick()
 	}
 	switch {
-	case r.quarantine != nil:
-	case r.primary != nil:
+	case r.role == roleQuarantined:
+	case r.role == rolePrimary:
 		r.primary.handleTick()
-	case r.fetch != nil:
-		r.tickFetch(r.fetch)
+	case r.role == rolePromoted:
+		r.fetch.handleTick()
 	case r.updatePrefetch():
-		r.tickFetch(r.prefetch)
+		r.prefetch.handleTick()
 	}
 }
 
@@ -185,11 +166,11 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 }
 
 func (r *replica) writeState(clearLog bool) {
-	r.savedDoubtLevel = r.getStorableDoubtLevel()
+	r.restart.savedDoubtLevel = r.restart.getStorableDoubtLevel()
 	r.statePosition = r.writeRecord(nil, &wire.ReplicaState{
 		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.GetBase(), CopyEpoch: r.copyEpoch,
-		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, Quarantine: cmp.Or(r.quarantine, r.releasedQuarantine),
-		DoubtLevel: r.savedDoubtLevel,
+		Tombstone: r.role == roleTombstone, TableDropped: r.isTableDropped, Quarantine: cmp.Or(r.quarantine, r.history.releasedQuarantine),
+		DoubtLevel: r.restart.savedDoubtLevel,
 	}, clearLog, 0)
 }
 
@@ -203,20 +184,18 @@ func (r *replica) raisePromise(number id.ConfigurationNumber) {
 
 // leaveTerm discards the volatile state that belongs to the promised number.
 func (r *replica) leaveTerm() {
-	if r.primary != nil {
+	if r.role == rolePrimary {
 		r.primary.stopServing()
 	}
-	r.fetch = nil
+	if r.role == rolePromoted {
+		r.setRole(roleSecondary)
+	}
 	r.prefetch = nil
 	r.promotable = 0
-	r.pendingResponse = nil
-	r.primaryAddress = partition.Address{}
-	r.matched = 0
-	r.acknowledged = 0
-	r.isProbed = false
-	r.reportedSpareBytes = 0
-	if r.doubt != nil {
-		r.doubt.index = 0
+	r.responder.pending = nil
+	r.secondary = secondary{replica: r}
+	if r.restart.doubt != nil {
+		r.restart.doubt.index = 0
 	}
 }
 
@@ -229,7 +208,7 @@ func (r *replica) replaceLog(base *wire.LogBase) {
 	r.stable = index
 	r.retain = 0
 	r.checkpoint = checkpointState{}
-	r.releasedQuarantine = nil
+	r.history.releasedQuarantine = nil
 	r.data.Reset(r.copyEpoch)
 	r.writeState(true)
 	r.promiseEnd = r.writtenEnd
@@ -238,8 +217,8 @@ func (r *replica) replaceLog(base *wire.LogBase) {
 
 func (r *replica) appendEntry(source *wire.Entry) {
 	entry := r.host.entryCache.CopyEntry(source)
-	if r.releasedQuarantine != nil {
-		r.releasedQuarantine = nil
+	if r.history.releasedQuarantine != nil {
+		r.history.releasedQuarantine = nil
 		r.writeState(false)
 	}
 	r.log.AppendEntry(&r.host.entryCache, entry, r.writeRecord(entry, nil, false, 0), r.host.now)
@@ -273,9 +252,9 @@ func (r *replica) handleDurable() {
 		r.needsDrop = false
 		r.data.Drop()
 	}
-	r.resolveDoubt()
-	r.sendPendingResponse()
-	if r.primary != nil {
+	r.restart.resolveDoubt()
+	r.responder.sendPendingResponse()
+	if r.role == rolePrimary {
 		r.primary.advanceCommit()
 	} else {
 		r.markDirty()
@@ -297,7 +276,7 @@ func (r *replica) applyCommitted() {
 		r.applyEntry(r.log.GetCachedEntry(r.getApplied() + 1))
 	}
 	r.data.FinishApplying()
-	if r.primary == nil {
+	if r.role != rolePrimary {
 		r.log.EvictThrough(&r.host.entryCache, r.getApplied())
 	}
 }

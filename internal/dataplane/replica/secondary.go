@@ -6,79 +6,100 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+// secondary is the state of a replica that follows the primary of its promised number.
+type secondary struct {
+	replica *replica
+	// The primary, once it has sent a message, and the indexes known to match its log and reported to it.
+	primaryAddress        partition.Address
+	matched, acknowledged id.Index
+	isProbed              bool
+	// reportedSpareBytes is the SpareBytes of the latest acknowledgement.
+	reportedSpareBytes uint64
+}
+
+// requestAcknowledgement makes the next Flush send an acknowledgement, even if it has no new index.
+func (s *secondary) requestAcknowledgement() {
+	s.isProbed = true
+	s.replica.markDirty()
+}
+
 // followPrimary handles an APPEND or a RESET whose number is at least the promised number.
-func (r *replica) followPrimary(from partition.Address, message *wire.PeerMessage) {
+func (s *secondary) followPrimary(from partition.Address, message *wire.PeerMessage) {
+	r := s.replica
 	if number := id.ConfigurationNumber(message.Number); number > r.promised {
 		r.raisePromise(number)
 	}
 	// One number has two primaries only after an undetected rollback of the manager.
-	if r.primary != nil || r.fetch != nil || r.conflictsWithMessage(message) {
+	if r.hasTerm() || r.history.conflictsWithMessage(message) {
 		r.quarantineForConflict(message.Lineage)
 		return
 	}
-	if r.deferMessage(from.Peer, message) {
+	if r.history.deferMessage(from.Peer, message) {
 		return
 	}
-	isNewPrimary := r.primaryAddress.Replica == 0
-	r.primaryAddress = from
+	isNewPrimary := s.primaryAddress.Replica == 0
+	s.primaryAddress = from
 	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET {
-		r.handleReset(message.Base)
+		s.handleReset(message.Base)
 		return
 	}
-	r.handleAppend(message)
-	if r.doubt != nil {
-		r.recordDoubtIndex(message, isNewPrimary)
-		r.resolveDoubt()
+	s.handleAppend(message)
+	if r.restart.doubt != nil {
+		r.restart.doubt.recordIndex(message, isNewPrimary)
+		r.restart.resolveDoubt()
 	}
 }
 
-func (r *replica) handleAppend(message *wire.PeerMessage) {
+func (s *secondary) handleAppend(message *wire.PeerMessage) {
+	r := s.replica
 	previous := id.Index(message.Index)
 	if previous >= r.log.GetBaseIndex() && !r.log.ContainsEntry(id.ConfigurationNumber(message.IndexNumber), previous) {
-		r.rejectAppend(previous)
+		s.rejectAppend(previous)
 		return
 	}
 	if len(message.Entries) > 0 && r.host.environment.GetDiskState() == partition.DiskBacklogged {
 		return // The primary resends after a timeout.
 	}
-	if len(message.Entries) > 0 && previous >= r.log.GetBaseIndex() && r.needsSpaceReport(message.Entries) {
+	if len(message.Entries) > 0 && previous >= r.log.GetBaseIndex() && s.needsSpaceReport(message.Entries) {
 		// The entries in flight could block the sync that precedes an acknowledgement. The primary's probe gets one at once.
-		r.rejectAppend(previous + 1)
+		s.rejectAppend(previous + 1)
 		return
 	}
 	r.mergeEntries(message.Entries)
-	r.matched = max(r.matched, r.log.GetBaseIndex(), previous+id.Index(len(message.Entries)))
-	r.commit = max(r.commit, min(id.Index(message.CommitIndex), r.matched))
+	s.matched = max(s.matched, r.log.GetBaseIndex(), previous+id.Index(len(message.Entries)))
+	r.commit = max(r.commit, min(id.Index(message.CommitIndex), s.matched))
 	r.stable = max(r.stable, min(id.Index(message.StableIndex), r.commit))
 	r.retain = id.Index(message.RetainIndex)
-	r.isProbed = r.isProbed || message.Probe
-	if r.isProbed || min(r.matched, r.durableIndex) > r.acknowledged {
+	s.isProbed = s.isProbed || message.Probe
+	if s.isProbed || min(s.matched, r.durableIndex) > s.acknowledged {
 		r.markDirty()
 	}
 	r.applyCommitted()
 }
 
-func (r *replica) rejectAppend(previous id.Index) {
+func (s *secondary) rejectAppend(previous id.Index) {
+	r := s.replica
 	hint := r.log.GetLastIndex()
 	if previous <= hint {
 		hint = max(r.commit, r.log.FindFirstIndexOfNumber(previous)-1)
 	}
-	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED, r.primaryAddress, r.promised)
+	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED, s.primaryAddress, r.promised)
 	response.Index = uint64(previous)
 	response.HintIndex = uint64(hint)
-	r.sendMessage(r.primaryAddress, response)
+	r.sendMessage(s.primaryAddress, response)
 }
 
 // sendAcknowledgement reports the entries that match the primary's log and are durable.
-func (r *replica) sendAcknowledgement() {
+func (s *secondary) sendAcknowledgement() {
+	r := s.replica
 	h := r.host
-	index := min(r.matched, r.durableIndex)
-	if r.matched == 0 || r.promiseEnd > h.durable || (index <= r.acknowledged && !r.isProbed) {
+	index := min(s.matched, r.durableIndex)
+	if s.matched == 0 || r.promiseEnd > h.durable || (index <= s.acknowledged && !s.isProbed) {
 		return
 	}
-	r.acknowledged = index
-	r.isProbed = false
-	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.primaryAddress, r.promised)
+	s.acknowledged = index
+	s.isProbed = false
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, s.primaryAddress, r.promised)
 	message.Index = uint64(index)
 	message.DurablePosition = uint64(h.durable)
 	message.Damaged = r.data.Damage.IsReported()
@@ -86,43 +107,43 @@ func (r *replica) sendAcknowledgement() {
 	diskState := h.environment.GetDiskState()
 	message.DiskFull, message.AcceptsDeletes = diskState >= partition.DiskFull, diskState == partition.DiskFull
 	message.SpareBytes = h.getSpareBytes()
-	r.reportedSpareBytes = message.SpareBytes
-	if r.doubt != nil {
+	s.reportedSpareBytes = message.SpareBytes
+	if r.restart.doubt != nil {
 		message.DoubtToken = h.doubtToken
 	}
-	r.sendMessage(r.primaryAddress, message)
+	r.sendMessage(s.primaryAddress, message)
 }
 
 // handleReset restarts the log at the committed entry base and starts a copy, unless the log holds that entry.
-func (r *replica) handleReset(base *wire.LogBase) {
+func (s *secondary) handleReset(base *wire.LogBase) {
+	r := s.replica
 	index := id.Index(base.Index)
 	if index > r.commit && !r.log.ContainsEntry(id.ConfigurationNumber(base.Number), index) {
 		r.restartAt(base)
 	}
-	r.matched = max(r.matched, index)
-	r.isProbed = true
-	r.markDirty()
+	s.matched = max(s.matched, index)
+	s.requestAcknowledgement()
 }
 
 func (h *Host) createFollower(r *replica, from partition.Address, reset *wire.PeerMessage) {
 	if r == nil {
 		r = h.addReplica(id.Partition(reset.Partition))
-	} else if reason := r.findReasonToKeep(reset.Base.Configuration, reset.Lineage); reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
+	} else if reason := r.history.findReasonToKeep(reset.Base.Configuration, reset.Lineage); reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
 		r.enterQuarantine(reason, reset.Base.Configuration.RecoveryCount)
 		return
-	} else if r.deferMessage(from.Peer, reset) {
+	} else if r.history.deferMessage(from.Peer, reset) {
 		return
 	}
 	r.leaveTerm()
 	r.id = id.Replica(reset.ToReplica)
 	r.promised = id.ConfigurationNumber(reset.Number)
-	r.primaryAddress = from
-	r.isTombstone = false
+	r.secondary.primaryAddress = from
+	r.setRole(roleSecondary)
 	r.needsDrop = false
 	r.restartAt(reset.Base)
-	r.admitCreatedReplica()
-	r.matched = r.commit
-	r.isProbed = true
+	r.restart.admitCreatedReplica()
+	r.secondary.matched = r.commit
+	r.secondary.isProbed = true
 }
 
 // restartAt replaces the log. Only the log's first entry needs no copy, since no data precedes it.

@@ -45,9 +45,6 @@ func (p *Primary) GetNumber() id.ConfigurationNumber {
 // GetConfiguration returns the term's ConfigChange entry.
 func (p *Primary) GetConfiguration() *wire.Configuration { return p.configuration }
 
-// GetCommitted implements partition.Primary.
-func (p *Primary) GetCommitted() partition.Reader { return p.loader }
-
 // GetNextVersion implements partition.Primary.
 func (p *Primary) GetNextVersion() uint64 {
 	epoch := p.configuration.RecoveryCount + p.GetTable().GetSettings().GetOrigin().GetVersionEpoch()
@@ -107,13 +104,13 @@ func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 	switch {
 	case diskState >= partition.DiskFull:
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disk of the partition's primary is full"
-	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isDiskFull }) && !p.hasQuorumWithSpace(isDeleteOnly):
+	case slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.isDiskFull }) && !p.hasQuorumWithSpace(isDeleteOnly):
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
 	case p.areWritesStalled():
 		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
 	case diskState != partition.DiskReady || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
 		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
-	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.credit == 0 && p.isLagging(f) }):
+	case slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.credit == 0 && f.isLagging() }):
 		return wire.Code_CODE_OVERLOADED, "a replica cannot keep up with the writes"
 	default:
 		return wire.Code_CODE_OK, ""

@@ -24,13 +24,14 @@ type suffixState struct {
 
 // findSuffix returns the entries that the history of lineage may lack although they were committed, or nil if those
 // hold no write. The slice is valid until the log changes. lineage may be nil.
-func (r *replica) findSuffix(lineage *wire.Lineage) []*wire.Entry {
+func (g *historyGuard) findSuffix(lineage *wire.Lineage) []*wire.Entry {
+	r := g.replica
 	forks := lineage.GetForks()
 	last := r.log.GetLastIndex()
 	commonIndex := last
 	for _, fork := range listExactForks(lineage) {
 		switch {
-		case !r.endsBeyond(fork):
+		case !g.endsBeyond(fork):
 		case r.log.ContainsEntry(id.ConfigurationNumber(fork.LastNumber), id.Index(fork.LastIndex)):
 			commonIndex = min(commonIndex, id.Index(fork.LastIndex))
 		default:
@@ -43,7 +44,7 @@ func (r *replica) findSuffix(lineage *wire.Lineage) []*wire.Entry {
 	}
 	if len(forks) > 0 && uint64(r.promised) >= forks[len(forks)-1].Number {
 		// The match is with a primary of the winning history.
-		commonIndex = max(commonIndex, r.matched)
+		commonIndex = max(commonIndex, r.secondary.matched)
 	}
 	// The log caches every entry after the commit index.
 	entries := r.log.ListCachedEntries(min(max(commonIndex, r.commit), last) + 1)
@@ -54,44 +55,45 @@ func (r *replica) findSuffix(lineage *wire.Lineage) []*wire.Entry {
 }
 
 // findUnsavedSuffix is findSuffix, except that it returns nil for a suffix that has been saved.
-func (r *replica) findUnsavedSuffix(lineage *wire.Lineage) []*wire.Entry {
+func (g *historyGuard) findUnsavedSuffix(lineage *wire.Lineage) []*wire.Entry {
 	if lineage == nil {
 		return nil
 	}
-	entries := r.findSuffix(lineage)
+	entries := g.findSuffix(lineage)
 	if len(entries) == 0 {
 		return nil
 	}
 	last := entries[len(entries)-1]
-	if r.suffix.firstIndex <= entries[0].Index && r.suffix.lastIndex == last.Index && r.suffix.lastNumber == last.Number {
+	if g.suffix.firstIndex <= entries[0].Index && g.suffix.lastIndex == last.Index && g.suffix.lastNumber == last.Number {
 		return nil
 	}
 	return entries
 }
 
 // deferMessage reports whether an APPEND or a RESET has to wait until the suffix is saved.
-func (r *replica) deferMessage(peer partition.Peer, message *wire.PeerMessage) bool {
-	entries := r.findUnsavedSuffix(message.Lineage)
+func (g *historyGuard) deferMessage(peer partition.Peer, message *wire.PeerMessage) bool {
+	entries := g.findUnsavedSuffix(message.Lineage)
 	if entries != nil {
 		deferred := proto.CloneOf(message)
-		r.saveSuffix(entries, func() { r.host.HandleMessage(peer, deferred) })
+		g.saveSuffix(entries, func() { g.replica.host.HandleMessage(peer, deferred) })
 	}
 	return entries != nil
 }
 
 // deferCommand reports whether a PROMOTE or a DELETE has to wait until the suffix is saved.
-func (r *replica) deferCommand(command *wire.ReplicaCommand) bool {
-	entries := r.findUnsavedSuffix(command.Lineage)
+func (g *historyGuard) deferCommand(command *wire.ReplicaCommand) bool {
+	entries := g.findUnsavedSuffix(command.Lineage)
 	if entries != nil {
-		r.saveSuffix(entries, func() { r.host.HandleCommand(command) })
+		g.saveSuffix(entries, func() { g.replica.host.HandleCommand(command) })
 	}
 	return entries != nil
 }
 
 // saveSuffix writes entries outside the shard and then calls resume. After a failure it leaves the retry to the sender.
-func (r *replica) saveSuffix(entries []*wire.Entry, resume func()) {
-	isSaving := r.suffix.resume != nil
-	r.suffix.resume = resume
+func (g *historyGuard) saveSuffix(entries []*wire.Entry, resume func()) {
+	r := g.replica
+	isSaving := g.suffix.resume != nil
+	g.suffix.resume = resume
 	if isSaving {
 		return
 	}
@@ -102,11 +104,11 @@ func (r *replica) saveSuffix(entries []*wire.Entry, resume func()) {
 		Class:  partition.LoadBackground,
 		OnRead: func() { isSaved = environment.SaveSuffix(suffix) },
 		OnFinish: func() {
-			resumeLatest := r.suffix.resume
-			r.suffix.resume = nil
+			resumeLatest := g.suffix.resume
+			g.suffix.resume = nil
 			if isSaved {
 				last := suffix.Entries[len(suffix.Entries)-1]
-				r.suffix = suffixState{firstIndex: suffix.Entries[0].Index, lastIndex: last.Index, lastNumber: last.Number}
+				g.suffix = suffixState{firstIndex: suffix.Entries[0].Index, lastIndex: last.Index, lastNumber: last.Number}
 				resumeLatest()
 			}
 		},

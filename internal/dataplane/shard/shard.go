@@ -152,7 +152,7 @@ func (s *Shard) HandleRequest(request *wire.Request, respond partition.Responder
 }
 
 // validateRequest checks the limits of an item request, and that the client routed it to the partition of its key.
-func validateRequest(primary partition.Primary, request *wire.Request) error {
+func validateRequest(primary partition.Term, request *wire.Request) error {
 	var tableName, partitionKey string
 	var err error
 	switch {

@@ -6,14 +6,14 @@ var _ = registerMutants([]mutant{
 		"manager/view/task.go", "cmp.Compare(a.LastNumber, b.LastNumber), ", "",
 	}}},
 	{name: "seal-not-durable", edits: []edit{{
-		"dataplane/replica/commands.go", "r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED", "r.sendResponse(wire.ResponseType_RESPONSE_TYPE_SEALED",
+		"dataplane/replica/commands.go", "r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED", "r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_SEALED",
 	}}},
-	{name: "skip-old-quorum", edits: []edit{{
-		"dataplane/replica/primary.go", "p.quorum.Old = addMembers(", "addMembers(",
-	}}},
-	{name: "skip-new-quorum", edits: []edit{{
-		"dataplane/replica/primary.go", "p.quorum.Old = addMembers(", "p.quorum.New = addMembers(",
-	}}},
+	{name: "skip-old-quorum", edits: []edit{
+		{"dataplane/replica/members.go", "m.quorum.Old = addMembers(oldVoters)", "addMembers(oldVoters)"},
+	}},
+	{name: "skip-new-quorum", edits: []edit{
+		{"dataplane/replica/members.go", "m.quorum.Old = addMembers(oldVoters)", "m.quorum.New = cmp.Or(addMembers(oldVoters), m.quorum.New)"},
+	}},
 	{name: "commit-before-config-entry", test: "TestEarlierEntryDoesNotCommitBeforeConfigChange", edits: []edit{{
 		"dataplane/replica/primary.go", "if agreed < p.changeIndex {", "if false {",
 	}}},
@@ -37,10 +37,10 @@ SupersededRecord state.PartitionRecord`},
 		"dataplane/replica/commands.go", "if number != r.promotable ||", "if number != r.promised ||",
 	}}},
 	{name: "tombstone-votes", test: "TestTombstoneAndStaleReplicaAreNoQuorum", edits: []edit{{
-		"dataplane/replica/commands.go", "case r.isTombstone || r.id != replicaID:",
-		`case r.isTombstone && r.id == replicaID && command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
+		"dataplane/replica/commands.go", "case r.role == roleTombstone || r.id != replicaID:",
+		`case r.role == roleTombstone && r.id == replicaID && command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
 			r.handleSeal(id.ConfigurationNumber(command.Number))
-		case r.isTombstone || r.id != replicaID:`,
+		case r.role == roleTombstone || r.id != replicaID:`,
 	}}},
 	{name: "rebuild-old-only", test: "TestRebuildNeedsQuorumOfNewVoters", edits: []edit{
 		{"manager/state/record.go", "(joint == nil || HasMajority(joint, matches))", "len(joint) >= 0"},
@@ -53,8 +53,8 @@ SupersededRecord state.PartitionRecord`},
 		"base/id/id.go", " | Generation(nonce&(1<<NonceBits-1))", "",
 	}}},
 	{name: "acknowledge-before-sync", edits: []edit{
-		{"dataplane/replica/secondary.go", "index := min(r.matched, r.durableIndex)", "index := r.matched"},
-		{"dataplane/replica/secondary.go", "min(r.matched, r.durableIndex) > r.acknowledged", "r.matched > r.acknowledged"},
+		{"dataplane/replica/secondary.go", "index := min(s.matched, r.durableIndex)", "index := s.matched"},
+		{"dataplane/replica/secondary.go", "min(s.matched, r.durableIndex) > s.acknowledged", "s.matched > s.acknowledged"},
 	}},
 	{name: "no-activation-check", edits: []edit{{
 		"dataplane/activation/step.go", "if finished.number != workflow.number {",

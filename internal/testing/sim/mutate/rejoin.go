@@ -10,13 +10,13 @@ var _ = registerMutants([]mutant{
 		lineagePath, "return number < fork.Number && (number >", "return false && (number >",
 	}}},
 	{name: "append-discards-unsaved-suffix", test: "TestLostWriteIsNotOverwritten", edits: []edit{{
-		"dataplane/replica/secondary.go", "if r.deferMessage(from.Peer, message) {", "if false {",
+		"dataplane/replica/secondary.go", "if r.history.deferMessage(from.Peer, message) {", "if false {",
 	}}},
 	{name: "fetch-discards-unsaved-suffix", test: "TestLostWriteIsNotOverwrittenByFetch", edits: []edit{{
-		"dataplane/replica/commands.go", "if r.deferCommand(command) {", "if false {",
+		"dataplane/replica/commands.go", "if r.history.deferCommand(command) {", "if false {",
 	}}},
 	{name: "delete-discards-unsaved-suffix", test: "TestLostWriteIsNotDeletedWithObsoleteReplica", edits: []edit{{
-		"dataplane/replica/commands.go", " && r.deferCommand(command) {", " && false {",
+		"dataplane/replica/commands.go", " && r.history.deferCommand(command) {", " && false {",
 	}}},
 	{name: "other-store-extends-doubt-wait", test: "TestHolderThatStartsOnAnotherStoreExtendsNoWait", testPackage: "manager/leader", edits: []edit{{
 		"manager/promotion/doubt.go", "case n.HoldsStore(m.Store):", "default:",

@@ -30,10 +30,10 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/lineage.go", "return previous.GetForks()", "return nil",
 	}}},
 	{name: "delete-ignores-fork", test: "TestLostWriteIsNotDeletedWithObsoleteReplica", edits: []edit{{
-		"dataplane/replica/lineage.go", "case r.conflictsWith(lineage), ", "case ",
+		"dataplane/replica/lineage.go", "case g.conflictsWith(lineage), ", "case ",
 	}}},
 	{name: "promotion-ignores-fork", testPackage: "dataplane/replica", test: "TestForcedRecoveryQuarantinesPromotedVoterWithSuffix", edits: []edit{{
-		"dataplane/replica/commands.go", "if r.conflictsWith(command.Lineage) {", "if false {",
+		"dataplane/replica/commands.go", "if r.history.conflictsWith(command.Lineage) {", "if false {",
 	}}},
 	{name: "copy-from-conflicting-voter", test: "TestLearnerCopiesNothingFromConflictingVoter", edits: []edit{
 		{"dataplane/transfer/copy.go", "return number == d.replica", "return true || number == d.replica"},

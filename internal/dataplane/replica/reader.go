@@ -6,9 +6,17 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
+	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
+
+// primaryReader reads the rows of a term: those of its unapplied entries, and below them the applied data.
+type primaryReader struct {
+	replica *replica
+	loader  *loading.Loader
+	overlay overlay
+}
 
 // overlay indexes the latest put or delete of each key in a primary's unapplied entries. It is filled when a service
 // reads, so that blind writes do not pay for it.
@@ -25,7 +33,7 @@ type overlayRow struct {
 	index id.Index
 }
 
-func (p *Primary) updateOverlay() {
+func (p *primaryReader) updateOverlay() {
 	o := &p.overlay
 	r := p.replica
 	for o.lastIndex = max(o.lastIndex, r.getApplied()); o.lastIndex < r.log.GetLastIndex(); {
@@ -80,14 +88,14 @@ func (o *overlay) removeEntry(entry *wire.Entry) {
 }
 
 // Get implements partition.Reader over applied and unapplied entries.
-func (p *Primary) Get(key []byte) (value []byte, found bool) {
+func (p *primaryReader) Get(key []byte) (value []byte, found bool) {
 	value, found, isLoaded := p.TryGet(key, nil)
 	partition.AssertLoaded(isLoaded)
 	return value, found
 }
 
 // TryGet implements partition.Reader over applied and unapplied entries.
-func (p *Primary) TryGet(key []byte, summarize partition.Summarizer) (value []byte, found, isLoaded bool) {
+func (p *primaryReader) TryGet(key []byte, summarize partition.Summarizer) (value []byte, found, isLoaded bool) {
 	p.updateOverlay()
 	if row, found := p.overlay.rows[string(key)]; found {
 		return row.Value, row.Operation == partition.OperationPut, true
@@ -100,7 +108,7 @@ func (p *Primary) TryGet(key []byte, summarize partition.Summarizer) (value []by
 }
 
 // TryScan implements partition.Reader over applied and unapplied entries. Its cost grows with the unapplied keys.
-func (p *Primary) TryScan(query partition.Query, visit func(key, value []byte) bool) (isLoaded bool) {
+func (p *primaryReader) TryScan(query partition.Query, visit func(key, value []byte) bool) (isLoaded bool) {
 	p.updateOverlay()
 	compare := bytes.Compare
 	if query.Reverse {
@@ -135,4 +143,26 @@ func (p *Primary) TryScan(query partition.Query, visit func(key, value []byte) b
 		visitNextRow()
 	}
 	return isLoaded
+}
+
+// GetCommitted implements partition.Primary.
+func (p *primaryReader) GetCommitted() partition.Reader { return p.loader }
+
+// LoadMisses implements partition.Primary.
+func (p *primaryReader) LoadMisses(done partition.LoadCompletion) { p.loader.LoadMisses(done) }
+
+// DiscardMisses implements partition.Primary.
+func (p *primaryReader) DiscardMisses() { p.loader.DiscardMisses() }
+
+// ShedMisses implements partition.Primary. It does not waste the earlier loads of a request, unless they were small
+// and the next is large.
+func (p *primaryReader) ShedMisses() *partition.LoadError {
+	h := p.replica.host
+	loadCount := h.serviceLoadCount + h.loadBudget.CountWaitingSmallLoads()
+	hasRoom := loadCount < minShedLoads || loadCount < maxServiceLoads && h.serviceLoadDelay <= maxLoadDelay
+	if (hasRoom || p.loader.IsRetrying() || p.loader.IsLight()) && !p.loader.IsQueueFull() {
+		return nil
+	}
+	p.loader.DiscardMisses()
+	return errTooManyLoads
 }

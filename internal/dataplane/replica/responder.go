@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// responder sends a replica's responses to the manager.
+type responder struct {
+	replica *replica
+	// pending waits until pendingEnd is durable.
+	pending    *wire.ReplicaResponse
+	pendingEnd id.Position
+}
+
+func (s *responder) sendResponse(responseType wire.ResponseType, number id.ConfigurationNumber) {
+	s.replica.host.environment.SendResponse(s.makeResponse(responseType, number))
+}
+
+// respondWhenDurable sends the replica's present state after every record written so far is durable.
+func (s *responder) respondWhenDurable(responseType wire.ResponseType, number id.ConfigurationNumber) {
+	s.pending = s.makeResponse(responseType, number)
+	s.pendingEnd = s.replica.writtenEnd
+	s.sendPendingResponse()
+}
+
+func (s *responder) sendPendingResponse() {
+	r := s.replica
+	if s.pending != nil && s.pendingEnd <= r.host.durable {
+		r.host.environment.SendResponse(s.pending)
+		s.pending = nil
+	}
+}
+
+func (s *responder) makeResponse(responseType wire.ResponseType, number id.ConfigurationNumber) *wire.ReplicaResponse {
+	r := s.replica
+	last := r.log.GetLastIndex()
+	response := &wire.ReplicaResponse{
+		Type: responseType, Partition: uint64(r.partition), Number: uint64(number), ReplicaId: uint64(r.id), Promised: uint64(r.promised),
+		LastNumber: uint64(r.log.GetLastNumber()), LastIndex: uint64(last), BaseIndex: r.log.GetBase().Index,
+		Consistent: !r.data.IsCopying() && r.role != roleTombstone, Promotable: number != 0 && r.promotable == number,
+		Tombstone: r.role == roleTombstone, TableDropped: r.isTableDropped, InDoubt: r.restart.doubt != nil, Quarantine: r.quarantine,
+		Damaged: r.data.Damage.IsReported(), DamagedRanges: wire.EncodeKeyRanges(r.data.Damage.GetRanges()),
+		Suspected: r.restart.getDoubtLevel() == wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED,
+		Primary:   r.role == rolePrimary, Finalized: r.role == rolePrimary && r.primary.isFinalized(),
+	}
+	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS
+	if isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_SEALED || responseType == wire.ResponseType_RESPONSE_TYPE_ABSENT {
+		response.Configuration = r.getConfiguration()
+	}
+	if r.role == rolePrimary && (isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_STALLED) {
+		response.Followers = r.primary.members.describeFollowers()
+		response.NeedsVerification = !r.primary.verification.IsVerified()
+	}
+	if isStatus && r.data.IsCopying() {
+		response.CopiedBytes, response.TotalBytes = r.data.GetCopyProgress()
+	} else if isStatus || r.role == roleQuarantined {
+		response.TotalBytes = r.data.GetEstimatedBytes()
+	}
+	return response
+}
