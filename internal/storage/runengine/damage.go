@@ -93,6 +93,14 @@ func (e *Engine) removeDamage(partitionID id.Partition, damaged *extent, keyRang
 	}
 }
 
+// AddLoss records damage in the source of the engine's rows. lost may be empty. The next Sync makes it durable, and every
+// later Open reports it until ReleaseDamage.
+func (e *Engine) AddLoss(lost keys.RangeSet) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.addLossLocked(lost)
+}
+
 func (e *Engine) addLossLocked(lost keys.RangeSet) {
 	e.common.Damage.AddRanges(lost)
 	e.requestSyncLocked(0)

@@ -1,0 +1,220 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
+)
+
+// The entries of a store that belong to its migration.
+const (
+	// convertedName is Pebble's directory once runs has all its partitions. It is the last file of Pebble to go, also in
+	// the online conversion of releases 0.3.0 and 0.4.0.
+	convertedName = datadir.PebbleName + ".converted"
+	// quarantineName holds the files that a node has set aside as damaged.
+	quarantineName = datadir.PebbleName + ".quarantine"
+	// keptName receives Pebble's files if they may hold a row that runs lacks. No server reads it.
+	keptName = "unmigrated"
+)
+
+// spareBytes is the space for the manifest and the partly filled files of runs.
+const spareBytes = 8 << 20
+
+type options struct {
+	output io.Writer
+	// chunkBytes is the size of the rows of one commit.
+	chunkBytes int
+}
+
+// migrateDirectory raises the format version before it changes a store. An earlier release would take a store without
+// Pebble for empty, whereas a current server refuses one that still has Pebble at any version.
+func migrateDirectory(path string, options options) (err error) {
+	if err := checkOwner(path); err != nil {
+		return err
+	}
+	directory, err := datadir.OpenForMigration(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	storePaths, err := listPebbleStores(directory)
+	if err != nil {
+		return err
+	}
+	for _, storePath := range storePaths {
+		if err := checkSpace(storePath); err != nil {
+			return err
+		}
+	}
+	if directory.GetIdentity().StoreID == 0 {
+		fmt.Fprintf(options.output, "%s: both identity files are damaged, so the server will quarantine every store\n", path)
+	} else if err := directory.RaiseFormatVersion(id.ClusterVersion4); err != nil {
+		return err
+	}
+	for _, storePath := range storePaths {
+		// A quarantined store that fails does not delay the others.
+		if storeErr := migrateStore(storePath, options); storeErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", filepath.Base(storePath), storeErr))
+		}
+	}
+	if err == nil {
+		fmt.Fprintf(options.output, "%s: ready for the server\n", path)
+	}
+	return err
+}
+
+// checkOwner keeps another user, usually root, from creating files that the server cannot open.
+func checkOwner(path string) error {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		owner := int(info.Sys().(*syscall.Stat_t).Uid)
+		if isIdentity, _ := filepath.Match("identity*.json", entry.Name()); isIdentity && owner != os.Geteuid() {
+			return fmt.Errorf("%s belongs to user %d; run the command as that user, not as user %d", entry.Name(), owner, os.Geteuid())
+		}
+	}
+	return nil
+}
+
+// listPebbleStores returns the paths of the stores that have a file of Pebble, with the current one first.
+func listPebbleStores(directory *datadir.Directory) (paths []string, err error) {
+	stores, err := directory.ListQuarantinedStores()
+	for _, store := range slices.Insert(stores, 0, directory.GetIdentity().StoreID) {
+		if directory.CheckStoreFormat(store) != nil {
+			paths = append(paths, directory.GetPathOfStore(store))
+		}
+	}
+	return paths, err
+}
+
+// checkSpace estimates that runs needs as much space as Pebble. A commit or a sync reports a wrong estimate.
+func checkSpace(storePath string) error {
+	pebbleBytes, err := measureFiles(filepath.Join(storePath, datadir.PebbleName))
+	if err != nil || pebbleBytes == 0 {
+		return err
+	}
+	runBytes, err := measureFiles(filepath.Join(storePath, datadir.RunsName))
+	if err != nil {
+		return err
+	}
+	usage, err := medium.MeasureUsage(storePath)
+	if requiredBytes := pebbleBytes - min(pebbleBytes, runBytes) + spareBytes; err == nil && usage.AvailableBytes < requiredBytes {
+		return fmt.Errorf("%w: %s needs about %s, and %s are available", engine.ErrDiskFull,
+			filepath.Base(storePath), humanize.IBytes(requiredBytes), humanize.IBytes(usage.AvailableBytes))
+	}
+	return err
+}
+
+// measureFiles returns the size of the files in a directory, which may be missing.
+func measureFiles(directory string) (sizeBytes uint64, err error) {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		// The migration reports a file that cannot be examined.
+		if info, err := entry.Info(); err == nil {
+			sizeBytes += uint64(info.Size())
+		}
+	}
+	return sizeBytes, ignoreAbsence(err)
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func hasEntry(storePath, name string) (bool, error) {
+	_, err := os.Lstat(filepath.Join(storePath, name))
+	return err == nil, ignoreAbsence(err)
+}
+
+func migrateStore(storePath string, options options) error {
+	isConverted, err := hasEntry(storePath, convertedName)
+	if err != nil {
+		return err
+	}
+	if !isConverted {
+		isComplete, err := copyStore(storePath, options)
+		if err != nil {
+			return err
+		}
+		if err := markConverted(storePath, isComplete); err != nil {
+			return err
+		}
+	}
+	return removePebble(storePath, options.output)
+}
+
+// markConverted first records whether Pebble's files are kept, because no later process reads them again.
+func markConverted(storePath string, isComplete bool) error {
+	hasQuarantine, err := hasEntry(storePath, quarantineName)
+	if err != nil {
+		return err
+	}
+	if !isComplete || hasQuarantine {
+		if err := errors.Join(os.MkdirAll(filepath.Join(storePath, keptName), 0o700), datadir.SyncDirectory(storePath)); err != nil {
+			return err
+		}
+	}
+	convertedPath := filepath.Join(storePath, convertedName)
+	if err = os.Rename(filepath.Join(storePath, datadir.PebbleName), convertedPath); errors.Is(err, fs.ErrNotExist) {
+		return os.Mkdir(convertedPath, 0o700)
+	}
+	return err
+}
+
+// removePebble deletes Pebble's files, or moves them to keptName if that exists.
+func removePebble(storePath string, output io.Writer) error {
+	isKept, err := hasEntry(storePath, keptName)
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(storePath)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, entry := range entries {
+		if datadir.IsPebbleFile(entry.Name()) && entry.Name() != convertedName {
+			names = append(names, entry.Name())
+		}
+	}
+	keptPath := filepath.Join(storePath, keptName)
+	for _, name := range append(names, convertedName) {
+		// The sync orders the removal after the creation of convertedName, and after the previous removal.
+		if err := datadir.SyncDirectory(storePath); err != nil {
+			return err
+		}
+		if path := filepath.Join(storePath, name); isKept {
+			err = errors.Join(os.Rename(path, filepath.Join(keptPath, name)), datadir.SyncDirectory(keptPath))
+		} else {
+			err = os.RemoveAll(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if isKept {
+		fmt.Fprintf(output, "%s: holds the earlier files; delete it once `keelson cluster status` reports no damage\n", keptPath)
+	}
+	return datadir.SyncDirectory(storePath)
+}
