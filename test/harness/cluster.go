@@ -73,6 +73,18 @@ type Cluster struct {
 // Start starts a cluster and waits until it is healthy. It first waits for a free slot, so tests can call t.Parallel.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	c := New(t, options)
+	c.StartProcesses(c.ListProcesses()...)
+	ctx, cancel := context.WithTimeout(t.Context(), RecoveryTimeout)
+	defer cancel()
+	c.requireNoError(c.dev.WaitReady(ctx))
+	c.WaitUntilHealthy()
+	return c
+}
+
+// New is Start for a test that fills the data directories or creates the cluster itself. It starts no process.
+func New(t testing.TB, options Options) *Cluster {
+	t.Helper()
 	if GetBinary() == "" {
 		t.Fatal(errNoSandbox)
 	}
@@ -105,11 +117,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	})
 	c.requireNoError(err)
 	t.Cleanup(c.stopProcesses)
-	c.StartProcesses(c.adoptProcesses(c.dev.ListProcesses())...)
-	ctx, cancel := context.WithTimeout(t.Context(), RecoveryTimeout)
-	defer cancel()
-	c.requireNoError(c.dev.WaitReady(ctx))
-	c.WaitUntilHealthy()
+	c.adoptProcesses(c.dev.ListProcesses())
 	return c
 }
 

@@ -121,7 +121,7 @@ var registerSources = sync.OnceFunc(func() {
 		if _, err := os.Stat(filepath.Join(root, "go.mod")); err != nil {
 			continue
 		}
-		for _, directory := range []string{"client", "cmd", "examples", "internal", "proto", "workflow"} {
+		for _, directory := range []string{"client", "cmd", "examples", "internal", "proto", "tools/migrate", "workflow"} {
 			_ = filepath.WalkDir(filepath.Join(root, directory), func(path string, _ fs.DirEntry, _ error) error {
 				if strings.HasSuffix(path, ".go") {
 					_, _ = os.Stat(path)

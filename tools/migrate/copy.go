@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -28,7 +29,7 @@ import (
 )
 
 const (
-	defaultChunkBytes = 2 << 20
+	chunkBytes        = 2 << 20
 	engineMemoryBytes = 64 << 20
 	reportInterval    = 2 * time.Second
 )
@@ -39,7 +40,7 @@ const (
 // A partition is in runs if runs has its progress record, and otherwise in Pebble. That is also the rule of the online
 // conversion of releases 0.3.0 and 0.4.0, so either continues the work of the other.
 type storeCopy struct {
-	options
+	output io.Writer
 	path   string
 	source *pebblestore.Store
 	target *runengine.Engine
@@ -51,15 +52,17 @@ type storeCopy struct {
 }
 
 // copyStore returns once runs is durable. isComplete is false if Pebble may hold a row that runs lacks.
-func copyStore(path string, options options) (isComplete bool, err error) {
-	c := &storeCopy{options: options, path: path}
+func copyStore(path string, output io.Writer) (isComplete bool, err error) {
+	c := &storeCopy{output: output, path: path}
 	if c.partitionCounts, err = loadPartitionCounts(filepath.Join(path, "wal")); err != nil {
 		return false, err
 	}
-	logger := slog.New(slog.NewTextHandler(options.output, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	logger := slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	c.source, err = pebblestore.Open(filepath.Join(path, datadir.PebbleName), pebblestore.Options{
 		FileSystem: vfs.Default, ReadRetryTime: medium.DefaultRetryTime, Logger: logger,
-		OnTableChecked: func(checkedCount, tableCount int) { c.reportProgress("checked %d of %d files", checkedCount, tableCount) },
+		OnTableChecked: func(checkedCount, tableCount int) {
+			c.reportProgress("checked %d of %d files", checkedCount, tableCount)
+		},
 	})
 	if err != nil {
 		return false, err
@@ -176,7 +179,7 @@ func (c *storeCopy) copyPartition(partitionID id.Partition, onChunk func()) erro
 	var rows partition.Batch
 	chunkStart := keyRange.Start
 	err := c.source.ScanRows(keyRange, func(key, value []byte) error {
-		if len(rows) >= c.chunkBytes {
+		if len(rows) >= chunkBytes {
 			chunkEnd := bytes.Clone(key)
 			if err := c.commitChunk(partitionID, keys.Range{Start: chunkStart, End: chunkEnd}, rows, true); err != nil {
 				return err

@@ -32,15 +32,9 @@ const (
 // spareBytes is the space for the manifest and the partly filled files of runs.
 const spareBytes = 8 << 20
 
-type options struct {
-	output io.Writer
-	// chunkBytes is the size of the rows of one commit.
-	chunkBytes int
-}
-
 // migrateDirectory raises the format version before it changes a store. An earlier release would take a store without
 // Pebble for empty, whereas a current server refuses one that still has Pebble at any version.
-func migrateDirectory(path string, options options) (err error) {
+func migrateDirectory(path string, output io.Writer) (err error) {
 	if err := checkOwner(path); err != nil {
 		return err
 	}
@@ -59,18 +53,18 @@ func migrateDirectory(path string, options options) (err error) {
 		}
 	}
 	if directory.GetIdentity().StoreID == 0 {
-		fmt.Fprintf(options.output, "%s: both identity files are damaged, so the server will quarantine every store\n", path)
+		fmt.Fprintf(output, "%s: both identity files are damaged, so the server will quarantine every store\n", path)
 	} else if err := directory.RaiseFormatVersion(id.ClusterVersion4); err != nil {
 		return err
 	}
 	for _, storePath := range storePaths {
 		// A quarantined store that fails does not delay the others.
-		if storeErr := migrateStore(storePath, options); storeErr != nil {
+		if storeErr := migrateStore(storePath, output); storeErr != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", filepath.Base(storePath), storeErr))
 		}
 	}
 	if err == nil {
-		fmt.Fprintf(options.output, "%s: ready for the server\n", path)
+		fmt.Fprintf(output, "%s: ready for the server\n", path)
 	}
 	return err
 }
@@ -147,13 +141,13 @@ func hasEntry(storePath, name string) (bool, error) {
 	return err == nil, ignoreAbsence(err)
 }
 
-func migrateStore(storePath string, options options) error {
+func migrateStore(storePath string, output io.Writer) error {
 	isConverted, err := hasEntry(storePath, convertedName)
 	if err != nil {
 		return err
 	}
 	if !isConverted {
-		isComplete, err := copyStore(storePath, options)
+		isComplete, err := copyStore(storePath, output)
 		if err != nil {
 			return err
 		}
@@ -161,7 +155,7 @@ func migrateStore(storePath string, options options) error {
 			return err
 		}
 	}
-	return removePebble(storePath, options.output)
+	return removePebble(storePath, output)
 }
 
 // markConverted first records whether Pebble's files are kept, because no later process reads them again.

@@ -47,8 +47,8 @@ require (
 	golang.org/x/text v0.43.0 // indirect
 )
 
-ignore node_modules
-
 require github.com/dilworth-freight/keelson v0.0.0
 
 replace github.com/dilworth-freight/keelson => ../..
+
+tool github.com/dilworth-freight/keelson/tools/migrate

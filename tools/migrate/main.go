@@ -30,7 +30,7 @@ After an interruption or a failure, run the same command again. It changes nothi
 		Version: version.Get(),
 		Run: func(_ *cobra.Command, paths []string) {
 			for _, path := range paths {
-				if err := migrateDirectory(path, options{output: output, chunkBytes: defaultChunkBytes}); err != nil {
+				if err := migrateDirectory(path, output); err != nil {
 					fmt.Fprintf(errorOutput, "keelson-migrate: %s: %v\n", path, explainError(err))
 					exitCode = exitFailure
 				}

@@ -49,6 +49,9 @@ type Disk struct {
 	// directoryUndoLog reverts the directory changes since the last sync of any directory.
 	directoryUndoLog []func() error
 	trashCount       int
+	// scheduledFault, unless it is nil, precedes the modification that finds modificationsBeforeFault at 0.
+	scheduledFault           func()
+	modificationsBeforeFault int
 }
 
 // Mount creates both directories and serves backingDirectory at mountPoint.
@@ -100,6 +103,22 @@ func (d *Disk) SetStalled(isStalled bool) { d.updateState(func() { d.isStalled =
 
 // SetDetached makes every write and sync fail without effect, including those that are stalled or delayed.
 func (d *Disk) SetDetached(isDetached bool) { d.updateState(func() { d.isDetached = isDetached }) }
+
+// DetachAfter calls SetDetached(true) after count more writes, syncs and changes of a directory.
+func (d *Disk) DetachAfter(count int) {
+	d.updateState(func() { d.modificationsBeforeFault, d.scheduledFault = count, func() { d.isDetached = true } })
+}
+
+// FillAfter is DetachAfter for SetFull(true).
+func (d *Disk) FillAfter(count int) {
+	d.updateState(func() { d.modificationsBeforeFault, d.scheduledFault = count, func() { d.capacity = d.measureUsage() } })
+}
+
+// CancelScheduledFault reports whether the fault of DetachAfter or FillAfter was still pending.
+func (d *Disk) CancelScheduledFault() (wasPending bool) {
+	d.updateState(func() { wasPending, d.scheduledFault = d.scheduledFault != nil, nil })
+	return wasPending
+}
 
 // SetSyncDelay sets the duration of each sync.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.updateState(func() { d.syncDelay = delay }) }
@@ -154,6 +173,10 @@ func (d *Disk) runModification(modify func() syscall.Errno) syscall.Errno {
 	defer d.mutex.Unlock()
 	for d.isStalled && !d.isDetached {
 		d.changed.Wait()
+	}
+	if d.modificationsBeforeFault--; d.scheduledFault != nil && d.modificationsBeforeFault < 0 {
+		d.scheduledFault()
+		d.scheduledFault = nil
 	}
 	if d.isDetached {
 		return syscall.EIO
