@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds keelson-VERSION-OS-ARCH.tar.gz and its checksum: a static binary, the manual, the .proto files and the
-# deployment files.
+# Builds keelson-VERSION-OS-ARCH.tar.gz and its checksum: the static binaries keelson and keelson-migrate, the manual,
+# the .proto files and the deployment files.
 #
 # Usage: deploy/build-archive.sh [VERSION [OUTPUT_DIRECTORY]]
 # VERSION defaults to "git describe", OUTPUT_DIRECTORY to dist/. GOOS and GOARCH select the platform.
@@ -19,9 +19,12 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir -p "$staging_directory/$name/deploy" "$output_directory"
 
+linker_flags="-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=$version"
+CGO_ENABLED=0 go -C "$repository/tools/migrate" build -buildvcs=false -o "$staging_directory/$name/keelson-migrate" \
+  -ldflags "$linker_flags" .
 # Without grpcnotrace, a dependency links text/template, and the linker then keeps 16 MB of unused methods.
 CGO_ENABLED=0 go -C "$repository" build -tags grpcnotrace -buildvcs=false -o "$staging_directory/$name/keelson" \
-  -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=$version" ./cmd/keelson
+  -ldflags "$linker_flags" ./cmd/keelson
 cp -R "$repository"/{*.md,docs} "$staging_directory/$name/"
 cp -R "$repository"/deploy/{kubernetes,prometheus,systemd} "$staging_directory/$name/deploy/"
 mkdir -p "$staging_directory/$name/proto/keelson/v1"

@@ -43,9 +43,19 @@ func migrateDirectory(path string, output io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
-	storePaths, err := listPebbleStores(directory)
+	stores, err := directory.ListQuarantinedStores()
 	if err != nil {
 		return err
+	}
+	var storePaths []string
+	for _, store := range slices.Insert(stores, 0, directory.GetIdentity().StoreID) {
+		storePath := directory.GetPathOfStore(store)
+		if directory.CheckStoreFormat(store) != nil {
+			storePaths = append(storePaths, storePath)
+		} else if err := ignoreAbsence(datadir.SyncDirectory(storePath)); err != nil {
+			// An earlier process may have stopped before its last sync.
+			return err
+		}
 	}
 	for _, storePath := range storePaths {
 		if err := checkSpace(storePath); err != nil {
@@ -55,6 +65,9 @@ func migrateDirectory(path string, output io.Writer) (err error) {
 	if directory.GetIdentity().StoreID == 0 {
 		fmt.Fprintf(output, "%s: both identity files are damaged, so the server will quarantine every store\n", path)
 	} else if err := directory.RaiseFormatVersion(id.ClusterVersion4); err != nil {
+		return err
+	}
+	if err := datadir.SyncDirectory(path); err != nil {
 		return err
 	}
 	for _, storePath := range storePaths {
@@ -86,17 +99,6 @@ func checkOwner(path string) error {
 		}
 	}
 	return nil
-}
-
-// listPebbleStores returns the paths of the stores that have a file of Pebble, with the current one first.
-func listPebbleStores(directory *datadir.Directory) (paths []string, err error) {
-	stores, err := directory.ListQuarantinedStores()
-	for _, store := range slices.Insert(stores, 0, directory.GetIdentity().StoreID) {
-		if directory.CheckStoreFormat(store) != nil {
-			paths = append(paths, directory.GetPathOfStore(store))
-		}
-	}
-	return paths, err
 }
 
 // checkSpace estimates that runs needs as much space as Pebble. A commit or a sync reports a wrong estimate.

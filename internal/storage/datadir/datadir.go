@@ -174,7 +174,7 @@ func (d *Directory) loadIdentity(role Role, name string) error {
 	if _, err := os.Stat(d.GetStorePath()); errors.Is(err, os.ErrNotExist) {
 		return d.QuarantineStore()
 	}
-	if !areFilesEqual {
+	if !areFilesEqual && d.GetIdentity().FormatVersion >= id.OldestClusterVersion {
 		// The valid file suffices, and a full disk must not prevent the start.
 		if err := d.saveIdentity(d.GetIdentity()); err != nil && !errors.Is(err, syscall.ENOSPC) {
 			return err

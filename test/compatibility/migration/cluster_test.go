@@ -251,7 +251,7 @@ func TestDamagedStoreIsRepairedAfterMigration(t *testing.T) {
 	c.setClocks()
 	c.StartProcesses(c.listServers()...)
 	c.recoverSingleTable()
-	c.WaitForLogText(timeout, node, "repaired")
+	c.WaitForLogText(timeout, node, "a replica is no longer damaged")
 	c.WaitUntilHealthy()
 	c.runCommand("partition", "move-primary", "0", node.Name, "--table", bulkTable)
 	c.requireItems(bulkTable, bulkItemCount, makeBulkItem)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -93,7 +94,7 @@ func sweepFaults(t *testing.T, runFaulty func(t *testing.T, disk *faultfs.Disk, 
 				// What the second run has reported as ready is durable.
 				_, err := disk.LoseUnsyncedWrites(faultfs.LossTruncate, nil)
 				testutil.RequireNoError(t, err)
-				if actual := readDirectory(t, path); fmt.Sprint(actual) != fmt.Sprint(expected) {
+				if actual := readDirectory(t, path); !reflect.DeepEqual(actual, expected) {
 					t.Fatalf("after fault %d the directory has %s, expected %s", index, actual.summarize(), expected.summarize())
 				}
 				if !isInjected {
@@ -114,20 +115,23 @@ func (c directoryContent) summarize() string {
 
 func TestMigrationResumesAfterCrashAtEachStep(t *testing.T) {
 	t.Parallel()
-	losses := []faultfs.Loss{faultfs.LossTruncate, faultfs.LossRandom}
-	sweepFaults(t, func(t *testing.T, disk *faultfs.Disk, path string, index int) bool {
-		// Each step is followed by each loss, and by a crash of the process alone.
-		step, lossIndex := index/(len(losses)+1), index%(len(losses)+1)
-		disk.DetachAfter(step)
-		_, _ = runTool(t, path) // It fails at the first modification after the fault.
-		isInjected := !disk.CancelScheduledFault()
-		if lossIndex < len(losses) {
-			_, err := disk.LoseUnsyncedWrites(losses[lossIndex], rand.New(rand.NewPCG(uint64(index), 0)))
-			testutil.RequireNoError(t, err)
-		}
-		disk.SetDetached(false)
-		return isInjected
-	})
+	for name, losses := range map[string][]faultfs.Loss{
+		"process": nil, "power": {faultfs.LossTruncate}, "power with some writes": {faultfs.LossRandom},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sweepFaults(t, func(t *testing.T, disk *faultfs.Disk, path string, index int) bool {
+				disk.DetachAfter(index)
+				_, _ = runTool(t, path) // It fails at the first modification after the fault.
+				for _, loss := range losses {
+					_, err := disk.LoseUnsyncedWrites(loss, rand.New(rand.NewPCG(uint64(index), 0)))
+					testutil.RequireNoError(t, err)
+				}
+				disk.SetDetached(false)
+				return !disk.CancelScheduledFault()
+			})
+		})
+	}
 }
 
 func TestMigrationResumesAfterFullDiskAtEachStep(t *testing.T) {
