@@ -7,10 +7,12 @@ COPY . .
 ARG VERSION
 RUN mkdir /data && CGO_ENABLED=0 go build -tags grpcnotrace -trimpath -buildvcs=false -o /keelson \
     -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=${VERSION}" ./cmd/keelson
+RUN CGO_ENABLED=0 go -C tools/migrate build -trimpath -buildvcs=false -o /keelson-migrate \
+    -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=${VERSION}" .
 
 # Docker empties a container's /dev/shm at each restart. Run a server with -v /dev/shm:/dev/shm to keep its memory mark.
 FROM scratch
-COPY --from=build /keelson /usr/local/bin/keelson
+COPY --from=build /keelson /keelson-migrate /usr/local/bin/
 COPY --from=build --chown=65532:65532 /data /data
 USER 65532:65532
 ENV KEELSON_DATA_DIR=/data/keelson

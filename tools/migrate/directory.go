@@ -210,7 +210,7 @@ func removePebble(storePath string, output io.Writer) error {
 		}
 	}
 	if isKept {
-		fmt.Fprintf(output, "%s: holds the earlier files; delete it once `keelson cluster status` reports no damage\n", keptPath)
+		fmt.Fprintf(output, "%s: holds the earlier files; delete it once `keelson status` reports no damage\n", keptPath)
 	}
 	return datadir.SyncDirectory(storePath)
 }

@@ -1,8 +1,10 @@
 package usage_test
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -15,13 +17,17 @@ var (
 	relativeLinkPattern = regexp.MustCompile(`\]\(([^):#\s"]+)[)#]`)
 )
 
-// checkArchiveFiles requires that the unpacked archive has every public .proto file, and the target of each link.
+// checkArchiveFiles requires that the unpacked archive has keelson-migrate, every public .proto file, and the target of each link.
 func checkArchiveFiles(t *testing.T, directory string) {
 	t.Helper()
 	sources, err := fs.Glob(os.DirFS(repositoryRoot), "proto/keelson/v1/*.proto")
 	testutil.RequireNoError(t, err)
 	for _, name := range sources {
 		testutil.RequireEqual(t, readFile(t, directory, name), readFile(t, repositoryRoot, name))
+	}
+	output, err := exec.CommandContext(t.Context(), filepath.Join(directory, "keelson-migrate"), "--help").Output()
+	if err != nil || !bytes.Contains(output, []byte("keelson-migrate DIRECTORY")) {
+		t.Errorf("keelson-migrate --help printed %q with error %v, expected its usage", output, err)
 	}
 	linkCount := 0
 	testutil.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(name string, _ fs.DirEntry, err error) error {
