@@ -20,14 +20,12 @@ type fixture struct {
 	*harness.Cluster
 	t                    *testing.T
 	oldBinary, newBinary string
+	// afterRestart, unless it is nil, runs after each server's restart in rollBinary.
+	afterRestart func()
 }
 
 func startReleasedCluster(t *testing.T, workerCount int) *fixture {
-	return startCluster(t, harness.GetReleasedBinary(t), workerCount)
-}
-
-func startCluster(t *testing.T, oldBinary string, workerCount int) *fixture {
-	f := &fixture{t: t, oldBinary: oldBinary, newBinary: harness.GetBinary()}
+	f := &fixture{t: t, oldBinary: harness.GetReleasedBinary(t), newBinary: harness.GetBinary()}
 	f.Cluster = harness.Start(t, harness.Options{
 		Shape: devcluster.Shape{ManagerCount: 3, NodeCount: 4, WorkerCount: workerCount, PartitionCount: 4},
 		Configure: func(spec *devcluster.Spec) {
@@ -54,6 +52,9 @@ func (f *fixture) rollBinary(load *harness.Load, binary string, processes ...*ha
 		f.waitForManagers()
 		f.WaitUntilHealthy()
 		load.WaitForProgress()
+		if f.afterRestart != nil && process.Role != devcluster.RoleWorker {
+			f.afterRestart()
+		}
 	}
 }
 
@@ -80,6 +81,8 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 	workers, servers := f.ListWorkers()[:2], slices.Concat(f.ListManagers(), f.ListNodes())
 	billing := startHeldBilling(f, f.ListWorkers()[2])
 	load := f.StartLoad(verify.Options{Rate: 300})
+	checkReleasedLoad, stored := f.startReleasedLoad(), f.createStoredData()
+	f.afterRestart = stored.addStage
 
 	f.rollBinary(load, f.newBinary, slices.Concat(servers, workers[:1])...)
 	f.WaitForStatus(timeout, "the status warns of the open upgrade", func(status *keelsonv1.GetStatusResponse) bool {
@@ -94,9 +97,13 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 	testutil.RequireNoError(t, f.finalizeUpgrade())
 	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 5)
 	load.WaitForProgress()
+	stored.addStage()
 	f.Restart(servers...)
 	load.WaitForProgress()
+	stored.addStage()
+	stored.requireAll()
 	billing.checkDelivery()
+	checkReleasedLoad()
 	load.Check()
 
 	for _, process := range []*harness.Process{f.ListNodes()[0], f.ListManagers()[0]} {
