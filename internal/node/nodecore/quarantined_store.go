@@ -8,6 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	"github.com/dilworth-freight/keelson/internal/node/quarantinedstore"
+	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -61,6 +62,7 @@ func (n *Node) inspectStoreData(summary *wire.QuarantinedStore) error {
 	}
 	store := id.Store(summary.StoreId)
 	data, err := n.directory.OpenQuarantinedData(store)
+	summary.NeedsMigration = errors.Is(err, datadir.ErrNeedsMigration)
 	for _, replica := range summary.Replicas {
 		replica.Unreadable = err != nil
 	}

@@ -93,12 +93,12 @@ func (e *Engine) removeDamage(partitionID id.Partition, damaged *extent, keyRang
 	}
 }
 
-// AddLoss records damage in the source of the engine's rows. lost may be empty. The next Sync makes it durable, and every
+// AddLoss records damage in the source of the engine's rows. ranges may be empty. The next Sync makes it durable, and every
 // later Open reports it until ReleaseDamage.
-func (e *Engine) AddLoss(lost keys.RangeSet) {
+func (e *Engine) AddLoss(ranges keys.RangeSet) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.addLossLocked(lost)
+	e.addLossLocked(ranges)
 }
 
 func (e *Engine) addLossLocked(lost keys.RangeSet) {

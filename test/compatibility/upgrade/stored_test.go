@@ -137,7 +137,7 @@ func (d *storedData) requireAll() {
 	for index := range d.stages {
 		d.requireBackup(d.newBinary, index)
 	}
-	if status := d.runCommand(d.newBinary, "backup", "status", "--table", storedTableName, "--json"); !bytes.Contains(status, []byte(`"3600s"`)) {
-		d.t.Fatalf("the backup status is %s, expected a schedule with an interval of 3600s", status)
+	if status := d.runCommand(d.newBinary, "backup", "status", "--table", storedTableName, "--json"); !bytes.Contains(status, []byte(`"interval_seconds":3600,`)) {
+		d.t.Fatalf("the backup status is %s, expected a schedule with an interval of 3600 s", status)
 	}
 }

@@ -1047,8 +1047,10 @@ type QuarantinedStore struct {
 	// As in the Heartbeat of a process on this store.
 	ActivatedIncarnations []uint64 `protobuf:"fixed64,5,rep,packed,name=activated_incarnations,json=activatedIncarnations,proto3" json:"activated_incarnations,omitempty"`
 	EndPosition           uint64   `protobuf:"varint,6,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The applied data has a format that only keelson-migrate reads.
+	NeedsMigration bool `protobuf:"varint,7,opt,name=needs_migration,json=needsMigration,proto3" json:"needs_migration,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *QuarantinedStore) Reset() {
@@ -1121,6 +1123,13 @@ func (x *QuarantinedStore) GetEndPosition() uint64 {
 		return x.EndPosition
 	}
 	return 0
+}
+
+func (x *QuarantinedStore) GetNeedsMigration() bool {
+	if x != nil {
+		return x.NeedsMigration
+	}
+	return false
 }
 
 var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
@@ -1239,7 +1248,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x10durable_position\x18\x05 \x01(\x04R\x0fdurablePosition\x12P\n" +
 	"\x12quarantined_stores\x18( \x03(\v2!.keelson.wire.v1.QuarantinedStoreR\x11quarantinedStores\x12N\n" +
 	"\x11membership_report\x18\x1e \x01(\v2!.keelson.wire.v1.MembershipReportR\x10membershipReport\x12H\n" +
-	"\x0fsuffix_response\x188 \x01(\v2\x1f.keelson.wire.v1.SuffixResponseR\x0esuffixResponse\"\x84\x02\n" +
+	"\x0fsuffix_response\x188 \x01(\v2\x1f.keelson.wire.v1.SuffixResponseR\x0esuffixResponse\"\xad\x02\n" +
 	"\x10QuarantinedStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12<\n" +
 	"\breplicas\x18\x02 \x03(\v2 .keelson.wire.v1.ReplicaResponseR\breplicas\x12\x1e\n" +
@@ -1249,7 +1258,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x125\n" +
 	"\x16activated_incarnations\x18\x05 \x03(\x06R\x15activatedIncarnations\x12!\n" +
-	"\fend_position\x18\x06 \x01(\x04R\vendPosition*\xbf\x02\n" +
+	"\fend_position\x18\x06 \x01(\x04R\vendPosition\x12'\n" +
+	"\x0fneeds_migration\x18\a \x01(\bR\x0eneedsMigration*\xbf\x02\n" +
 	"\vCommandType\x12\x1c\n" +
 	"\x18COMMAND_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COMMAND_TYPE_SEAL\x10\x01\x12\x18\n" +
