@@ -26,10 +26,13 @@ const (
 
 // purePackages hold protocol logic. The servers and the simulator both drive them, and a seed must replay exactly.
 var purePackages = []string{
-	"base/fairshare", "base/fifo", "base/id", "base/invariants", "base/keys", "base/limits", "base/quorum",
+	"base/fairshare", "base/fifo", "base/id", "base/intrusive", "base/invariants", "base/keys", "base/limits", "base/quorum",
 	"cluster/clustertime", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
 	"cluster/problem", "cluster/traffic",
-	"dataplane/activation", "dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",
+	"dataplane/job", "dataplane/workflow/activation", "dataplane/workflow/dispatch", "dataplane/workflow/maintenance",
+	"dataplane/workflow/outbox", "dataplane/workflow/record", "dataplane/workflow/schedule", "dataplane/workflow/stuck",
+	"dataplane/workflow/workflowcore",
+	"dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",
 	"dataplane/transfer",
 	"dataplane/entrylog",
 	"manager/consensus", "manager/managercore", "manager/placement", "manager/state", "manager/view", "manager/nodes",

@@ -16,6 +16,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"google.golang.org/protobuf/proto"
@@ -24,7 +27,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/testing/memprimary"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -36,7 +38,7 @@ import (
 var StartTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 const (
-	workerID = activation.WorkerID(1)
+	workerID = dispatch.WorkerID(1)
 	// settleTimeout is the real time for which Settle waits for handlers.
 	settleTimeout = 30 * time.Second
 )
@@ -49,7 +51,7 @@ type Harness struct {
 
 	mutex    sync.Mutex
 	items    *kv.Service
-	service  *activation.Service
+	service  *workflowcore.Service
 	primary  *memprimary.Primary
 	elapsed  time.Duration
 	sequence uint64
@@ -64,7 +66,7 @@ func Start(t testing.TB, worker *workflow.Worker) *Harness {
 	t.Helper()
 	h := &Harness{t: t, items: kv.NewService(), primary: memprimary.New(id.Time(StartTime.UnixMicro())), changed: wait.NewSignal()}
 	h.stream = newStream(h)
-	h.service = activation.NewService(activation.Config{
+	h.service = workflowcore.NewService(workflowcore.Config{
 		Items: h.items, Output: h.stream, Entropy: rand.Reader, Now: func() time.Duration { return h.elapsed },
 	})
 	h.service.StartPrimary(h.primary)
@@ -219,7 +221,7 @@ func (h *Harness) Describe(workflowType, workflowID string) *keelsonv1.DescribeR
 	h.t.Helper()
 	h.Settle()
 	description := &keelsonv1.DescribeResponse{}
-	if err := description.UnmarshalVT(h.invokeMethod(activation.MethodDescribe, &keelsonv1.DescribeRequest{Type: workflowType, Id: workflowID})); err != nil {
+	if err := description.UnmarshalVT(h.invokeMethod(workflowcore.MethodDescribe, &keelsonv1.DescribeRequest{Type: workflowType, Id: workflowID})); err != nil {
 		h.t.Fatal(err)
 	}
 	return description
@@ -228,7 +230,7 @@ func (h *Harness) Describe(workflowType, workflowID string) *keelsonv1.DescribeR
 // Retry resumes a parked workflow, and settles.
 func (h *Harness) Retry(workflowType, workflowID string) {
 	h.t.Helper()
-	h.invokeMethod(activation.MethodRetry, &keelsonv1.RetryRequest{Type: workflowType, Id: workflowID})
+	h.invokeMethod(workflowcore.MethodRetry, &keelsonv1.RetryRequest{Type: workflowType, Id: workflowID})
 	h.Settle()
 }
 

@@ -5,15 +5,18 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// stream is the worker's workflow.Stream and the service's activation.Output.
+// stream is the worker's workflow.Stream and the service's workflowcore.Output.
 type stream struct {
 	harness *Harness
 	// registered receives the result of the registration.
@@ -45,13 +48,13 @@ func (s *stream) Send(batch *keelsonv1.WorkerBatch) {
 	}
 	s.registration = batch.Registration
 	batch.Registration.Tables = nil
-	err := activation.ValidateRegistration(s.registration)
+	err := record.ValidateRegistration(s.registration)
 	if err == nil {
 		s.harness.runAction(func() {
 			s.harness.service.AddWorker(workerID, s.registration)
 			for _, definition := range s.registration.Types {
 				for _, workflowID := range definition.ResidentIds {
-					s.deferInvocation(activation.MethodStartResident, &wire.StartResidentRequest{Type: definition.Name, Id: workflowID}, func(*wire.Response) {})
+					s.deferInvocation(workflowcore.MethodStartResident, &wire.StartResidentRequest{Type: definition.Name, Id: workflowID}, func(*wire.Response) {})
 				}
 			}
 		})
@@ -88,7 +91,7 @@ func (s *stream) Receive(handle func(*keelsonv1.NodeBatch)) error {
 
 func (s *stream) Close(reason error) { s.cancel(reason) }
 
-func (s *stream) SendToWorker(_ activation.WorkerID, batch *keelsonv1.NodeBatch) {
+func (s *stream) SendToWorker(_ dispatch.WorkerID, batch *keelsonv1.NodeBatch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	proto.Merge(s.pending, batch)
@@ -97,7 +100,7 @@ func (s *stream) SendToWorker(_ activation.WorkerID, batch *keelsonv1.NodeBatch)
 
 func (s *stream) SendTransfer(transferID uint64, _ *wire.Table, request *wire.TransferRequest) {
 	h := s.harness
-	s.deferInvocation(activation.MethodTransfer, request, func(response *wire.Response) {
+	s.deferInvocation(workflowcore.MethodTransfer, request, func(response *wire.Response) {
 		result := &wire.TransferResponse{Error: response.Message}
 		if err := result.UnmarshalVT(response.Body); err != nil {
 			panic(err)
@@ -107,5 +110,5 @@ func (s *stream) SendTransfer(transferID uint64, _ *wire.Table, request *wire.Tr
 }
 
 // RequestWorker and ReportDrained do nothing: the harness has its one worker for the whole test.
-func (s *stream) RequestWorker(_, _, _ string)      {}
-func (s *stream) ReportDrained(activation.WorkerID) {}
+func (s *stream) RequestWorker(_, _, _ string)    {}
+func (s *stream) ReportDrained(dispatch.WorkerID) {}

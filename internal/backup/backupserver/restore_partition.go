@@ -10,10 +10,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
@@ -108,7 +109,7 @@ func (r *partitionRestore) proposeObject(
 		if r.position.offset += len(rows); len(rest) == 0 {
 			r.position = restorePosition{objectIndex: index + 1}
 		}
-		rows = activation.RestoreSenderRecords(rows)
+		rows = record.RestoreSenderRecords(rows)
 		var err error
 		if isExtent {
 			if err = r.proposeExtent(ctx, rows, &buffers.encoder); err == nil && len(rest) == 0 {

@@ -3,9 +3,10 @@ package backupserver
 import (
 	"bytes"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
@@ -24,7 +25,7 @@ func isBackedUp(key []byte) bool {
 	case keys.KindSession, keys.KindSessionBounds, keys.KindBackupControl, keys.KindRestoreProgress:
 		return false
 	default:
-		return !activation.IsCutMark(kind)
+		return !record.IsCutMark(kind)
 	}
 }
 
@@ -148,7 +149,7 @@ func moveToTable(batch partition.Batch, source, target id.Table) {
 			moveKey(mutation.Value)
 		} else {
 			kind, suffix := splitKind(mutation.Key)
-			activation.RewriteRestoredRecord(kind, suffix, mutation.Value, source, target)
+			record.RewriteRestoredRecord(kind, suffix, mutation.Value, source, target)
 		}
 	}
 }

@@ -6,11 +6,12 @@ import (
 	"context"
 	"errors"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
@@ -190,10 +191,10 @@ func (t *term) readSnapshot(
 	return end, appliedIndex, err
 }
 
-// markCut is activation.Service.MarkCut.
-func (t *term) markCut(epoch uint64) (mark activation.CutMark, _ error) {
+// markCut is workflowcore.Service.MarkCut.
+func (t *term) markCut(epoch uint64) (mark record.CutMark, _ error) {
 	err := t.runInShard(func(owner *shard.Shard, finish func(error)) {
-		owner.Workflows.MarkCut(t.primary, epoch, func(committed activation.CutMark, err error) {
+		owner.Workflows.MarkCut(t.primary, epoch, func(committed record.CutMark, err error) {
 			mark = committed
 			finish(err)
 		})

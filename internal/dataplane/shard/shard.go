@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
@@ -24,7 +26,7 @@ type Config struct {
 	// Host configures the replicas. Its Observer and PrepareDiscard are set by New.
 	Host replica.Config
 	// Workflows configures the workflow service. Its Items and Now are set by New.
-	Workflows activation.Config
+	Workflows workflowcore.Config
 	// OnPrimaryStart runs when a replica starts to serve.
 	OnPrimaryStart func(primary *replica.Primary)
 	// OnPrimaryStop may be nil.
@@ -35,7 +37,7 @@ type Config struct {
 type Shard struct {
 	*replica.Host
 	// Workflows receives the events of workers, between SetTime and Flush.
-	Workflows *activation.Service
+	Workflows *workflowcore.Service
 	items     *kv.Service
 	config    Config
 	now       time.Duration
@@ -46,7 +48,7 @@ func New(config Config) *Shard {
 	s := &Shard{config: config, items: kv.NewService()}
 	config.Workflows.Items = s.items
 	config.Workflows.Now = func() time.Duration { return s.now }
-	s.Workflows = activation.NewService(config.Workflows)
+	s.Workflows = workflowcore.NewService(config.Workflows)
 	config.Host.Observer = s
 	config.Host.PrepareDiscard = s.prepareDiscard
 	s.Host = replica.NewHost(config.Host)
@@ -101,7 +103,7 @@ func (s *Shard) Tick() {
 func (s *Shard) GetDeadline() time.Duration {
 	replicas := s.Host.GetDeadline()
 	workflows := s.Workflows.GetDeadline()
-	if workflows == activation.NoDeadline {
+	if workflows == job.NoDeadline {
 		return replicas
 	}
 	return max(1, min(cmp.Or(replicas, workflows), workflows))

@@ -4,9 +4,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/invariants"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 )
@@ -36,7 +37,7 @@ func (n *Node) newShard(index int) *Shard {
 			EncoderPool: &n.encoderPool, MaxLagBytes: n.config.Limits.RetentionBytes / 2,
 			LoadBytes: n.config.Limits.LoadBytes / n.config.ShardCount,
 		},
-		Workflows: activation.Config{ShardIndex: uint8(index)},
+		Workflows: workflowcore.Config{ShardIndex: uint8(index)},
 	}
 	s.output = n.driver.AttachShard(s, &config)
 	s.Shard = shard.New(config)

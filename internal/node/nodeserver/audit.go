@@ -3,8 +3,9 @@ package nodeserver
 import (
 	"errors"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -38,7 +39,7 @@ func (c *clientConnection) startAuditedRequest(r *clientRequest) {
 // before the request is charged to that table. It sets isAuthorized, unless this process has no primary of the table.
 func (r *clientRequest) authorizeAndAudit() *wire.Response {
 	n, identity := r.runner.node, r.conn.GetIdentity()
-	mayBeDestructive := r.request.Workflow != nil && r.request.Workflow.Method != activation.MethodTransfer
+	mayBeDestructive := r.request.Workflow != nil && r.request.Workflow.Method != workflowcore.MethodTransfer
 	if r.isAuthorized = identity == nil && !mayBeDestructive; r.isAuthorized {
 		return nil
 	}

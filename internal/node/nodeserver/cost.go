@@ -3,7 +3,8 @@ package nodeserver
 import (
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -55,7 +56,7 @@ func (u *usage) addResponse(response *wire.Response) {
 	u.addRead(len(response.Scan.GetItems()), response.SizeVT())
 }
 
-func measureWork(work activation.Usage) usage {
+func measureWork(work dispatch.Usage) usage {
 	measured := usage{cost: time.Duration(work.TaskCount) * (costPerTask + costPerCommit), operationCount: work.TaskCount}
 	measured.addRead(work.ReadRows, work.ReadBytes)
 	measured.addWrite(work.WrittenRows, work.WrittenBytes)

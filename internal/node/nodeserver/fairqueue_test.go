@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -279,7 +280,7 @@ func TestScheduledWorkOfEveryShardGetsItsPartOfAQuota(t *testing.T) {
 		for index, runner := range s.node.shards {
 			runner.lock.lockTime.Store(int64(s.now))
 			if _, isAdmitted := runner.AdmitWork(1, false); isAdmitted {
-				runner.ChargeWork(1, activation.Usage{TaskCount: 1})
+				runner.ChargeWork(1, dispatch.Usage{TaskCount: 1})
 				taskCounts[index]++
 			}
 		}
@@ -298,7 +299,7 @@ func TestScheduledWorkWaitsForTheNextCycle(t *testing.T) {
 			if _, isAdmitted := s.node.shards[0].AdmitWork(table, false); !isAdmitted {
 				break
 			}
-			s.node.shards[0].ChargeWork(table, activation.Usage{TaskCount: 1})
+			s.node.shards[0].ChargeWork(table, dispatch.Usage{TaskCount: 1})
 		}
 		return count
 	}
@@ -314,7 +315,7 @@ func TestDebtEndsWithItsQuota(t *testing.T) {
 	s := newLoadSimulation()
 	runner := s.node.shards[0]
 	s.startPrimary(&wire.Table{Id: 1, Settings: &keelsonv1.TableSettings{NodeBytesPerSecond: 1e5}})
-	runner.ChargeWork(1, activation.Usage{ReadBytes: 4e6})
+	runner.ChargeWork(1, dispatch.Usage{ReadBytes: 4e6})
 	_, isAdmitted := runner.AdmitWork(1, false)
 	testutil.RequireValue(t, "the admission in debt", isAdmitted, false)
 	s.shares.registerTable(&wire.Table{Id: 1, SettingsRevision: 1})

@@ -6,10 +6,11 @@ import (
 	"net"
 	"sync"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/dashboard"
 	"github.com/dilworth-freight/keelson/internal/rpc/gateway"
@@ -55,8 +56,8 @@ func (n *node) countGatewayCall(table string) {
 	}
 }
 
-func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activation.Config {
-	return activation.Config{
+func (n *node) configureWorkflows(runner *shardRunner, shardCount int) workflowcore.Config {
+	return workflowcore.Config{
 		ShardIndex:         uint8(runner.index),
 		Output:             n.hub.NewOutput(func(target workerhub.Flusher) { runner.output.addFlusher(target) }),
 		MeasureWorkerQueue: n.hub.MeasureWorkerQueue,
@@ -70,7 +71,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activatio
 	}
 }
 
-func (n *node) runOnWorkflowServices(mask uint64, action func(*activation.Service)) {
+func (n *node) runOnWorkflowServices(mask uint64, action func(*workflowcore.Service)) {
 	n.enterShards(shardSet(mask), func(runner *shardRunner) { action(runner.shard.Workflows) })
 }
 

@@ -5,8 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -201,7 +202,7 @@ func (l *eventLoop) getScheduledLimit() cycleLimit {
 	return limit
 }
 
-// AdmitWork implements activation.Scheduler.
+// AdmitWork implements dispatch.Scheduler.
 func (r *shardRunner) AdmitWork(table id.Table, isCall bool) (delay time.Duration, isAdmitted bool) {
 	l, now := r.node.loop, r.getLockTime()
 	share := l.shares.findShare(table)
@@ -220,8 +221,8 @@ func (r *shardRunner) AdmitWork(table id.Table, isCall bool) (delay time.Duratio
 	return 0, true
 }
 
-// ChargeWork implements activation.Scheduler.
-func (r *shardRunner) ChargeWork(table id.Table, work activation.Usage) {
+// ChargeWork implements dispatch.Scheduler.
+func (r *shardRunner) ChargeWork(table id.Table, work dispatch.Usage) {
 	l, now := r.node.loop, r.getLockTime()
 	share, used := l.shares.findShare(table), measureWork(work)
 	state := &share.workflowShards[r.index]

@@ -10,12 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -30,7 +33,7 @@ type Config struct {
 	Node id.Node
 	// RunOnShards runs action under the lock of each shard whose index has its bit set in mask, and then performs the
 	// resulting I/O. Bits above the shard count are ignored.
-	RunOnShards func(mask uint64, action func(*activation.Service))
+	RunOnShards func(mask uint64, action func(*workflowcore.Service))
 	// ListNodes returns the nodes of the routing table in ID order.
 	ListNodes func() []*wire.NodeRoute
 	// FindTable returns the table with a name in the routing table, or nil.
@@ -64,7 +67,7 @@ type Hub struct {
 	metrics  *metrics
 	problems *problemTracker
 
-	// sessions maps an activation.WorkerID to its *session.
+	// sessions maps an dispatch.WorkerID to its *session.
 	sessions      sync.Map
 	stuckHandlers atomic.Pointer[[]string]
 	isRefreshing  atomic.Bool
@@ -72,7 +75,7 @@ type Hub struct {
 	nodeCount atomic.Int64
 
 	mutex        sync.Mutex
-	lastWorkerID activation.WorkerID
+	lastWorkerID dispatch.WorkerID
 	sessionCount int
 	demands      map[workerDemand]*demandState
 }
@@ -162,7 +165,7 @@ func (h *Hub) refreshStuckHandlers() {
 	go func() {
 		defer h.isRefreshing.Store(false)
 		var descriptions []string
-		h.config.RunOnShards(allShards, func(service *activation.Service) {
+		h.config.RunOnShards(allShards, func(service *workflowcore.Service) {
 			for _, stuck := range service.ListStuckHandlers(stuckDuration) {
 				if len(descriptions) < maxStuckHandlers {
 					descriptions = append(descriptions, fmt.Sprintf("Handler %q of workflow %.128q (type %q) on worker %q was fenced and has not returned.",
@@ -174,25 +177,25 @@ func (h *Hub) refreshStuckHandlers() {
 	}()
 }
 
-// output is the activation.Output of one shard. Its methods run under that shard's lock.
+// output is the workflowcore.Output of one shard. Its methods run under that shard's lock.
 type output struct {
 	hub        *Hub
 	addFlusher func(Flusher)
 }
 
-// NewOutput returns the activation.Output for one shard. addFlusher is called under that shard's lock, and must
+// NewOutput returns the workflowcore.Output for one shard. addFlusher is called under that shard's lock, and must
 // arrange a Flush soon after the unlock.
-func (h *Hub) NewOutput(addFlusher func(Flusher)) activation.Output { return &output{h, addFlusher} }
+func (h *Hub) NewOutput(addFlusher func(Flusher)) workflowcore.Output { return &output{h, addFlusher} }
 
-// MeasureWorkerQueue is for activation.Config.
-func (h *Hub) MeasureWorkerQueue(worker activation.WorkerID) int {
+// MeasureWorkerQueue is for workflowcore.Config.
+func (h *Hub) MeasureWorkerQueue(worker dispatch.WorkerID) int {
 	if value, found := h.sessions.Load(worker); found {
 		return value.(*workerSession).stream.GetQueuedBytes()
 	}
 	return 0
 }
 
-func (o *output) SendToWorker(worker activation.WorkerID, batch *keelsonv1.NodeBatch) {
+func (o *output) SendToWorker(worker dispatch.WorkerID, batch *keelsonv1.NodeBatch) {
 	if value, found := o.hub.sessions.Load(worker); found {
 		receiver := value.(*workerSession)
 		receiver.enqueueBatch(batch)
@@ -200,7 +203,7 @@ func (o *output) SendToWorker(worker activation.WorkerID, batch *keelsonv1.NodeB
 	}
 }
 
-func (o *output) ReportDrained(worker activation.WorkerID) {
+func (o *output) ReportDrained(worker dispatch.WorkerID) {
 	if value, found := o.hub.sessions.Load(worker); found && value.(*workerSession).undrainedCount.Add(-1) == 0 {
 		o.SendToWorker(worker, &keelsonv1.NodeBatch{Drained: true})
 	}
@@ -217,12 +220,12 @@ func (o *output) SendTransfer(transferID uint64, table *wire.Table, request *wir
 }
 
 func (h *Hub) runTransfer(transferID uint64, table string, request *wire.TransferRequest) {
-	ctx, cancel := context.WithTimeout(h.lifetime, activation.TransferTimeout*4/5)
+	ctx, cancel := context.WithTimeout(h.lifetime, outbox.TransferTimeout*4/5)
 	defer cancel()
 	response := &wire.TransferResponse{}
 	body, err := request.MarshalVT()
 	if err == nil {
-		body, err = h.config.Invoke(ctx, table, request.Id, activation.MethodTransfer, body)
+		body, err = h.config.Invoke(ctx, table, request.Id, workflowcore.MethodTransfer, body)
 	}
 	if err == nil {
 		err = response.UnmarshalVT(body)
@@ -230,7 +233,7 @@ func (h *Hub) runTransfer(transferID uint64, table string, request *wire.Transfe
 	if err != nil {
 		response = &wire.TransferResponse{Error: err.Error()}
 	}
-	h.config.RunOnShards(1<<activation.GetShardIndex(transferID), func(service *activation.Service) {
+	h.config.RunOnShards(1<<dispatch.GetShardIndex(transferID), func(service *workflowcore.Service) {
 		service.FinishTransfer(transferID, response)
 	})
 }

@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -51,7 +52,7 @@ func newFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
 		c.nodes = append(c.nodes, node)
 		c.hubs[node.Address] = New(Config{
 			Node: id.Node(node.Id), Logger: slog.New(slog.DiscardHandler), SendDiscoveryRequest: c.sendDiscoveryRequest,
-			RunOnShards: func(uint64, func(*activation.Service)) {}, ListNodes: func() []*wire.NodeRoute { return c.nodes },
+			RunOnShards: func(uint64, func(*workflowcore.Service)) {}, ListNodes: func() []*wire.NodeRoute { return c.nodes },
 		})
 	}
 	return c

@@ -3,53 +3,54 @@ package workerhub
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 )
 
-// statistic is a metric that is the sum of one field of activation.Stats over the shards.
+// statistic is a metric that is the sum of one field of workflowcore.Stats over the shards.
 type statistic struct {
 	description *prometheus.Desc
 	valueType   prometheus.ValueType
-	getValue    func(*activation.Stats) float64
+	getValue    func(*workflowcore.Stats) float64
 }
 
-func makeCounter(name, help string, getValue func(*activation.Stats) uint64) statistic {
-	return statistic{prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, func(s *activation.Stats) float64 { return float64(getValue(s)) }}
+func makeCounter(name, help string, getValue func(*workflowcore.Stats) uint64) statistic {
+	return statistic{prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, func(s *workflowcore.Stats) float64 { return float64(getValue(s)) }}
 }
 
-func makeGauge(name, help string, getValue func(*activation.Stats) int) statistic {
-	return statistic{prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, func(s *activation.Stats) float64 { return float64(getValue(s)) }}
+func makeGauge(name, help string, getValue func(*workflowcore.Stats) int) statistic {
+	return statistic{prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, func(s *workflowcore.Stats) float64 { return float64(getValue(s)) }}
 }
 
 var statistics = []statistic{
 	makeCounter("keelson_workflow_steps_total", "Accepted steps.",
-		func(s *activation.Stats) uint64 { return s.Steps }),
+		func(s *workflowcore.Stats) uint64 { return s.Steps }),
 	makeCounter("keelson_workflow_failed_steps_total", "Handler errors, panics, timeouts and failed conditions.",
-		func(s *activation.Stats) uint64 { return s.FailedSteps }),
+		func(s *workflowcore.Stats) uint64 { return s.FailedSteps }),
 	makeCounter("keelson_workflow_conflicts_total", "Steps that ran again because an item that they read had changed.",
-		func(s *activation.Stats) uint64 { return s.Conflicts }),
+		func(s *workflowcore.Stats) uint64 { return s.Conflicts }),
 	makeCounter("keelson_workflow_activations_total", "Activations.",
-		func(s *activation.Stats) uint64 { return s.Activations }),
+		func(s *workflowcore.Stats) uint64 { return s.Activations }),
 	makeCounter("keelson_workflow_stale_activations_retired_total", "Activations that were retired because their primary stopped.",
-		func(s *activation.Stats) uint64 { return s.Deactivations[activation.ReasonPrimaryStopped] }),
+		func(s *workflowcore.Stats) uint64 { return s.Deactivations[dispatch.ReasonPrimaryStopped] }),
 	makeCounter("keelson_workflow_rejected_results_total", "Results and step requests of fenced activations.",
-		func(s *activation.Stats) uint64 { return s.RejectedResults }),
+		func(s *workflowcore.Stats) uint64 { return s.RejectedResults }),
 	makeCounter("keelson_workflows_parked_total", "Workflows that were parked after repeated failures.",
-		func(s *activation.Stats) uint64 { return s.ParkedWorkflows }),
+		func(s *workflowcore.Stats) uint64 { return s.ParkedWorkflows }),
 	makeCounter("keelson_workflow_discarded_messages_total", "Messages that were skipped, or whose workflow had completed or was cancelled.",
-		func(s *activation.Stats) uint64 { return s.DiscardedMessages }),
+		func(s *workflowcore.Stats) uint64 { return s.DiscardedMessages }),
 	makeCounter("keelson_workflow_delivered_effects_total", "Effects that a sink or another workflow accepted.",
-		func(s *activation.Stats) uint64 { return s.DeliveredEffects }),
+		func(s *workflowcore.Stats) uint64 { return s.DeliveredEffects }),
 	makeCounter("keelson_workflow_failed_deliveries_total", "Failed attempts to deliver effects.",
-		func(s *activation.Stats) uint64 { return s.FailedDeliveries }),
+		func(s *workflowcore.Stats) uint64 { return s.FailedDeliveries }),
 	makeGauge("keelson_workflow_undelivered_effects", "Effects in the outboxes of this node's primaries.",
-		func(s *activation.Stats) int { return int(s.UndeliveredEffects) }),
+		func(s *workflowcore.Stats) int { return int(s.UndeliveredEffects) }),
 	makeGauge("keelson_workflow_live_activations", "Live activations on this node's primaries.",
-		func(s *activation.Stats) int { return s.LiveActivations }),
+		func(s *workflowcore.Stats) int { return s.LiveActivations }),
 	makeGauge("keelson_workflow_queued_calls", "Calls that wait for a step or its result.",
-		func(s *activation.Stats) int { return s.QueuedCalls }),
+		func(s *workflowcore.Stats) int { return s.QueuedCalls }),
 	makeGauge("keelson_workflow_running_tasks", "Steps and deliveries in progress.",
-		func(s *activation.Stats) int { return s.RunningTasks }),
+		func(s *workflowcore.Stats) int { return s.RunningTasks }),
 }
 
 var (
@@ -87,9 +88,9 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (m *metrics) Collect(samples chan<- prometheus.Metric) {
-	var shards []activation.Stats
-	m.hub.config.RunOnShards(allShards, func(service *activation.Service) { shards = append(shards, service.GetStats()) })
-	sum := func(getValue func(*activation.Stats) float64) (total float64) {
+	var shards []workflowcore.Stats
+	m.hub.config.RunOnShards(allShards, func(service *workflowcore.Service) { shards = append(shards, service.GetStats()) })
+	sum := func(getValue func(*workflowcore.Stats) float64) (total float64) {
 		for index := range shards {
 			total += getValue(&shards[index])
 		}
@@ -98,11 +99,11 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	for _, entry := range statistics {
 		samples <- prometheus.MustNewConstMetric(entry.description, entry.valueType, sum(entry.getValue))
 	}
-	for reason := range activation.ReasonCount {
-		count := sum(func(s *activation.Stats) float64 { return float64(s.Deactivations[reason]) })
+	for reason := range dispatch.ReasonCount {
+		count := sum(func(s *workflowcore.Stats) float64 { return float64(s.Deactivations[reason]) })
 		samples <- prometheus.MustNewConstMetric(deactivationsDescription, prometheus.CounterValue, count, reason.String())
 	}
-	var total activation.Stats
+	var total workflowcore.Stats
 	for _, stats := range shards {
 		total.ScheduleLag = max(total.ScheduleLag, stats.ScheduleLag)
 		total.FiredTimers += stats.FiredTimers

@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/maintenance"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/stuck"
+
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 
 type stuckKey struct {
 	table string
-	cause activation.StuckCause
+	cause stuck.Cause
 }
 
 // workerWait is an uninterrupted series of requests for one worker.
@@ -40,8 +42,8 @@ func newProblemTracker() *problemTracker {
 	return &problemTracker{partitionCounts: map[stuckKey]int{}, workerWaits: map[workerDemand]workerWait{}}
 }
 
-// ReportStuckPartition is for activation.Config.
-func (h *Hub) ReportStuckPartition(table string, cause activation.StuckCause, isStuck bool) {
+// ReportStuckPartition is for workflowcore.Config.
+func (h *Hub) ReportStuckPartition(table string, cause stuck.Cause, isStuck bool) {
 	p, key := h.problems, stuckKey{table, cause}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -83,9 +85,9 @@ func (p *problemTracker) describeProblems() map[problem.Kind][]string {
 	for key, count := range p.partitionCounts {
 		kind, subject := problem.WorkflowsParked, "parked workflows"
 		switch key.cause {
-		case activation.StuckEffects:
+		case stuck.Effects:
 			kind, subject = problem.EffectsStuck, "effects whose deliveries keep failing"
-		case activation.StuckSteps:
+		case stuck.Steps:
 			kind, subject = problem.StepsStuck, "steps that keep losing their workers or conflicting with writes"
 		}
 		messages[kind] = append(messages[kind], fmt.Sprintf("Table %q has %s, in %d of this node's partitions.", key.table, subject, count))
@@ -93,7 +95,7 @@ func (p *problemTracker) describeProblems() map[problem.Kind][]string {
 	for demand, wait := range p.workerWaits {
 		if time.Since(wait.lastTime) > workerWaitExpiry {
 			delete(p.workerWaits, demand)
-		} else if wait.lastTime.Sub(wait.firstTime) >= activation.MissingWorkerDelay {
+		} else if wait.lastTime.Sub(wait.firstTime) >= maintenance.MissingWorkerDelay {
 			subject := fmt.Sprintf("workflow type %q", demand.workflowType)
 			if demand.sink != "" {
 				subject = fmt.Sprintf("sink %q", demand.sink)

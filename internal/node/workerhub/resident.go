@@ -5,9 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -54,7 +55,7 @@ func (h *Hub) createPartitionResidents(ctx context.Context, definition *keelsonv
 		body, err := (&wire.StartResidentRequest{Type: definition.Name, Id: workflowID}).MarshalVT()
 		if err == nil {
 			attemptContext, cancel := context.WithTimeout(ctx, residentAttemptTimeout)
-			_, err = h.config.Invoke(attemptContext, definition.ResidentTable, workflowID, activation.MethodStartResident, body)
+			_, err = h.config.Invoke(attemptContext, definition.ResidentTable, workflowID, workflowcore.MethodStartResident, body)
 			cancel()
 		}
 		if err == nil {

@@ -6,8 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/maintenance"
+
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -15,7 +16,7 @@ func TestMissingRunFunctionIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hub := &Hub{problems: newProblemTracker()}
 		hub.DiscoverHandler("default", "feed", "")
-		time.Sleep(activation.MissingWorkerDelay)
+		time.Sleep(maintenance.MissingWorkerDelay)
 		hub.DiscoverHandler("default", "feed", "")
 		testutil.RequireValue(t, "the problems", strings.Join(hub.problems.describeProblems()[problem.NoWorker], " "),
 			`Table "default" has work for the Run function of the workflow type "feed", which has no worker.`)

@@ -8,7 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -44,7 +47,7 @@ type workerSession struct {
 	stream stream
 	caller security.Caller
 	// These fields belong to the receiving goroutine until the session is in Hub.sessions, and are constant then.
-	id           activation.WorkerID
+	id           dispatch.WorkerID
 	registration *keelsonv1.Registration
 	// stopResidents ends the calls of startResidents.
 	stopResidents context.CancelFunc
@@ -98,7 +101,7 @@ func (s *workerSession) handleBatch(batch *keelsonv1.WorkerBatch) error {
 	}
 	s.unansweredCount.Add(-int64(len(batch.Results) + len(batch.DeliveryResults)))
 	if mask := findShards(batch); mask != 0 {
-		s.hub.config.RunOnShards(mask, func(service *activation.Service) { service.HandleWorkerBatch(s.id, batch) })
+		s.hub.config.RunOnShards(mask, func(service *workflowcore.Service) { service.HandleWorkerBatch(s.id, batch) })
 	}
 	if batch.Drain && !s.isDraining.Swap(true) {
 		s.drainWorker()
@@ -108,16 +111,16 @@ func (s *workerSession) handleBatch(batch *keelsonv1.WorkerBatch) error {
 
 func findShards(batch *keelsonv1.WorkerBatch) (mask uint64) {
 	for _, result := range batch.Results {
-		mask |= 1 << activation.GetShardIndex(result.Id)
+		mask |= 1 << dispatch.GetShardIndex(result.Id)
 	}
 	for _, read := range batch.Reads {
-		mask |= 1 << activation.GetShardIndex(read.TaskId)
+		mask |= 1 << dispatch.GetShardIndex(read.TaskId)
 	}
 	for _, request := range batch.StepRequests {
-		mask |= 1 << activation.GetShardIndex(request.RunTaskId)
+		mask |= 1 << dispatch.GetShardIndex(request.RunTaskId)
 	}
 	for _, result := range batch.DeliveryResults {
-		mask |= 1 << activation.GetShardIndex(result.Id)
+		mask |= 1 << dispatch.GetShardIndex(result.Id)
 	}
 	return mask
 }
@@ -129,7 +132,7 @@ func (s *workerSession) registerWorker(registration *keelsonv1.Registration) {
 	if denial != nil {
 		h.auditor.AuditDenial(s.caller, "RegisterWorker")
 	}
-	if err := errors.Join(activation.ValidateRegistration(registration), denial); err != nil {
+	if err := errors.Join(record.ValidateRegistration(registration), denial); err != nil {
 		s.sendBatch(&keelsonv1.NodeBatch{Error: err.Error()})
 		return
 	}
@@ -150,7 +153,7 @@ func (s *workerSession) registerWorker(registration *keelsonv1.Registration) {
 	h.wakeLoop()
 	h.metrics.retiredTasks.Add(float64(registration.RetiredTaskCount))
 	h.config.Logger.Info("worker connected", "worker", registration.WorkerName, "retired_tasks", registration.RetiredTaskCount)
-	h.config.RunOnShards(allShards, func(service *activation.Service) { service.AddWorker(s.id, registration) })
+	h.config.RunOnShards(allShards, func(service *workflowcore.Service) { service.AddWorker(s.id, registration) })
 	for _, definition := range registration.Types {
 		if len(definition.ResidentIds) > 0 {
 			go h.startResidents(ctx, definition)
@@ -191,7 +194,7 @@ func authorizeTables(identity *security.Identity, registration *keelsonv1.Regist
 // drainWorker holds one count of its own, so that the total cannot reach 0 before every shard has been asked.
 func (s *workerSession) drainWorker() {
 	s.undrainedCount.Add(1)
-	s.hub.config.RunOnShards(allShards, func(service *activation.Service) {
+	s.hub.config.RunOnShards(allShards, func(service *workflowcore.Service) {
 		s.undrainedCount.Add(1)
 		service.DrainWorker(s.id)
 	})
@@ -212,7 +215,7 @@ func (s *workerSession) finishSession(reason error) {
 	h.mutex.Lock()
 	h.sessionCount--
 	h.mutex.Unlock()
-	h.config.RunOnShards(allShards, func(service *activation.Service) { service.RemoveWorker(s.id) })
+	h.config.RunOnShards(allShards, func(service *workflowcore.Service) { service.RemoveWorker(s.id) })
 	h.config.Logger.Info("worker disconnected", "worker", s.registration.WorkerName, "reason", reason)
 }
 

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
@@ -195,10 +197,10 @@ func (b *partitionBackup) readChunk(primary *replica.Primary, finish stepComplet
 }
 
 // markCut joins the latest cut, or begins one if that precedes the snapshots.
-func (b *partitionBackup) markCut(workflows *activation.Service, primary *replica.Primary, finish stepCompletion) {
+func (b *partitionBackup) markCut(workflows *workflowcore.Service, primary *replica.Primary, finish stepCompletion) {
 	w := b.world
 	state := getState[backupState](w)
-	workflows.MarkCut(primary, state.epoch+1, func(mark activation.CutMark, err error) {
+	workflows.MarkCut(primary, state.epoch+1, func(mark record.CutMark, err error) {
 		finish(func() {
 			index := id.Index(mark.Version % (1 << partition.VersionIndexBits))
 			switch {

@@ -3,7 +3,8 @@ package sim
 import (
 	"fmt"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -11,7 +12,7 @@ import (
 
 func makePurge(partitionKey string) *wire.Request {
 	body := mustMarshal(&keelsonv1.PurgeRequest{PartitionKey: partitionKey})
-	return &wire.Request{Workflow: &wire.Invocation{Method: activation.MethodPurge, Body: body}}
+	return &wire.Request{Workflow: &wire.Invocation{Method: workflowcore.MethodPurge, Body: body}}
 }
 
 // injectPurge increments a counter of a new key, purges the key, and repeats the increment with its request ID.

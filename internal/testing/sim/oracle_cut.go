@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -67,7 +68,7 @@ func decodeContent(storedMessage []byte) string {
 func (o *cutOracle) observeMutation(w *world, position logPosition, mutation partition.Mutation) {
 	kind, isPut := findKind(mutation.Key), mutation.Operation == partition.OperationPut
 	switch epoch := o.epochs[position.partition]; {
-	case isPut && activation.IsCutMark(kind):
+	case isPut && record.IsCutMark(kind):
 		o.marks[position] = binary.BigEndian.Uint64(mutation.Value)
 		o.epochs[position.partition] = o.marks[position]
 	case isPut && kind == kindEffect && strings.HasPrefix(keys.DecodePartitionKey(mutation.Key), relayType):

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -45,7 +47,7 @@ func (k *worker) handleDisconnect(*machine)   {}
 
 // workerSession is a connection between one process of a node and one process of a worker.
 type workerSession struct {
-	id                         activation.WorkerID
+	id                         dispatch.WorkerID
 	node                       *node
 	worker                     *worker
 	nodeProcess, workerProcess *process
@@ -60,7 +62,7 @@ func (n *node) connectWorker(connected *worker) {
 		return
 	}
 	session := &workerSession{
-		id: activation.WorkerID(len(n.sessions) + 1), node: n, worker: connected, nodeProcess: n.process, workerProcess: connected.process,
+		id: dispatch.WorkerID(len(n.sessions) + 1), node: n, worker: connected, nodeProcess: n.process, workerProcess: connected.process,
 	}
 	n.sessions = append(n.sessions, session)
 	registration := &keelsonv1.Registration{WorkerName: connected.name, Sinks: []string{billingSink}}
@@ -170,10 +172,10 @@ func runHandler(w *world, task *keelsonv1.Task) *keelsonv1.TaskResult {
 	return result
 }
 
-// workflowOutput is the node as an activation.Output.
+// workflowOutput is the node as an workflowcore.Output.
 type workflowOutput struct{ *node }
 
-func (o workflowOutput) SendToWorker(workerID activation.WorkerID, batch *keelsonv1.NodeBatch) {
+func (o workflowOutput) SendToWorker(workerID dispatch.WorkerID, batch *keelsonv1.NodeBatch) {
 	for _, task := range batch.Tasks {
 		o.world.hooks.onTask.notify(task)
 	}
@@ -188,7 +190,7 @@ func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer 
 	finish := func(response *wire.TransferResponse) {
 		if !isFinished {
 			isFinished = true
-			o.setTime(o.shards[activation.GetShardIndex(transferID)]).Workflows.FinishTransfer(transferID, response)
+			o.setTime(o.shards[dispatch.GetShardIndex(transferID)]).Workflows.FinishTransfer(transferID, response)
 		}
 	}
 	w.counters["path: message between workflows"]++
@@ -199,7 +201,7 @@ func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer 
 	if route.Primary == id.Node(0) {
 		return
 	}
-	request := &wire.Request{Partition: uint64(partitionID), Workflow: &wire.Invocation{Method: activation.MethodTransfer, Body: mustMarshal(transfer)}}
+	request := &wire.Request{Partition: uint64(partitionID), Workflow: &wire.Invocation{Method: workflowcore.MethodTransfer, Body: mustMarshal(transfer)}}
 	w.nodesByID[route.Primary].sendRequest(o.machine, request, func(response *wire.Response) {
 		result := &wire.TransferResponse{}
 		mustSucceed(result.UnmarshalVT(response.Body))
@@ -213,7 +215,7 @@ func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer 
 // RequestWorker does nothing, because every node connects to every worker.
 func (o workflowOutput) RequestWorker(_, _, _ string) {}
 
-func (o workflowOutput) ReportDrained(workerID activation.WorkerID) {
+func (o workflowOutput) ReportDrained(workerID dispatch.WorkerID) {
 	o.sessions[workerID-1].isBroken = true
 }
 

@@ -1,20 +1,18 @@
 package main
 
-const activationPath = "dataplane/activation/"
-
 // These mutants remove the rules of cuts, log holds and extent entries.
 var _ = registerMutants([]mutant{
 	{name: "receiver-ignores-cut-epoch", focus: "backup", edits: []edit{{
-		activationPath + "inbox.go", "enterCutEpoch(primary, request.CutEpoch)", "",
+		activationPath + "inbox.go", "t.records.EnterCutEpoch(request.CutEpoch)", "",
 	}}},
 	{name: "sender-ignores-cut-epoch", focus: "backup", edits: []edit{{
-		activationPath + "delivery.go", "enterCutEpoch(transfer.outbox.primary, response.CutEpoch)", "",
+		outboxPath + "delivery.go", "finished.outbox.sender.records.EnterCutEpoch(response.CutEpoch)", "",
 	}}},
 	{name: "cut-mark-lost-at-failover", focus: "backup", edits: []edit{{
-		activationPath + "require.go", "primary.cutMark = cutMark", "_ = cutMark",
+		recordPath + "partition.go", "cutMark, hasCutMark := p.readCutMark()", "cutMark, hasCutMark := CutMark{}, true",
 	}}},
 	{name: "cut-mark-reported-before-commit", focus: "backup", edits: []edit{{
-		activationPath + "cut.go", "mark := state.cutMark", "mark := state.cutMark\ndone(mark, nil)",
+		recordPath + "cut.go", "mark := p.Counters.CutMark", "mark := p.Counters.CutMark\ndone(mark, nil)",
 	}}},
 	{name: "checkpoint-ignores-log-hold", focus: "backup", edits: []edit{{
 		"dataplane/replica/checkpoint.go", "r.getUnheldIndex(r.retain)", "r.retain",

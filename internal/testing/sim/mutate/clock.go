@@ -7,7 +7,7 @@ const (
 	followerPath  = "cluster/clustertime/follower.go"
 	publishPath   = "cluster/clustertime/publish.go"
 	samplePath    = "cluster/clustertime/sample.go"
-	timeStepPath  = "dataplane/activation/timestep.go"
+	timeStepPath  = recordPath + "clock.go"
 )
 
 // These mutants remove the rules of the cluster's time, of the age and of timers.
@@ -114,8 +114,8 @@ var _ = registerMutants([]mutant{
 	{name: "lifetime-starts-without-time", test: "TestOnlyExpiringItemsNeedTime", testPackage: "dataplane/kv", edits: []edit{
 		{"dataplane/kv/ttl.go", "if !clock.IsKnown {", "if false {"},
 	}},
-	{name: "workflow-runs-without-time", test: "TestWorkflowsWaitForTime", testPackage: "dataplane/activation", edits: []edit{
-		{timeStepPath, "if workflow.primary.ReadClock().IsKnown {", "if true {"},
+	{name: "workflow-runs-without-time", test: "TestWorkflowsWaitForTime", testPackage: workflowTests, edits: []edit{
+		{activationPath + "instance.go", "if !w.Partition.ReadClock().IsKnown {", "if false {"},
 	}},
 	{name: "idle-node-stores-no-time", test: "TestRestartAfterIdleHourLosesNoTime", edits: []edit{
 		{"node/nodecore/maintenance.go", "maxScrubInterval = 5 * time.Minute", "maxScrubInterval = 5 * time.Hour"},
@@ -138,19 +138,19 @@ var _ = registerMutants([]mutant{
 	{name: "step-counts-for-delay", test: "TestOutageThatAllClocksMissedShortensNoLaterDelay", edits: []edit{
 		{timeStepPath, "id.Time(timer.TimeWithoutSteps) + r.StepTotal", "id.Time(timer.TimeWithoutSteps)"},
 	}},
-	{name: "date-not-stored", test: "TestPastDateIsKeptAfterStepBack", testPackage: "dataplane/activation", edits: []edit{
+	{name: "date-not-stored", test: "TestPastDateIsKeptAfterStepBack", testPackage: workflowTests, edits: []edit{
 		{timeStepPath, "case indexTime != condition.endTime || timer.MinAge != 0:", "case false:"},
 	}},
-	{name: "time-offset-not-stored", test: "TestStepBackKeepsDelaysAndDates", testPackage: "dataplane/activation", edits: []edit{
-		{timeStepPath, "if !sweep.isRunning {", "if false {"},
+	{name: "time-offset-not-stored", test: "TestStepBackKeepsDelaysAndDates", testPackage: workflowTests, edits: []edit{
+		{activationPath + "timer_sweep.go", "if !s.scan.IsRunning() {", "if false {"},
 	}},
-	{name: "outage-hides-step-back", test: "TestOutageHidesNoStepBack", testPackage: "dataplane/activation", edits: []edit{
-		{timeStepPath, "primary.sweep.highestStepTotal-current.highestStepTotal", "0"},
+	{name: "outage-hides-step-back", test: "TestOutageHidesNoStepBack", testPackage: workflowTests, edits: []edit{
+		{activationPath + "timer_sweep.go", "highest.StepTotal-current.StepTotal", "0"},
 	}},
-	{name: "new-timer-misses-sweep", test: "TestStepBackDuringStepsKeepsDelays", testPackage: "dataplane/activation", edits: []edit{
-		{timeStepPath, "current.findEarlierIndex(timer); isLate", "current.findEarlierIndex(timer); isLate && false"},
+	{name: "new-timer-misses-sweep", test: "TestStepBackDuringStepsKeepsDelays", testPackage: workflowTests, edits: []edit{
+		{timeStepPath, "current.FindEarlierIndex(timer); isLate", "current.FindEarlierIndex(timer); isLate && false"},
 	}},
-	{name: "call-ordered-by-time", test: "TestStepBackDelaysNoMessageOrEffectAndKeepsOrder", testPackage: "dataplane/activation", edits: []edit{
-		{"dataplane/activation/instance.go", "w.removedMessageCount < queued.inboxPosition", "id.Time(next.message.Time) <= queued.time"},
+	{name: "call-ordered-by-time", test: "TestStepBackDelaysNoMessageOrEffectAndKeepsOrder", testPackage: workflowTests, edits: []edit{
+		{activationPath + "instance.go", "w.inbox.removedCount < queued.inboxPosition", "id.Time(next.message.Time) <= queued.time"},
 	}},
 })

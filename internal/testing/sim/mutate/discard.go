@@ -3,7 +3,6 @@ package main
 const (
 	sessionDiscardTest = "TestDiscardOfSessionsRepeatsNoWrite"
 	numberDiscardTest  = "TestActivationNumbersRiseAcrossDiscards"
-	reindexPath        = "dataplane/activation/reindex.go"
 )
 
 // These mutants remove the rules for the discard of lost ranges.
@@ -20,13 +19,13 @@ var _ = registerMutants([]mutant{
 	{name: "items-kept-from-any-primary", test: "TestOlderItemsOfRebuiltVoterCanBeKept", edits: []edit{{
 		"manager/admin/damage.go", "ph.nodes.GetNode(p.Primary).GetName() == request.KeepItemsNode", "true",
 	}}},
-	{name: "activation-counter-restarts", test: numberDiscardTest, testPackage: "dataplane/activation", edits: []edit{{
-		reindexPath, "if isAffected(kindNumberLimit) {", "if false {",
+	{name: "activation-counter-restarts", test: numberDiscardTest, testPackage: workflowTests, edits: []edit{{
+		maintenancePath + "discard.go", "if isAffected(record.KindNumberLimit) {", "if false {",
 	}}},
-	{name: "large-blocks-after-discard", test: numberDiscardTest, testPackage: "dataplane/activation", edits: []edit{{
-		reindexPath, "if b.next >= firstIndexedCounter {", "if false {",
+	{name: "large-blocks-after-discard", test: numberDiscardTest, testPackage: workflowTests, edits: []edit{{
+		activationPath + "number.go", "if records.Counters.NumberLimit >= FirstIndexedCounter {", "if false {",
 	}}},
-	{name: "reindex-not-resumed", test: "TestDiscardedScheduleAndListingAreRebuilt", testPackage: "dataplane/activation", edits: []edit{{
-		"dataplane/activation/schedule.go", "s.startReindex(primary)", "",
+	{name: "reindex-not-resumed", test: "TestDiscardedScheduleAndListingAreRebuilt", testPackage: workflowTests, edits: []edit{{
+		maintenancePath + "discard.go", "r.reindexing.Start()", "",
 	}}},
 })

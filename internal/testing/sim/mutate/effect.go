@@ -1,28 +1,30 @@
 package main
 
 const (
-	causePath      = "dataplane/activation/cause.go"
-	deadLetterPath = "dataplane/activation/deadletter.go"
+	causePath      = recordPath + "cause.go"
+	deadLetterPath = recordPath + "deadletter.go"
 	restoreTest    = "TestRestoreRepeatsStoredKeysAndReusesNone"
 	deadLetterTest = "TestEachKindOfUnhandledMessageBecomesDeadLetter"
 )
 
 var _ = registerMutants([]mutant{
 	{name: "key-from-log-position", test: restoreTest, edits: []edit{{causePath, "if effect.IdempotencyKey == nil {", "if true {"}}},
-	{name: "stored-cause-ignored", test: restoreTest, edits: []edit{{causePath, "case step.call != nil:", "case true:"}}},
+	{name: "stored-cause-ignored", test: restoreTest, edits: []edit{{
+		activationPath + "step.go", "case t.call != nil:\n\t\treturn t.instance", "case true:\nreturn t.instance",
+	}}},
 	{name: "message-cause-redrawn", test: restoreTest, edits: []edit{
-		{causePath, `s.beginDigest("message").addBytes(stepCause)`, `s.beginDigest("message").addBytes(s.drawRandomCause())`},
+		{causePath, `beginDigest("message").addBytes(stepCause)`, `beginDigest("message").addBytes(w.Partition.DrawCause())`},
 	}},
-	{name: "equal-effects-share-key", test: "TestKeysAndCausesFollowTheStorageFormat", testPackage: "dataplane/activation", edits: []edit{
+	{name: "equal-effects-share-key", test: "TestKeysAndCausesFollowTheStorageFormat", testPackage: workflowTests, edits: []edit{
 		{causePath, "c[content]++", ""},
 	}},
-	{name: "inbox-discarded", test: deadLetterTest, testPackage: "dataplane/activation", edits: []edit{
-		{deadLetterPath, "next.inboxBase += next.inboxTail", ""},
+	{name: "inbox-discarded", test: deadLetterTest, testPackage: workflowTests, edits: []edit{
+		{deadLetterPath, "next.InboxBase += next.InboxTail", ""},
 	}},
-	{name: "dead-letters-deleted-with-state", test: deadLetterTest, testPackage: "dataplane/activation", edits: []edit{
-		{"dataplane/activation/invocation.go", "control{status: statusRunning, deadLetterState: next.deadLetterState}", "initialControl"},
+	{name: "dead-letters-deleted-with-state", test: deadLetterTest, testPackage: workflowTests, edits: []edit{
+		{activationPath + "lifecycle.go", "DeadLetterState: next.DeadLetterState", ""},
 	}},
-	{name: "live-message-deleted-as-dead-letter", test: deadLetterTest, testPackage: "dataplane/activation", edits: []edit{
+	{name: "live-message-deleted-as-dead-letter", test: deadLetterTest, testPackage: workflowTests, edits: []edit{
 		{deadLetterPath, " && bytes.Compare(key, candidate.End) < 0", ""},
 	}},
 })

@@ -7,11 +7,11 @@ var _ = registerMutants([]mutant{
 		{"dataplane/kv/read.go", "r.awaitExpiry()\n\t\treturn true\n\t}\n\tr.hasResult = true", "found = false\n\t}\n\tr.hasResult = true"},
 	}},
 	{
-		name: "step-commits-before-omitted-items-expire", testPackage: "dataplane/activation", test: "TestStepCommitsAlthoughItemsExpireDuringEveryRun",
+		name: "step-commits-before-omitted-items-expire", testPackage: workflowTests, test: "TestStepCommitsAlthoughItemsExpireDuringEveryRun",
 		edits: []edit{{"dataplane/kv/lookahead.go", "if remaining > 0 {", "if false {"}},
 	},
 	{
-		name: "late-step-ignores-writes", testPackage: "dataplane/activation", test: "TestLateTimerCommitsStepOnlyIfNothingFollowedTheExpiry",
+		name: "late-step-ignores-writes", testPackage: workflowTests, test: "TestLateTimerCommitsStepOnlyIfNothingFollowedTheExpiry",
 		edits: []edit{{"dataplane/kv/lookahead.go", " && len(r.lateWrites) == 0", ""}},
 	},
 	{name: "horizon-lost-at-restart", focus: "expiry", edits: []edit{
@@ -39,11 +39,11 @@ var _ = registerMutants([]mutant{
 	{name: "purge-forgets-request-ids", focus: "expiry", edits: []edit{{
 		"dataplane/kv/purge.go", "append(batch, puts...)", "batch",
 	}}},
-	{name: "purge-forgets-senders", testPackage: "dataplane/activation", test: "TestRepeatedTransferAfterPurgeStoresNothing", edits: []edit{{
-		"dataplane/activation/purge.go", "kindReceipt, kindSender}", "kindReceipt}",
+	{name: "purge-forgets-senders", testPackage: workflowTests, test: "TestRepeatedTransferAfterPurgeStoresNothing", edits: []edit{{
+		maintenancePath + "purge.go", ", record.KindSender}", "}",
 	}}},
 	{name: "purge-keeps-session-records", test: "TestPurgedBytesLeaveEveryFile", edits: []edit{{
-		"dataplane/activation/schedule.go", "s.startErasure(primary)", "",
+		workflowTests + "/primary.go", "p.purger.Erasure.StartJobs()", "",
 	}}},
 	{name: "wal-segments-not-retired", testPackage: "storage/wal", test: "TestRetiredRecordsLeaveEveryFile", edits: []edit{{
 		"storage/wal/retire.go", "s.retiredEnd.Store(uint64(l.end))", "",

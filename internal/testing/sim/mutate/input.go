@@ -3,13 +3,13 @@ package main
 // These mutants weaken the treatment of resent requests, of users' values and of credential files.
 var _ = registerMutants([]mutant{
 	{name: "read-only-call-commits", focus: "resend", edits: []edit{
-		{"dataplane/activation/call.go", "added.isReadOnly = request.ReadOnly", "added.isReadOnly = false"},
+		{activationPath + "call.go", "added.isReadOnly = request.ReadOnly", "added.isReadOnly = false"},
 	}},
-	{name: "operator-change-ignores-request-id", testPackage: "dataplane/activation", test: "TestRepeatedCancelSparesLaterWorkflow", edits: []edit{
-		{"dataplane/activation/invocation.go", "RequestID: body.GetRequestId()", `RequestID: ""`},
+	{name: "operator-change-ignores-request-id", testPackage: workflowTests, test: "TestRepeatedCancelSparesLaterWorkflow", edits: []edit{
+		{maintenancePath + "operator.go", "RequestID: body.GetRequestId()", `RequestID: ""`},
 	}},
-	{name: "distant-timer-is-accepted", testPackage: "dataplane/activation", test: "TestDistantTimerFailsItsStep", edits: []edit{
-		{"dataplane/activation/timer.go", "dueTime > max(clocks.Time, getTimerTime(workflow.primary))+convertDuration(MaxDelay)", "false"},
+	{name: "distant-timer-is-accepted", testPackage: workflowTests, test: "TestDistantTimerFailsItsStep", edits: []edit{
+		{activationPath + "timer.go", "dueTime > max(clocks.Time, w.Partition.GetTimerTime())+clustertime.ConvertDuration(record.MaxDelay)", "clustertime.ConvertDuration(0) > 0"},
 	}},
 	{name: "resent-refusal-is-not-applied", testPackage: "rpc/gateway", test: "TestHTTPRequests", edits: []edit{
 		{"rpc/gateway/resend.go", "isRouted && coversEveryDelivery(routed, failure.Code)", "isRouted && routed != nil"},

@@ -35,10 +35,10 @@ var _ = registerMutants([]mutant{
 	{name: "unbounded-store-backlog", test: "TestWritesDoNotWaitWhileEngineIsStalled", testPackage: "storage/store", edits: []edit{{
 		"storage/store/writebuffer.go", "> max(s.db.shardBudget.Load(), minOverloadBytes)", "< 0",
 	}}},
-	{name: "step-ignores-conflict", test: "TestStepRunsAgainAfterConflict", testPackage: "dataplane/activation", edits: []edit{{
+	{name: "step-ignores-conflict", test: "TestStepRunsAgainAfterConflict", testPackage: workflowTests, edits: []edit{{
 		"dataplane/kv/evaluate.go", "len(s.readSets) > 0", "false",
 	}}},
 	{name: "outbox-row-not-named", focus: "load", edits: []edit{{
-		"dataplane/activation/require.go", "s.tryReadOutbox(primary, makeEffectOutboxKey(workflow, effect))", "effect != nil",
+		outboxPath + "sender.go", "s.records.TryReadOutbox(record.MakeEffectOutboxKey(sender, effect))", "effect != nil",
 	}}},
 })

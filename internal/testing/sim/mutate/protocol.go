@@ -57,11 +57,11 @@ SupersededRecord state.PartitionRecord`},
 		{"dataplane/replica/secondary.go", "min(s.matched, r.durableIndex) > s.acknowledged", "s.matched > s.acknowledged"},
 	}},
 	{name: "no-activation-check", edits: []edit{{
-		"dataplane/activation/step.go", "if finished.number != workflow.number {",
+		activationPath + "step.go", "if finished.number != workflow.number {",
 		// The result of a fenced activation is committed as the workflow's current step.
 		`if finished.number != workflow.number && workflow.step != nil {
 			finished = workflow.step
-			s.forgetTask(finished)
+			finished.finish()
 		}
 		if finished.number != workflow.number {`,
 	}}},

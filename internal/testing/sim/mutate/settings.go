@@ -3,10 +3,10 @@ package main
 // These mutants remove the rules of table settings and of paused workflows.
 var _ = registerMutants([]mutant{
 	{name: "paused-workflow-runs-messages", focus: "settings", edits: []edit{{
-		activationPath + "instance.go", "w.primary.isPaused", "false",
+		activationPath + "instance.go", "w.Partition.IsPaused", "false",
 	}}},
 	{name: "paused-workflow-delivers-effects", focus: "settings", edits: []edit{{
-		activationPath + "outbox.go", " || primary.isPaused", "",
+		outboxPath + "sender.go", " || s.records.IsPaused", "",
 	}}},
 	{name: "settings-change-reconfigures-nothing", focus: "settings", edits: []edit{{
 		"manager/scheduler/maintain.go", "target, why = p.Primary, view.ReasonSettings", "",

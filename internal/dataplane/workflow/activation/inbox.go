@@ -1,0 +1,246 @@
+package activation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// HandleSend stores request.Send. It returns record.ErrNotLoaded, or the reason why the request is invalid.
+func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responder) error {
+	body, items := request.Send, t.engine.items
+	delay := body.Delay.AsDuration()
+	err := errors.Join(record.ValidateMessage(body.Type, body.Id, body.Method, body.Input), limits.ValidateKey("request ID", body.RequestId))
+	if err != nil {
+		return err
+	}
+	if delay < 0 || delay > record.MaxDelay {
+		return fmt.Errorf("delay is %v; it must be between 0 and %v", delay, record.MaxDelay)
+	}
+	operation := kv.Operation{PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry}
+	if body.RequestId != "" {
+		setSendHash(&operation, body)
+	}
+	key := record.Key{Type: body.Type, ID: body.Id}
+	if !t.TryReadRequest(key, &operation) {
+		return record.ErrNotLoaded
+	}
+	if !items.AdmitOperation(t.records.Primary, &operation, respond) || delay > 0 && t.refuseWithoutTime(respond) {
+		return nil
+	}
+	t.sweep.recordTimeOffset()
+	workflow := t.LoadInstance(key)
+	batch, next := t.records.BeginBatch(), workflow.Control
+	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: t.records.DrawCause()}
+	if next.HasEnded() {
+		refusal := kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, workflow.makeEndedError().Error())
+		items.RejectOperation(t.records.Primary, &operation, refusal, respond)
+	} else if err := workflow.inbox.storeSentMessage(batch, &next, message, delay); err != nil {
+		// Like a full disk, a full inbox is not logged, so the same request ID can be used again.
+		t.records.AddBarrier(kv.RespondAfter(kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error()), respond))
+	} else {
+		response := &wire.Response{}
+		items.RecordResult(t.records.Primary, batch, &operation, response)
+		workflow.inbox.commitMessages(batch, next, kv.RespondAfter(response, respond))
+		return nil
+	}
+	workflow.Retain()
+	return nil
+}
+
+// setSendHash makes an omitted delay equal to a delay of 0. Releases up to 0.3.0 stored the hash of the encoding.
+func setSendHash(operation *kv.Operation, body *keelsonv1.SendRequest) {
+	computeHash := func(delay *durationpb.Duration) uint64 {
+		return kv.HashBody(&wire.Request{
+			Send: &keelsonv1.SendRequest{Type: body.Type, Method: body.Method, Input: body.Input, Delay: delay},
+		})
+	}
+	operation.BodyHash = computeHash(body.Delay)
+	operation.IsEquivalentHash = func(storedHash uint64) bool {
+		return body.Delay.AsDuration() == 0 &&
+			(storedHash == computeHash(nil) || storedHash == computeHash(&durationpb.Duration{}))
+	}
+}
+
+// HandleTransfer stores the messages of a valid request that have not arrived before. A sender always starts at the first
+// message that it has not seen accepted, so there is no gap.
+func (t *LiveTable) HandleTransfer(request *wire.TransferRequest, respond partition.Responder) error {
+	if code, message := t.records.CheckCapacity(); code != wire.Code_CODE_OK {
+		respond(kv.MakeError(code, message))
+		return nil
+	}
+	hasDelay := slices.ContainsFunc(request.Messages, func(message *wire.StoredMessage) bool { return message.DelayMs > 0 })
+	if hasDelay && t.refuseWithoutTime(respond) {
+		return nil
+	}
+	key := record.Key{Type: request.Type, ID: request.Id}
+	transfer, hasSender := t.records.ReadTransfer(request)
+	if !t.TryReadInstance(key) || !hasSender {
+		return record.ErrNotLoaded
+	}
+	t.records.EnterCutEpoch(request.CutEpoch)
+	t.sweep.recordTimeOffset()
+	workflow := t.LoadInstance(key)
+	batch, next := t.records.BeginBatch(), workflow.Control
+	result := &wire.TransferResponse{CutEpoch: t.records.Counters.CutMark.Epoch}
+	for index := range request.Messages {
+		arrival := transfer.ClassifyMessage(index)
+		if err := workflow.inbox.receiveMessage(batch, &next, request, index, arrival); err != nil {
+			result.Error = err.Error()
+			break
+		}
+		transfer.AcceptMessage(batch, index, arrival)
+		result.AcceptedCount++
+	}
+	transfer.SaveSender(batch)
+	workflow.inbox.commitMessages(batch, next, kv.RespondAfter(record.MakeBodyResponse(result), respond))
+	return nil
+}
+
+// inbox stores the messages of a workflow, and selects the next one.
+type inbox struct {
+	workflow *Instance
+	// removedCount counts the messages that have left the inbox since the instance was loaded.
+	removedCount uint64
+}
+
+// receiveMessage stores request.Messages[index] unless it is a repetition.
+func (i *inbox) receiveMessage(batch *partition.Batch, next *record.Control, request *wire.TransferRequest, index int,
+	arrival record.Arrival,
+) error {
+	if arrival == record.ArrivalRepeated {
+		return nil
+	}
+	records, message := i.workflow.Partition, request.Messages[index]
+	received := &wire.StoredMessage{
+		Method: message.Method, Payload: message.Payload, Time: int64(records.ReadClock().Time),
+		Cause: records.FindTransferCause(record.Key{Type: request.SenderType, ID: request.SenderId}, message),
+	}
+	if arrival == record.ArrivalUnknown || next.HasEnded() {
+		i.storeDeadLetter(batch, next, received, index)
+		return nil
+	}
+	return i.storeMessage(batch, next, received, time.Duration(message.DelayMs)*time.Millisecond, index)
+}
+
+func (i *inbox) storeDeadLetter(batch *partition.Batch, next *record.Control, message *wire.StoredMessage, index int) {
+	i.workflow.table.engine.Stats.DiscardedMessages++
+	i.workflow.StoreDeadLetter(batch, next, message, index)
+}
+
+// storeSentMessage is storeMessage for a client, which can name any type.
+func (i *inbox) storeSentMessage(batch *partition.Batch, next *record.Control, message *wire.StoredMessage, delay time.Duration) error {
+	w := i.workflow
+	if count, isPending := w.table.schedule.CountPools(w.pool.GetKey()); count >= record.MaxPendingTypes && !isPending && w.pool.LacksWorker() {
+		w.pool.ReportWaiting()
+		return fmt.Errorf("no worker has registered the workflow type %q, and its partition has pending work of %d other types "+
+			"and sinks; the limit is %d", w.Key.Type, count, record.MaxPendingTypes)
+	}
+	return i.storeMessage(batch, next, message, delay, 0)
+}
+
+// storeMessage appends a message to the inbox, or stores it as a timer. index is unique in batch.
+func (i *inbox) storeMessage(batch *partition.Batch, next *record.Control, message *wire.StoredMessage, delay time.Duration, index int) error {
+	w, records := i.workflow, i.workflow.Partition
+	message.Time = int64(records.ReadClock().Time)
+	if delay > 0 {
+		if next.TimerCount >= record.MaxTimers {
+			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.TimerCount, record.MaxTimers)
+		}
+		records.ReadClocks().SetDelay(records, message, clustertime.ConvertDuration(delay))
+		w.timers.storeTimer(batch, next, record.MakeDelayedMessageName(records.GetNextVersion(), index), message)
+		return nil
+	}
+	if count := next.CountMessages(); count >= record.MaxInboxMessages {
+		return fmt.Errorf("the inbox has %d messages; the limit is %d", count, record.MaxInboxMessages)
+	}
+	batch.Put(w.MakeInboxKey(next.InboxTail), records.EncodeRecord(message))
+	next.InboxTail++
+	return nil
+}
+
+// commitMessages proposes stored messages. They start at once if the pool has room, and through the schedule if not.
+func (i *inbox) commitMessages(batch *partition.Batch, next record.Control, done partition.Completion) {
+	w := i.workflow
+	hadWakeEntry := w.Control.WakeTime != 0
+	w.SaveControl(batch, next)
+	w.Partition.CommitBatch(batch, done)
+	switch {
+	case w.Control.InboxTail == 0 || w.isBlocked(false):
+		w.Retain()
+	case w.run != nil || w.pool.AcceptsNewWork():
+		w.acquirePermit()
+		w.Advance()
+	default:
+		// The queue's cursor may have passed an existing entry, and only a busy instance advances by itself.
+		if !hadWakeEntry || !w.isBusy() {
+			w.scheduleEntry(w.Control.WakeTime, "")
+		}
+		w.Retain()
+	}
+}
+
+// selectMessage returns the oldest due timer or inbox message. The choice is deterministic, so a message that failed
+// is retried before any other.
+func (i *inbox) selectMessage() (next work, isLoaded bool) {
+	w := i.workflow
+	if w.Control.InboxTail == 0 && w.Control.TimerCount == 0 && w.Control.FailureCount == 0 {
+		w.timers.due = nil
+		return work{}, true
+	}
+	if w.isBlocked(false) {
+		w.timers.due, w.timers.hasSkipped = nil, true
+		return work{}, true
+	}
+	next, isLoaded = i.findOldestMessage()
+	if isLoaded && w.Control.FailureCount > 0 {
+		w.failures.clearObsoleteFailures(next)
+	}
+	return next, isLoaded
+}
+
+func (i *inbox) findOldestMessage() (next work, isLoaded bool) {
+	w := i.workflow
+	next, isLoaded = w.timers.selectTimer()
+	if w.Control.InboxTail == 0 {
+		return next, isLoaded
+	}
+	first, hasFirst := w.Partition.ReadMessage(w.MakeInboxKey(w.Control.InboxHead), nil)
+	if !isLoaded || !hasFirst {
+		return work{}, false
+	}
+	if first == nil {
+		i.skipDiscardedMessage()
+		return i.findOldestMessage()
+	}
+	if next.message == nil || first.Time <= next.message.Time {
+		return work{message: first}, true
+	}
+	return next, true
+}
+
+func (i *inbox) removeFirstMessage(batch *partition.Batch, next *record.Control) {
+	batch.Delete(i.workflow.MakeInboxKey(next.InboxHead))
+	next.InboxHead++
+}
+
+// skipDiscardedMessage removes the first message, whose record the operator has discarded.
+func (i *inbox) skipDiscardedMessage() {
+	w := i.workflow
+	batch, next := w.Partition.BeginBatch(), w.Control
+	i.removeFirstMessage(batch, &next)
+	next.ClearFailures()
+	w.SaveControl(batch, next)
+	w.Partition.Propose(*batch, nil)
+}

@@ -1,0 +1,141 @@
+package activation
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// DefaultHandlerTimeout applies without WorkflowType.handler_timeout_ms.
+const DefaultHandlerTimeout = 30 * time.Second
+
+// task is a step or a Run function in progress. It implements dispatch.Handler.
+type task struct {
+	dispatch.Task
+	instance *Instance
+	number   uint64
+	// stepCount is the version of the state that the task received.
+	stepCount uint64
+	method    string
+	// A step consumes call if it is set, else the timer if it has a name, else the first inbox message.
+	call  *call
+	timer record.Timer
+	// reads is nil until the step reads an item.
+	reads *kv.ReadSet
+	// readError is that of a load for one of those reads. It replaces the step's result.
+	readError *partition.LoadError
+	// readDuration is the time from firstReadTime to the result, and 0 until then.
+	firstReadTime, readDuration time.Duration
+	// cause and messageTime are the stored values of the message or timer.
+	cause       []byte
+	messageTime id.Time
+	// clocks holds the time that the handler received.
+	clocks record.Clocks
+}
+
+// isClientCall reports whether the task is a step whose caller can receive a refusal.
+func (t *task) isClientCall() bool { return t.call != nil && t.call.stepRequestID == 0 }
+
+func startStep(workflow *Instance, next work) {
+	step := workflow.table.engine.freeTasks.takeObject()
+	*step = task{
+		instance: workflow, method: next.getMethod(), call: next.call, timer: next.timer,
+		cause: next.message.GetCause(), messageTime: id.Time(next.message.GetTime()),
+	}
+	step.Timeout = cmp.Or(time.Duration(workflow.member.Definition.HandlerTimeoutMs)*time.Millisecond, DefaultHandlerTimeout)
+	workflow.step = step
+	switch {
+	case next.call == nil:
+		step.sendToWorker(keelsonv1.TaskKind_TASK_KIND_HANDLER, next.message.Payload)
+	case next.call.stepRequestID != 0:
+		step.sendToWorker(keelsonv1.TaskKind_TASK_KIND_RESIDENT_STEP, nil)
+	default:
+		step.sendToWorker(keelsonv1.TaskKind_TASK_KIND_HANDLER, next.call.input)
+	}
+}
+
+// sendToWorker sends the task with the current state to the activation's worker.
+func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
+	w, engine := t.instance, t.instance.table.engine
+	w.table.sweep.recordTimeOffset()
+	t.clocks = w.Partition.ReadClocks()
+	message := &engine.taskMessage
+	message.Time = int64(t.clocks.Time)
+	message.Table = w.Partition.GetTable().GetName()
+	state := w.state.getState(&w.Workflow)
+	t.Owner, t.number, t.stepCount = t, w.number, state.StepCount
+	t.SetWorker(w.member.Worker, w.failures.getLossCount(t))
+	t.ChargeBudget(&w.reservation, len(state.Data)+len(input)+len(w.Key.ID))
+	engine.dispatcher.StartTask(&t.Task)
+	message.Id, message.Kind, message.ConcurrencyLimit = t.ID, kind, t.ConcurrencyLimit
+	message.Type, message.WorkflowId, message.ActivationNumber = w.Key.Type, w.Key.ID, w.number
+	message.Method, message.Input = t.method, input
+	message.State, message.StepCount = state.Data, state.StepCount
+	if t.call != nil {
+		message.StepRequestId, message.FailureCount = t.call.stepRequestID, 0
+	} else {
+		message.StepRequestId, message.FailureCount = 0, w.Control.GetFailureCount(t == w.run)
+	}
+	t.Worker.SendBatch(&engine.taskBatch)
+	message.Input, message.State = nil, nil
+}
+
+func (t *task) closeReadSet() {
+	if t.reads != nil {
+		t.instance.table.engine.items.CloseReadSet(t.reads)
+	}
+}
+
+// finish forgets a task whose result has arrived. The results of its reads remain.
+func (t *task) finish() {
+	t.closeReadSet()
+	t.Finish()
+}
+
+// cancel fences the task.
+func (t *task) cancel() {
+	t.closeReadSet()
+	t.Cancel()
+	t.call, t.reads = nil, nil
+}
+
+func (t *task) AbortTask(reason dispatch.Reason, message string) {
+	w := t.instance
+	if reason == dispatch.ReasonWorkerLost {
+		w.failures.handleWorkerLoss(message)
+		w.Advance()
+		return
+	}
+	message = fmt.Sprintf("handler %q on worker %q was fenced: %s", t.method, t.Worker.GetName(), message)
+	// The fence ends the Run function before it can return the error of its step.
+	details := failure{message: message, maxAttempts: getMaxAttempts(w.member), isOfRun: t.call != nil}
+	isClientCall := t.isClientCall()
+	if t.call != nil {
+		w.calls.failCall(makeHandlerError(message))
+	}
+	w.fenceActivation(reason)
+	if !isClientCall {
+		w.failures.recordFailure(t, details)
+	}
+	w.Advance()
+}
+
+func (t *task) GetSubject() (workflow record.Key, method string) { return t.instance.Key, t.method }
+
+func (t *task) IsLiveRun() bool { return t.instance.run == t }
+
+func (t *task) IsIdleRunOn(member *dispatch.Member) bool {
+	return t.IsLiveRun() && t.instance.member == member && t.instance.step == nil
+}
+
+func (t *task) MoveActivation() {
+	t.instance.fenceActivation(dispatch.ReasonMoved)
+	t.instance.Advance()
+}

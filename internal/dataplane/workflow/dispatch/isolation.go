@@ -1,0 +1,93 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// A task can make its worker's process exit. The node sees only that all tasks on that worker are lost, as it does after a
+// broken connection. Each consecutive loss narrows the group of tasks that the worker runs a task with, among those of all
+// nodes, until it runs in isolation. Each further loss doubles a backoff. A loss never parks a workflow and never fails a
+// call, so a loss with another cause costs only time.
+//
+// Run functions and deliveries may never end, so they hold a concurrency limit only for EarlyLossWindow. Their later losses
+// lead to the same backoff without isolation, and its jitter separates the tasks that were lost together.
+
+// concurrencyLimits holds Task.concurrency_limit by the number of consecutive losses. The first loss slows nothing,
+// because it is usually a crash with another cause.
+var concurrencyLimits = [...]uint32{0, 0, 64, IsolatedLimit}
+
+const (
+	// IsolatedLimit is the concurrency limit of a task that runs in isolation.
+	IsolatedLimit = 1
+	// BackoffLossCount is the number of the consecutive loss that starts the first backoff, of InitialLossBackoff.
+	BackoffLossCount   = len(concurrencyLimits)
+	InitialLossBackoff = 2 * time.Second
+	// EarlyLossWindow is part of the worker protocol. No loss counts against a task that has run for LateLossWindow.
+	EarlyLossWindow = 2 * time.Second
+	LateLossWindow  = 30 * time.Second
+	// InitialBackoff follows the first of any other consecutive failures.
+	InitialBackoff = 100 * time.Millisecond
+)
+
+// ComputeBackoff returns the backoff after failureCount consecutive failures that are no losses.
+func ComputeBackoff(failureCount uint32, limit time.Duration) time.Duration {
+	return retry.DoubleDelay(InitialBackoff, int(failureCount-1), limit)
+}
+
+// ComputeLossBackoff returns the backoff with number backoffCount, from 1 on. jitter adds up to half as much again.
+func ComputeLossBackoff(backoffCount int, jitter byte) time.Duration {
+	backoff := retry.DoubleDelay(InitialLossBackoff, backoffCount-1, math.MaxInt64)
+	return backoff + backoff/512*time.Duration(jitter)
+}
+
+// LossCounts holds consecutive losses. Those of a step are all early.
+type LossCounts struct{ Early, Late int }
+
+// CountBackoffs returns the number of the backoff that follows the last loss. It is below 1 if there is none.
+func (c LossCounts) CountBackoffs() int { return max(c.Early, c.Late) - BackoffLossCount + 1 }
+
+// AddLoss takes the time for which a lost Run function or delivery has run.
+func (c LossCounts) AddLoss(runTime time.Duration) LossCounts {
+	switch {
+	case runTime < EarlyLossWindow:
+		return LossCounts{c.Early + 1, c.Late}
+	case runTime < LateLossWindow:
+		return LossCounts{0, c.Late + 1}
+	default:
+		return LossCounts{}
+	}
+}
+
+// GetConcurrencyLimit returns the limit of a task after lossCount consecutive losses.
+func GetConcurrencyLimit(lossCount int) uint32 {
+	return concurrencyLimits[min(lossCount, len(concurrencyLimits)-1)]
+}
+
+// SetWorker precedes StartTask. lossCount counts the consecutive losses of earlier attempts.
+func (t *Task) SetWorker(worker *Worker, lossCount int) {
+	t.Worker = worker
+	if worker.registration.SupportsConcurrencyLimits {
+		t.ConcurrencyLimit = GetConcurrencyLimit(lossCount)
+		t.IsWaitingToStart = t.ConcurrencyLimit != 0
+	}
+}
+
+// MayHaveEndedWorker is false for a task that has not started, and for a worker that had announced its exit.
+func (t *Task) MayHaveEndedWorker() bool { return !t.IsWaitingToStart && !t.Worker.isDraining }
+
+// StartLimitedTask answers a worker's request to start a task that has a concurrency limit, and returns that task's owner.
+// It returns nil if request is another kind.
+func (d *Dispatcher) StartLimitedTask(sender *Worker, request *keelsonv1.StepRequest) Owner {
+	limited := d.tasks[request.RunTaskId]
+	if limited == nil || limited.Worker != sender || !limited.IsWaitingToStart {
+		return nil
+	}
+	limited.IsWaitingToStart = false
+	limited.startTimeout()
+	sender.SendBatch(&keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: request.Id}}})
+	return limited.Owner
+}

@@ -1,0 +1,141 @@
+package maintenance
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+)
+
+// A purge leaves jobs for stored replies, and for the senders of its messages. Their keys start with record.MarkerOfErasure.
+
+// The types of jobs, in the order in which they run.
+const (
+	// jobOfSenderList + partition key holds the suffix of the first record.KindSender record that has no jobOfSender.
+	jobOfSenderList = 'p'
+	// jobOfEarlierRequests + partition key holds the version of the purge, and the first request ID whose reply is not erased.
+	jobOfEarlierRequests = 'q'
+	// jobOfRequests is the same without the version. Only format 3 has it.
+	jobOfRequests = 'r'
+	// jobOfSessions + the bound of kv.EraseSessions has no value.
+	jobOfSessions = 's'
+	// jobOfSender + version + partition key + suffix of a record.KindSender record has no value. These run beside the others; see
+	// sender_erasure.go.
+	jobOfSender = 't'
+)
+
+func makeJobPrefix(records *record.Partition, jobType byte) []byte {
+	return append(records.MakeSchedulePrefix(record.MarkerOfErasure), jobType)
+}
+
+// Erasure runs the jobs of one primary.
+type Erasure struct {
+	items   *kv.Service
+	records *record.Partition
+	scan    *job.Scan
+	senders *senderErasure
+	// waiters complete when no job of requests is left.
+	waiters []partition.Completion
+}
+
+func newErasure(p Partition) *Erasure {
+	e := &Erasure{items: p.Items, records: p.Records, senders: newSenderErasure(p)}
+	e.scan = p.Jobs.NewScan(job.DeleteSpace, e.runSlice)
+	return e
+}
+
+// StartJobs runs the stored jobs.
+func (e *Erasure) StartJobs() { e.scan.Start() }
+
+// FailWaiters follows the end of the primary.
+func (e *Erasure) FailWaiters() { e.takeWaiters()(false) }
+
+// storeJobs takes results of kv.EraseReplies and makeSenderJobs.
+func (e *Erasure) storeJobs(batch *partition.Batch, partitionKey, nextRequestID, nextSenderSuffix string) {
+	if nextSenderSuffix != "" {
+		batch.Put(append(makeJobPrefix(e.records, jobOfSenderList), partitionKey...), []byte(nextSenderSuffix))
+	}
+	if nextRequestID != "" {
+		purgeVersion := binary.BigEndian.AppendUint64(nil, e.records.GetNextVersion())
+		batch.Put(append(makeJobPrefix(e.records, jobOfEarlierRequests), partitionKey...), purgeVersion, []byte(nextRequestID))
+	}
+	bound := e.items.GetSessionBound(e.records.Primary)
+	batch.Put(binary.BigEndian.AppendUint64(makeJobPrefix(e.records, jobOfSessions), uint64(bound)))
+}
+
+func (e *Erasure) waitForReplies(done partition.Completion) {
+	e.waiters = append(e.waiters, done)
+	e.scan.Start()
+}
+
+// takeWaiters returns one completion for all present waiters.
+func (e *Erasure) takeWaiters() partition.Completion {
+	waiters := e.waiters
+	e.waiters = nil
+	return func(succeeded bool) {
+		for _, done := range waiters {
+			done(succeeded)
+		}
+	}
+}
+
+func (e *Erasure) runSlice() job.Result {
+	batch, hasJob, isLoaded := e.prepareSlice()
+	if !isLoaded {
+		return job.Load()
+	}
+	if batch != nil {
+		return job.Propose(batch)
+	}
+	e.senders.startPass()
+	if len(e.waiters) > 0 {
+		e.records.AddBarrier(e.takeWaiters())
+	}
+	if hasJob {
+		return job.Repeat(job.MaxWait)
+	}
+	return job.Finish()
+}
+
+// prepareSlice returns the next batch of the first job, or nil if there is none or it is not due.
+func (e *Erasure) prepareSlice() (batch partition.Batch, hasJob, isLoaded bool) {
+	primary := e.records
+	prefix := primary.MakeSchedulePrefix(record.MarkerOfErasure)
+	var jobKey []byte
+	var cursor string
+	query := partition.Query{Range: keys.Range{Start: prefix, End: makeJobPrefix(primary, jobOfSender)}, RowLimit: 1}
+	isLoaded = primary.TryScan(query, func(key, value []byte) bool {
+		jobKey, cursor = bytes.Clone(key), string(value)
+		return false
+	})
+	if !isLoaded || jobKey == nil {
+		return nil, false, isLoaded
+	}
+	var header []byte
+	switch subject := jobKey[len(prefix)+1:]; jobKey[len(prefix)] {
+	case jobOfSenderList:
+		if batch, cursor, isLoaded = makeSenderJobs(primary, string(subject), cursor); batch == nil {
+			batch = partition.Batch{} // The page is empty, and the job ends.
+		}
+	case jobOfEarlierRequests:
+		header = []byte(cursor[:8])
+		purgeVersion := binary.BigEndian.Uint64(header)
+		batch, cursor, isLoaded = kv.EraseReplies(primary.Primary, string(subject), cursor[8:], purgeVersion)
+	case jobOfRequests:
+		batch, cursor, isLoaded = kv.EraseReplies(primary.Primary, string(subject), cursor, math.MaxUint64)
+	default:
+		batch, isLoaded = e.items.EraseSessions(primary.Primary, id.Time(binary.BigEndian.Uint64(subject)))
+	}
+	if cursor != "" {
+		batch.Put(jobKey, header, []byte(cursor))
+	} else if batch != nil {
+		batch.Delete(jobKey)
+	}
+	return batch, true, isLoaded
+}

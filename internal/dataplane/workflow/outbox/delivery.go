@@ -1,0 +1,177 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/intrusive"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A primary that is cut off does not learn that its successor has paused the workflows or purged a key. A quorum
+// therefore confirms the primary after the last wait of a delivery to a sink, and before its sending.
+
+const (
+	// SinkTimeout is in effect that of one effect, because a worker answers after about a second with the effects so far.
+	SinkTimeout = 30 * time.Second
+	// TransferTimeout is the time after which a transfer without a result is retried.
+	TransferTimeout = 5 * time.Second
+	// ConfirmationTimeout is the wait for a quorum after which a delivery releases its budget, which other partitions share.
+	ConfirmationTimeout = 500 * time.Millisecond
+)
+
+// delivery is one attempt to deliver the first effects of an outbox.
+type delivery struct {
+	dispatch.Task
+	outbox *outbox
+	// member is nil for a transfer.
+	member *dispatch.Member
+	// confirmationLink is in Engine.unconfirmed from confirmationTime on.
+	confirmationLink intrusive.Link[*delivery]
+	confirmationTime time.Duration
+}
+
+func (o *outbox) startDelivery(effects []*wire.StoredMessage, size int) {
+	started := &delivery{outbox: o, member: o.reservation.GetMember()}
+	started.Owner = started
+	started.ChargeBudget(&o.reservation, size)
+	o.delivery, o.sentCount = started, uint32(len(effects))
+	if started.member == nil {
+		started.sendTransfer(effects)
+	} else {
+		started.member.AddLoad(1)
+		started.confirmPrimary(effects)
+	}
+}
+
+func (o *outbox) endDelivery() {
+	if o.delivery != nil && o.delivery.member != nil {
+		o.delivery.confirmationLink.Unlink()
+		o.delivery.member.AddLoad(-1)
+	}
+	o.delivery = nil
+}
+
+func (d *delivery) sendTransfer(effects []*wire.StoredMessage) {
+	engine, records, key := d.outbox.sender.engine, d.outbox.sender.records, d.outbox.key
+	d.Timeout = TransferTimeout
+	engine.dispatcher.StartTask(&d.Task)
+	engine.transport.SendTransfer(d.ID, records.GetTable(), &wire.TransferRequest{
+		Type: key.Destination.Name, Id: key.DestinationID, SenderType: key.Sender.Type, SenderId: key.Sender.ID, Messages: effects,
+		TableId: uint64(records.GetID().GetTable()), CutEpoch: records.Counters.CutMark.Epoch, NextVersion: records.GetNextVersion(),
+	})
+}
+
+// confirmPrimary calls sendToSink once a quorum has confirmed the primary.
+func (d *delivery) confirmPrimary(effects []*wire.StoredMessage) {
+	o, s := d.outbox, d.outbox.sender
+	d.confirmationTime = s.jobs.GetTime()
+	s.engine.unconfirmed.PushLink(&d.confirmationLink, d)
+	s.engine.requestSweep()
+	s.records.Confirm(func(succeeded bool) {
+		d.confirmationLink.Unlink()
+		s.schedule.IsConfirmationOverdue = false
+		// A purge or a discard resets sentCount.
+		if succeeded && !d.member.IsRemoved() && o.sentCount > 0 {
+			d.sendToSink(effects)
+			return
+		}
+		d.ReleaseBudget()
+		o.endDelivery()
+		if succeeded {
+			o.ResumeWork()
+		}
+	})
+}
+
+func (d *delivery) sendToSink(effects []*wire.StoredMessage) {
+	records, key := d.outbox.sender.records, d.outbox.key
+	d.Timeout = SinkTimeout
+	d.SetWorker(d.member.Worker, d.outbox.losses.Early)
+	d.outbox.sender.engine.dispatcher.StartTask(&d.Task)
+	message := &keelsonv1.Delivery{
+		Id: d.ID, Sink: key.Destination.Name, Table: records.GetTable().GetName(),
+		Type: key.Sender.Type, WorkflowId: key.Sender.ID, ConcurrencyLimit: d.ConcurrencyLimit,
+	}
+	for _, effect := range effects {
+		idempotencyKey := record.FormatIdempotencyKey(records.GetOriginalID(), effect)
+		message.Effects = append(message.Effects, &keelsonv1.SinkEffect{IdempotencyKey: idempotencyKey, Payload: effect.Payload})
+	}
+	d.Worker.SendBatch(&keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{message}})
+}
+
+// AbortTask implements dispatch.Owner.
+func (d *delivery) AbortTask(reason dispatch.Reason, message string) {
+	if reason != dispatch.ReasonWorkerLost {
+		d.outbox.losses = dispatch.LossCounts{}
+	} else if d.MayHaveEndedWorker() {
+		d.outbox.losses = d.outbox.losses.AddLoss(d.GetRunTime())
+	}
+	d.Cancel()
+	d.outbox.finishDelivery(0, message)
+}
+
+func (d *delivery) handleResult(deliveredCount uint32, failure string) {
+	d.Finish()
+	if d.outbox.delivery == d {
+		d.outbox.losses = dispatch.LossCounts{}
+		d.outbox.finishDelivery(deliveredCount, failure)
+	}
+}
+
+// HandleDeliveryResult ignores the result of another shard or of an unknown task.
+func (e *Engine) HandleDeliveryResult(sender *dispatch.Worker, result *keelsonv1.DeliveryResult) {
+	if finished, found := e.dispatcher.FindOwner(sender, result.Id).(*delivery); found {
+		finished.handleResult(result.DeliveredCount, result.Error)
+	}
+}
+
+// FinishTransfer handles the result of Transport.SendTransfer. A failed transfer has only response.Error set.
+func (e *Engine) FinishTransfer(transferID uint64, response *wire.TransferResponse) {
+	switch finished := e.dispatcher.FindOwner(nil, transferID).(type) {
+	case *erasureRequest:
+		finished.finishRequest(response.Error == "")
+	case *delivery:
+		finished.outbox.sender.records.EnterCutEpoch(response.CutEpoch)
+		finished.handleResult(response.AcceptedCount, response.Error)
+	}
+}
+
+// waitForOverdueConfirmation reports whether it has suspended the outbox until the primary is confirmed. That bounds the
+// memory of the deliveries that have released their budgets.
+func (o *outbox) waitForOverdueConfirmation() bool {
+	if !o.sender.schedule.IsConfirmationOverdue {
+		return false
+	}
+	o.reservation.Release()
+	o.isLoading = true
+	o.sender.records.Confirm(func(succeeded bool) {
+		if succeeded {
+			o.isLoading, o.sender.schedule.IsConfirmationOverdue = false, false
+			o.ResumeWork()
+		}
+	})
+	return true
+}
+
+func (e *Engine) requestSweep() {
+	if !e.isSweeping {
+		e.isSweeping = true
+		e.runner.DeferWork(dispatch.SweepInterval, e.sweepUnconfirmedDeliveries)
+	}
+}
+
+func (e *Engine) sweepUnconfirmedDeliveries() {
+	e.isSweeping = false
+	for pending := range e.unconfirmed.IterateValues() {
+		if e.runner.GetTime()-pending.confirmationTime < ConfirmationTimeout {
+			e.requestSweep()
+			return
+		}
+		pending.confirmationLink.Unlink()
+		pending.outbox.sender.schedule.IsConfirmationOverdue = true
+		pending.ReleaseBudget()
+	}
+}

@@ -1,0 +1,178 @@
+package outbox
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+)
+
+// After a discard, release 0.2.0 could start an outbox with a head above 0. Its first effects then stay below the head.
+//
+// An effect can also outlive its outbox: a discard can delete the control record alone, and an earlier release can have
+// drained such an outbox. The partition's count of effects then exceeds the sum of its outboxes. Each primary compares the
+// two, and after a difference scans the partition and corrects the count.
+
+const (
+	// maxAuditedOutboxes bounds the outboxes that one event adds up. With more, the comparison waits for auditRetryDelay.
+	maxAuditedOutboxes = 256
+	auditRetryDelay    = time.Minute
+)
+
+// repairHead moves the effects below the head, from the last one on, to directly before it. The outbox's row must be loaded.
+func (s *Sender) repairHead(key record.OutboxKey) (isLoaded bool) {
+	records := s.records
+	for stored := records.GetOutbox(key); stored.Control.Head > 0; {
+		firstKey := bytes.Clone(records.MakeEffectKey(key, 0))
+		if _, found, isLoaded := records.TryGet(firstKey, nil); !found {
+			return isLoaded
+		}
+		skipped := keys.Range{Start: firstKey, End: bytes.Clone(records.MakeEffectKey(key, stored.Control.Head))}
+		stored.Control.Head--
+		var batch partition.Batch
+		isLoaded = records.TryScan(partition.Query{Range: skipped, Reverse: true, RowLimit: 1}, func(oldKey, effect []byte) bool {
+			batch.Delete(oldKey)
+			batch.Put(records.MakeEffectKey(key, stored.Control.Head), effect)
+			return false
+		})
+		if !isLoaded {
+			return false
+		}
+		records.PutOutbox(&batch, stored)
+		records.Propose(batch, nil)
+	}
+	return true
+}
+
+// adoptEffects extends an outbox over the effects from its tail on, or creates it for them. No miss may be pending.
+func (s *Sender) adoptEffects(key record.OutboxKey) (isLoaded bool) {
+	records := s.records
+	if !records.TryReadOutbox(key) {
+		return false
+	}
+	stored := records.GetOutbox(key)
+	query := partition.Query{RowLimit: 1}
+	query.Start = bytes.Clone(records.MakeEffectKey(key, stored.Control.Tail))
+	query.End = bytes.Clone(records.MakeEffectKey(key, math.MaxUint64))
+	var sequences []uint64
+	for _, query.Reverse = range [...]bool{false, true} {
+		isLoaded = records.TryScan(query, func(effectKey, _ []byte) bool {
+			sequences = append(sequences, binary.BigEndian.Uint64(effectKey[len(effectKey)-8:]))
+			return false
+		})
+		if !isLoaded || sequences == nil {
+			return isLoaded
+		}
+	}
+	adopted, previousCount := changedOutbox{stored, stored.Control.Tail == 0}, stored.CountEffects()
+	if adopted.isNew {
+		stored.Control.Head = sequences[0]
+	}
+	stored.Control.Tail = sequences[1] + 1
+	var batch partition.Batch
+	s.putChangedOutbox(&batch, adopted)
+	s.updatePurgeScans(key, int64(stored.CountEffects()-previousCount))
+	records.Propose(batch, func(succeeded bool) {
+		if succeeded {
+			s.releaseEffects(adopted)
+		}
+	})
+	return true
+}
+
+// audit finds the effects that are in no outbox.
+type audit struct {
+	sender             *Sender
+	comparison, search *job.Scan
+	// searchCursor is the start of the next slice of search. isSearched is true once that has ended.
+	searchCursor []byte
+	isSearched   bool
+}
+
+func newAudit(sender *Sender) *audit {
+	a := &audit{sender: sender}
+	a.comparison = sender.jobs.NewScan(job.NoSpace, a.compareCounts)
+	a.search = sender.jobs.NewScan(job.WriteSpace, a.searchEffects)
+	return a
+}
+
+// AuditEffects follows the start of the primary, and each discard.
+func (s *Sender) AuditEffects() {
+	s.audit.isSearched = false
+	s.audit.comparison.StartNow()
+}
+
+// compareCounts starts a search if effects are in no outbox, or corrects the count after one.
+func (a *audit) compareCounts() job.Result {
+	records := a.sender.records
+	if effectCount, isLoaded := records.ReadCounter(record.KindEffectCount); !isLoaded {
+		return job.Load()
+	} else if effectCount == 0 {
+		return job.Finish()
+	}
+	sum, isComplete, isLoaded := a.sumOutboxes()
+	switch {
+	case !records.TryReadCounters() || !isLoaded:
+		return job.Load()
+	case !isComplete || !job.WriteSpace.IsAvailable(records):
+		return job.Repeat(auditRetryDelay)
+	case sum >= records.Counters.EffectCount:
+	case a.isSearched:
+		var batch partition.Batch
+		a.sender.addEffectCount(&batch, -int64(records.Counters.EffectCount-sum))
+		records.Propose(batch, nil)
+	default:
+		a.searchCursor = records.GetScanStart()
+		a.search.Start()
+	}
+	return job.Finish()
+}
+
+// sumOutboxes returns the number of effects in the outboxes that the schedule names. isComplete is false if those are too
+// many, or the schedule may lack some.
+func (a *audit) sumOutboxes() (sum uint64, isComplete, isLoaded bool) {
+	records := a.sender.records
+	_, isReindexing, hasCursor := records.TryGet(records.MakeSchedulePrefix(record.MarkerOfRepair), nil)
+	isListed := map[record.OutboxKey]bool{}
+	var outboxKeys []record.OutboxKey
+	entryCount := 0
+	query := partition.Query{Range: records.MakeOutboxEntryRange(), RowLimit: maxAuditedOutboxes + 1}
+	isLoaded = records.TryScan(query, func(entry, _ []byte) bool {
+		if key := record.DecodeEntry(entry).GetOutboxKey(); !isListed[key] {
+			isListed[key], outboxKeys = true, append(outboxKeys, key)
+		}
+		entryCount++
+		return entryCount <= maxAuditedOutboxes
+	}) && hasCursor
+	if !isLoaded || isReindexing || entryCount > maxAuditedOutboxes {
+		return 0, false, isLoaded
+	}
+	for _, key := range outboxKeys {
+		if records.TryReadOutbox(key) {
+			sum += records.GetOutbox(key).CountEffects()
+		} else {
+			isLoaded = false
+		}
+	}
+	return sum, true, isLoaded
+}
+
+func (a *audit) searchEffects() job.Result {
+	rows, next, isLoaded := a.sender.records.ReadRows(a.searchCursor, record.KindEffect)
+	for _, row := range rows {
+		isLoaded = isLoaded && a.sender.adoptEffects(record.DecodeOutbox(row.Workflow, row.Suffix, nil).Key)
+	}
+	if !isLoaded {
+		return job.Load()
+	}
+	if a.searchCursor = next; next != nil {
+		return job.Continue(0)
+	}
+	a.isSearched = true
+	return job.Finish().Then(a.comparison.Start)
+}

@@ -1,0 +1,78 @@
+package workflowcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const outage = 63 * time.Hour
+
+func TestDateThatIsSetDuringPendingStepDoesNotMove(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.primary.PendingStep = clustertime.ConvertDuration(outage)
+	f.setTimer("a", outage+3*time.Second, false)
+	f.stepTime(outage)
+	f.primary.PendingStep = 0
+	f.expectTaskAfter(3 * time.Second)
+}
+
+func TestPastDateIsKeptAfterStepBack(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	change := f.makeTimer("timer", time.Hour)
+	f.stepTime(year)
+	f.submitRequest(makeCall("a", ""))
+	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{change}})
+	f.primary.Commit()
+	f.stepTime(-year)
+	f.failOver(true)
+	f.tasks = nil
+	f.expectTaskAfter(time.Hour)
+}
+
+func TestDelayThatIsSetAcrossUnexpectedStepIsKept(t *testing.T) {
+	for _, stepBack := range []time.Duration{0, year} {
+		f := newFixture(t)
+		f.addWorker(1)
+		f.submitRequest(makeCall("a", ""))
+		sent, change := f.takeTask(), f.makeTimer("timer", time.Hour)
+		change.Relative = true
+		f.stepTime(year)
+		f.finishTask(sent, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{change}})
+		f.primary.Commit()
+		f.stepTime(-stepBack)
+		f.failOver(true)
+		f.expectTaskAfter(time.Hour)
+	}
+}
+
+// Format 2 postponed a date that was set while the time was uncertain, as it does a delay.
+func TestDateOfFormat2IsKept(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.setTimer("a", outage+time.Hour, false)
+	date := int64(f.primary.Time + clustertime.ConvertDuration(outage+time.Hour))
+	f.replaceTimer("a", &wire.StoredMessage{Time: date, MinAge: date, LatestTime: date + int64(clustertime.ConvertDuration(outage))})
+	f.stepTime(outage)
+	f.expectTaskAfter(time.Hour)
+}
+
+// An oscillator that is 100 ppm fast makes the age gain on the cluster's time.
+func TestDriftOfAgeAdvancesNoTimer(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.stepTime(time.Hour)
+	f.setTimer("a", 25*time.Hour, true)
+	for range 24 {
+		f.primary.TimeStep -= clustertime.ConvertDuration(time.Hour / 10_000)
+		f.advanceTime(time.Hour)
+	}
+	testutil.RequireEqual(t, f.expectTaskAfter(time.Hour).WorkflowId, "a")
+}

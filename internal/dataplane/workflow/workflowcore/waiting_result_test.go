@@ -1,0 +1,73 @@
+package workflowcore
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// makeLargeResult returns a result of 1 MiB whose effect needs the load of an outbox.
+func makeLargeResult() *keelsonv1.TaskResult {
+	return &keelsonv1.TaskResult{State: make([]byte, 1<<20), Effects: []*keelsonv1.Effect{{Sink: "sink"}}}
+}
+
+// finishWithPendingLoads answers every task with a large result, and finishes no load.
+func (f *fixture) finishWithPendingLoads() {
+	tasks := f.takeTasks()
+	f.delaysLoads = true
+	for _, sent := range tasks {
+		f.finishTask(sent, makeLargeResult())
+	}
+	f.delaysLoads = false
+}
+
+func TestResultsOfCallsThatWaitForLoadsAreBounded(t *testing.T) {
+	const callCount, expectedWaitingCount = 20, 8
+	f := newFixture(t)
+	f.addWorker(1)
+	var replies []*reply
+	for index := range callCount {
+		replies = append(replies, f.submitRequest(makeCall(fmt.Sprint(index), "")))
+	}
+	f.finishWithPendingLoads()
+	testutil.RequireValue(t, "the count of waiting results", f.primary.CountLoads(), expectedWaitingCount)
+	f.finishLoads()
+	f.advanceTime(0)
+	counts := map[wire.Code]int{}
+	for _, answered := range replies {
+		counts[answered.Code]++
+	}
+	testutil.RequireValue(t, "the count of committed calls", counts[wire.Code_CODE_OK], expectedWaitingCount)
+	testutil.RequireValue(t, "the count of shed calls", counts[wire.Code_CODE_OVERLOADED], callCount-expectedWaitingCount)
+	f.expectCode(f.runCall("later", makeLargeResult()), wire.Code_CODE_OK)
+}
+
+func TestMessageWhoseResultWasDiscardedRunsAgain(t *testing.T) {
+	const messageCount = 20
+	f := newFixture(t)
+	f.addWorker(1)
+	for index := range messageCount {
+		f.expectCode(f.submitRequest(makeSend(fmt.Sprint(index), "")), wire.Code_CODE_OK)
+	}
+	f.finishWithPendingLoads()
+	testutil.RequireValue(t, "the count of waiting results", f.primary.CountLoads(), 8)
+	for f.primary.CountLoads() > 0 {
+		f.primary.FinishLoad(0, &partition.LoadError{Code: wire.Code_CODE_UNAVAILABLE, Message: "the key range is damaged"})
+	}
+	f.expectCode(f.runCall("intact", makeLargeResult()), wire.Code_CODE_OK)
+	for range 3 {
+		f.advanceTime(dispatch.SweepInterval)
+		f.finishWithPendingLoads()
+		f.finishLoads()
+	}
+	f.advanceTime(dispatch.SweepInterval)
+	testutil.RequireValue(t, "the count of further tasks", len(f.tasks), 0)
+	testutil.RequireValue(t, "the count of steps", f.service.GetStats().Steps, messageCount+1)
+	testutil.RequireValue(t, "the count of failed steps", f.service.GetStats().FailedSteps, 0)
+}

@@ -1,0 +1,35 @@
+package main
+
+const (
+	activationPath  = "dataplane/workflow/activation/"
+	maintenancePath = "dataplane/workflow/maintenance/"
+	outboxPath      = "dataplane/workflow/outbox/"
+	recordPath      = "dataplane/workflow/record/"
+	// workflowTests is the package whose tests drive the whole workflow engine.
+	workflowTests = "dataplane/workflow/workflowcore"
+)
+
+// These mutants remove the rules for lost workers and failing deliveries.
+var _ = registerMutants([]mutant{
+	{name: "loss-parks-workflow", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks", edits: []edit{{
+		activationPath + "failure.go", "!details.isLoss && next.FailureCount", "next.FailureCount",
+	}}},
+	{name: "loss-counts-as-attempt", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks", edits: []edit{{
+		activationPath + "failure.go", " || *next.SelectLoss(isRun) != details.isLoss", "",
+	}}},
+	{name: "call-overtakes-lost-message", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks", edits: []edit{{
+		activationPath + "loss.go", "if w.Control.HasMessageLoss && remaining <= 0", "if false && remaining <= 0",
+	}}},
+	{name: "stuck-workflow-unloaded", testPackage: workflowTests, test: "TestOnlyTheMessageThatEndsItsWorkerIsStuck", edits: []edit{{
+		activationPath + "instance.go", " || w.failures.stuckLink.IsLinked()", "",
+	}}},
+	{name: "repeated-call-forgets-losses", testPackage: workflowTests, test: "TestRepeatedCallKeepsItsLossesWhileWorkerRestarts", edits: []edit{{
+		activationPath + "loss.go", "l.calls[hash].lossCount + 1", "1",
+	}}},
+	{name: "late-losses-ignored", testPackage: workflowTests, test: "TestRunFunctionThatEndsItsWorkerLateBacksOffAlone", edits: []edit{{
+		"dataplane/workflow/dispatch/isolation.go", "c.Late + 1", "c.Late",
+	}}},
+	{name: "retry-takes-first-permit", testPackage: workflowTests, test: "TestHangingRetriesDelayNoFirstDeliveryAfterFailover", edits: []edit{{
+		outboxPath + "outbox.go", "o.mayBeRetry && o.deferRetry() || ", "",
+	}}},
+})
