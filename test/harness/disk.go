@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/test/harness/faultfs"
 )
 
@@ -138,4 +139,14 @@ func (c *Cluster) FlipBit(path string, offset int64) {
 		_, err = file.WriteAt(content, offset)
 	}
 	c.requireNoError(errors.Join(err, file.Close()))
+}
+
+// RequireFileIdentity skips the test unless the cluster's file system keeps birth times, by which a server recognizes a copy.
+func (c *Cluster) RequireFileIdentity() {
+	c.t.Helper()
+	identity, err := wal.DirectFS{}.IdentifyFile(c.Directory)
+	if err == nil && identity == 0 {
+		err = errors.New("statx reports no birth time")
+	}
+	RequireFeature(c.t, "a file system with birth times", err)
 }

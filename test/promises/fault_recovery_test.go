@@ -133,7 +133,7 @@ func (f *fixture) returnHolderAfterWait(hasEvidence bool) {
 	f.CutPower(faultfs.LossTruncate, holder)
 	holder.Disk.SetStalled(false)
 	f.Kill(harness.Exclude(f.ListNodes(), holder)...)
-	f.swapDirectory(rolledBack, snapshot)
+	f.RollBackBlocks(rolledBack, snapshot)
 	f.combined.replacedNodes[rolledBack.Name] = true
 	f.StartProcesses(harness.Exclude(f.listServers(), holder)...)
 	time.Sleep(outageDuration)

@@ -439,3 +439,12 @@ func TestPrimaryIgnoresProcessBeforeOneThatWasSealed(t *testing.T) {
 	voters[1].isMuted, voters[1].isCutOff = true, false
 	c.requireNoQuorumWith(voters[1], number)
 }
+
+// A clone below the file system looks like a volume that has moved, so the guarantees assume that its original has stopped.
+func TestBlockLevelCloneOfCutOffNodeIsAdmitted(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	original := c.listVoters(0)[0]
+	original.isMuted = true
+	testutil.RequireValue(t, "the admission of the clone",
+		c.awaitVerdict(c.cloneProcess(original), time.Minute), wire.Admission_ADMISSION_ADMITTED)
+}

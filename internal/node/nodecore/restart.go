@@ -62,7 +62,10 @@ func (n *Node) saveDoubts() error {
 
 func (n *Node) clearDoubt() error {
 	isFinal, err := n.restart.evidence.ClearDoubt()
-	n.restart.awaitsClusterVersion = !isFinal
+	if err == nil {
+		n.restart.awaitsClusterVersion = !isFinal
+		n.logger.Debug("restart evidence recorded", "has_file_identity", isFinal)
+	}
 	return err
 }
 

@@ -43,7 +43,7 @@ func (s *script) startWithManager(nodes ...*node) {
 func (s *script) stopCleanly(stopped *node) {
 	stopped.process.runAction(func() { stopped.agent.BeginHandover(stopped.process.getTime()) })
 	s.waitUntil("the handover is complete", stopped.agent.IsHandoverComplete)
-	s.stopNodes(stopped)
+	stopped.stopProcess(true) // Without the memory mark, only the clean stop is evidence.
 }
 
 func (s *script) requirePromptWrite() {

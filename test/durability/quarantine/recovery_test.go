@@ -1,10 +1,14 @@
 package quarantine
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -114,4 +118,25 @@ func TestForcedRecoveryFromQuarantinedStore(t *testing.T) {
 	f.runCommand("quarantine", "delete", storeID, "--yes")
 	f.waitForQuarantine("store")
 	f.requireItems("kept")
+}
+
+// The WAL of the store is intact, and its last index says nothing about what a recovery can read.
+func TestStoreThatCannotBeOpenedHasUnknownLastIndex(t *testing.T) {
+	f := startFixture(t, 3)
+	source := f.voters[0]
+	f.putItem("first")
+	f.Kill(f.voters...)
+	stores, err := filepath.Glob(filepath.Join(source.BackingDirectory, "store-*"))
+	testutil.RequireNoError(t, err)
+	runsPath := filepath.Join(stores[0], "runs")
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(runsPath), os.WriteFile(runsPath, nil, 0o600)))
+	// Without its identity, the directory sets the store aside.
+	for _, path := range source.ListDataFiles("identity*.json") {
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+	f.StartProcesses(source)
+	f.waitForQuarantine("store", source)
+	if list := f.runCommand("quarantine", "list"); !strings.Contains(list, " unknown ") {
+		t.Fatalf("the list is %q, expected the last index \"unknown\"", list)
+	}
 }

@@ -114,16 +114,43 @@ func TestMeasureOverlappingCrashes(t *testing.T) {
 	measureRestart(t, "overlapping_crashes", cluster, writeAllKeys, voters[0])
 }
 
-// The missing rack holds a node and a manager member. The later restart of the leader is just before the end of the wait.
+func TestMeasureRestartBesideDeadPrimary(t *testing.T) {
+	for _, event := range []string{"long_crash", "short_reboot"} {
+		t.Run(event, func(t *testing.T) {
+			cluster, writeAllKeys := startMeasuredCluster(t)
+			writeAllKeys()
+			voters := cluster.ListVoters(0)
+			if event == "long_crash" {
+				cluster.Kill(voters[1])
+				time.Sleep(12 * time.Second)
+			} else {
+				cluster.Reboot(voters[1])
+			}
+			cluster.Kill(voters[0])
+			measureRestart(t, event, cluster, writeAllKeys, voters[1])
+		})
+	}
+}
+
+// The missing rack holds a node and a manager member.
 func TestMeasureClusterCrashWithRackMissing(t *testing.T) {
-	for _, leaderRestartDelay := range []time.Duration{0, 10 * time.Second, 19500 * time.Millisecond} {
+	cluster, writeAllKeys := startMeasuredCluster(t)
+	writeAllKeys()
+	processes := cluster.ListProcesses()
+	cluster.Kill(processes...)
+	measureRestart(t, "cluster_crash", cluster, writeAllKeys, harness.Exclude(processes, cluster.ListNodes()[0], cluster.ListManagers()[0])...)
+}
+
+// The restart of the leader is just before the end of the wait.
+func TestMeasureClusterRebootWithRackMissing(t *testing.T) {
+	for _, leaderRestartDelay := range []time.Duration{0, 19500 * time.Millisecond} {
 		t.Run(fmt.Sprint("leader_restart_delay_", leaderRestartDelay), func(t *testing.T) {
 			cluster, writeAllKeys := startMeasuredCluster(t)
 			writeAllKeys()
 			processes := cluster.ListProcesses()
-			cluster.Kill(processes...)
+			cluster.Reboot(processes...)
 			start := time.Now()
-			measureRestart(t, "cluster_crash", cluster, func() {
+			measureRestart(t, fmt.Sprint("cluster_reboot_", leaderRestartDelay), cluster, func() {
 				if leaderRestartDelay != 0 {
 					leader := cluster.FindManagerLeader()
 					time.Sleep(leaderRestartDelay - time.Since(start))

@@ -89,6 +89,7 @@ func TestCleanStopLeavesNoReplicaInDoubt(t *testing.T) {
 	for range 2 {
 		f.Terminate(f.holder)
 		f.Terminate(f.rolledBack)
+		f.Reboot(f.holder, f.rolledBack)
 		f.StartProcesses(f.holder, f.rolledBack)
 		f.putItem("second")
 	}

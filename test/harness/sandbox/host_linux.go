@@ -89,6 +89,20 @@ func (h *Host) connectToRouter(interfaceName string) error {
 	)
 }
 
+// AddLocalAddress makes address reach this host from this host only, as if it resolved a name differently.
+func (h *Host) AddLocalAddress(address netip.Addr) error {
+	inside, err := netlink.NewHandleAt(h.namespace)
+	if err != nil {
+		return err
+	}
+	defer inside.Close()
+	loopback, err := inside.LinkByName("lo")
+	if err != nil {
+		return err
+	}
+	return inside.AddrAdd(loopback, &netlink.Addr{IPNet: toHostPrefix(address), Scope: int(netlink.SCOPE_HOST)})
+}
+
 // GetCommandPrefix returns the arguments that run the command after them on this host.
 func (h *Host) GetCommandPrefix() []string {
 	process := fmt.Sprintf("/proc/%d", os.Getpid())

@@ -37,3 +37,6 @@ func (*Host) Close() error { return nil }
 
 // SetDropped always fails.
 func SetDropped([]Link, bool) error { return errUnsupported }
+
+// AddLocalAddress fails.
+func (*Host) AddLocalAddress(netip.Addr) error { return errUnsupported }
