@@ -8,19 +8,13 @@ import (
 
 var clockScenarios = []scenario{
 	{"step of most clocks", func(f *fixture) { f.stepMostClocks(f.chooseClockOffset(), f.interruptRecovery) }},
-	{"step of most clocks and manager rebuild", func(f *fixture) { f.stepMostClocks(f.chooseStep(), f.eraseManager) }},
+	{"step of most clocks and manager rebuild", func(f *fixture) { f.stepMostClocks(f.chooseClockOffset(), f.eraseManager) }},
 	{"step of most clocks and wipe", func(f *fixture) {
-		f.stepMostClocks(f.chooseStep(), func() { f.wipeNode(f.faults.ChooseProcess(f.ListNodes())) })
+		f.stepMostClocks(f.chooseClockOffset(), func() { f.wipeNode(f.faults.ChooseProcess(f.ListNodes())) })
 	}},
+	// Without a reboot, an error that could be an outage changes nothing either.
+	{"step of most clocks and restart", func(f *fixture) { f.stepMostClocks(time.Hour, func() { f.Restart(f.listServers()...) }) }},
 	{"cold start with wrong clocks", (*fixture).startWithWrongClocks},
-}
-
-// chooseStep is chooseClockOffset for clocks whose machines keep running, which may also be a plausible outage ahead.
-func (f *fixture) chooseStep() time.Duration {
-	if f.Random.IntN(5) == 0 {
-		return time.Hour
-	}
-	return f.chooseClockOffset()
 }
 
 // chooseClockOffset returns an error that no outage within --max-outage explains.

@@ -181,8 +181,7 @@ func (e *Estimator) followWallClocks(now, elapsed time.Duration, votes ballot, n
 			e.SettleSteps()
 		}
 	case !hasTables:
-		e.applyStep(now, difference)
-		e.SettleSteps()
+		e.moveDate(difference)
 	case e.candidate.addMedian(median, elapsed) >= e.config.StepDelay:
 		e.applyStep(now, difference)
 	default:
@@ -194,12 +193,17 @@ func (e *Estimator) getDate(now time.Duration) id.Time {
 	return ConvertDuration(now) + e.bounds.lower + e.steps.total
 }
 
-// applyStep changes the date. A correction cancels the unsettled step that it reverses.
-func (e *Estimator) applyStep(now time.Duration, step id.Time) {
+func (e *Estimator) moveDate(step id.Time) {
 	e.steps.revision++
 	e.steps.total += step
+	e.steps.pending, e.candidate = 0, candidate{}
+}
+
+// applyStep is moveDate for a step that expiry follows later. A correction cancels the unsettled step that it reverses.
+func (e *Estimator) applyStep(now time.Duration, step id.Time) {
+	e.moveDate(step)
 	e.steps.unsettled += step
-	e.steps.pending, e.steps.settleTime, e.candidate = 0, e.getDate(now)+ConvertDuration(SettleDelay), candidate{}
+	e.steps.settleTime = e.getDate(now) + ConvertDuration(SettleDelay)
 }
 
 // SettleSteps makes expiry follow the date. Only the leader does that, so no node does while it is cut off from a correction.

@@ -21,7 +21,7 @@ const (
 	stepTolerance = 20 * time.Minute
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainWithRelease(m) }
 
 type fixture struct {
 	*account.Fixture

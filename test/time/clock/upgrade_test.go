@@ -1,0 +1,104 @@
+package clock_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
+	"github.com/dilworth-freight/keelson/test/harness/account"
+)
+
+func (f *fixture) installBinary(binary string, processes []*harness.Process) {
+	f.t.Helper()
+	for _, process := range processes {
+		f.Kill(process)
+		process.InstallBinary(binary)
+		f.StartProcesses(process)
+		f.WaitUntilHealthy()
+	}
+}
+
+// acceptStep steps the clocks of all nodes to the true time plus offset.
+func (f *fixture) acceptStep(offset, previousOffset time.Duration) {
+	f.t.Helper()
+	f.setClocks(offset, f.ListNodes()...)
+	f.waitForPendingStep(offset - previousOffset)
+	f.RunConfirmed("cluster", "accept-time")
+	// A new primary compares its timers with the time at once.
+	f.RunConfirmed("partition", "move-primary", "0", harness.Exclude(f.ListNodes(), f.FindPrimary(0))[0].Name)
+	f.waitForTimeOffset(offset, stepTolerance)
+}
+
+// Each combination of releases follows steps in both directions and a crash of all servers, with the delays and the times
+// to live of all earlier combinations.
+func TestUpgradeAndRollbackKeepDelaysAndTimesToLive(t *testing.T) {
+	released, current := harness.GetReleasedBinary(t), harness.GetBinary()
+	f := startFixture(t, harness.Options{Configure: func(spec *devcluster.Spec) { spec.Binary = released }})
+	var checks []func()
+	var sortKeys []string
+	addWork := func() {
+		name := fmt.Sprintf("work-%02d", len(checks))
+		checks, sortKeys = append(checks, f.addDayLongWork(name)), append(sortKeys, name)
+		f.putExpiring(name, distantDelay)
+	}
+	requireIntact := func() {
+		for _, check := range checks {
+			check()
+		}
+		f.requireSortKeys(sortKeys...)
+	}
+	for _, stage := range []struct {
+		binary    string
+		processes []*harness.Process
+	}{{released, nil}, {current, f.ListManagers()}, {current, f.ListNodes()}, {released, f.ListManagers()}, {released, f.ListNodes()}} {
+		f.installBinary(stage.binary, stage.processes)
+		addWork()
+		previousOffset := time.Duration(0)
+		for _, offset := range []time.Duration{longStep, -longStep, 0} {
+			f.acceptStep(offset, previousOffset)
+			previousOffset = offset
+			addWork()
+			checks[0]()
+			checks[len(checks)-2]()
+		}
+		f.Kill(f.ListServers()...)
+		f.StartProcesses(f.ListServers()...)
+		requireIntact()
+	}
+	for _, name := range sortKeys {
+		f.WaitForAccount(name+"-timer", "has a timer with its original delay", func(description *keelsonv1.DescribeResponse) bool {
+			return (time.Until(description.Timers[0].Time.AsTime()) - distantDelay).Abs() < stepTolerance
+		})
+	}
+}
+
+func TestOutageCountsForWorkOfPreviousRelease(t *testing.T) {
+	released := harness.GetReleasedBinary(t)
+	f := startFixture(t, harness.Options{Configure: func(spec *devcluster.Spec) { spec.Binary = released }})
+	const outage = distantDelay + time.Hour
+	delayCents, dateCents := f.makeCents(), f.makeCents()
+	f.CallAccount("delay", "", account.Command{Cents: delayCents, TimerDelay: distantDelay})
+	f.CallAccount("date", "", account.Command{Cents: dateCents, TimerDate: time.Now().Add(distantDelay)})
+	f.putExpiring("expired", distantDelay)
+	f.putExpiring("live", longStep)
+
+	// The previous release holds this outage as a pending step, and stores timers and expiry ages for that gap.
+	f.Reboot(f.ListServers()...)
+	f.StartWithClockOffset(outage, f.ListServers()...)
+	f.waitForPendingStep(outage)
+	requireIntact := f.addDayLongWork("gap")
+	f.putExpiring("with-age", time.Hour)
+
+	f.Kill(f.ListServers()...)
+	for _, server := range f.ListServers() {
+		server.InstallBinary(harness.GetBinary())
+	}
+	f.StartWithClockOffset(outage, f.ListServers()...)
+	f.WaitForKey(delayCents)
+	f.WaitForKey(dateCents)
+	f.requireSortKeys("live", "with-age")
+	requireIntact()
+}
