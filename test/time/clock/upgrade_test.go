@@ -28,7 +28,11 @@ func (f *fixture) acceptStep(offset, previousOffset time.Duration) {
 	f.waitForPendingStep(offset - previousOffset)
 	f.RunConfirmed("cluster", "accept-time")
 	// A new primary compares its timers with the time at once.
-	f.RunConfirmed("partition", "move-primary", "0", harness.Exclude(f.ListNodes(), f.FindPrimary(0))[0].Name)
+	target := harness.Exclude(f.ListNodes(), f.FindPrimary(0))[0]
+	f.WaitUntil(account.Timeout, "the primary has moved", func() error {
+		_, err := f.RunCommand(f.t.Context(), "partition", "move-primary", "0", target.Name)
+		return err
+	})
 	f.waitForTimeOffset(offset, stepTolerance)
 }
 
