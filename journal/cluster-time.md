@@ -1,5 +1,7 @@
 # Age and cluster time
 
+The sections on cold starts and the present time describe releases up to 0.4.0. [The steady time](steady-time.md) has replaced them.
+
 ## Problem
 
 Release 0.1.0 had one clock for each partition. It never decreased, and jumped forward to whatever a quorum of the replicas'

@@ -6,6 +6,6 @@
 
 **Fix.** The call waits until every reachable node has reported the step and its settling. A repeated attempt waits too, as for [`UpdateTable`](update-table-returns-early.md).
 
-**Cost.** Up to two heartbeat intervals for each call. A node that is cut off from the manager is not awaited.
+**Cost.** Up to two heartbeat intervals for each call. A node that is cut off from the manager is awaited for as long as it is a primary, so the call fails while its partition has no other quorum (`TestAcceptTimeWaitsForCutOffPrimary`).
 
 **Test.** `TestAcceptTimeReturnsOnceEveryNodeHasTheTime` fails without the fix.

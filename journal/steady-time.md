@@ -1,0 +1,72 @@
+# One steady time and one committed offset
+
+This replaces the cold starts, gaps and present time of [Age and cluster time](cluster-time.md).
+
+## Problem
+
+After a reboot, release 0.4.0 tried to be right both if the outage was real and if the clocks were wrong. It resumed from the stored time,
+showed handlers the median, and refused the items between the two. Clocks that are ahead by D and an outage that is longer by D give equal
+inputs, so each fix moved the error. Eight known issues were left, among them:
+
+- After any power loss, scans failed for 70 minutes or until an operator ran `accept-time --settle`.
+- A slow clock in a bare majority returned expired items, and timers at a date fired out of order.
+- Accepting an outage took the handlers' time back by a message delay: timers of 500 ms saw 416 to 423 ms.
+- Seed 7730012953 (`-outages`): after a crash of 9 s without a reboot, only nodes without replicas returned, and the downtime became a step.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep both hypotheses, and patch the cases | Four kinds of gap, nine clock getters, and the issues above |
+| Always wait for the step delay after a reboot | Safe and small, but every power loss stops workflows for 10 minutes. It remains as `--max-outage 0` |
+| Count an outage as elapsed, if the clocks that say so are plausible (chosen) | Exact within seconds. A wrong, synchronized majority at a reboot is believed, up to 24 hours |
+
+The rules were first checked in a random model of 3 to 7 nodes with drift, delays of up to 9 s, cuts, reboots and suspends. Its 12 rules are
+the first mutants in `internal/testing/sim/mutate/clock.go`. Four things changed on the way to the code:
+
+**Hardware clocks.** A whole site can boot hours off until NTP corrects it, which is a plausible outage. So a wall clock votes only once `adjtimex`
+reports it as synchronized, or after an uptime of the step delay. With that rule, 27,000 schedules of the model had no violation. Without it, 148 of 300
+schedules with such a boot had a wrong time. The rule alone would stop a machine without NTP after a mere restart, because a node without replicas stores no time.
+A wall clock therefore also votes if a running clock agrees with it, or the time that the manager has committed during the same boot. A new cluster
+waits for nothing, and `keelson dev` has a step delay of 1 s. Steps count every wall clock: they must persist for the step delay anyway.
+
+**An interval instead of a midpoint.** The model's first draft started each leader at the median's lower bound, and lost time at every election. Its second took
+the midpoint, which can be 0.5 s ahead. The simulator has always required at most 10 ms with correct clocks. So the leader keeps the whole interval, only narrows it, and
+sends its width. A node keeps its own clock, or takes its wall clock, within that interval. Both variants passed the same 27,000 schedules at the model's
+tolerance of 3 s. The interval also passes a new oracle of 10 ms in both directions, at every WAL record.
+
+**Slow responses.** A first version let a running clock use any response, since its bounds hold at any round trip. They do not if the leader was paused
+without a report: `TestPauseOfLeaderMovesNoTime` lost 0.9 s. A round trip above 0.5 s is ignored, as in the model. The time for which the leader holds a response for a commit
+does not count, or a slow manager disk would keep the time from every node.
+
+**Suspends.** A request can precede the first heartbeat after a suspend. Release 0.4.0 asked the kernel only when the wall clock had jumped. The new oracle
+found a clock that stepped back by the length of the suspend, which hid it. Each hold of a shard now asks, for one system call: 370 ns on a loaded machine,
+beside 320 ns for the monotonic clock.
+
+## Stored data
+
+Nothing new is stored before cluster version 5, and release 0.4.0 refuses unknown fields. So the WAL holds the time *of the last reading*, whose age then needs no field,
+and the suspended seconds are added to the boot ID. A sweep after a step back was triggered by the date minus the age, in which a later outage can hide
+the step. From version 5 on, the same record also holds the sum of the steps.
+
+## Results
+
+| | Before | After |
+|---|---|---|
+| First scan and overdue timer after a power loss, from the start of the processes | 70 and 10 minutes by its rules, or an operator | 1.0 s (one run, 3 nodes) |
+| Timers of 500 ms that see less, after a reboot with a manager latency of 80 ms | those that span the step | 0 of 4,037 steps |
+| Lines in `clustertime` | 1,039 | 786 |
+| Lines in the manager and the backup | 283 | 216 |
+| Lines in `timestep.go`, and in the clock and expiry files of `replica` and `kv` | 770 | 661 |
+
+The estimate for `clustertime` was 400 lines. It omitted the synchronization rule, the status, the stored anchors and the readers of release 0.4.0.
+`timestep.go` did not shrink: it gained the wait for the time, and the second trigger of the sweep.
+
+## Checks that changed
+
+- The reproduction of the 416 ms timer first required a pending step after the reboot. There is none now, so its set-up fails on a correct design. The result above is from
+  a copy that requires the opposite.
+- The simulator's wrong clocks report that they are not synchronized, except in 30% of the seeds. Early timers and early expiry are excused only if most clocks were wrong, had a vote, and a node
+  lacked its running clock. Expiry had no such excuse before, and timers had one for every accepted step. An outage is no longer excused as a pending step.
+- The promise check no longer allows handlers to see wrong clocks after a cold start. Its scenarios with reboots use only errors beyond `--max-outage`, and require progress after the correction instead of before.
+  With an error of one hour, three of five nodes lost their clocks in one run, and the time followed, as the assumption says.
