@@ -16,16 +16,15 @@ func TestThrottleTimeRestartsAfterProgress(t *testing.T) {
 			o := &operation{cluster: c, partition: 1}
 			o.setDeadline(t.Context(), time.Now())
 			defer o.stopWaiting()
-			testutil.RequireValue(t, "whether the first retry is allowed", o.waitForBudget(), true)
+			o.recordFailedAttempt(nil, retry.AccountShed)
+			testutil.RequireValue(t, "whether the first retry is allowed", o.waitAfterShedding(), true)
 			// The retry waits for a slot, and is shed again when the budget is empty.
 			time.Sleep(5 * retry.MaxThrottleTime)
 			if hasProgress {
 				c.successCount.Add(1)
 			}
-			for hasTokens := true; hasTokens; {
-				hasTokens = c.budget.Withdraw(time.Since(c.startTime), c.successCount.Load())
-			}
-			testutil.RequireValue(t, "whether the second retry is allowed", o.waitForBudget(), hasProgress)
+			testutil.RequireValue(t, "whether the second backoff is allowed", o.waitAfterShedding(), true)
+			testutil.RequireValue(t, "whether the second retry may wait for a token", o.waitForToken(nil), hasProgress)
 		})
 	}
 }

@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
@@ -94,9 +95,12 @@ type cluster struct {
 	_            [64]byte
 	sequence     atomic.Uint64
 	successCount atomic.Uint64
-	// throttledCount is the number of operations in waitForBudget.
+	// throttledCount is the number of shed operations that wait to be resent.
 	throttledCount atomic.Int64
 	_              [64]byte
+
+	// tokenSignals wake one of the operations that wait for each account of the budget.
+	tokenSignals [retry.AccountCount]wait.Signal
 
 	// mutex guards the fields below and the state of each peer. An operation that succeeds at its first attempt on a
 	// cached route does not take it.
@@ -124,6 +128,9 @@ func newCluster(endpoints []string, settings *settings) *cluster {
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.clusterID.Store(settings.clusterID)
+	for account := range c.tokenSignals {
+		c.tokenSignals[account] = wait.NewSignal()
+	}
 	c.tables.Store(&map[string]*tableCache{})
 	c.transport = transport.Config{
 		Hello: func() *wire.Hello {

@@ -10,7 +10,9 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -51,32 +53,64 @@ type connection struct {
 	monitored      bool
 	closed         bool
 	pending        pendingTable
+	window         callWindow
 	// tick advances only while calls are pending.
 	tick, lastReceiveTick uint64
 	// idleTickCount counts the ticks without a pending call since the last one started.
 	idleTickCount uint64
 }
 
+// newConnection continues the window of previous, which is nil or closed.
+func newConnection(conn *transport.Conn, previous *connection) *connection {
+	window := callWindow{control: retry.MakeWindow(), silent: make(chan struct{})}
+	if previous != nil {
+		window.control = previous.window.control.MakeSuccessor()
+	}
+	return &connection{conn: conn, window: window}
+}
+
+// slotUse is the relation of a call to the connection's window.
+type slotUse uint8
+
+const (
+	// slotUnneeded is for locate and routing requests, which have their own bounds.
+	slotUnneeded slotUse = iota
+	slotNeeded
+	// slotGranted follows waitForWindow.
+	slotGranted
+)
+
+// callStart holds the arguments of startCall.
+type callStart struct {
+	// deadline may be zero. After it, the request is not written.
+	now, deadline time.Time
+	slot          slotUse
+}
+
 // startCall sets request.Id and sends request. After an error nothing was sent and no event follows.
-func (c *connection) startCall(ctx context.Context, request *wire.Request, events chan callEvent) error {
+func (c *connection) startCall(ctx context.Context, request *wire.Request, events chan callEvent, start callStart) error {
+	call := pendingCall{
+		events: events, callerContext: ctx, startTime: start.now.Sub(clockOrigin),
+		isLarge: request.SizeVT() > maxSmallRequestBytes, hasSlot: start.slot != slotUnneeded,
+	}
 	c.mutex.Lock()
 	if c.closed {
 		c.mutex.Unlock()
 		return c.conn.Err()
 	}
-	request.Id = c.pending.addCall(pendingCall{events: events, callerContext: ctx, startTick: c.tick})
+	if start.slot == slotNeeded && !c.window.tryAcquireSlot(call.startTime) {
+		c.mutex.Unlock()
+		return errWindowFull
+	}
+	call.startTick = c.tick
+	request.Id = c.pending.addCall(call)
 	// With concurrent calls, one caller yields before it flushes, so that the runnable goroutines add their requests to
 	// its system call. This adds no delay when nothing else is runnable.
 	concurrent := c.pending.count > 1
-	wasMonitored := c.monitored
-	c.monitored = true
-	c.idleTickCount = 0
+	c.startMonitoringLocked()
 	c.mutex.Unlock()
-	if !wasMonitored {
-		monitor.watchConnection(c)
-	}
 
-	if !c.conn.Enqueue(wire.FrameType_FRAME_TYPE_REQUEST, request) {
+	if !c.conn.EnqueueUntil(wire.FrameType_FRAME_TYPE_REQUEST, request, start.deadline) {
 		c.cancelCall(request.Id, events)
 		return cmp.Or(c.conn.Err(), errSendQueueFull)
 	}
@@ -90,11 +124,32 @@ func (c *connection) startCall(ctx context.Context, request *wire.Request, event
 	return nil
 }
 
+func (c *connection) startMonitoringLocked() {
+	c.idleTickCount = 0
+	if !c.monitored {
+		c.monitored = true
+		monitor.watchConnection(c)
+	}
+}
+
+func (c *connection) releaseSlotLocked(call *pendingCall) {
+	if call.hasSlot {
+		call.hasSlot = false
+		c.window.slotCount--
+	}
+}
+
 // cancelCall ends a call whose final event has not been received, and drains events. It returns the final event if
 // that was already on its way, and otherwise callDelayed.
 func (c *connection) cancelCall(requestID uint64, events <-chan callEvent) (event callEvent) {
 	c.mutex.Lock()
-	wasPending := c.pending.removeCall(requestID) != nil
+	call := c.pending.findCall(requestID)
+	wasPending := call != nil
+	if wasPending {
+		c.releaseSlotLocked(call)
+		c.pending.removeCall(call)
+		c.window.grantSlots()
+	}
 	c.mutex.Unlock()
 	for event.kind == callDelayed && (!wasPending || len(events) != 0) {
 		event = <-events
@@ -114,7 +169,7 @@ func (c *connection) decodeResponse(payload []byte, response *wire.Response) err
 // exchangeRequest sends request and waits for the response.
 func (c *connection) exchangeRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	events := makeEventChannel()
-	if err := c.startCall(ctx, request, events); err != nil {
+	if err := c.startCall(ctx, request, events, callStart{now: time.Now()}); err != nil {
 		return nil, err
 	}
 	var event callEvent
@@ -150,11 +205,21 @@ func (c *connection) failPendingCalls() {
 // deliverResponses leaves the decoding to the callers, because this goroutine is the serial part of the connection.
 func (c *connection) deliverResponses(frames []transport.Frame) {
 	receivers := c.receivers[:0]
+	now := time.Since(clockOrigin)
 	c.mutex.Lock()
 	c.lastReceiveTick = c.tick
+	c.window.setSilent(false)
 	for _, frame := range frames {
-		receivers = append(receivers, c.pending.removeCall(readResponseID(frame)))
+		var events chan<- callEvent
+		if call := c.pending.findCall(readResponseID(frame)); call != nil {
+			events = call.events
+			c.window.recordResponse(now, call, frame.Payload)
+			c.releaseSlotLocked(call)
+			c.pending.removeCall(call)
+		}
+		receivers = append(receivers, events)
 	}
+	c.window.grantSlots()
 	c.mutex.Unlock()
 	for index, events := range receivers {
 		if events != nil {
@@ -182,14 +247,19 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 			c.pending.slots = nil // After a burst, this frees the memory and shortens the next scans.
 		}
 		c.limiters.advanceTick(false)
+		c.window.grantSlots()
 		c.idleTickCount++
-		c.monitored = c.idleTickCount < idleTicks && !c.closed
+		c.monitored = (c.idleTickCount < idleTicks || !c.window.queue.isEmpty()) && !c.closed
 		return c.monitored
 	}
 	c.tick++
 	silentTicks := c.tick - c.lastReceiveTick
 	for index := range c.pending.slots {
 		waiting := &c.pending.slots[index]
+		// A call that waits in the node, for a worker or a quorum, must not stop the others.
+		if waiting.hasSlot && c.tick-waiting.startTick > slowTicks && silentTicks <= silenceTicks {
+			c.releaseSlotLocked(waiting)
+		}
 		if waiting.id == 0 || waiting.delayed {
 			continue
 		}
@@ -198,10 +268,13 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 			waiting.events <- callEvent{kind: callDelayed}
 		}
 	}
+	c.window.setSilent(silentTicks > silenceTicks)
+	c.window.grantSlots()
 	c.mutex.Unlock()
 	c.limiters.advanceTick(silentTicks > silenceTicks)
 	if silentTicks%pingTicks == 0 {
-		c.conn.Send(wire.FrameType_FRAME_TYPE_REQUEST, &wire.Request{Locate: true})
+		c.conn.EnqueueUntil(wire.FrameType_FRAME_TYPE_REQUEST, &wire.Request{Locate: true}, time.Now().Add(retry.SlowTimeout))
+		c.conn.Flush()
 	}
 	return true
 }

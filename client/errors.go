@@ -61,6 +61,7 @@ type Error struct {
 	// operation with the same request ID, after an outage, ErrResourceExhausted or ErrDataLoss.
 	OutcomeUnknown bool
 	cause          error
+	reason         wire.Reason
 }
 
 func (e *Error) Error() string {
@@ -72,10 +73,14 @@ func (e *Error) Error() string {
 
 // Unwrap returns the Code and, if the context ended the operation, the context's error.
 func (e *Error) Unwrap() []error {
-	if e.cause == nil {
+	switch {
+	case e.cause != nil:
+		return []error{e.Code, e.cause}
+	case e.reason != wire.Reason_REASON_UNSPECIFIED:
+		return []error{e.Code, wire.ReasonError(e.reason)}
+	default:
 		return []error{e.Code}
 	}
-	return []error{e.Code, e.cause}
 }
 
 // IsOutcomeUnknown reports whether err is the error of an operation that may have been applied.

@@ -1,11 +1,12 @@
 package client
 
 import (
-	"container/list"
 	"context"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
@@ -17,12 +18,6 @@ const (
 	thresholdDecay = 0.9
 	// limitTicks is the time without a shed call after which the limit is removed.
 	limitTicks = uint64(900 * time.Millisecond / tickInterval)
-	// maxWaitingCount bounds the operations that wait for one node's slots, and those that wait for the retry budget.
-	maxWaitingCount = 8192
-	// An operation is rejected if the oldest waiter has waited for the operation's remaining time divided by
-	// rejectionDivisor. Otherwise it waits for its remaining time divided by waitDivisor.
-	rejectionDivisor = 8
-	waitDivisor      = 2
 )
 
 // callLimiter bounds one kind of calls in flight on a connection while the node sheds load. Without it, the node spends its
@@ -32,8 +27,8 @@ type callLimiter struct {
 	// isActive changes under mutex. While it is false, calls take neither a slot nor the mutex.
 	isActive        atomic.Bool
 	isForLargeCalls bool
-	// shedReason is the node's latest.
-	shedReason atomic.Pointer[string]
+	// shedCause is the node's latest.
+	shedCause atomic.Pointer[shedCause]
 
 	mutex sync.Mutex
 	// A node sheds until its queue is empty, which takes limit to its minimum. Below threshold, which is about half
@@ -42,14 +37,12 @@ type callLimiter struct {
 	slotCount        int
 	// ticksSinceShed counts the monitor's ticks since the last shed call.
 	ticksSinceShed uint64
-	// waiters holds a *slotWaiter for each waiting operation, oldest first.
-	waiters list.List
+	queue          slotQueue
 }
 
-type slotWaiter struct {
-	startTime time.Time
-	// granted is closed, under the limiter's mutex, when the waiter has a slot.
-	granted chan struct{}
+type shedCause struct {
+	message string
+	reason  wire.Reason
 }
 
 // callResult is what the end of a call says about the node's load.
@@ -65,18 +58,16 @@ const (
 // to the operation's deadline.
 func (l *callLimiter) acquireSlot(ctx context.Context, now time.Time, remaining time.Duration) bool {
 	l.mutex.Lock()
-	oldest := l.waiters.Front()
-	if oldest == nil && l.hasFreeSlotLocked() {
+	if l.queue.isEmpty() && l.hasFreeSlotLocked() {
 		l.slotCount++
 		l.mutex.Unlock()
 		return true
 	}
-	if oldest != nil && (l.waiters.Len() >= maxWaitingCount || now.Sub(oldest.Value.(*slotWaiter).startTime) > remaining/rejectionDivisor) {
+	if l.queue.isTooLong(now, remaining) {
 		l.mutex.Unlock()
 		return false
 	}
-	waiter := &slotWaiter{startTime: now, granted: make(chan struct{})}
-	element := l.waiters.PushBack(waiter)
+	waiter := l.queue.addWaiter(now)
 	l.mutex.Unlock()
 
 	timer := time.NewTimer(remaining / waitDivisor)
@@ -89,13 +80,7 @@ func (l *callLimiter) acquireSlot(ctx context.Context, now time.Time, remaining 
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	select {
-	case <-waiter.granted:
-		return true
-	default:
-		l.waiters.Remove(element)
-		return false
-	}
+	return l.queue.removeWaiter(waiter)
 }
 
 // finishCall adjusts the limit for result, and releases the call's slot if hasSlot is set.
@@ -153,8 +138,8 @@ func (l *callLimiter) hasFreeSlotLocked() bool {
 }
 
 func (l *callLimiter) grantSlotsLocked() {
-	for l.waiters.Len() > 0 && l.hasFreeSlotLocked() {
+	for !l.queue.isEmpty() && l.hasFreeSlotLocked() {
 		l.slotCount++
-		close(l.waiters.Remove(l.waiters.Front()).(*slotWaiter).granted)
+		l.queue.grantOldest()
 	}
 }

@@ -65,9 +65,9 @@ func (s *limiterSet) finishCall(o *operation, held *callLimiter, result callResu
 
 // recordShedReason creates the operation's limiter if limiter is nil.
 func (s *limiterSet) recordShedReason(o *operation, limiter *callLimiter) *callLimiter {
-	reason := o.response.Message
+	cause := &shedCause{o.response.Message, o.response.ResolveReason()}
 	if limiter != nil {
-		limiter.shedReason.Store(&reason)
+		limiter.shedCause.Store(cause)
 		return limiter
 	}
 	key, isLimited := o.getLimiterKey()
@@ -75,7 +75,7 @@ func (s *limiterSet) recordShedReason(o *operation, limiter *callLimiter) *callL
 		return nil
 	}
 	created := &callLimiter{isForLargeCalls: key.isLarge}
-	created.shedReason.Store(&reason)
+	created.shedCause.Store(cause)
 	stored, wasPresent := s.byKey.LoadOrStore(key, created)
 	if !wasPresent {
 		s.count.Add(1)

@@ -60,8 +60,8 @@ func TestLimiterRejectsByRemainingTime(t *testing.T) {
 		checkWaiter(t, second, "waiting")
 		cancel()
 		checkWaiter(t, second, "refused")
-		if l.waiters.Len() != 0 || l.slotCount != minCallLimit {
-			t.Fatalf("%d waiters and %d slots remain, expected 0 and %d", l.waiters.Len(), l.slotCount, minCallLimit)
+		if l.queue.waiters.Len() != 0 || l.slotCount != minCallLimit {
+			t.Fatalf("%d waiters and %d slots remain, expected 0 and %d", l.queue.waiters.Len(), l.slotCount, minCallLimit)
 		}
 	})
 }

@@ -51,9 +51,7 @@ type operation struct {
 	search    *search
 	// fallbackCount rotates the target among replicas or servers when there is no known primary.
 	fallbackCount int
-	throttleTime  time.Time
-	// throttleSuccessCount is the cluster's successCount at throttleTime.
-	throttleSuccessCount uint64
+	resend        resendState
 	// lastFailure explains the latest failed attempt in a timeout error.
 	lastFailure error
 	// managerFailure takes its place if a node has said why the manager is unavailable, or what the call waits for. Later
@@ -129,6 +127,12 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 	if connected == nil {
 		return o.connectTarget(target)
 	}
+	if o.resend.token == tokenDue && !o.tryAcquireToken() {
+		if !o.waitForToken(target) {
+			return true, o.makeShedError()
+		}
+		return false, nil
+	}
 	if limiter := connected.limiters.findLimiter(o); limiter != nil && limiter.isActive.Load() && !o.retry.IsUncertain() {
 		return o.sendWithSlot(target, connected, now, limiter)
 	}
@@ -150,7 +154,10 @@ func (o *operation) sendWithSlot(target *peer, connected *connection, now time.T
 		return true, o.makeInterruptionError()
 	}
 	if !hasSlot {
-		return true, o.makeError(ErrResourceExhausted, "not sent: node "+target.address+" is overloaded: "+*limiter.shedReason.Load())
+		cause := limiter.shedCause.Load()
+		failure := o.makeError(ErrResourceExhausted, "not sent: node "+target.address+" is overloaded: "+cause.message)
+		failure.reason = cause.reason
+		return true, failure
 	}
 	return o.sendAttempt(target, connected, now, limiter)
 }
@@ -161,12 +168,20 @@ func (o *operation) isInterrupted(now time.Time) bool {
 
 // sendAttempt is the part of runAttempt that has a connection. It releases a slot of limiter, unless that is nil.
 func (o *operation) sendAttempt(target *peer, connected *connection, now time.Time, limiter *callLimiter) (finished bool, _ error) {
-	remaining := o.deadline.Sub(now)
-	o.request.Partition = uint64(o.partition)
-	o.request.TimeoutMs = uint32(min(remaining/time.Millisecond+1, math.MaxUint32))
-	o.applyPartitionLead()
-	o.retry.PrepareAttempt(&o.request, o.cluster.getLocalTime(now))
-	if err := connected.startCall(o.ctx, &o.request, o.events); err != nil {
+	err := o.startCall(connected, now, slotNeeded)
+	if errors.Is(err, errWindowFull) {
+		hasSlot, isRejected := o.waitForWindow(target, connected, now)
+		if !hasSlot {
+			connected.limiters.finishCall(o, limiter, resultUnanswered)
+			if isRejected {
+				return true, o.makeError(ErrResourceExhausted, "not sent to "+target.address+": "+err.Error())
+			}
+			return false, nil
+		}
+		now = time.Now()
+		err = o.startCall(connected, now, slotGranted)
+	}
+	if err != nil {
 		connected.limiters.finishCall(o, limiter, resultUnanswered)
 		if o.request.SizeVT() > transport.MaxClientFrameBytes {
 			return true, o.makeError(ErrInvalidArgument, describeOversizedRequest(&o.request))
@@ -175,7 +190,7 @@ func (o *operation) sendAttempt(target *peer, connected *connection, now time.Ti
 		o.waitForRetry(target)
 		return false, nil
 	}
-	if !o.waitForResponse(target, connected, remaining, limiter) {
+	if !o.waitForResponse(target, connected, o.deadline.Sub(now), limiter) {
 		o.retry.AbandonAttempt()
 		return false, nil
 	}
@@ -184,6 +199,14 @@ func (o *operation) sendAttempt(target *peer, connected *connection, now time.Ti
 		return true, nil
 	}
 	return o.handleFailure(target)
+}
+
+func (o *operation) startCall(connected *connection, now time.Time, slot slotUse) error {
+	o.request.Partition = uint64(o.partition)
+	o.request.TimeoutMs = uint32(min(max(o.deadline.Sub(now), 0)/time.Millisecond+1, math.MaxUint32))
+	o.applyPartitionLead()
+	o.retry.PrepareAttempt(&o.request, o.cluster.getLocalTime(now))
+	return connected.startCall(o.ctx, &o.request, o.events, callStart{now: now, deadline: o.deadline, slot: slot})
 }
 
 // resetResponse presets the embedded messages, which UnmarshalVT then fills instead of allocating.
@@ -266,8 +289,11 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 		lacksLookup := (code == ErrResourceExhausted || code == ErrDataLoss) && o.destination.hasRequestID && !o.response.Logged
 		return true, &Error{Code: code, Message: o.response.Message, OutcomeUnknown: isReplyErased || lacksLookup}
 	case retry.FinishUnknown:
-		return true, o.makeError(ErrUnavailable, o.lastFailure.Error())
+		failure := o.makeError(ErrUnavailable, o.lastFailure.Error())
+		failure.reason = o.response.ResolveReason()
+		return true, failure
 	case retry.Relocate:
+		o.recordFailedAttempt(target, retry.AccountFailed)
 		if o.partition != 0 {
 			o.cluster.applyHint(o.partition, o.response.Primary)
 		}
@@ -280,8 +306,9 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 			o.waitForRetry(target)
 		}
 	case retry.Throttle:
-		if !o.waitForBudget() {
-			return true, o.makeError(ErrResourceExhausted, o.lastFailure.Error())
+		o.recordFailedAttempt(target, retry.AccountShed)
+		if !o.waitAfterShedding() {
+			return true, o.makeShedError()
 		}
 	case retry.RetryNow:
 	}
@@ -289,12 +316,21 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 }
 
 // makeError returns an error with code, or ErrUnavailable if an attempt may have been applied.
-func (o *operation) makeError(code Code, message string) error {
+func (o *operation) makeError(code Code, message string) *Error {
 	if o.retry.IsUncertain() {
 		code = ErrUnavailable
 	}
 	isTransient := code == ErrUnavailable || code == ErrResourceExhausted
 	return &Error{Code: code, Message: message, OutcomeUnknown: isTransient && o.mayBeApplied()}
+}
+
+// makeShedError ends an operation whose latest response is CODE_OVERLOADED.
+func (o *operation) makeShedError() error {
+	failure := o.makeError(ErrResourceExhausted, o.lastFailure.Error())
+	if failure.Code == ErrResourceExhausted {
+		failure.reason = o.response.ResolveReason()
+	}
+	return failure
 }
 
 // mayBeApplied is for an operation that ends without the primary's result. Its request ID was then not looked up.

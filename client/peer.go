@@ -39,6 +39,8 @@ type peer struct {
 	dial         *dial
 	failureCount int
 	redialTime   time.Time
+	// closedConnection is the latest one that has closed, or nil.
+	closedConnection *connection
 }
 
 // dial is one attempt to connect. connection and err are set before done is closed.
@@ -101,7 +103,7 @@ func (c *cluster) runConnection(target *peer, started *dial) {
 		target.redialTime = time.Now().Add(retry.ComputeBackoff(target.failureCount, minRedialDelay, maxRedialDelay, random))
 	} else {
 		target.failureCount = 0
-		started.connection = &connection{conn: conn}
+		started.connection = newConnection(conn, target.closedConnection)
 		target.connection.Store(started.connection)
 		c.clusterID.CompareAndSwap(0, conn.GetRemoteHello().ClusterId)
 	}
@@ -114,7 +116,7 @@ func (c *cluster) runConnection(target *peer, started *dial) {
 	defer context.AfterFunc(c.lifetime, conn.Close)()
 	_ = conn.ReadFrames(started.connection.deliverResponses) // The failed calls read the reason from conn.Err.
 	c.mutex.Lock()
-	target.dial = nil
+	target.dial, target.closedConnection = nil, started.connection
 	target.connection.Store(nil)
 	c.mutex.Unlock()
 	started.connection.failPendingCalls()

@@ -1,6 +1,9 @@
 package client
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 const initialPendingCapacity = 16
 
@@ -12,7 +15,11 @@ type pendingCall struct {
 	events        chan<- callEvent
 	callerContext context.Context
 	startTick     uint64
-	delayed       bool
+	// startTime is relative to clockOrigin.
+	startTime        time.Duration
+	delayed, isLarge bool
+	// hasSlot is true while the call counts against the connection's window.
+	hasSlot bool
 }
 
 // pendingTable assigns request IDs and holds the call with ID i at index i modulo its power-of-two capacity. It skips
@@ -46,14 +53,15 @@ func (t *pendingTable) addCall(added pendingCall) uint64 {
 	return added.id
 }
 
-// removeCall returns the event channel of the call with requestID, or nil if there is no such call.
-func (t *pendingTable) removeCall(requestID uint64) chan<- callEvent {
+// findCall returns nil if there is no call with requestID.
+func (t *pendingTable) findCall(requestID uint64) *pendingCall {
 	if requestID == 0 || t.count == 0 || t.getSlot(requestID).id != requestID {
 		return nil
 	}
-	slot := t.getSlot(requestID)
-	events := slot.events
-	*slot = pendingCall{}
+	return t.getSlot(requestID)
+}
+
+func (t *pendingTable) removeCall(call *pendingCall) {
+	*call = pendingCall{}
 	t.count--
-	return events
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -99,6 +100,7 @@ func (c *cluster) applyHint(partition id.Partition, hint *wire.PrimaryHint) {
 		active.notifyWatchers()
 	}
 	// Other partitions have probably moved too.
+	c.budget.Deposit(retry.AccountLocates, retry.LocateAllowance)
 	c.suggestRefreshLocked()
 }
 

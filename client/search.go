@@ -79,7 +79,7 @@ func (c *cluster) runSearch(ctx context.Context, active *search) {
 			<-slots
 			return
 		case <-time.After(retry.MaxLocateInterval):
-			c.askReplicas(ctx, active)
+			c.askReplicas(ctx, active, false)
 		case <-ctx.Done():
 			return
 		}
@@ -90,16 +90,16 @@ func (c *cluster) runSearch(ctx context.Context, active *search) {
 func (c *cluster) runRound(ctx context.Context, active *search) time.Duration {
 	startTime := time.Now()
 	select {
-	case <-c.askReplicas(ctx, active):
+	case <-c.askReplicas(ctx, active, true):
 	case <-time.After(retry.MaxLocateInterval):
 	case <-ctx.Done():
 	}
 	return retry.ComputeLocateDelay(startTime.Sub(active.startTime), time.Since(startTime))
 }
 
-// askReplicas sends locate to each replica that has answered the previous one. The channel receives a value when the
-// first of these requests has ended.
-func (c *cluster) askReplicas(ctx context.Context, active *search) <-chan struct{} {
+// askReplicas sends locate to each replica that has answered the previous one, as far as the budget allows. The channel
+// receives a value when the first of these requests has ended, or one was not allowed.
+func (c *cluster) askReplicas(ctx context.Context, active *search, isPolling bool) <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// The replicas' hints find a new primary. Routing is needed only if the replicas have changed too.
@@ -108,13 +108,23 @@ func (c *cluster) askReplicas(ctx context.Context, active *search) <-chan struct
 	}
 	c.suggestReplacementLocked(active.startTime)
 	finished := wait.NewSignal()
-	for _, replica := range c.listReplicasLocked(active.partition) {
-		if replica != active.suspect && !active.asked[replica] && ctx.Err() == nil {
-			active.asked[replica] = c.startGoroutineLocked(func() {
-				defer finished.Notify()
-				c.askReplica(ctx, active, replica)
-			})
+	c.updateBudgetLocked()
+	replicas := c.listReplicasLocked(active.partition)
+	// With one token at a time, a fixed order would never reach the later replicas.
+	random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	for _, replica := range replicas {
+		if replica == active.suspect || active.asked[replica] || ctx.Err() != nil {
+			continue
 		}
+		if !c.budget.HasToken(retry.AccountLocates) || !isPolling && !c.budget.IsHalfFull(retry.AccountLocates) {
+			finished.Notify()
+			break
+		}
+		c.budget.Withdraw(retry.AccountLocates)
+		active.asked[replica] = c.startGoroutineLocked(func() {
+			defer finished.Notify()
+			c.askReplica(ctx, active, replica)
+		})
 	}
 	return finished
 }

@@ -45,7 +45,7 @@ func (c *Client) ScanTable(ctx context.Context, segment, segmentCount uint32) it
 		request := &keelsonv1.ScanTableRequest{Segment: segment, SegmentCount: segmentCount, Limit: limits.MaxScanItems}
 		for {
 			var page *keelsonv1.ScanTableResponse
-			err := quota.RetryWhileExceeded(ctx, ErrResourceExhausted, func(ctx context.Context) (err error) {
+			err := quota.RetryWhileExceeded(ctx, func(ctx context.Context) (err error) {
 				page, err = c.ScanTablePage(ctx, request)
 				return err
 			})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/cluster/quota"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -61,8 +60,9 @@ func (o *operation) watchPrimary(target *peer, waited time.Duration) (changed <-
 	return changed, moved
 }
 
-// stopWaiting releases what getBoundedContext and watchPrimary acquired.
+// stopWaiting releases what getBoundedContext, watchPrimary and tryAcquireToken acquired.
 func (o *operation) stopWaiting() {
+	o.returnToken()
 	o.leaveSearch()
 	if o.stopContext != nil {
 		o.stopContext()
@@ -94,6 +94,7 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 		}
 	}
 	if event.kind == callDelayed {
+		o.returnToken()
 		event = o.waitForDelayedResponse(target, connected)
 	}
 	o.resetResponse()
@@ -102,6 +103,7 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 	if isAnswered {
 		return true
 	}
+	o.recordFailedAttempt(target, retry.AccountFailed)
 	if event.kind == callDelayed {
 		o.lastFailure = fmt.Errorf("node %s did not answer", target.address)
 		o.fallbackCount++
@@ -166,46 +168,6 @@ func (o *operation) waitForRetry(target *peer) {
 			return
 		}
 	}
-}
-
-// waitForBudget waits until a retry after an overload is allowed. It returns false if the operation should fail.
-func (o *operation) waitForBudget() bool {
-	o.leaveSearch()
-	if quota.IsRetriedByCaller(o.ctx, o.response.Message) {
-		if !o.retry.IsUncertain() {
-			return false
-		}
-		// The caller cannot repeat it, because an earlier attempt could then be applied after a later operation.
-		quota.WaitForRetry(o.getBoundedContext())
-		o.restartTimeout()
-		return true
-	}
-	defer o.cluster.throttledCount.Add(-1)
-	if o.cluster.throttledCount.Add(1) > maxWaitingCount {
-		return false
-	}
-	c := o.cluster
-	c.mutex.Lock()
-	successCount := c.successCount.Load()
-	minBackoff := c.streak.RecordShed(time.Since(c.startTime), successCount, random)
-	c.mutex.Unlock()
-	if o.throttleTime.IsZero() || o.isLimited() && successCount != o.throttleSuccessCount {
-		o.throttleTime, o.throttleSuccessCount = time.Now(), successCount
-	}
-	for wait.Sleep(o.getBoundedContext(), max(o.retry.DrawBackoff(random), minBackoff)) {
-		// While the cluster makes progress, callLimiter bounds the retries. The budget would serve a shed burst at only
-		// a few operations a second.
-		if o.isLimited() && c.successCount.Load() != successCount {
-			return true
-		}
-		c.mutex.Lock()
-		allowed := c.budget.Withdraw(time.Since(c.startTime), c.successCount.Load())
-		c.mutex.Unlock()
-		if allowed || time.Since(o.throttleTime) > retry.MaxThrottleTime {
-			return allowed
-		}
-	}
-	return true
 }
 
 // connectTarget waits until target is connected, its dial has failed, or another node is the better target.

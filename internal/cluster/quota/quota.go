@@ -5,26 +5,22 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
-
-// ShedReason is in the message of each request that a node sheds for the quota. Clients of all releases rely on it.
-const ShedReason = "the table exceeds its quota"
 
 // minRetryDelay is half of the time for which a node queues requests, so that the quota stays in use.
 const minRetryDelay = 500 * time.Millisecond
 
 type contextKey struct{}
 
-// RetryWhileExceeded repeats operation while it fails with shedErr because of the quota. It must fail otherwise once ctx
-// has ended.
-func RetryWhileExceeded(ctx context.Context, shedErr error, operation func(context.Context) error) error {
+// RetryWhileExceeded repeats operation while it is shed for the quota. It must fail otherwise once ctx has ended.
+func RetryWhileExceeded(ctx context.Context, operation func(context.Context) error) error {
 	ctx = context.WithValue(ctx, contextKey{}, true)
 	for {
-		if err := operation(ctx); !errors.Is(err, shedErr) || !strings.Contains(err.Error(), ShedReason) {
+		if err := operation(ctx); !errors.Is(err, wire.ReasonError(wire.Reason_REASON_QUOTA)) {
 			return err
 		}
 		WaitForRetry(ctx)
@@ -34,9 +30,7 @@ func RetryWhileExceeded(ctx context.Context, shedErr error, operation func(conte
 // WaitForRetry waits until a request that was shed for the quota is due again, or ctx has ended.
 func WaitForRetry(ctx context.Context) { wait.Sleep(ctx, minRetryDelay+rand.N(minRetryDelay)) }
 
-// IsRetriedByCaller reports whether an operation with ctx, which a node has shed with message, runs in RetryWhileExceeded.
-// It must then fail at once: an own retry just before its deadline could end with an unknown outcome. One whose outcome is
-// unknown already must continue, with a new timeout.
-func IsRetriedByCaller(ctx context.Context, message string) bool {
-	return ctx.Value(contextKey{}) != nil && strings.Contains(message, ShedReason)
-}
+// IsRetriedByCaller reports whether an operation with ctx runs in RetryWhileExceeded. If it is shed for the quota, it must
+// then fail at once: an own retry just before its deadline could end with an unknown outcome. One whose outcome is unknown
+// already must continue, with a new timeout.
+func IsRetriedByCaller(ctx context.Context) bool { return ctx.Value(contextKey{}) != nil }

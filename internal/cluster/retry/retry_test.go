@@ -74,15 +74,40 @@ func TestBackoffDoublesWithinItsBounds(t *testing.T) {
 
 func TestBudgetRefillsWithTimeAndSuccesses(t *testing.T) {
 	var budget Budget
-	countWithdrawals := func(now time.Duration, successCount uint64) (count int) {
-		for budget.Withdraw(now, successCount) {
+	for account := range AccountCount {
+		budget.updateTime, budget.successCount = 0, 0
+		countWithdrawals := func(now time.Duration, successCount uint64) (count int) {
+			for budget.AddIncome(now, successCount); budget.HasToken(account); count++ {
+				budget.Withdraw(account)
+			}
+			return count
+		}
+		counts := []int{countWithdrawals(0, 0), countWithdrawals(time.Second, 0), countWithdrawals(time.Second, 100), countWithdrawals(time.Hour, 100)}
+		income := incomes[account]
+		if expected := []int{accountCapacity, int(income.perSecond), int(100 * income.perSuccess), accountCapacity}; !slices.Equal(counts, expected) {
+			t.Errorf("account %d: withdrawals = %v, expected %v", account, counts, expected)
+		}
+	}
+}
+
+func TestAllowanceFollowsHigherConfigurationNumber(t *testing.T) {
+	var allowance Allowance
+	for _, step := range []struct {
+		number        id.ConfigurationNumber
+		primary       id.Node
+		hasMoved      bool
+		expectedCount int
+	}{
+		{1, 1, false, 0}, {2, 0, false, 0}, {2, 1, false, resendAllowance}, {2, 1, false, 0},
+		{3, 1, false, resendAllowance}, {4, 2, true, resendAllowance},
+	} {
+		count := 0
+		for allowance.TakeResend(step.number, step.primary, step.hasMoved && count == 0) {
 			count++
 		}
-		return count
-	}
-	counts := []int{countWithdrawals(0, 0), countWithdrawals(time.Second, 0), countWithdrawals(time.Second, 100), countWithdrawals(time.Hour, 100)}
-	if expected := []int{budgetCapacity, tokensPerSecond, 100 * tokensPerSuccess, budgetCapacity}; !slices.Equal(counts, expected) {
-		t.Fatalf("withdrawals = %v, expected %v", counts, expected)
+		if count != step.expectedCount {
+			t.Errorf("%+v: %d free resends", step, count)
+		}
 	}
 }
 

@@ -26,9 +26,6 @@ const (
 	expiryInterval = SessionRetention / 2
 )
 
-// ExpiredSessionReason is in the message of a refusal after which no attempt of the operation can be applied any more.
-const ExpiredSessionReason = "the operation is older than the deduplication retention"
-
 // Operation identifies one attempt of a state-changing request. RequestID takes precedence over Session.
 type Operation struct {
 	PartitionKey string
@@ -152,8 +149,10 @@ func (s *Service) FindResult(primary partition.Primary, operation *Operation) *w
 		state := s.loadDeduplicationState(primary)
 		issueTime := id.Time(operation.Session.IssueTime)
 		if issueTime < state.horizon {
-			return MakeError(wire.Code_CODE_OUTCOME_UNKNOWN, fmt.Sprintf("%s of %v", ExpiredSessionReason,
-				time.Duration(SessionRetention)*time.Microsecond))
+			return &wire.Response{
+				Code: wire.Code_CODE_OUTCOME_UNKNOWN, Reason: wire.Reason_REASON_SESSION_EXPIRED,
+				Message: fmt.Sprintf("%s of %v", wire.SessionExpiredMessage, time.Duration(SessionRetention)*time.Microsecond),
+			}
 		}
 		if !state.needsSessionLookup(operation) {
 			return nil

@@ -85,8 +85,9 @@ func (c *clientConnection) submitRequests(requests []*clientRequest) {
 	if shed := c.node.loop.submitRequests(requests); len(shed) > 0 {
 		c.node.metrics.shedRequests.Add(float64(len(shed)))
 		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "")
+		response.NodeDurationUs = 1
 		for _, r := range shed {
-			response.Id, response.Message = r.request.Id, r.shedReason
+			response.Id, response.Message, response.Reason = r.request.Id, r.shedReason.message, r.shedReason.reason
 			c.conn.Respond(response)
 			r.releaseToPool()
 		}

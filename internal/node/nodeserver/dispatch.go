@@ -8,7 +8,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
-	"github.com/dilworth-freight/keelson/internal/cluster/quota"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -28,12 +27,17 @@ const (
 	timeoutDivisor = 4
 )
 
-// The reasons for shedding a request.
-const (
-	shedByQueue  = "too many requests are queued"
-	shedByMemory = "too many requests are in progress for the node's memory"
-	shedByShare  = "the table's large operations exceed its share of the node"
-	shedByQuota  = quota.ShedReason
+// shedReason is the content of the response to a shed request.
+type shedReason struct {
+	message string
+	reason  wire.Reason
+}
+
+var (
+	shedByQueue  = &shedReason{message: "too many requests are queued"}
+	shedByMemory = &shedReason{message: "too many requests are in progress for the node's memory"}
+	shedByShare  = &shedReason{message: "the table's large operations exceed its share of the node"}
+	shedByQuota  = &shedReason{wire.QuotaMessage, wire.Reason_REASON_QUOTA}
 )
 
 // dispatcher is the part of an eventLoop that divides the node among tables. The loop's mutex guards what is not atomic.
@@ -63,7 +67,7 @@ type dispatchState struct {
 	// windowCost is the result of costWindow.addCost, or nil.
 	windowCost      *atomic.Int64
 	startTime, cost time.Duration
-	shedReason      string
+	shedReason      *shedReason
 }
 
 // submitRequests queues requests, and returns those that it sheds in the same slice. Reading only decodes, so the queue
@@ -73,7 +77,7 @@ func (l *eventLoop) submitRequests(requests []*clientRequest) (shed []*clientReq
 	shed = requests[:0]
 	l.mutex.Lock()
 	for _, queued := range requests {
-		if queued.shedReason = l.admitRequest(queued, now); queued.shedReason != "" {
+		if queued.shedReason = l.admitRequest(queued, now); queued.shedReason != nil {
 			shed = append(shed, queued)
 			continue
 		}
@@ -136,7 +140,7 @@ func (r *clientRequest) chargeResponse(response *wire.Response) {
 // The callers of the remaining methods of eventLoop in this file hold its mutex.
 
 // admitRequest sets the request's dispatchState, or returns the reason for shedding it.
-func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) (shedReason string) {
+func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) *shedReason {
 	used := r.measureRequest()
 	queue := l.classifyRequest(r, used.cost)
 	r.dispatchState = dispatchState{queue: queue, startTime: now, cost: used.cost}
@@ -167,7 +171,7 @@ func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) (shedReaso
 		r.startTime, r.reserved.quota = max(now, quotaTime), queue.share.computeDelays(used).quota
 		queue.share.addDelays(&queue.flow.limiter, now, r.reserved)
 	}
-	return ""
+	return nil
 }
 
 func (l *eventLoop) classifyRequest(r *clientRequest, cost time.Duration) *flowQueue {

@@ -2,6 +2,7 @@ package nodeserver
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -192,8 +193,11 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 	r.recordLatency()
 	r.chargeResponse(response)
 	response.Id = r.id
-	r.conn.Respond(response)
 	out := r.runner.output
+	// An old responseTime would count a part of the time in the node as the network's.
+	responseTime := max(out.responseTime, r.runner.getLockTime())
+	response.NodeDurationUs = uint32(min(max((responseTime-r.arrivalTime).Microseconds(), 1), math.MaxUint32))
+	r.conn.Respond(response)
 	out.addFlusher(r.conn)
 	out.responseCount++
 	r.releaseToPool()

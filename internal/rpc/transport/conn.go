@@ -126,12 +126,21 @@ func (c *Conn) GetQueuedBytes() int {
 
 // EnqueueBelow is Enqueue with limitBytes in place of Limits.SendQueueBytes.
 func (c *Conn) EnqueueBelow(frameType wire.FrameType, message Message, limitBytes int) bool {
+	return c.enqueueFrame(frameType, message, limitBytes, time.Time{})
+}
+
+// EnqueueUntil is Enqueue for a frame that may be dropped if the kernel has not accepted it by deadline, unless that is zero.
+func (c *Conn) EnqueueUntil(frameType wire.FrameType, message Message, deadline time.Time) bool {
+	return c.enqueueFrame(frameType, message, c.limits.SendQueueBytes, deadline)
+}
+
+func (c *Conn) enqueueFrame(frameType wire.FrameType, message Message, limitBytes int, deadline time.Time) bool {
 	payloadBytes := message.SizeVT()
 	if payloadBytes > int(c.outputPolicy.maxPayloadBytes) {
 		return false
 	}
 	c.mutex.Lock()
-	accepted := !c.closed && c.queue.appendFrame(frameType, message, payloadBytes, limitBytes)
+	accepted := !c.closed && c.queue.appendFrame(frameType, message, payloadBytes, limitBytes, deadline)
 	c.mutex.Unlock()
 	return accepted
 }
@@ -196,7 +205,9 @@ func (c *Conn) drainQueue(remainder []byte, owner *buffer, nextIndex int) {
 	c.writeBlocking(remainder, owner)
 	for more := true; more; more = c.takeNextBatch() {
 		for _, next := range c.batch[nextIndex:] {
-			c.writeBlocking(c.encryptChunk(next))
+			if !next.isExpired() {
+				c.writeBlocking(c.encryptChunk(next))
+			}
 		}
 		nextIndex = 0
 	}

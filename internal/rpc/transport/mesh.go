@@ -186,7 +186,7 @@ func (l *Link) Enqueue(frameType wire.FrameType, message Message) bool {
 		l.dialling = l.mesh.startDialler(func() { l.runDialler(hadSuperseded) })
 	}
 	payloadBytes := message.SizeVT()
-	return l.dialling && payloadBytes <= MaxPeerFrameBytes && l.dialQueue.appendFrame(frameType, message, payloadBytes, dialQueueBytes)
+	return l.dialling && payloadBytes <= MaxPeerFrameBytes && l.dialQueue.appendFrame(frameType, message, payloadBytes, dialQueueBytes, time.Time{})
 }
 
 // Flush is Conn.Flush. Frames that wait for a dial are flushed when it completes.

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"time"
+
 	"golang.org/x/sync/semaphore"
 
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -19,7 +21,11 @@ const (
 type chunk struct {
 	*buffer
 	chargedBytes int64
+	// deadline is the latest one of the frames, or zero if one of them has none.
+	deadline time.Time
 }
+
+func (c chunk) isExpired() bool { return !c.deadline.IsZero() && time.Now().After(c.deadline) }
 
 // sendQueue holds encoded frames in pooled chunks, so an empty queue owns no buffer. It is not goroutine-safe.
 type sendQueue struct {
@@ -30,8 +36,8 @@ type sendQueue struct {
 	budget *semaphore.Weighted
 }
 
-// appendFrame encodes a frame unless the queue holds limitBytes or the budget is exhausted.
-func (q *sendQueue) appendFrame(frameType wire.FrameType, message Message, payloadBytes, limitBytes int) bool {
+// appendFrame encodes a frame unless the queue holds limitBytes or the budget is exhausted. deadline may be zero.
+func (q *sendQueue) appendFrame(frameType wire.FrameType, message Message, payloadBytes, limitBytes int, deadline time.Time) bool {
 	length := headerBytes + payloadBytes
 	if q.queuedBytes >= limitBytes {
 		return false
@@ -40,12 +46,15 @@ func (q *sendQueue) appendFrame(frameType wire.FrameType, message Message, paylo
 	if (count == 0 || cap(q.chunks[count-1].data)-len(q.chunks[count-1].data) < length) && !q.addChunk(length) {
 		return false
 	}
-	last := q.chunks[len(q.chunks)-1]
+	last := &q.chunks[len(q.chunks)-1]
 	start := len(last.data)
 	if err := encodeFrame(last.data[start:start+length], frameType, message); err != nil {
 		return false
 	}
 	last.data = last.data[:start+length]
+	if start == 0 || deadline.IsZero() || !last.deadline.IsZero() && deadline.After(last.deadline) {
+		last.deadline = deadline
+	}
 	q.queuedBytes += length
 	return true
 }
@@ -81,7 +90,7 @@ func (q *sendQueue) addChunk(frameLength int) bool {
 	if reservedBytes != 0 {
 		q.budget.Release(reservedBytes)
 	}
-	added := chunk{acquireBuffer(capacity), int64(capacity)}
+	added := chunk{buffer: acquireBuffer(capacity), chargedBytes: int64(capacity)}
 	if movedData != nil {
 		added.data = append(added.data, movedData...)
 		q.releaseMemory(q.chunks[lastIndex])

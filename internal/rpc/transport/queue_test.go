@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -14,7 +15,7 @@ func TestChunkOfClientGrowsWithItsOutput(t *testing.T) {
 	queue, reference := sendQueue{budget: semaphore.NewWeighted(budgetBytes)}, sendQueue{}
 	for index := range byte(largeBufferBytes / (headerBytes + payloadBytes)) {
 		payload := testutil.RawMessage(bytes.Repeat([]byte{index}, payloadBytes))
-		if !queue.appendFrame(requestType, payload, payloadBytes, budgetBytes) || !reference.appendFrame(requestType, payload, payloadBytes, budgetBytes) {
+		if !queue.appendFrame(requestType, payload, payloadBytes, budgetBytes, time.Time{}) || !reference.appendFrame(requestType, payload, payloadBytes, budgetBytes, time.Time{}) {
 			t.Fatalf("frame %d was refused", index)
 		}
 		testutil.RequireValue(t, "the number of chunks", len(queue.chunks), 1)
@@ -33,7 +34,7 @@ func TestUnreadOutputLeavesRoomForShortQueues(t *testing.T) {
 	const budgetBytes, payloadBytes = 16 << 20, 10_000
 	budget, payload := semaphore.NewWeighted(budgetBytes), testutil.RawMessage(make([]byte, payloadBytes))
 	unread, other := sendQueue{budget: budget}, sendQueue{budget: budget}
-	for unread.appendFrame(requestType, payload, payloadBytes, budgetBytes) {
+	for unread.appendFrame(requestType, payload, payloadBytes, budgetBytes, time.Time{}) {
 	}
-	testutil.RequireValue(t, "the acceptance of another queue's frame", other.appendFrame(requestType, payload, payloadBytes, budgetBytes), true)
+	testutil.RequireValue(t, "the acceptance of another queue's frame", other.appendFrame(requestType, payload, payloadBytes, budgetBytes, time.Time{}), true)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
@@ -13,7 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/quota"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
@@ -153,8 +152,8 @@ func (i *importer) startWrite(ctx context.Context, write *pendingWrite) error {
 // None of its attempts can then be applied later, and puts may be applied twice, so it is repeated as a new operation.
 func retryPuts(ctx context.Context, write func(context.Context) error) error {
 	for {
-		err := quota.RetryWhileExceeded(ctx, client.ErrResourceExhausted, write)
-		if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), kv.ExpiredSessionReason) {
+		err := quota.RetryWhileExceeded(ctx, write)
+		if !errors.Is(err, wire.ReasonError(wire.Reason_REASON_SESSION_EXPIRED)) {
 			return err
 		}
 	}

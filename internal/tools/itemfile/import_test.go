@@ -5,16 +5,20 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 func TestUnknownOutcomeIsRepeatedOnlyAfterItsSessionHasExpired(t *testing.T) {
-	for message, expectedCount := range map[string]int{kv.ExpiredSessionReason + " of 2m0s": 2, "node did not answer": 1} {
+	for failure, expectedCount := range map[error]int{
+		wire.ReasonError(wire.Reason_REASON_SESSION_EXPIRED):                                                  2,
+		&client.Error{Code: client.ErrUnavailable, Message: wire.SessionExpiredMessage, OutcomeUnknown: true}: 1,
+	} {
+		message := failure.Error()
 		callCount := 0
 		err := retryPuts(t.Context(), func(context.Context) error {
 			if callCount++; callCount == 1 {
-				return &client.Error{Code: client.ErrUnavailable, Message: message, OutcomeUnknown: true}
+				return failure
 			}
 			return nil
 		})

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+)
+
+// nodeDurationField is the number of wire.Response.NodeDurationUs.
+const nodeDurationField protowire.Number = 14
+
+var errWindowFull = errors.New("the network to the node is congested")
+
+// clockOrigin is time 0 of every retry.Window.
+var clockOrigin = time.Now()
+
+// callWindow applies a retry.Window to the operations on one connection. The connection's mutex guards it.
+type callWindow struct {
+	control retry.Window
+	// slotCount is the number of calls that hold a slot, and of waiters that were granted one.
+	slotCount int
+	queue     slotQueue
+	// silent is closed while the node is silent, so that the waiters take part in a failover.
+	silent   chan struct{}
+	isSilent bool
+}
+
+func (w *callWindow) tryAcquireSlot(now time.Duration) bool {
+	if !w.queue.isEmpty() || !w.control.HasRoom(now, w.slotCount) {
+		return false
+	}
+	w.slotCount++
+	return true
+}
+
+func (w *callWindow) grantSlots() {
+	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.slotCount) {
+		w.slotCount++
+		w.queue.grantOldest()
+	}
+}
+
+func (w *callWindow) setSilent(isSilent bool) {
+	if isSilent && !w.isSilent {
+		close(w.silent)
+	} else if w.isSilent && !isSilent {
+		w.silent = make(chan struct{})
+	}
+	w.isSilent = isSilent
+}
+
+// recordResponse runs before the slot of call is released.
+func (w *callWindow) recordResponse(now time.Duration, call *pendingCall, payload []byte) {
+	if !w.control.EndsRound(call.startTime) {
+		return
+	}
+	nodeDuration := readNodeDuration(payload)
+	if nodeDuration == 0 {
+		w.control.EndUnmeasuredRound(now)
+		return
+	}
+	w.control.EndRound(now, retry.RoundSample{
+		NetworkDelay: max(now-call.startTime-nodeDuration, 0), InFlightCount: w.slotCount,
+		IsLarge: call.isLarge || len(payload) > maxSmallRequestBytes,
+	})
+}
+
+// readNodeDuration returns 0 if the encoded response has none.
+func readNodeDuration(payload []byte) time.Duration {
+	for {
+		field, _, length := protowire.ConsumeField(payload)
+		if length < 0 {
+			return 0
+		}
+		if field == nodeDurationField {
+			microseconds, _ := protowire.ConsumeVarint(payload[1:])
+			return time.Duration(microseconds) * time.Microsecond
+		}
+		payload = payload[length:]
+	}
+}
+
+// joinWindowQueue returns nil if mayReject is set and the wait would be too long.
+func (c *connection) joinWindowQueue(now time.Time, remaining time.Duration, mayReject bool) *slotWaiter {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if mayReject && !c.window.isSilent && c.window.queue.isTooLong(now, remaining) {
+		return nil
+	}
+	waiter := c.window.queue.addWaiter(now)
+	c.window.grantSlots()
+	c.startMonitoringLocked()
+	return waiter
+}
+
+// getSilence returns whether the node is silent, and a channel that is closed once it is.
+func (c *connection) getSilence() (isSilent bool, silent <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.window.isSilent, c.window.silent
+}
+
+// leaveWindowQueue passes a slot that waiter has been granted to the next one.
+func (c *connection) leaveWindowQueue(waiter *slotWaiter) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.window.queue.removeWaiter(waiter) {
+		c.window.slotCount--
+		c.window.grantSlots()
+	}
+}
+
+// waitForWindow reports whether the operation has a slot of the connection's window, which it must pass to startCall.
+// Without one it either fails with isRejected, or selects its target again.
+func (o *operation) waitForWindow(target *peer, connected *connection, now time.Time) (hasSlot, isRejected bool) {
+	// An operation that may have been applied gains nothing from an early failure.
+	mayReject, remaining := !o.retry.IsUncertain(), o.deadline.Sub(now)
+	waiter := connected.joinWindowQueue(now, remaining, mayReject)
+	if waiter == nil {
+		return false, true
+	}
+	timer := time.NewTimer(remaining / waitDivisor)
+	defer timer.Stop()
+	_, silent := connected.getSilence()
+	var changed <-chan struct{}
+	for isWaiting, moved := true, false; isWaiting && !moved; {
+		select {
+		case <-waiter.granted:
+			if !o.isInterrupted(time.Now()) {
+				return true, false
+			}
+			isWaiting = false
+		case <-silent:
+			silent = nil
+			changed, moved = o.watchPrimary(target, retry.SilenceTimeout)
+		case <-changed:
+			changed, moved = o.watchPrimary(target, retry.SilenceTimeout)
+		case <-timer.C:
+			isSilent, _ := connected.getSilence()
+			isWaiting, isRejected = false, mayReject && !isSilent
+		case <-connected.conn.Done():
+			isWaiting = false
+		case <-o.ctx.Done():
+			isWaiting = false
+		}
+	}
+	connected.leaveWindowQueue(waiter)
+	return false, isRejected
+}
