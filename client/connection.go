@@ -211,7 +211,9 @@ func (c *connection) deliverResponses(frames []transport.Frame) {
 	c.window.setSilent(false)
 	for _, frame := range frames {
 		var events chan<- callEvent
-		if call := c.pending.findCall(readResponseID(frame)); call != nil {
+		if requestID := readResponseID(frame); requestID == 0 {
+			c.window.recordPingResponse()
+		} else if call := c.pending.findCall(requestID); call != nil {
 			events = call.events
 			c.window.recordResponse(now, call, frame.Payload)
 			c.releaseSlotLocked(call)
@@ -254,25 +256,34 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 	}
 	c.tick++
 	silentTicks := c.tick - c.lastReceiveTick
+	isSilent, maxTicks := silentTicks > silenceTicks, slowTicks
+	if c.window.control.IsCongested(time.Since(clockOrigin)) {
+		// A search after each retransmission timeout would add to the congestion.
+		isSilent, maxTicks = silentTicks > unresponsiveTicks, unresponsiveTicks
+	}
 	for index := range c.pending.slots {
 		waiting := &c.pending.slots[index]
 		// A call that waits in the node, for a worker or a quorum, must not stop the others.
-		if waiting.hasSlot && c.tick-waiting.startTick > slowTicks && silentTicks <= silenceTicks {
+		if waiting.hasSlot && c.tick-waiting.startTick > silenceTicks && waiting.startTime < c.window.deliveredTime {
 			c.releaseSlotLocked(waiting)
 		}
 		if waiting.id == 0 || waiting.delayed {
 			continue
 		}
-		if silentTicks > silenceTicks || c.tick-waiting.startTick > slowTicks || waiting.callerContext.Err() != nil {
+		if isSilent || c.tick-waiting.startTick > maxTicks || waiting.callerContext.Err() != nil {
 			waiting.delayed = true
 			waiting.events <- callEvent{kind: callDelayed}
 		}
 	}
-	c.window.setSilent(silentTicks > silenceTicks)
+	needsPing := silentTicks%pingTicks == 0
+	if needsPing && c.window.pingTime == 0 {
+		c.window.pingTime = time.Since(clockOrigin)
+	}
+	c.window.setSilent(isSilent)
 	c.window.grantSlots()
 	c.mutex.Unlock()
-	c.limiters.advanceTick(silentTicks > silenceTicks)
-	if silentTicks%pingTicks == 0 {
+	c.limiters.advanceTick(isSilent)
+	if needsPing {
 		c.conn.EnqueueUntil(wire.FrameType_FRAME_TYPE_REQUEST, &wire.Request{Locate: true}, time.Now().Add(retry.SlowTimeout))
 		c.conn.Flush()
 	}

@@ -81,7 +81,7 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 	// A plain receive is much cheaper than a select on a context that many goroutines share. The monitor
 	// watches the context instead, except when the deadline is too close for its resolution.
 	var event callEvent
-	if remaining > retry.SlowTimeout+2*tickInterval {
+	if remaining > time.Duration(unresponsiveTicks+2)*tickInterval {
 		event = <-o.events
 	} else {
 		ctx := o.ctx

@@ -9,8 +9,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 )
 
-// nodeDurationField is the number of wire.Response.NodeDurationUs.
-const nodeDurationField protowire.Number = 14
+// Field numbers of wire.Response.
+const nodeDurationField, backlogField, quorumDelayField protowire.Number = 14, 16, 17
 
 var errWindowFull = errors.New("the network to the node is congested")
 
@@ -22,7 +22,10 @@ type callWindow struct {
 	control retry.Window
 	// slotCount is the number of calls that hold a slot, and of waiters that were granted one.
 	slotCount int
-	queue     slotQueue
+	// Calls from before deliveredTime are in the node, because it has answered a later request. pingTime is that of the
+	// oldest unanswered ping, or 0.
+	deliveredTime, pingTime time.Duration
+	queue                   slotQueue
 	// silent is closed while the node is silent, so that the waiters take part in a failover.
 	silent   chan struct{}
 	isSilent bool
@@ -54,30 +57,45 @@ func (w *callWindow) setSilent(isSilent bool) {
 
 // recordResponse runs before the slot of call is released.
 func (w *callWindow) recordResponse(now time.Duration, call *pendingCall, payload []byte) {
-	if !w.control.EndsRound(call.startTime) {
+	w.deliveredTime = max(w.deliveredTime, call.startTime)
+	if !w.control.NeedsSample(now, call.startTime) {
 		return
 	}
-	nodeDuration := readNodeDuration(payload)
-	if nodeDuration == 0 {
-		w.control.EndUnmeasuredRound(now)
+	reported := readDelays(payload)
+	if reported.nodeDuration == 0 {
+		w.control.AddUnmeasuredSample(now, call.startTime)
 		return
 	}
-	w.control.EndRound(now, retry.RoundSample{
-		NetworkDelay: max(now-call.startTime-nodeDuration, 0), InFlightCount: w.slotCount,
+	w.control.AddSample(now, retry.RoundSample{
+		StartTime: call.startTime, NetworkDelay: max(now-call.startTime-reported.nodeDuration, reported.quorumDelay),
+		Backlog: reported.backlog, InFlightCount: w.slotCount,
 		IsLarge: call.isLarge || len(payload) > maxSmallRequestBytes,
 	})
 }
 
-// readNodeDuration returns 0 if the encoded response has none.
-func readNodeDuration(payload []byte) time.Duration {
+func (w *callWindow) recordPingResponse() {
+	w.deliveredTime, w.pingTime = max(w.deliveredTime, w.pingTime), 0
+}
+
+// reportedDelays holds fields of a wire.Response.
+type reportedDelays struct{ nodeDuration, backlog, quorumDelay time.Duration }
+
+// readDelays decodes nothing else, because it runs on the reading goroutine.
+func readDelays(payload []byte) (reported reportedDelays) {
 	for {
 		field, _, length := protowire.ConsumeField(payload)
 		if length < 0 {
-			return 0
+			return reported
 		}
-		if field == nodeDurationField {
-			microseconds, _ := protowire.ConsumeVarint(payload[1:])
-			return time.Duration(microseconds) * time.Microsecond
+		value, _ := protowire.ConsumeVarint(payload[protowire.SizeTag(field):])
+		switch field {
+		case nodeDurationField:
+			reported.nodeDuration = time.Duration(value) * time.Microsecond
+		case backlogField:
+			reported.backlog = time.Duration(value) * time.Millisecond
+		case quorumDelayField:
+			reported.quorumDelay = time.Duration(value) * time.Millisecond
+		default:
 		}
 		payload = payload[length:]
 	}

@@ -1,27 +1,52 @@
 package liveness
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A saturated link queues packets for 200 ms in each direction (journal/bugs/saturated-network-causes-failovers.md).
+// A saturated link queues packets for 200 ms in each direction, and a loss silences the watcher's connection for seconds.
 func TestNodeBehindSaturatedLinkIsNotDeclaredDead(t *testing.T) {
 	const roundTripTime = 400 * time.Millisecond
-	rig := newDetectorRig()
-	rig.silent[subjectID] = true
-	rig.suspectSubject()
-	rig.runFor(roundTripTime)
-	rig.silent[subjectID] = false
-	if rig.runFor(time.Second); !rig.IsAlive(subjectID) {
-		t.Fatal("the node is dead 1 s after its answer")
+	for _, measuringEnd := range []string{"subject", "watcher"} {
+		watcher, subject := newWatcherRig(), newWatcherRig()
+		map[string]*watcherRig{"subject": subject, "watcher": watcher}[measuringEnd].linkDelay = roundTripTime
+		subject.SetCandidates(0, []Candidate{{ID: 2, Rack: "b"}})
+		watcher.HandlePeerHeartbeat(0, subjectID, subject.peerHeartbeats[2])
+		watcher.runUntil(2 * time.Second)
+
+		rig := newDetectorRig()
+		rig.hasPrimaries, rig.silent[subjectID] = true, true
+		rig.HandleSuspicion(0, watcher.suspicion)
+		rig.runFor(roundTripTime)
+		rig.silent[subjectID] = false
+		if rig.runFor(time.Second); len(rig.deathTimes) != 0 {
+			t.Errorf("with the delay measured by the %s, the node was declared dead: %v", measuringEnd, rig.deathTimes)
+		}
 	}
-	var violation error
-	if deaths := rig.deathTimes[subjectID]; len(deaths) > 0 {
-		violation = fmt.Errorf("a node that answered its probe after %v was declared dead at %v", roundTripTime, deaths)
+}
+
+// The peer heartbeats wait behind replication, or for a processor.
+func TestNodeWhoseBytesArriveIsNotSuspected(t *testing.T) {
+	rig := newWatcherRig()
+	rig.HandlePeerHeartbeat(0, subjectID, &wire.PeerHeartbeat{})
+	for rig.now < 10*time.Second {
+		rig.runUntil(rig.now + 200*time.Millisecond)
+		rig.inputTime = rig.now
 	}
-	knownbug.ExpectFailure(t, violation)
+	rig.runUntil(time.Minute)
+	if expected := rig.inputTime + peerHeartbeatTimeout; len(rig.suspicionTimes) == 0 || rig.suspicionTimes[0] != expected {
+		t.Errorf("suspicions at %v, expected the first at %v", rig.suspicionTimes, expected)
+	}
+}
+
+func TestBytesBeforeFailureDoNotDelaySuspicion(t *testing.T) {
+	rig := newWatcherRig()
+	rig.HandlePeerHeartbeat(0, subjectID, &wire.PeerHeartbeat{})
+	rig.inputTime, rig.linkDelay = PeerHeartbeatInterval, toleratedLinkDelay
+	if rig.runUntil(time.Minute); rig.suspicionTimes[0] != peerHeartbeatTimeout {
+		t.Errorf("suspicions at %v, expected the first at %v", rig.suspicionTimes, peerHeartbeatTimeout)
+	}
 }

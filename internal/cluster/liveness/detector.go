@@ -34,6 +34,11 @@ const (
 	flapPenalty  = 250 * time.Millisecond
 	maxFlapCount = 6
 	flapLifetime = 20 * time.Second
+	// Calls wait for a silent node that has primaries, so its own lag and flaps add only maxPrimaryExtension to its probe. It
+	// gets no primaries after a flap, and is then damped in full. If other nodes flap too, more than one in
+	// flappingNodeDivisor of all, the cause is probably overload, which a failover does not cure.
+	maxPrimaryExtension = 100 * time.Millisecond
+	flappingNodeDivisor = 10
 )
 
 // Cause is the evidence for a verdict.
@@ -51,6 +56,7 @@ const (
 type DetectorOutput interface {
 	SendProbe(node id.Node)
 	SetAlive(node id.Node, alive bool, cause Cause)
+	HasPrimaries(node id.Node) bool
 }
 
 // Detector is the failure detector of one manager member. A follower only records suspicions.
@@ -85,7 +91,7 @@ type nodeState struct {
 	verdict      verdict
 	contactTime  time.Duration
 	suspectUntil time.Duration
-	reportedLag  time.Duration
+	reported     reportedDelays
 	probe        *probe
 	// oneWayTime is oneWayTimeout after the first of the node's consecutive reports that it hears no leader, or 0.
 	oneWayTime time.Duration
@@ -100,7 +106,21 @@ type nodeState struct {
 	deadUntil   time.Duration
 }
 
+// reportedDelays is the content of a wire.Suspicion.
+type reportedDelays struct{ lag, linkDelay, watcherLag time.Duration }
+
+func decodeDelays(suspicion *wire.Suspicion) reportedDelays {
+	return reportedDelays{decodeLag(suspicion.LagMs), decodeLag(suspicion.LinkDelayMs), decodeLag(suspicion.WatcherLagMs)}
+}
+
+// computeExtension returns what the delays add to the timeout of a probe.
+func (r reportedDelays) computeExtension() time.Duration {
+	return computeProbeExtension(r.lag) + lagMultiplier*r.linkDelay
+}
+
 type probe struct {
+	// isUrgent selects maxPrimaryExtension.
+	isUrgent       bool
 	start, timeout time.Duration
 	repeated       bool
 	// redialed is true if the probe was sent after a disconnect, and therefore needs a new connection.
@@ -125,7 +145,7 @@ func (d *Detector) StartLeading(now time.Duration, nodes func(yield func(node id
 	}
 	for _, suspect := range suspects {
 		if state := d.getNode(suspect.id); state != nil && now < suspect.suspectUntil {
-			d.probeSuspect(now, state, suspect.reportedLag)
+			d.probeSuspect(now, state, suspect.reported)
 		}
 	}
 }
@@ -197,15 +217,19 @@ func (d *Detector) HandleSuspicion(now time.Duration, suspicion *wire.Suspicion)
 	if !d.leading {
 		state := d.ensureNode(node)
 		state.suspectUntil = now + suspicionLifetime
-		state.reportedLag = decodeLag(suspicion.LagMs)
+		state.reported = decodeDelays(suspicion)
 	} else if state := d.getNode(node); state != nil {
-		d.probeSuspect(now, state, decodeLag(suspicion.LagMs))
+		d.probeSuspect(now, state, decodeDelays(suspicion))
 		d.maybeProbeRack(now, state.rack)
 	}
 }
 
-func (d *Detector) probeSuspect(now time.Duration, state *nodeState, reportedLag time.Duration) {
-	state.reportedLag = reportedLag
+func (d *Detector) probeSuspect(now time.Duration, state *nodeState, reported reportedDelays) {
+	if state.probe != nil && state.isSuspected {
+		// The other watcher's link may be the congested one.
+		reported.linkDelay = max(reported.linkDelay, state.reported.linkDelay)
+	}
+	state.reported = reported
 	d.startProbe(now, state, probeTimeout)
 	if state.probe != nil {
 		state.isSuspected = true
@@ -301,7 +325,7 @@ func (d *Detector) startProbe(now time.Duration, state *nodeState, timeout time.
 		state.probe.timeout = min(state.probe.timeout, now-state.probe.start+timeout)
 		return
 	}
-	state.probe = &probe{start: now, timeout: timeout}
+	state.probe = &probe{start: now, timeout: timeout, isUrgent: d.output.HasPrimaries(state.id) && !d.isFlappingWidespread(now)}
 	state.probeTime = now
 	state.isSuspected = false
 	if !slices.Contains(d.probing, state) {
@@ -312,8 +336,14 @@ func (d *Detector) startProbe(now time.Duration, state *nodeState, timeout time.
 
 // getProbeDeadline returns the time of the probe's repetition, which is half of its timeout, or of its expiry.
 func (d *Detector) getProbeDeadline(now time.Duration, state *nodeState) time.Duration {
-	timeout := state.probe.timeout + lagMultiplier*state.reportedLag + d.lag.GetLag(now) + state.getPenalty(now) +
-		d.congestion.getExtension(now, state.probeTime)
+	lag := d.lag.GetLag(now)
+	extension := state.reported.computeExtension() + state.getPenalty(now)
+	if state.probe.isUrgent {
+		// The lag of other processes shows an overload that is not the node's own.
+		allowed := reportedDelays{lag: max(lag, state.reported.watcherLag), linkDelay: state.reported.linkDelay}
+		extension = min(extension, maxPrimaryExtension+2*allowed.computeExtension())
+	}
+	timeout := state.probe.timeout + extension + lag + d.congestion.getExtension(now, state.probeTime)
 	switch {
 	case !state.probe.repeated:
 		return state.probe.start + timeout/2
@@ -322,6 +352,16 @@ func (d *Detector) getProbeDeadline(now time.Duration, state *nodeState) time.Du
 	default:
 		return state.probe.start + timeout
 	}
+}
+
+func (d *Detector) isFlappingWidespread(now time.Duration) bool {
+	flappingCount := 0
+	for _, state := range d.nodes {
+		if state.countFlaps(now) > 0 {
+			flappingCount++
+		}
+	}
+	return flappingCount > max(1, len(d.nodes)/flappingNodeDivisor)
 }
 
 func (d *Detector) declareDead(state *nodeState, cause Cause) {

@@ -1,13 +1,11 @@
 package liveness
 
 import (
-	"fmt"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -16,10 +14,11 @@ const healthyID id.Node = 8
 // detectorRig has two nodes, which send heartbeats and answer probes unless they are silent.
 type detectorRig struct {
 	*Detector
-	now        time.Duration
-	silent     map[id.Node]bool
-	probed     map[id.Node]bool
-	deathTimes map[id.Node][]time.Duration
+	now          time.Duration
+	silent       map[id.Node]bool
+	probed       map[id.Node]bool
+	deathTimes   map[id.Node][]time.Duration
+	hasPrimaries bool
 }
 
 func newDetectorRig() *detectorRig {
@@ -34,6 +33,8 @@ func (r *detectorRig) startLeading() {
 }
 
 func (r *detectorRig) SendProbe(node id.Node) { r.probed[node] = true }
+
+func (r *detectorRig) HasPrimaries(id.Node) bool { return r.hasPrimaries }
 
 func (r *detectorRig) SetAlive(node id.Node, alive bool, _ Cause) {
 	if !alive {
@@ -135,20 +136,37 @@ func TestFlappingDiesDown(t *testing.T) {
 	}
 }
 
-// journal/bugs/repeated-pauses-slow-failover.md has the conflict with TestFlappingDiesDown.
+// The node gets a primary before each pause, as on move-primary, and reports the previous pause as its lag.
 func TestVerdictAfterRepeatedPausesTakesUnderOneSecond(t *testing.T) {
 	rig := newDetectorRig()
-	var violation error
+	rig.hasPrimaries = true
 	for index := range 7 {
+		if !rig.IsAlive(subjectID) {
+			t.Fatalf("the node is dead before pause %d", index+1)
+		}
+		watcher := newWatcherRig()
+		watcher.HandlePeerHeartbeat(0, subjectID, &wire.PeerHeartbeat{LagMs: 950})
+		watcher.runUntil(time.Second)
 		rig.silent[subjectID] = true
-		rig.suspectSubject()
-		if rig.runFor(time.Second); rig.IsAlive(subjectID) {
-			violation = fmt.Errorf("pause %d has no verdict after 1 s", index+1)
+		rig.runFor(watcher.suspicionTimes[0])
+		rig.HandleSuspicion(rig.now, watcher.suspicion)
+		if rig.runFor(900*time.Millisecond - watcher.suspicionTimes[0]); rig.IsAlive(subjectID) {
+			t.Errorf("pause %d has no verdict after 900 ms", index+1)
 		}
 		rig.silent[subjectID] = false
-		rig.runFor(3 * time.Second)
+		rig.runFor(6 * time.Second)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestLagOfOtherProcessesExtendsProbeOfPrimary(t *testing.T) {
+	rig := newDetectorRig()
+	rig.hasPrimaries, rig.silent[subjectID] = true, true
+	const lag = 300 * time.Millisecond
+	rig.HandleSuspicion(0, &wire.Suspicion{NodeId: uint64(subjectID), LagMs: encodeLag(lag), WatcherLagMs: encodeLag(lag)})
+	rig.runFor(10 * time.Second)
+	if deaths, expected := rig.deathTimes[subjectID], probeTimeout+computeProbeExtension(lag); len(deaths) != 1 || deaths[0] != expected {
+		t.Errorf("deaths %v, expected one at %v", deaths, expected)
+	}
 }
 
 func TestNodeThatOnlySendsIsDeclaredDead(t *testing.T) {

@@ -15,6 +15,10 @@ const (
 	lagWindow = 3 * time.Second
 	// lagMultiplier converts the worst recent delay of a process into an extension of the timeouts applied to it.
 	lagMultiplier = 3
+	// maxWatcherExtension bounds what a node's own lag adds to its watcher's timeout. The leader decides on the rest.
+	maxWatcherExtension = 350 * time.Millisecond
+	// toleratedLinkDelay is the time in queues that the base timeouts allow for. A delayed acknowledgement adds up to 40 ms.
+	toleratedLinkDelay = 45 * time.Millisecond
 )
 
 // LagMeter holds the maximum delay of the last few seconds. The zero value is ready for use.
@@ -25,10 +29,14 @@ type LagMeter struct {
 
 // Observe records that an event came later than planned.
 func (m *LagMeter) Observe(now, delay time.Duration) {
-	m.rotateWindow(now)
 	if delay <= maxLag {
-		m.current = max(m.current, delay-toleratedLag)
+		m.raiseLag(now, delay-toleratedLag)
 	}
+}
+
+func (m *LagMeter) raiseLag(now, lag time.Duration) {
+	m.rotateWindow(now)
+	m.current = max(m.current, lag)
 }
 
 // GetLag returns the recent delay beyond that of an unloaded machine.
@@ -46,6 +54,18 @@ func (m *LagMeter) rotateWindow(now time.Duration) {
 		*m = LagMeter{window: window}
 	}
 }
+
+// computeWatcherExtension returns what a node's reported lag adds to its watcher's timeout.
+func computeWatcherExtension(lag time.Duration) time.Duration {
+	return min(lagMultiplier*lag, maxWatcherExtension)
+}
+
+// computeProbeExtension returns what a node's reported lag adds to the leader's timeout.
+func computeProbeExtension(lag time.Duration) time.Duration {
+	return 2*lagMultiplier*lag - computeWatcherExtension(lag)
+}
+
+func encodeLag(lag time.Duration) uint32 { return uint32(lag.Milliseconds()) }
 
 func decodeLag(milliseconds uint32) time.Duration {
 	return min(time.Duration(milliseconds)*time.Millisecond, maxLag)

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -24,8 +25,8 @@ type rackState struct {
 	// isProbing is true from probeTime until the verdict or the first message from any member.
 	isProbing bool
 	probeTime time.Duration
-	// reportedLag is the lowest of the suspects at probeTime.
-	reportedLag time.Duration
+	// extension is the lowest that the suspects had reported at probeTime.
+	extension time.Duration
 }
 
 // SetRacks replaces the leader's assignment of nodes to racks.
@@ -56,14 +57,14 @@ func (d *Detector) maybeProbeRack(now time.Duration, rack *rackState) {
 	}
 	aliveCount := 0
 	suspectCount := 0
-	lowestLag := maxLag
+	lowestExtension := time.Duration(math.MaxInt64)
 	for _, state := range rack.members {
 		if state.verdict == verdictAlive {
 			aliveCount++
 		}
 		if state.probe != nil && state.isSuspected {
 			suspectCount++
-			lowestLag = min(lowestLag, state.reportedLag)
+			lowestExtension = min(lowestExtension, state.reported.computeExtension())
 		}
 	}
 	if aliveCount < minRackSize || suspectCount*rackSuspectDivisor < aliveCount {
@@ -71,7 +72,7 @@ func (d *Detector) maybeProbeRack(now time.Duration, rack *rackState) {
 	}
 	rack.isProbing = true
 	rack.probeTime = now
-	rack.reportedLag = lowestLag
+	rack.extension = lowestExtension
 	d.probingRacks = append(d.probingRacks, rack)
 	for _, state := range rack.members {
 		d.startProbe(now, state, unconfirmedProbeTimeout)
@@ -81,7 +82,7 @@ func (d *Detector) maybeProbeRack(now time.Duration, rack *rackState) {
 func (d *Detector) getRackDeadline(now time.Duration, rack *rackState) time.Duration {
 	// Congestion delays messages but does not stop their stream, so a live rack is not silent for many heartbeats.
 	extension := min(d.congestion.getExtension(now, rack.probeTime), minRackSize*HeartbeatInterval/time.Duration(max(len(rack.members), 1)))
-	return rack.probeTime + probeTimeout + lagMultiplier*rack.reportedLag + d.lag.GetLag(now) + extension
+	return rack.probeTime + probeTimeout + rack.extension + d.lag.GetLag(now) + extension
 }
 
 // expireRackProbes leaves a flapping node to its own probe. delay is that of the Tick.

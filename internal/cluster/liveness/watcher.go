@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -30,8 +31,20 @@ type Candidate struct {
 	IsDead bool
 }
 
-// WatcherOutput receives a Watcher's messages.
+// UnknownSilence is the LinkState.Silence of a node without a connection.
+const UnknownSilence time.Duration = math.MaxInt64 / 2
+
+// LinkState describes the connections to another node.
+type LinkState struct {
+	// Silence is the time since the last bytes from the node arrived, on any connection.
+	Silence time.Duration
+	// Delay is the time that messages to the node and their acknowledgements have recently spent in queues.
+	Delay time.Duration
+}
+
+// WatcherOutput receives a Watcher's messages, and describes its links.
 type WatcherOutput interface {
+	GetLinkState(node id.Node) LinkState
 	SendPeerHeartbeat(to id.Node, peerHeartbeat *wire.PeerHeartbeat)
 	// SendSuspicion sends suspicion to every manager member.
 	SendSuspicion(suspicion *wire.Suspicion)
@@ -49,8 +62,12 @@ type Watcher struct {
 }
 
 type subject struct {
-	node           id.Node
-	lag            time.Duration
+	node id.Node
+	lag  time.Duration
+	// linkDelay holds what both ends have measured.
+	linkDelay LagMeter
+	// contactTime is the arrival of the latest peer heartbeat, or of bytes while the next one was overdue.
+	contactTime    time.Duration
 	deadline       time.Duration
 	suspicionCount int
 }
@@ -71,7 +88,7 @@ func (w *Watcher) SetCandidates(now time.Duration, candidates []Candidate) {
 	}
 	for _, node := range w.watchers {
 		if !slices.Contains(previous, node) {
-			w.output.SendPeerHeartbeat(node, w.newPeerHeartbeat(now))
+			w.output.SendPeerHeartbeat(node, w.newPeerHeartbeat(now, node))
 		}
 	}
 }
@@ -142,10 +159,34 @@ func (w *Watcher) HandlePeerHeartbeat(now time.Duration, from id.Node, peerHeart
 	}
 	if index < 0 {
 		index = len(w.subjects)
-		w.subjects = append(w.subjects, subject{})
+		w.subjects = append(w.subjects, subject{node: from})
 	}
-	lag := decodeLag(peerHeartbeat.LagMs)
-	w.subjects[index] = subject{node: from, lag: lag, deadline: now + peerHeartbeatTimeout + lagMultiplier*lag}
+	watched := &w.subjects[index]
+	watched.lag = decodeLag(peerHeartbeat.LagMs)
+	watched.linkDelay.raiseLag(now, decodeLag(peerHeartbeat.LinkDelayMs))
+	watched.contactTime, watched.suspicionCount = now, 0
+	watched.deadline = watched.computeDeadline(now)
+}
+
+func (s *subject) computeDeadline(now time.Duration) time.Duration {
+	return s.contactTime + peerHeartbeatTimeout + computeWatcherExtension(s.lag) + lagMultiplier*s.linkDelay.GetLag(now)
+}
+
+// checkSubject follows the deadline of watched. Its peer heartbeat can wait behind other messages, or for a processor,
+// so any bytes count in its place. Those from before it was due prove nothing, and would only delay a verdict.
+func (w *Watcher) checkSubject(now time.Duration, watched *subject) {
+	link := w.output.GetLinkState(watched.node)
+	watched.linkDelay.raiseLag(now, link.getExcessDelay())
+	if inputTime := now - link.Silence; inputTime > watched.contactTime+PeerHeartbeatInterval+toleratedLag {
+		watched.contactTime = inputTime
+	}
+	if watched.deadline = watched.computeDeadline(now); now >= watched.deadline {
+		w.reportSubject(now, watched)
+	}
+}
+
+func (l LinkState) getExcessDelay() time.Duration {
+	return min(max(l.Delay-toleratedLinkDelay, 0), maxLag)
 }
 
 // HandleDisconnect suspects a watched node at once.
@@ -176,9 +217,8 @@ func (w *Watcher) Tick(now time.Duration) {
 	w.lag.Observe(now, delay)
 	if now >= w.peerHeartbeatAt {
 		w.peerHeartbeatAt = now + PeerHeartbeatInterval
-		peerHeartbeat := w.newPeerHeartbeat(now)
 		for _, node := range w.watchers {
-			w.output.SendPeerHeartbeat(node, peerHeartbeat)
+			w.output.SendPeerHeartbeat(node, w.newPeerHeartbeat(now, node))
 		}
 	}
 	for index := range w.subjects {
@@ -186,14 +226,16 @@ func (w *Watcher) Tick(now time.Duration) {
 		if delay > pauseThreshold {
 			watched.deadline = max(watched.deadline, now+PeerHeartbeatInterval)
 		} else if now >= watched.deadline {
-			w.reportSubject(now, watched)
+			w.checkSubject(now, watched)
 		}
 	}
 	w.subjects = slices.DeleteFunc(w.subjects, func(s subject) bool { return s.suspicionCount >= maxSuspicionCount })
 }
 
-func (w *Watcher) newPeerHeartbeat(now time.Duration) *wire.PeerHeartbeat {
-	return &wire.PeerHeartbeat{LagMs: uint32(w.lag.GetLag(now).Milliseconds())}
+func (w *Watcher) newPeerHeartbeat(now time.Duration, watcher id.Node) *wire.PeerHeartbeat {
+	return &wire.PeerHeartbeat{
+		LagMs: encodeLag(w.lag.GetLag(now)), LinkDelayMs: encodeLag(w.output.GetLinkState(watcher).getExcessDelay()),
+	}
 }
 
 func (w *Watcher) findSubject(node id.Node) int {
@@ -203,5 +245,8 @@ func (w *Watcher) findSubject(node id.Node) int {
 func (w *Watcher) reportSubject(now time.Duration, watched *subject) {
 	watched.suspicionCount++
 	watched.deadline = now + suspicionInterval
-	w.output.SendSuspicion(&wire.Suspicion{NodeId: uint64(watched.node), LagMs: uint32(watched.lag.Milliseconds())})
+	w.output.SendSuspicion(&wire.Suspicion{
+		NodeId: uint64(watched.node), LagMs: encodeLag(watched.lag), LinkDelayMs: encodeLag(watched.linkDelay.GetLag(now)),
+		WatcherLagMs: encodeLag(w.lag.GetLag(now)),
+	})
 }

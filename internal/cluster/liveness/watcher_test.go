@@ -17,6 +17,9 @@ type watcherRig struct {
 	now            time.Duration
 	peerHeartbeats map[id.Node]*wire.PeerHeartbeat
 	suspicionTimes []time.Duration
+	suspicion      *wire.Suspicion
+	// inputTime is the arrival of the subject's latest bytes.
+	inputTime, linkDelay time.Duration
 }
 
 func newWatcherRig() *watcherRig {
@@ -29,7 +32,12 @@ func (r *watcherRig) SendPeerHeartbeat(to id.Node, peerHeartbeat *wire.PeerHeart
 	r.peerHeartbeats[to] = peerHeartbeat
 }
 
-func (r *watcherRig) SendSuspicion(*wire.Suspicion) {
+func (r *watcherRig) GetLinkState(id.Node) LinkState {
+	return LinkState{Silence: r.now - r.inputTime, Delay: r.linkDelay}
+}
+
+func (r *watcherRig) SendSuspicion(suspicion *wire.Suspicion) {
+	r.suspicion = suspicion
 	r.suspicionTimes = append(r.suspicionTimes, r.now)
 }
 
@@ -81,7 +89,9 @@ func TestFirstSuspicionTime(t *testing.T) {
 		expected      time.Duration
 	}{
 		"punctual subject":   {&wire.PeerHeartbeat{}, peerHeartbeatTimeout},
-		"overloaded subject": {&wire.PeerHeartbeat{LagMs: 200}, peerHeartbeatTimeout + lagMultiplier*200*time.Millisecond},
+		"overloaded subject": {&wire.PeerHeartbeat{LagMs: 100}, peerHeartbeatTimeout + lagMultiplier*100*time.Millisecond},
+		"paused subject":     {&wire.PeerHeartbeat{LagMs: 900}, peerHeartbeatTimeout + maxWatcherExtension},
+		"saturated link":     {&wire.PeerHeartbeat{LinkDelayMs: 200}, peerHeartbeatTimeout + lagMultiplier*200*time.Millisecond},
 	}
 	for name, test := range tests {
 		rig := newWatcherRig()

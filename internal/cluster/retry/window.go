@@ -7,11 +7,15 @@ import (
 
 // journal/saturated-links.md has the measurements behind these values.
 const (
-	// queueTarget is the time that a call may wait in the queues of the network, in both directions together. Half of the
-	// path's base delay is added.
-	queueTarget = 25 * time.Millisecond
+	// The target is the time that a call may spend in the queues of the network, plus half of the path's base delay. It is
+	// idleTarget, which tolerates jitter and pauses, until the link proves saturated: by saturationCutCount rounds in a row
+	// above it, or by a primary's backlog. It is then saturatedTarget, which a switch's buffer holds without loss, for
+	// saturationMemory, and takes as long again to return.
+	idleTarget, saturatedTarget = 100 * time.Millisecond, 20 * time.Millisecond
+	saturationCutCount          = 3
+	saturationMemory            = 5 * time.Second
 	// The limit stays between these bounds. Below 1, the connection pauses after each response.
-	minWindowLimit, maxWindowLimit = 1.0 / 8, 16384
+	minWindowLimit, maxWindowLimit = 1.0 / 32, 16384
 	maxWindowPause                 = 500 * time.Millisecond
 	// minLargeCallLimit applies after a large call, whose delay can be its own transmission.
 	minLargeCallLimit = 2
@@ -23,8 +27,11 @@ const (
 	minCutFactor, maxCutFactor = 0.5, 0.8
 	// A round below the target adds limitIncrement, which equalizes the connections, and up to maxGrowth of the limit.
 	limitIncrement, maxGrowth = 0.05, 0.5
-	// maxCutCount consecutive cuts would have emptied any queue of the client's making, so the path itself is slower.
-	maxCutCount = 8
+	// A limit of unusedLimitFactor times the calls in flight has not been cut for many rounds.
+	unusedLimitFactor = 8
+	// tightLimit is the limit below which a connection counts as congested, for congestionMemory after a cut.
+	tightLimit       = 2
+	congestionMemory = time.Second
 )
 
 // Window limits the calls in flight on one connection, so that an overload queues in the clients and not in the network.
@@ -34,20 +41,35 @@ const (
 // the limit. The first response to a call that began in a round ends that round. It is not goroutine-safe.
 type Window struct {
 	limit float64
-	// baseDelay is the path's delay without a queue.
-	baseDelay  time.Duration
-	roundStart time.Duration
+	base  baseDelay
+	// saturatedUntil is the time at which the target has returned to idleTarget.
+	saturatedUntil time.Duration
+	streak         cutStreak
+	roundStart     time.Duration
 	// resumeTime ends the pause of a limit below 1.
 	resumeTime time.Duration
-	// cutCount consecutive rounds were above the target, the fastest with minCutDelay.
-	cutCount    int
-	minCutDelay time.Duration
+	// congestedUntil is congestionMemory after the latest cut below tightLimit.
+	congestedUntil time.Duration
 }
 
-// RoundSample describes the response that ends a round.
+// cutStreak is a run of rounds above the target.
+type cutStreak struct {
+	count int
+	// mayBePath is true if nothing but the streak's own delays shows saturation. Otherwise clients that each took the
+	// others' queue for a longer path would fill the link.
+	mayBePath bool
+	// limit is what the Window used before the first cut.
+	limit  float64
+	steady steadyRun
+}
+
+// RoundSample describes a response.
 type RoundSample struct {
-	// NetworkDelay is the round-trip time minus the time in the node.
+	StartTime time.Duration
+	// NetworkDelay is the round-trip time minus the time in the node, or the queues on the way to a quorum if they are longer.
 	NetworkDelay time.Duration
+	// Backlog is the time for which the primary's messages wait before they leave for a quorum.
+	Backlog time.Duration
 	// InFlightCount includes the answered call.
 	InFlightCount int
 	// IsLarge is true if the request or the response has many packets.
@@ -55,11 +77,11 @@ type RoundSample struct {
 }
 
 // MakeWindow returns the Window of a first connection, which limits nothing until it has measured a queue.
-func MakeWindow() Window { return Window{limit: maxWindowLimit, baseDelay: math.MaxInt64} }
+func MakeWindow() Window { return Window{limit: maxWindowLimit} }
 
 // MakeSuccessor returns the Window of the connection that replaces this one's.
 func (w *Window) MakeSuccessor() Window {
-	return Window{limit: min(w.limit, reconnectLimit), baseDelay: w.baseDelay}
+	return Window{limit: min(w.limit, reconnectLimit), base: w.base, saturatedUntil: w.saturatedUntil}
 }
 
 // HasRoom reports whether another call may start.
@@ -67,44 +89,74 @@ func (w *Window) HasRoom(now time.Duration, inFlightCount int) bool {
 	return float64(inFlightCount) < w.limit && (w.limit >= 1 || now >= w.resumeTime)
 }
 
-// EndsRound reports whether the response to a call with startTime ends the round.
-func (w *Window) EndsRound(startTime time.Duration) bool { return startTime >= w.roundStart }
+// IsCongested reports whether a queue has recently held the limit down. Silence then suggests lost packets, not a failure.
+func (w *Window) IsCongested(now time.Duration) bool { return now < w.congestedUntil }
 
-// EndRound adjusts the limit.
-func (w *Window) EndRound(now time.Duration, sample RoundSample) {
-	w.baseDelay = min(w.baseDelay, sample.NetworkDelay)
-	load := float64(sample.NetworkDelay-w.baseDelay) / float64(queueTarget+w.baseDelay/2)
-	if load <= 1 {
-		w.raiseLimit(load)
-	} else {
-		w.cutLimit(load, sample)
-	}
-	w.roundStart = now
-	w.resumeTime = now + min(time.Duration(float64(sample.NetworkDelay)*(1/w.limit-1)), maxWindowPause)
+// NeedsSample reports whether AddSample should follow the response to a call with startTime. The first cut does not wait
+// for the end of the round, because a queue grows by several times in each.
+func (w *Window) NeedsSample(now, startTime time.Duration) bool {
+	return startTime >= w.roundStart || w.streak.count == 0 && now-startTime > idleTarget
 }
 
-// EndUnmeasuredRound is EndRound for a response that does not state its time in the node, as those of release 0.4.0.
-func (w *Window) EndUnmeasuredRound(now time.Duration) {
-	w.raiseLimit(0)
-	w.roundStart, w.resumeTime = now, now
+// AddSample adjusts the limit.
+func (w *Window) AddSample(now time.Duration, sample RoundSample) {
+	base := w.base.addSample(now, sample.NetworkDelay, w.limit == maxWindowLimit)
+	if sample.Backlog > saturatedTarget {
+		w.recordSaturation(now)
+	}
+	switch load := float64(sample.NetworkDelay-base+sample.Backlog) / float64(w.getTarget(now)+base/2); {
+	case load > 1:
+		w.cutLimit(now, load, sample)
+	case sample.StartTime >= w.roundStart:
+		w.raiseLimit(load)
+	default:
+		return
+	}
+	w.roundStart = now
+	w.resumeTime = now + min(time.Duration(float64(sample.NetworkDelay+sample.Backlog)*(1/w.limit-1)), maxWindowPause)
+}
+
+// AddUnmeasuredSample is AddSample for a response that does not state its time in the node, as those of release 0.4.0.
+func (w *Window) AddUnmeasuredSample(now, startTime time.Duration) {
+	if startTime >= w.roundStart {
+		w.raiseLimit(0)
+		w.roundStart, w.resumeTime = now, now
+	}
 }
 
 func (w *Window) raiseLimit(load float64) {
-	w.cutCount = 0
+	w.streak.count = 0
 	w.limit = min(w.limit*(1+maxGrowth*(1-load))+limitIncrement, maxWindowLimit)
 }
 
-func (w *Window) cutLimit(load float64, sample RoundSample) {
+func (w *Window) cutLimit(now time.Duration, load float64, sample RoundSample) {
+	s, used := &w.streak, min(w.limit, float64(max(sample.InFlightCount, minCutLimit)))
+	if s.count == 0 {
+		*s = cutStreak{mayBePath: now >= w.saturatedUntil && w.limit >= unusedLimitFactor*used, limit: used}
+	}
+	if s.count++; s.count == saturationCutCount && w.getTarget(now) > idleTarget/2 {
+		w.recordSaturation(now)
+	}
+	if s.mayBePath = s.mayBePath && sample.Backlog == 0; s.mayBePath && s.steady.addCut(now, sample.NetworkDelay) {
+		w.base.raisedDelay, w.limit = s.steady.minDelay, s.limit
+		w.saturatedUntil, w.congestedUntil, s.count = 0, 0, 0
+		return
+	}
 	floor := minWindowLimit
 	if sample.IsLarge {
 		floor = min(w.limit, minLargeCallLimit)
 	}
-	used := min(w.limit, float64(max(sample.InFlightCount, minCutLimit)))
 	w.limit = max(used*min(max(1/math.Sqrt(load), minCutFactor), maxCutFactor), floor)
-	if w.cutCount == 0 || sample.NetworkDelay < w.minCutDelay {
-		w.minCutDelay = sample.NetworkDelay
+	if w.limit < tightLimit {
+		w.congestedUntil = now + congestionMemory
 	}
-	if w.cutCount++; w.cutCount == maxCutCount {
-		w.baseDelay, w.cutCount = w.minCutDelay, 0
-	}
+}
+
+func (w *Window) recordSaturation(now time.Duration) {
+	w.saturatedUntil, w.base.raisedDelay = now+2*saturationMemory, 0
+}
+
+func (w *Window) getTarget(now time.Duration) time.Duration {
+	saturation := min(max(float64(w.saturatedUntil-now)/float64(saturationMemory), 0), 1)
+	return idleTarget - time.Duration(saturation*float64(idleTarget-saturatedTarget))
 }

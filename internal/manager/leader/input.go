@@ -63,6 +63,12 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 // GetIncarnation is State.GetIncarnation, ahead of the commands in flight.
 func (l *Leader) GetIncarnation(nodeID id.Node) uint64 { return l.registry.FindIncarnation(nodeID) }
 
+// HasPrimaries reports whether the node is, or is to become, the primary of a partition.
+func (l *Leader) HasPrimaries(nodeID id.Node) bool {
+	n := l.nodes.ByID[nodeID]
+	return n != nil && n.PrimaryCount > 0
+}
+
 // RaiseClusterVersion commits version, which the member's directory has stored, if it is higher than the last one.
 func (l *Leader) RaiseClusterVersion(version id.ClusterVersion) {
 	l.term.ProposeClusterVersion(version)

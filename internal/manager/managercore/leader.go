@@ -203,6 +203,8 @@ func (o detectorOutput) SendProbe(node id.Node) {
 	o.sendToNode(node, &wire.ControlMessage{Probe: true})
 }
 
+func (o detectorOutput) HasPrimaries(node id.Node) bool { return o.term.leader.HasPrimaries(node) }
+
 func (o detectorOutput) SetAlive(node id.Node, alive bool, cause liveness.Cause) {
 	if route := o.getNodes().byID[node]; route != nil {
 		o.config.Logger.Info("node liveness changed", "node", route.Name, "alive", alive, "cause", string(cause))

@@ -82,6 +82,7 @@ type Host interface {
 	SendToManager(address string, message *wire.ControlMessage)
 	// SetNodeAddress precedes the first message to a node that has not connected itself.
 	SetNodeAddress(node id.Node, address string)
+	GetLinkState(node id.Node) liveness.LinkState
 	GetHealth() Health
 	GetDiagnostics() Diagnostics
 	GetWallTime() id.Time
@@ -327,6 +328,10 @@ type watcherOutput struct{ agent *Agent }
 
 func (o watcherOutput) SendPeerHeartbeat(to id.Node, peerHeartbeat *wire.PeerHeartbeat) {
 	o.agent.sendToNode(to, &wire.ControlMessage{PeerHeartbeat: peerHeartbeat})
+}
+
+func (o watcherOutput) GetLinkState(node id.Node) liveness.LinkState {
+	return o.agent.host.GetLinkState(node)
 }
 
 func (o watcherOutput) SendSuspicion(suspicion *wire.Suspicion) {

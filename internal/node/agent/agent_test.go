@@ -54,7 +54,11 @@ func (h *testHost) SendToManager(address string, message *wire.ControlMessage) {
 	h.sent[address] = append(h.sent[address], message)
 }
 
-func (h *testHost) SaveIncarnations([]uint64)                 {}
+func (h *testHost) SaveIncarnations([]uint64) {}
+func (h *testHost) GetLinkState(id.Node) liveness.LinkState {
+	return liveness.LinkState{Silence: liveness.UnknownSilence}
+}
+
 func (h *testHost) SetNodeAddress(id.Node, string)            {}
 func (h *testHost) GetDiagnostics() Diagnostics               { return Diagnostics{} }
 func (h *testHost) GetHealth() Health                         { return Health{} }

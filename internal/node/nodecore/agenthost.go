@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -23,6 +24,8 @@ func (h agentHost) SendToManager(address string, message *wire.ControlMessage) {
 func (h agentHost) SetNodeAddress(node id.Node, address string) {
 	h.driver.SetNodeAddress(node, address)
 }
+
+func (h agentHost) GetLinkState(node id.Node) liveness.LinkState { return h.driver.GetLinkState(node) }
 
 func (h agentHost) GetDiagnostics() agent.Diagnostics {
 	problems := h.driver.ListProblems()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
@@ -69,6 +70,7 @@ type Driver interface {
 	SendToNode(node id.Node, message *wire.ControlMessage)
 	SendToManager(address string, message *wire.ControlMessage)
 	SetNodeAddress(node id.Node, address string)
+	GetLinkState(node id.Node) liveness.LinkState
 	// ListProblems and GetTraffic return the driver's part of agent.Health.
 	ListProblems() problem.List
 	GetTraffic() *wire.TrafficReport

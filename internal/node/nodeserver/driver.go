@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
@@ -65,6 +66,21 @@ func (d coreDriver) SendToManager(address string, message *wire.ControlMessage) 
 }
 
 func (d coreDriver) SetNodeAddress(node id.Node, address string) { d.control.SetAddress(node, address) }
+
+func (d coreDriver) GetLinkState(node id.Node) liveness.LinkState {
+	state := liveness.LinkState{Silence: liveness.UnknownSilence}
+	for trafficClass := range wire.TrafficClass(len(wire.TrafficClass_name)) {
+		conn := d.mesh.FindNodeConn(node, trafficClass)
+		if conn == nil {
+			continue
+		}
+		state.Silence = min(state.Silence, conn.GetInputProgress().GetSilence())
+		if trafficClass == wire.TrafficClass_TRAFFIC_CLASS_DEFAULT {
+			state.Delay = conn.ReadOutputState().QueueDelay + d.backlog.GetDelays()[node].Backlog
+		}
+	}
+	return state
+}
 
 // HandleActivation does nothing, because the server asks the core whether it is active.
 func (d coreDriver) HandleActivation() {}

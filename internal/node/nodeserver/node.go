@@ -27,6 +27,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
+	"github.com/dilworth-freight/keelson/internal/node/backlog"
 	"github.com/dilworth-freight/keelson/internal/node/controlclient"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
@@ -81,6 +82,7 @@ type node struct {
 	diskReader *diskReader
 
 	mesh      *transport.Mesh
+	backlog   *backlog.Monitor
 	control   *controlclient.Control
 	hub       *workerhub.Hub
 	backups   *backupserver.Service
@@ -294,6 +296,7 @@ func (n *node) connectControlPlane() transport.Config {
 		Config: config, Resolve: n.control.LookupAddress, IsSuperseded: n.control.IsSuperseded,
 		OnFrames: n.handlePeerFrames, OnDisconnect: n.handleDisconnect,
 	})
+	n.backlog = backlog.NewMonitor(n.mesh)
 	return config
 }
 

@@ -9,9 +9,11 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/traffic"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/node/backlog"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -153,9 +155,17 @@ func (r *clientRequest) executeOnShard() {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, "the primary started after the request arrived"))
 	} else if r.request.Write != nil && r.wouldMissDeadline() {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "the disk cannot sync the write before its deadline"))
+	} else if r.isReplicationDelayed() {
+		r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "the network to the partition's replicas is congested"))
 	} else {
 		runner.shard.HandleRequest(r.request, r.respond)
 	}
+}
+
+// isReplicationDelayed is false where the node is not the primary, because its answer then leads the client to it.
+func (r *clientRequest) isReplicationDelayed() bool {
+	return r.runner.getQuorumDelay(r.request.Partition).Backlog >= backlog.ShedDelay && !r.request.Locate &&
+		r.runner.voters[id.Partition(r.request.Partition)] != nil
 }
 
 // wouldMissDeadline reports whether a busy disk needs longer than the caller waits, for the running sync and the next.
@@ -180,6 +190,17 @@ func (r *clientRequest) recordLatency() {
 	}
 }
 
+// reportDelays follows recordLatency. It sets the fields by which a client limits its calls.
+func (r *clientRequest) reportDelays(response *wire.Response) {
+	runner := r.runner
+	// An old responseTime would count a part of the time in the node as the network's.
+	duration := max(runner.output.responseTime, runner.getLockTime()) - r.arrivalTime
+	runner.node.backlog.RecordLatency(duration)
+	response.NodeDurationUs = uint32(min(max(duration.Microseconds(), 1), math.MaxUint32))
+	delay := runner.getQuorumDelay(r.request.Partition)
+	response.BacklogMs, response.QuorumDelayMs = uint32(delay.Backlog.Milliseconds()), uint32(delay.Network.Milliseconds())
+}
+
 // sendResponse runs under the lock of the request's shard.
 func (r *clientRequest) sendResponse(response *wire.Response) {
 	n := r.runner.node
@@ -193,10 +214,8 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 	r.recordLatency()
 	r.chargeResponse(response)
 	response.Id = r.id
+	r.reportDelays(response)
 	out := r.runner.output
-	// An old responseTime would count a part of the time in the node as the network's.
-	responseTime := max(out.responseTime, r.runner.getLockTime())
-	response.NodeDurationUs = uint32(min(max((responseTime-r.arrivalTime).Microseconds(), 1), math.MaxUint32))
 	r.conn.Respond(response)
 	out.addFlusher(r.conn)
 	out.responseCount++

@@ -8,6 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/node/backlog"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -30,21 +31,26 @@ type shardRunner struct {
 	// output collects the I/O of the holder of lock.
 	output *output
 	links  map[transport.Peer]*transport.Link
+	// voters has those of each primary of the shard.
+	voters map[id.Partition][]*wire.Member
 }
 
 func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *shardRunner {
 	runner := &shardRunner{
 		node: n, index: attached.GetIndex(), shard: attached, links: map[transport.Peer]*transport.Link{},
+		voters: map[id.Partition][]*wire.Member{},
 	}
 	config.Workflows = n.configureWorkflows(runner, n.getShardCount())
 	config.Host.SendLarge, config.Host.ComputeReceiveRate = n.sendLarge, n.computeReceiveRate
 	config.OnPrimaryStart = func(primary *replica.Primary) {
 		n.loop.shares.countPrimary(primary.GetID().GetTable(), 1)
 		runner.output.startedPrimaries = append(runner.output.startedPrimaries, startedPrimary{primary.GetID(), primary.GetConfiguration()})
+		runner.voters[primary.GetID()] = primary.GetConfiguration().NewVoters
 		n.backups.StartPrimary(primary)
 	}
 	config.OnPrimaryStop = func(partitionID id.Partition) {
 		n.loop.shares.countPrimary(partitionID.GetTable(), -1)
+		delete(runner.voters, partitionID)
 		n.backups.StopPrimary(partitionID)
 	}
 	return runner
@@ -105,6 +111,14 @@ func (r *shardRunner) setDeadline(coreDeadline, coreTime, now time.Duration) {
 	}
 	r.deadline.Store(int64(deadline))
 	r.output.hasEarlierDeadline = r.output.hasEarlierDeadline || deadline != 0 && (previous == 0 || deadline < previous)
+}
+
+// getQuorumDelay returns the queues between the partition's primary and a quorum.
+func (r *shardRunner) getQuorumDelay(partitionID uint64) backlog.Delay {
+	if delays := r.node.backlog.GetDelays(); delays != nil {
+		return delays.ComputeQuorumDelay(r.voters[id.Partition(partitionID)])
+	}
+	return backlog.Delay{}
 }
 
 // Send implements nodecore.ShardOutput.

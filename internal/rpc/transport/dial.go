@@ -142,7 +142,7 @@ func performDialHandshake(ctx context.Context, connection net.Conn, address stri
 	if err := checkCompatibility(local, remote); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	return newConn(s, local, remote, config), s.finishHandshake()
+	return newConn(s, local, remote, config), s.finishHandshake(local.Role, remote.Role)
 }
 
 // classifyTLSError marks certificate errors, TLS alerts and answers in another protocol with ErrRefused.

@@ -4,10 +4,22 @@ import (
 	"context"
 	"io"
 	"sync/atomic"
+	"time"
 )
 
 // InputProgress tells a silent remote from one whose message is incomplete. It is goroutine-safe.
-type InputProgress struct{ hasInput, isWaitingForMemory atomic.Bool }
+type InputProgress struct {
+	hasInput, isWaitingForMemory atomic.Bool
+	// inputTime is that of the latest bytes, since clockOrigin.
+	inputTime atomic.Int64
+}
+
+var clockOrigin = time.Now()
+
+// GetSilence returns the time since bytes last arrived.
+func (p *InputProgress) GetSilence() time.Duration {
+	return time.Since(clockOrigin) - time.Duration(p.inputTime.Load())
+}
 
 // TakeProgress reports whether bytes have arrived since the last call, or the reader waits for memory for them.
 func (p *InputProgress) TakeProgress() bool {
@@ -15,7 +27,11 @@ func (p *InputProgress) TakeProgress() bool {
 }
 
 func (p *InputProgress) recordInput(byteCount int) {
-	if byteCount > 0 && !p.hasInput.Load() {
+	if byteCount == 0 {
+		return
+	}
+	p.inputTime.Store(int64(time.Since(clockOrigin)))
+	if !p.hasInput.Load() {
 		p.hasInput.Store(true)
 	}
 }

@@ -175,7 +175,7 @@ func (s *server) performHandshake(ctx context.Context, connection net.Conn) (*Co
 	if err != nil {
 		return nil, refuseConnection(sock, sock.stream, err)
 	}
-	if err := errors.Join(writeHello(sock.stream, local), sock.finishHandshake()); err != nil {
+	if err := errors.Join(writeHello(sock.stream, local), sock.finishHandshake(local.Role, remote.Role)); err != nil {
 		conn.CloseWithError(err) // The handler sees a closed connection, and serveConnection releases its slot.
 	}
 	return conn, nil

@@ -8,10 +8,13 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Keep-alive probes find a half-open connection that carries no data.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: time.Second, Count: 3}
+// maxUnsentBytes bounds what a client's kernel holds beyond TCP's window. The rest stays in the send queue, which drops
+// expired requests.
+const maxUnsentBytes = 256 << 10
 
 // socket is a TCP connection with optional TLS and a non-blocking write.
 type socket struct {
@@ -33,9 +36,6 @@ func newSocket(connection net.Conn, acknowledgeTimeout time.Duration) (*socket, 
 	if err != nil {
 		return nil, err
 	}
-	if err := tcp.SetKeepAliveConfig(keepAlive); err != nil {
-		return nil, err
-	}
 	if err := setAcknowledgeTimeout(raw, acknowledgeTimeout); err != nil {
 		return nil, err
 	}
@@ -53,8 +53,31 @@ func (s *socket) startTLS(wrap func(net.Conn, *tls.Config) *tls.Conn, config *tl
 	return secured
 }
 
-// finishHandshake clears the deadline. From here on, writes must go through encrypt.
-func (s *socket) finishHandshake() error {
+// selectKeepAlive returns the probes that find a half-open connection without data. A node has thousands of clients and
+// closes the idle ones anyway, so only the client probes such a connection, and rarely.
+func selectKeepAlive(local, remote wire.Role) net.KeepAliveConfig {
+	config := net.KeepAliveConfig{Enable: IsPeerRole(remote), Idle: 15 * time.Second, Interval: time.Second, Count: 3}
+	if !IsPeerRole(local) {
+		config.Idle = time.Minute
+	}
+	return config
+}
+
+// finishHandshake clears the deadline, and sets the options for the roles of both ends. From here on, writes must go
+// through encrypt.
+func (s *socket) finishHandshake(local, remote wire.Role) error {
+	if err := s.tcp.SetKeepAliveConfig(selectKeepAlive(local, remote)); err != nil {
+		return err
+	}
+	if local == wire.Role_ROLE_CLIENT {
+		raw, err := s.tcp.SyscallConn()
+		if err != nil {
+			return err
+		}
+		if err := limitUnsentBytes(raw, maxUnsentBytes); err != nil {
+			return err
+		}
+	}
 	if s.recorder != nil {
 		s.recorder.recording = true
 	}

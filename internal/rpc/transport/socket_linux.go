@@ -5,16 +5,50 @@ import (
 	"math"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 func setAcknowledgeTimeout(raw syscall.RawConn, timeout time.Duration) error {
+	return setTCPOption(raw, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}
+
+func limitUnsentBytes(raw syscall.RawConn, byteCount int) error {
+	err := setTCPOption(raw, unix.TCP_NOTSENT_LOWAT, byteCount)
+	if errors.Is(err, unix.ENOPROTOOPT) {
+		return nil // Some sandboxes lack the option. The send buffer's size is then the bound.
+	}
+	return err
+}
+
+func setTCPOption(raw syscall.RawConn, option, value int) error {
 	var optionError error
 	err := raw.Control(func(descriptor uintptr) {
-		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
 	})
 	return errors.Join(err, optionError)
+}
+
+// readOutputState returns zero for a closed socket. Its system call is direct, because an idle node makes it too.
+func (c *directConn) readOutputState() OutputState {
+	var info unix.TCPInfo
+	readInfo := func(descriptor uintptr) {
+		length := uint32(unix.SizeofTCPInfo)
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if c.descriptor != noDescriptor {
+		readInfo(uintptr(c.descriptor))
+	} else {
+		_ = c.originalRaw.Control(readInfo)
+	}
+	return OutputState{
+		SentBytes: info.Bytes_sent - info.Bytes_retrans, AcknowledgedBytes: info.Bytes_acked, UnsentBytes: uint64(info.Notsent_bytes),
+		QueueDelay: time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+	}
 }
 
 // SetPacingRate makes TCP space its packets out to bytesPerSecond. It has no effect on a closed connection.

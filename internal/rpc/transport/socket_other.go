@@ -12,6 +12,10 @@ import (
 // setAcknowledgeTimeout does nothing, because TCP_USER_TIMEOUT is specific to Linux.
 func setAcknowledgeTimeout(syscall.RawConn, time.Duration) error { return nil }
 
+func limitUnsentBytes(syscall.RawConn, int) error { return nil }
+
+func (c *directConn) readOutputState() OutputState { return OutputState{} }
+
 // directConn is a TCP connection with a non-blocking write.
 type directConn struct {
 	*net.TCPConn

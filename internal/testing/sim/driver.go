@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
@@ -28,6 +29,11 @@ func (d nodeDriver) GetTraffic() *wire.TrafficReport { return nil }
 
 // AreReadsStalled returns false, because a simulated disk stalls its syncs together with its reads.
 func (d nodeDriver) AreReadsStalled(time.Duration) bool { return false }
+
+// GetLinkState reports nothing, because the simulated network has no queues.
+func (d nodeDriver) GetLinkState(id.Node) liveness.LinkState {
+	return liveness.LinkState{Silence: liveness.UnknownSilence}
+}
 
 // SetNodeAddress does nothing, because the simulated network routes by ID.
 func (d nodeDriver) SetNodeAddress(id.Node, string) {}

@@ -415,7 +415,9 @@ type PeerHeartbeat struct {
 	// The sender's recent scheduling delay. Watchers extend their timeout by a multiple of it.
 	LagMs uint32 `protobuf:"varint,1,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	// The sender has chosen another watcher or is stopping.
-	Last          bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Last bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The time that packets spend in queues between the sender and this watcher, as the sender's TCP measures it.
+	LinkDelayMs   uint32 `protobuf:"varint,3,opt,name=link_delay_ms,json=linkDelayMs,proto3" json:"link_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,12 +466,23 @@ func (x *PeerHeartbeat) GetLast() bool {
 	return false
 }
 
+func (x *PeerHeartbeat) GetLinkDelayMs() uint32 {
+	if x != nil {
+		return x.LinkDelayMs
+	}
+	return 0
+}
+
 // Suspicion reports that peer heartbeats have stopped. The leader confirms it with a probe.
 type Suspicion struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// The scheduling delay that the watcher allowed for.
-	LagMs         uint32 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The scheduling delay that the node last reported.
+	LagMs uint32 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The highest recent PeerHeartbeat.link_delay_ms, or the watcher's own measurement.
+	LinkDelayMs uint32 `protobuf:"varint,3,opt,name=link_delay_ms,json=linkDelayMs,proto3" json:"link_delay_ms,omitempty"`
+	// The watcher's own scheduling delay.
+	WatcherLagMs  uint32 `protobuf:"varint,4,opt,name=watcher_lag_ms,json=watcherLagMs,proto3" json:"watcher_lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +527,20 @@ func (x *Suspicion) GetNodeId() uint64 {
 func (x *Suspicion) GetLagMs() uint32 {
 	if x != nil {
 		return x.LagMs
+	}
+	return 0
+}
+
+func (x *Suspicion) GetLinkDelayMs() uint32 {
+	if x != nil {
+		return x.LinkDelayMs
+	}
+	return 0
+}
+
+func (x *Suspicion) GetWatcherLagMs() uint32 {
+	if x != nil {
+		return x.WatcherLagMs
 	}
 	return 0
 }
@@ -743,13 +770,16 @@ const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\rrelay_address\x18\x03 \x01(\tR\frelayAddress\x12'\n" +
 	"\x0frouting_version\x18\x04 \x01(\x04R\x0eroutingVersion\x12/\n" +
 	"\x13heartbeat_requested\x18\x05 \x01(\bR\x12heartbeatRequested\x120\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1a.keelson.wire.v1.NodeRouteR\x05nodes\":\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1a.keelson.wire.v1.NodeRouteR\x05nodes\"^\n" +
 	"\rPeerHeartbeat\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\rR\x05lagMs\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\";\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\x12\"\n" +
+	"\rlink_delay_ms\x18\x03 \x01(\rR\vlinkDelayMs\"\x85\x01\n" +
 	"\tSuspicion\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x15\n" +
-	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\"H\n" +
+	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\x12\"\n" +
+	"\rlink_delay_ms\x18\x03 \x01(\rR\vlinkDelayMs\x12$\n" +
+	"\x0ewatcher_lag_ms\x18\x04 \x01(\rR\fwatcherLagMs\"H\n" +
 	"\x14HighWaterMarkRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xa1\x01\n" +

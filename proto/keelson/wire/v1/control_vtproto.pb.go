@@ -438,6 +438,11 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LinkDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkDelayMs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Last {
 		i--
 		if m.Last {
@@ -485,6 +490,16 @@ func (m *Suspicion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WatcherLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatcherLagMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LinkDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkDelayMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.LagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
@@ -827,6 +842,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	if m.Last {
 		n += 2
 	}
+	if m.LinkDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkDelayMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -842,6 +860,12 @@ func (m *Suspicion) SizeVT() (n int) {
 	}
 	if m.LagMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMs))
+	}
+	if m.LinkDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkDelayMs))
+	}
+	if m.WatcherLagMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WatcherLagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2037,6 +2061,25 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Last = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkDelayMs", wireType)
+			}
+			m.LinkDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2113,6 +2156,44 @@ func (m *Suspicion) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkDelayMs", wireType)
+			}
+			m.LinkDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatcherLagMs", wireType)
+			}
+			m.WatcherLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatcherLagMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3600,6 +3681,25 @@ func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Last = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkDelayMs", wireType)
+			}
+			m.LinkDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3676,6 +3776,44 @@ func (m *Suspicion) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkDelayMs", wireType)
+			}
+			m.LinkDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatcherLagMs", wireType)
+			}
+			m.WatcherLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatcherLagMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

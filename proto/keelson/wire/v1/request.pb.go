@@ -119,6 +119,58 @@ func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_request_proto_rawDescGZIP(), []int{0}
 }
 
+// Reason refines a Code where clients act on the difference.
+type Reason int32
+
+const (
+	Reason_REASON_UNSPECIFIED Reason = 0
+	// CODE_OVERLOADED: the table exceeds its quota.
+	Reason_REASON_QUOTA Reason = 1
+	// CODE_OUTCOME_UNKNOWN: no attempt of the operation can be applied any more.
+	Reason_REASON_SESSION_EXPIRED Reason = 2
+)
+
+// Enum value maps for Reason.
+var (
+	Reason_name = map[int32]string{
+		0: "REASON_UNSPECIFIED",
+		1: "REASON_QUOTA",
+		2: "REASON_SESSION_EXPIRED",
+	}
+	Reason_value = map[string]int32{
+		"REASON_UNSPECIFIED":     0,
+		"REASON_QUOTA":           1,
+		"REASON_SESSION_EXPIRED": 2,
+	}
+)
+
+func (x Reason) Enum() *Reason {
+	p := new(Reason)
+	*p = x
+	return p
+}
+
+func (x Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_wire_v1_request_proto_enumTypes[1].Descriptor()
+}
+
+func (Reason) Type() protoreflect.EnumType {
+	return &file_keelson_wire_v1_request_proto_enumTypes[1]
+}
+
+func (x Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reason.Descriptor instead.
+func (Reason) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_request_proto_rawDescGZIP(), []int{1}
+}
+
 // Request is one attempt of a client operation. Exactly one body field is set.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -511,6 +563,14 @@ type Response struct {
 	// The serialized response of an Invocation.
 	Body      []byte                `protobuf:"bytes,12,opt,name=body,proto3" json:"body,omitempty"`
 	ScanTable *v1.ScanTableResponse `protobuf:"bytes,13,opt,name=scan_table,json=scanTable,proto3" json:"scan_table,omitempty"`
+	// The time from the request's arrival to this response, at least 1. The rest of the round trip is the network's. It is 0
+	// for a request that no partition serves, and from release 0.4.0.
+	NodeDurationUs uint32 `protobuf:"varint,14,opt,name=node_duration_us,json=nodeDurationUs,proto3" json:"node_duration_us,omitempty"`
+	Reason         Reason `protobuf:"varint,15,opt,name=reason,proto3,enum=keelson.wire.v1.Reason" json:"reason,omitempty"`
+	// How long the primary's messages wait before they leave for a quorum.
+	BacklogMs uint32 `protobuf:"varint,16,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	// How long they and their acknowledgements then spend in the queues of the network.
+	QuorumDelayMs uint32 `protobuf:"varint,17,opt,name=quorum_delay_ms,json=quorumDelayMs,proto3" json:"quorum_delay_ms,omitempty"`
 	// CODE_CLOCK_SKEW: the part of partition_time by which this partition's session clock is ahead of the cluster's time.
 	PartitionTimeLead int64 `protobuf:"varint,40,opt,name=partition_time_lead,json=partitionTimeLead,proto3" json:"partition_time_lead,omitempty"`
 	// Only in the stored record of a request ID, from cluster version 4 on: the version of the entry that wrote it.
@@ -640,6 +700,34 @@ func (x *Response) GetScanTable() *v1.ScanTableResponse {
 	return nil
 }
 
+func (x *Response) GetNodeDurationUs() uint32 {
+	if x != nil {
+		return x.NodeDurationUs
+	}
+	return 0
+}
+
+func (x *Response) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *Response) GetBacklogMs() uint32 {
+	if x != nil {
+		return x.BacklogMs
+	}
+	return 0
+}
+
+func (x *Response) GetQuorumDelayMs() uint32 {
+	if x != nil {
+		return x.QuorumDelayMs
+	}
+	return 0
+}
+
 func (x *Response) GetPartitionTimeLead() int64 {
 	if x != nil {
 		return x.PartitionTimeLead
@@ -749,7 +837,7 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"Invocation\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x122\n" +
-	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\xf1\x04\n" +
+	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\x93\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x15.keelson.wire.v1.CodeR\x04code\x12\x18\n" +
@@ -765,7 +853,12 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\arouting\x18\v \x01(\v2\x1e.keelson.wire.v1.RoutingUpdateR\arouting\x12\x12\n" +
 	"\x04body\x18\f \x01(\fR\x04body\x12<\n" +
 	"\n" +
-	"scan_table\x18\r \x01(\v2\x1d.keelson.v1.ScanTableResponseR\tscanTable\x12.\n" +
+	"scan_table\x18\r \x01(\v2\x1d.keelson.v1.ScanTableResponseR\tscanTable\x12(\n" +
+	"\x10node_duration_us\x18\x0e \x01(\rR\x0enodeDurationUs\x12/\n" +
+	"\x06reason\x18\x0f \x01(\x0e2\x17.keelson.wire.v1.ReasonR\x06reason\x12\x1d\n" +
+	"\n" +
+	"backlog_ms\x18\x10 \x01(\rR\tbacklogMs\x12&\n" +
+	"\x0fquorum_delay_ms\x18\x11 \x01(\rR\rquorumDelayMs\x12.\n" +
 	"\x13partition_time_lead\x18( \x01(\x03R\x11partitionTimeLead\x12%\n" +
 	"\x0erecord_version\x18< \x01(\x04R\rrecordVersion\">\n" +
 	"\vPrimaryHint\x12\x16\n" +
@@ -787,7 +880,11 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x13CODE_ALREADY_EXISTS\x10\v\x12\x17\n" +
 	"\x13CODE_HANDLER_FAILED\x10\f\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\r\x12\x12\n" +
-	"\x0eCODE_DATA_LOSS\x10\x14B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x0eCODE_DATA_LOSS\x10\x14*N\n" +
+	"\x06Reason\x12\x16\n" +
+	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fREASON_QUOTA\x10\x01\x12\x1a\n" +
+	"\x16REASON_SESSION_EXPIRED\x10\x02B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_request_proto_rawDescOnce sync.Once
@@ -801,56 +898,58 @@ func file_keelson_wire_v1_request_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_request_proto_rawDescData
 }
 
-var file_keelson_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_keelson_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_keelson_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_keelson_wire_v1_request_proto_goTypes = []any{
 	(Code)(0),                    // 0: keelson.wire.v1.Code
-	(*Request)(nil),              // 1: keelson.wire.v1.Request
-	(*Session)(nil),              // 2: keelson.wire.v1.Session
-	(*AdminHorizon)(nil),         // 3: keelson.wire.v1.AdminHorizon
-	(*Invocation)(nil),           // 4: keelson.wire.v1.Invocation
-	(*Response)(nil),             // 5: keelson.wire.v1.Response
-	(*PrimaryHint)(nil),          // 6: keelson.wire.v1.PrimaryHint
-	(*v1.GetRequest)(nil),        // 7: keelson.v1.GetRequest
-	(*v1.ScanRequest)(nil),       // 8: keelson.v1.ScanRequest
-	(*v1.WriteRequest)(nil),      // 9: keelson.v1.WriteRequest
-	(*v1.CallRequest)(nil),       // 10: keelson.v1.CallRequest
-	(*v1.SendRequest)(nil),       // 11: keelson.v1.SendRequest
-	(*RoutingRequest)(nil),       // 12: keelson.wire.v1.RoutingRequest
-	(*v1.ScanTableRequest)(nil),  // 13: keelson.v1.ScanTableRequest
-	(*v1.GetResponse)(nil),       // 14: keelson.v1.GetResponse
-	(*v1.ScanResponse)(nil),      // 15: keelson.v1.ScanResponse
-	(*v1.WriteResponse)(nil),     // 16: keelson.v1.WriteResponse
-	(*v1.CallResponse)(nil),      // 17: keelson.v1.CallResponse
-	(*RoutingUpdate)(nil),        // 18: keelson.wire.v1.RoutingUpdate
-	(*v1.ScanTableResponse)(nil), // 19: keelson.v1.ScanTableResponse
+	(Reason)(0),                  // 1: keelson.wire.v1.Reason
+	(*Request)(nil),              // 2: keelson.wire.v1.Request
+	(*Session)(nil),              // 3: keelson.wire.v1.Session
+	(*AdminHorizon)(nil),         // 4: keelson.wire.v1.AdminHorizon
+	(*Invocation)(nil),           // 5: keelson.wire.v1.Invocation
+	(*Response)(nil),             // 6: keelson.wire.v1.Response
+	(*PrimaryHint)(nil),          // 7: keelson.wire.v1.PrimaryHint
+	(*v1.GetRequest)(nil),        // 8: keelson.v1.GetRequest
+	(*v1.ScanRequest)(nil),       // 9: keelson.v1.ScanRequest
+	(*v1.WriteRequest)(nil),      // 10: keelson.v1.WriteRequest
+	(*v1.CallRequest)(nil),       // 11: keelson.v1.CallRequest
+	(*v1.SendRequest)(nil),       // 12: keelson.v1.SendRequest
+	(*RoutingRequest)(nil),       // 13: keelson.wire.v1.RoutingRequest
+	(*v1.ScanTableRequest)(nil),  // 14: keelson.v1.ScanTableRequest
+	(*v1.GetResponse)(nil),       // 15: keelson.v1.GetResponse
+	(*v1.ScanResponse)(nil),      // 16: keelson.v1.ScanResponse
+	(*v1.WriteResponse)(nil),     // 17: keelson.v1.WriteResponse
+	(*v1.CallResponse)(nil),      // 18: keelson.v1.CallResponse
+	(*RoutingUpdate)(nil),        // 19: keelson.wire.v1.RoutingUpdate
+	(*v1.ScanTableResponse)(nil), // 20: keelson.v1.ScanTableResponse
 }
 var file_keelson_wire_v1_request_proto_depIdxs = []int32{
-	2,  // 0: keelson.wire.v1.Request.session:type_name -> keelson.wire.v1.Session
-	7,  // 1: keelson.wire.v1.Request.get:type_name -> keelson.v1.GetRequest
-	8,  // 2: keelson.wire.v1.Request.scan:type_name -> keelson.v1.ScanRequest
-	9,  // 3: keelson.wire.v1.Request.write:type_name -> keelson.v1.WriteRequest
-	10, // 4: keelson.wire.v1.Request.call:type_name -> keelson.v1.CallRequest
-	11, // 5: keelson.wire.v1.Request.send:type_name -> keelson.v1.SendRequest
-	12, // 6: keelson.wire.v1.Request.routing:type_name -> keelson.wire.v1.RoutingRequest
-	4,  // 7: keelson.wire.v1.Request.admin:type_name -> keelson.wire.v1.Invocation
-	4,  // 8: keelson.wire.v1.Request.workflow:type_name -> keelson.wire.v1.Invocation
-	13, // 9: keelson.wire.v1.Request.scan_table:type_name -> keelson.v1.ScanTableRequest
-	3,  // 10: keelson.wire.v1.Session.admin_horizon:type_name -> keelson.wire.v1.AdminHorizon
-	2,  // 11: keelson.wire.v1.Invocation.session:type_name -> keelson.wire.v1.Session
+	3,  // 0: keelson.wire.v1.Request.session:type_name -> keelson.wire.v1.Session
+	8,  // 1: keelson.wire.v1.Request.get:type_name -> keelson.v1.GetRequest
+	9,  // 2: keelson.wire.v1.Request.scan:type_name -> keelson.v1.ScanRequest
+	10, // 3: keelson.wire.v1.Request.write:type_name -> keelson.v1.WriteRequest
+	11, // 4: keelson.wire.v1.Request.call:type_name -> keelson.v1.CallRequest
+	12, // 5: keelson.wire.v1.Request.send:type_name -> keelson.v1.SendRequest
+	13, // 6: keelson.wire.v1.Request.routing:type_name -> keelson.wire.v1.RoutingRequest
+	5,  // 7: keelson.wire.v1.Request.admin:type_name -> keelson.wire.v1.Invocation
+	5,  // 8: keelson.wire.v1.Request.workflow:type_name -> keelson.wire.v1.Invocation
+	14, // 9: keelson.wire.v1.Request.scan_table:type_name -> keelson.v1.ScanTableRequest
+	4,  // 10: keelson.wire.v1.Session.admin_horizon:type_name -> keelson.wire.v1.AdminHorizon
+	3,  // 11: keelson.wire.v1.Invocation.session:type_name -> keelson.wire.v1.Session
 	0,  // 12: keelson.wire.v1.Response.code:type_name -> keelson.wire.v1.Code
-	6,  // 13: keelson.wire.v1.Response.primary:type_name -> keelson.wire.v1.PrimaryHint
-	14, // 14: keelson.wire.v1.Response.get:type_name -> keelson.v1.GetResponse
-	15, // 15: keelson.wire.v1.Response.scan:type_name -> keelson.v1.ScanResponse
-	16, // 16: keelson.wire.v1.Response.write:type_name -> keelson.v1.WriteResponse
-	17, // 17: keelson.wire.v1.Response.call:type_name -> keelson.v1.CallResponse
-	18, // 18: keelson.wire.v1.Response.routing:type_name -> keelson.wire.v1.RoutingUpdate
-	19, // 19: keelson.wire.v1.Response.scan_table:type_name -> keelson.v1.ScanTableResponse
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 13: keelson.wire.v1.Response.primary:type_name -> keelson.wire.v1.PrimaryHint
+	15, // 14: keelson.wire.v1.Response.get:type_name -> keelson.v1.GetResponse
+	16, // 15: keelson.wire.v1.Response.scan:type_name -> keelson.v1.ScanResponse
+	17, // 16: keelson.wire.v1.Response.write:type_name -> keelson.v1.WriteResponse
+	18, // 17: keelson.wire.v1.Response.call:type_name -> keelson.v1.CallResponse
+	19, // 18: keelson.wire.v1.Response.routing:type_name -> keelson.wire.v1.RoutingUpdate
+	20, // 19: keelson.wire.v1.Response.scan_table:type_name -> keelson.v1.ScanTableResponse
+	1,  // 20: keelson.wire.v1.Response.reason:type_name -> keelson.wire.v1.Reason
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_request_proto_init() }
@@ -864,7 +963,7 @@ func file_keelson_wire_v1_request_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_request_proto_rawDesc), len(file_keelson_wire_v1_request_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,

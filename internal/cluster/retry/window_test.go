@@ -1,0 +1,174 @@
+package retry
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// linkModel is one link with an unbounded FIFO queue, as TCP makes it look, and clients with an open loop. A call that
+// finds no room in its client's Window waits there for modelWaitLimit. Time advances in steps of 1 ms.
+type linkModel struct {
+	capacity, offeredRate float64
+	// pathDelay, and up to jitter, is the round trip without a queue.
+	pathDelay, jitter time.Duration
+	// isUnlimited makes the clients ignore their windows.
+	isUnlimited bool
+
+	random       *rand.Rand
+	now, idleAt  time.Duration
+	arrivalCount float64
+	clients      []modelClient
+	responses    map[time.Duration][]modelCall
+}
+
+const modelWaitLimit, modelTimeout = 625 * time.Millisecond, 5 * time.Second
+
+type modelClient struct {
+	window        Window
+	inFlightCount int
+	waiting       []time.Duration
+	lastResponse  time.Duration
+}
+
+type modelCall struct {
+	client               *modelClient
+	arrivalTime, endTime time.Duration
+	startTime            time.Duration
+}
+
+type modelResult struct {
+	goodput, failureRate float64
+	maxQueueDelay        time.Duration
+}
+
+func newLinkModel(clientCount int, capacity float64) *linkModel {
+	m := &linkModel{
+		capacity: capacity, pathDelay: time.Millisecond, random: rand.New(rand.NewPCG(1, uint64(clientCount))),
+		clients: make([]modelClient, clientCount), responses: map[time.Duration][]modelCall{},
+	}
+	for index := range m.clients {
+		m.clients[index].window = MakeWindow()
+	}
+	return m
+}
+
+// runPhase offers load times the capacity.
+func (m *linkModel) runPhase(load float64, duration time.Duration) (result modelResult) {
+	m.offeredRate = load * m.capacity
+	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
+		for _, call := range m.responses[m.now] {
+			c := call.client
+			if c.window.NeedsSample(m.now, call.startTime) {
+				c.window.AddSample(m.now, RoundSample{StartTime: call.startTime, NetworkDelay: call.endTime - call.startTime, InFlightCount: c.inFlightCount})
+			}
+			if c.inFlightCount--; m.now-call.arrivalTime <= modelTimeout {
+				result.goodput += 1 / duration.Seconds()
+			} else {
+				result.failureRate += 1 / duration.Seconds()
+			}
+		}
+		delete(m.responses, m.now)
+		for m.arrivalCount += m.offeredRate / 1000; m.arrivalCount >= 1; m.arrivalCount-- {
+			c := &m.clients[m.random.IntN(len(m.clients))]
+			c.waiting = append(c.waiting, m.now)
+		}
+		for index := range m.clients {
+			result.failureRate += float64(m.sendCalls(&m.clients[index])) / duration.Seconds()
+		}
+		result.maxQueueDelay = max(result.maxQueueDelay, m.idleAt-m.now)
+	}
+	return result
+}
+
+func (m *linkModel) sendCalls(c *modelClient) (failureCount int) {
+	for ; len(c.waiting) > 0; c.waiting = c.waiting[1:] {
+		if m.now-c.waiting[0] > modelWaitLimit {
+			failureCount++
+			continue
+		}
+		if !m.isUnlimited && !c.window.HasRoom(m.now, c.inFlightCount) {
+			break
+		}
+		c.inFlightCount++
+		m.idleAt = max(m.idleAt, m.now) + time.Duration(float64(time.Second)/m.capacity)
+		c.lastResponse = max(c.lastResponse, m.idleAt+m.pathDelay+time.Duration(m.random.Int64N(int64(m.jitter)+1)))
+		step := c.lastResponse.Truncate(time.Millisecond) + time.Millisecond
+		m.responses[step] = append(m.responses[step], modelCall{c, c.waiting[0], c.lastResponse, m.now})
+	}
+	return failureCount
+}
+
+func TestOverloadOfLinkEndsWithItsCause(t *testing.T) {
+	for _, test := range []struct {
+		clientCount    int
+		capacity, load float64
+		pathDelay      time.Duration
+	}{
+		{1, 1000, 3, time.Millisecond}, {32, 1000, 1.5, time.Millisecond}, {32, 1000, 3, time.Millisecond},
+		{32, 200, 3, time.Millisecond}, {256, 1000, 3, time.Millisecond}, {4, 30000, 3, time.Millisecond},
+		{32, 1000, 10, time.Millisecond}, {32, 5000, 3, 60 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			m := newLinkModel(test.clientCount, test.capacity)
+			m.pathDelay = test.pathDelay
+			if before := m.runPhase(0.5, 5*time.Second); before.failureRate != 0 {
+				t.Errorf("before the overload: %+v", before)
+			}
+			m.runPhase(test.load, 5*time.Second)
+			// The overload outlasts several periods of the base delay, which must not follow the queue.
+			overloaded := m.runPhase(test.load, 5*basePeriod)
+			m.runPhase(0.5, 3*time.Second)
+			after := m.runPhase(0.5, 5*time.Second)
+			t.Logf("during: %+v; after: %+v", overloaded, after)
+			if overloaded.goodput < 0.9*test.capacity || overloaded.maxQueueDelay > 500*time.Millisecond || after.failureRate != 0 {
+				t.Error("expected 90% of the capacity with a queue below 500 ms, and no failure 3 s later")
+			}
+		})
+	}
+}
+
+func TestLinkModelCollapsesWithoutWindow(t *testing.T) {
+	m := newLinkModel(32, 1000)
+	m.isUnlimited = true
+	m.runPhase(3, 30*time.Second)
+	if after := m.runPhase(0.5, 30*time.Second); after.goodput != 0 {
+		t.Errorf("after the overload: %+v", after)
+	}
+}
+
+func TestLongerPathIsNoQueue(t *testing.T) {
+	for _, test := range []struct{ pathDelay, jitter, recoveryTime time.Duration }{
+		{90 * time.Millisecond, 0, 0}, {10 * time.Millisecond, 80 * time.Millisecond, 0},
+		{200 * time.Millisecond, 0, 4 * time.Second}, {200 * time.Millisecond, 100 * time.Millisecond, 8 * time.Second},
+	} {
+		m := newLinkModel(4, 100_000)
+		m.runPhase(0.01, 5*time.Second)
+		m.pathDelay, m.jitter = test.pathDelay, test.jitter
+		m.runPhase(0.01, test.recoveryTime)
+		if after := m.runPhase(0.01, 3*basePeriod); after.failureRate != 0 {
+			t.Errorf("%+v: %+v after the recovery time", test, after)
+		}
+	}
+}
+
+func TestSingleDelayHardlyLimitsConnection(t *testing.T) {
+	w := MakeWindow()
+	for _, delay := range []time.Duration{time.Millisecond, time.Second} {
+		w.AddSample(time.Second, RoundSample{StartTime: time.Second, NetworkDelay: delay, InFlightCount: 1})
+	}
+	if !w.HasRoom(time.Second, 1) || w.IsCongested(time.Second) {
+		t.Errorf("the limit is %v", w.limit)
+	}
+}
+
+func TestBacklogOfPrimaryIsNeverTakenForPath(t *testing.T) {
+	w := MakeWindow()
+	for now := time.Duration(0); now < time.Minute; now += time.Second {
+		w.AddSample(now, RoundSample{NetworkDelay: time.Millisecond, Backlog: 100 * time.Millisecond, InFlightCount: 1})
+	}
+	if w.limit != minWindowLimit {
+		t.Errorf("the limit is %v, expected %v", w.limit, minWindowLimit)
+	}
+}

@@ -1,0 +1,56 @@
+package backlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestBacklogIsAgeOfOldestUnsentByte(t *testing.T) {
+	var meter linkMeter
+	var now time.Duration
+	state := transport.OutputState{SentBytes: 1, AcknowledgedBytes: 1}
+	runLink := func(sampleCount int, addedBytes, capacityBytes uint64) (delay Delay, isInUse bool) {
+		for range sampleCount {
+			now += sampleInterval
+			sentBytes := min(state.UnsentBytes+addedBytes, capacityBytes)
+			state.UnsentBytes += addedBytes - sentBytes
+			state.SentBytes += sentBytes
+			state.AcknowledgedBytes = state.SentBytes
+			delay, isInUse = meter.addSample(now, state)
+		}
+		return delay, isInUse
+	}
+	for _, step := range []struct {
+		name                      string
+		addedBytes, capacityBytes uint64
+		expectedBacklog           time.Duration
+		isInUse                   bool
+	}{
+		{"half of the capacity", 500, 1000, 0, true},
+		{"twice the capacity", 2000, 1000, 19 * sampleInterval, true},
+		{"a drained queue", 0, 1000, 0, true},
+		{"a cut link", 1000, 0, 39 * sampleInterval, false},
+	} {
+		delay, isInUse := runLink(40, step.addedBytes, step.capacityBytes)
+		testutil.RequireValue(t, "the backlog of "+step.name, delay.Backlog, step.expectedBacklog)
+		testutil.RequireValue(t, "the use of "+step.name, isInUse, step.isInUse)
+	}
+}
+
+func TestOneSlowVoterDelaysNoQuorum(t *testing.T) {
+	slow, slower := Delay{time.Second, time.Second}, Delay{time.Minute, time.Minute}
+	delays := Delays{2: slow, 3: slower, 4: {}}
+	makeVoters := func(nodes ...uint64) (voters []*wire.Member) {
+		for _, node := range nodes {
+			voters = append(voters, &wire.Member{NodeId: node})
+		}
+		return voters
+	}
+	testutil.RequireValue(t, "the delay with one slow voter of 3", delays.ComputeQuorumDelay(makeVoters(1, 2, 4)), Delay{})
+	testutil.RequireValue(t, "the delay with two of 3", delays.ComputeQuorumDelay(makeVoters(1, 2, 3)), slow)
+	testutil.RequireValue(t, "the delay with two of 5", delays.ComputeQuorumDelay(makeVoters(1, 2, 3, 4, 5)), Delay{})
+}
