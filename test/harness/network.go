@@ -4,6 +4,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
@@ -76,6 +77,15 @@ func (c *Cluster) Disconnect(processes ...*Process) {
 	c.t.Helper()
 	c.Logf("disconnect %v", processes)
 	c.SplitHosts(c.ListAddresses(processes...), append(c.ListAddresses(Exclude(c.ListProcesses(), processes...)...), TestHost...))
+}
+
+// LimitBandwidth caps each direction of the link of each process for the rest of the test, with a queue of queueDelay.
+func (c *Cluster) LimitBandwidth(bytesPerSecond uint64, queueDelay time.Duration, processes ...*Process) {
+	c.t.Helper()
+	c.ListAddresses(processes...) // It checks the options.
+	for _, process := range processes {
+		c.requireNoError(process.host.LimitBandwidth(bytesPerSecond, queueDelay))
+	}
 }
 
 // HealNetwork ends all network faults of the cluster.

@@ -100,10 +100,7 @@ func repeatToken(ctx context.Context, address, token string, logger *slog.Logger
 }
 
 func sendToken(ctx context.Context, address, token string) error {
-	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
-	defer cancel()
-	var dialer net.Dialer
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	connection, err := connectTCP(ctx, address, nil)
 	if err != nil {
 		return err
 	}
@@ -111,6 +108,8 @@ func sendToken(ctx context.Context, address, token string) error {
 	if connection.LocalAddr().String() == connection.RemoteAddr().String() {
 		return errors.New("nothing listens there, and the kernel connected the socket to itself")
 	}
+	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	if _, err := io.WriteString(connection, token); err != nil {
 		return err

@@ -7,10 +7,8 @@ package transport
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"log/slog"
-	"net"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/descriptors"
@@ -45,8 +43,8 @@ type Config struct {
 	Security *security.Config
 	// MakeClientTLS, if set, replaces Security for Dial. A nil result means plaintext.
 	MakeClientTLS func() *tls.Config
-	// DialContext, if set, replaces net.Dialer.DialContext. It must return a *net.TCPConn.
-	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// DialContext, if set, resolves and dials an address. It must return a *net.TCPConn.
+	DialContext DialFunc
 	// Poller, if set, lets an event loop read the connections.
 	Poller *Poller
 	// WaitForMemory, if set, runs before a large frame of a client or a worker is read. It may block.
@@ -104,9 +102,6 @@ func (c Config) applyDefaults() *Config {
 	}
 	if c.MakeClientTLS == nil {
 		c.MakeClientTLS = c.Security.MakeClientTLS
-	}
-	if c.DialContext == nil {
-		c.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	budget := descriptors.GetBudget()
 	c.Limits = Limits{

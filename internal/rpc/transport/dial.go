@@ -9,16 +9,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
-)
-
-const (
-	// connectInterval is the time between overlapping TCP connection attempts. The kernel resends a lost SYN after
-	// 1 s at the earliest, which would delay the recovery from a network split.
-	connectInterval = 300 * time.Millisecond
-	connectTimeout  = 1500 * time.Millisecond
 )
 
 // Dial connects to address and performs the handshake. The caller must run ReadFrames. An error that wraps ErrRefused
@@ -31,7 +23,7 @@ func Dial(ctx context.Context, address string, config Config) (*Conn, error) {
 }
 
 func dialWithHello(ctx context.Context, address string, config *Config, local *wire.Hello) (*Conn, error) {
-	connection, err := connectTCP(ctx, address, config)
+	connection, err := connectTCP(ctx, address, config.DialContext)
 	if err != nil {
 		return nil, err
 	}
@@ -67,43 +59,6 @@ func watchServer(conn *Conn, chains [][]*x509.Certificate, makeTLSConfig func() 
 		}
 		watchServer(conn, chains, makeTLSConfig)
 	})
-}
-
-// connectTCP starts an attempt every connectInterval, and returns the result of the first that finishes.
-func connectTCP(ctx context.Context, address string, config *Config) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	type result struct {
-		connection net.Conn
-		err        error
-	}
-	results := make(chan result)
-	finished := make(chan struct{})
-	defer close(finished)
-	ticker := time.NewTicker(connectInterval)
-	defer ticker.Stop()
-	for {
-		go func() {
-			connection, err := config.DialContext(ctx, "tcp", address)
-			select {
-			case results <- result{connection, err}:
-			case <-finished:
-				if err == nil {
-					_ = connection.Close()
-				}
-			}
-		}()
-		select {
-		case first := <-results:
-			return first.connection, first.err
-		case <-ticker.C:
-		}
-		select {
-		case first := <-results:
-			return first.connection, first.err
-		case <-time.After(wait.EstimateDialDelay()):
-		}
-	}
 }
 
 func performDialHandshake(ctx context.Context, connection net.Conn, address string, config *Config, local *wire.Hello) (*Conn, error) {

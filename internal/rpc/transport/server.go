@@ -93,7 +93,8 @@ func newServer(config *Config, handle func(*Conn)) *server {
 }
 
 // registerHandshake waits while the limit is reached, so that a burst of clients queues in the kernel's backlog. It
-// evicts a handshake that has had handshakeGracePeriod, so that silent connections cannot lock out peers.
+// evicts a handshake that has had handshakeGracePeriod, so that silent connections cannot lock out peers. The time for which
+// a connection has been silent in the backlog counts, so any number of them delay a peer by one period.
 func (s *server) registerHandshake(connection net.Conn) *list.Element {
 	s.handshakeMutex.Lock()
 	defer s.handshakeMutex.Unlock()
@@ -107,7 +108,13 @@ func (s *server) registerHandshake(connection net.Conn) *list.Element {
 		time.Sleep(handshakePollInterval)
 		s.handshakeMutex.Lock()
 	}
-	return s.handshakes.PushBack(pendingHandshake{connection, time.Now()})
+	added := pendingHandshake{connection, time.Now().Add(-measureInitialSilence(connection))}
+	for earlier := s.handshakes.Back(); earlier != nil; earlier = earlier.Prev() {
+		if !earlier.Value.(pendingHandshake).startTime.After(added.startTime) {
+			return s.handshakes.InsertAfter(added, earlier)
+		}
+	}
+	return s.handshakes.PushFront(added)
 }
 
 func (s *server) serveConnection(ctx context.Context, connection net.Conn, handshake *list.Element) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"math"
+	"net"
 	"syscall"
 	"time"
 	"unsafe"
@@ -28,6 +29,20 @@ func setTCPOption(raw syscall.RawConn, option, value int) error {
 		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value)
 	})
 	return errors.Join(err, optionError)
+}
+
+// measureInitialSilence returns the age of a connection that has received nothing, and otherwise 0.
+func measureInitialSilence(connection net.Conn) (silence time.Duration) {
+	if socket, isSocket := connection.(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { // A closed connection has no age.
+				if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_received == 0 {
+					silence = time.Duration(info.Last_data_recv) * time.Millisecond
+				}
+			})
+		}
+	}
+	return silence
 }
 
 // readOutputState returns zero for a closed socket. Its system call is direct, because an idle node makes it too.

@@ -12,6 +12,8 @@ import (
 // setAcknowledgeTimeout does nothing, because TCP_USER_TIMEOUT is specific to Linux.
 func setAcknowledgeTimeout(syscall.RawConn, time.Duration) error { return nil }
 
+func measureInitialSilence(net.Conn) time.Duration { return 0 }
+
 func limitUnsentBytes(syscall.RawConn, int) error { return nil }
 
 func (c *directConn) readOutputState() OutputState { return OutputState{} }

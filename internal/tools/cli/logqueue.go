@@ -26,12 +26,6 @@ var (
 	errLogWrite   = errors.New("a write to the log has failed or stalled")
 )
 
-// isAllowedCallRecord reports whether line is the audit record of an allowed call, in JSON or as text.
-func isAllowedCallRecord(line []byte) bool {
-	return bytes.Contains(line, []byte(`,"allowed":true,`)) || !bytes.HasPrefix(line, []byte("{")) &&
-		bytes.Contains(line, []byte(" allowed=true "))
-}
-
 // LineObserver is a standard error for Run that also sees each log line of a server inside the logging call, before the
 // line is queued. Tests of real processes stop a server at a chosen step that way.
 type LineObserver interface {
@@ -64,13 +58,22 @@ func newLogQueue(output io.Writer) *logQueue {
 	return &logQueue{output: output, lineFinished: map[int]chan struct{}{}}
 }
 
-func (q *logQueue) Write(line []byte) (int, error) {
+func (q *logQueue) Write(line []byte) (int, error) { return q.queueLine(line, maxQueuedLogBytes) }
+
+// auditWriter is a logQueue for the audit records of allowed calls.
+type auditWriter struct{ queue *logQueue }
+
+func (w auditWriter) Write(line []byte) (int, error) {
+	return w.queue.queueLine(line, maxQueuedAuditBytes)
+}
+
+func (q *logQueue) queueLine(line []byte, limitBytes int) (int, error) {
 	if observer, isObserver := q.output.(LineObserver); isObserver {
 		observer.ObserveLine(line)
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.byteCount >= maxQueuedLogBytes && (q.byteCount >= maxQueuedAuditBytes || !isAllowedCallRecord(line)) {
+	if q.byteCount >= limitBytes {
 		q.droppedCount++
 		return 0, errLogBacklog
 	}
@@ -161,15 +164,17 @@ func (q *logQueue) waitForQueuedLines() (lastNumber int) {
 // confirmingHandler is a security.ConfirmingHandler whose Handler writes to queue.
 type confirmingHandler struct {
 	slog.Handler
+	// audit writes to an auditWriter.
+	audit slog.Handler
 	queue *logQueue
 }
 
 func (h confirmingHandler) HandleConfirmed(record slog.Record) error {
-	return h.queue.confirmWrite(func() error { return h.Handle(context.Background(), record) })
+	return h.queue.confirmWrite(func() error { return h.audit.Handle(context.Background(), record) })
 }
 
 func (h confirmingHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
-	return confirmingHandler{h.Handler.WithAttrs(attributes), h.queue}
+	return confirmingHandler{h.Handler.WithAttrs(attributes), h.audit.WithAttrs(attributes), h.queue}
 }
 
 func (q *logQueue) takeLines() (lines [][]byte, droppedCount int) {

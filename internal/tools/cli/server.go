@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -48,11 +49,13 @@ func (f *processFlags) startLogging(command *cobra.Command, json bool) (*slog.Lo
 		return nil, err
 	}
 	f.log = newLogQueue(output)
-	var handler slog.Handler = slog.NewTextHandler(f.log, options)
-	if json || !isTerminal(command.ErrOrStderr()) {
-		handler = slog.NewJSONHandler(jsonEscaper{f.log}, options)
+	makeHandler := func(writer io.Writer) slog.Handler {
+		if json || !isTerminal(command.ErrOrStderr()) {
+			return slog.NewJSONHandler(jsonEscaper{writer}, options)
+		}
+		return slog.NewTextHandler(writer, options)
 	}
-	logger := slog.New(confirmingHandler{handler, f.log})
+	logger := slog.New(confirmingHandler{makeHandler(f.log), makeHandler(auditWriter{f.log}), f.log})
 	f.log.onDrop = func(lineCount int) { logger.Error("dropped log lines that were not read in time", "count", lineCount) }
 	command.Root().SetErr(f.log)
 	slog.SetDefault(logger)

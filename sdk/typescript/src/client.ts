@@ -47,6 +47,7 @@ function selectRequestId({ requestId }: { requestId?: string }): string {
 function createStubs(connection: Connection) {
   return {
     connection,
+    window: connection.window,
     store: createClient(StoreService, connection.transport),
     workflows: createClient(WorkflowService, connection.transport),
     strictWorkflows: createClient(WorkflowService, connection.strictTransport),

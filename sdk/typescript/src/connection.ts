@@ -1,7 +1,10 @@
+import dns from "node:dns";
 import { type ClientHttp2Session, type ClientHttp2Stream, connect, type OutgoingHttpHeaders } from "node:http2";
+import type { LookupFunction } from "node:net";
 import { checkServerIdentity, type PeerCertificate, type ConnectionOptions as TlsOptions } from "node:tls";
 import type { Transport } from "@connectrpc/connect";
 import { createGrpcTransport, type GrpcTransportOptions } from "@connectrpc/connect-node";
+import { CallWindow } from "./window.js";
 
 const PING_INTERVAL_MS = 500;
 /** Counting intervals instead of time keeps a blocked event loop from closing a healthy connection. */
@@ -37,13 +40,19 @@ export class Connection {
   readonly transport: Transport;
   /** Sends JSON. An earlier release refuses a field that it does not know there, and would ignore it in protobuf. */
   readonly strictTransport: Transport;
+  readonly window = new CallWindow((onResponse) => {
+    const http2 = this.#session?.http2;
+    if (!http2 || http2.connecting || http2.destroyed) return false;
+    return http2.ping((error) => error || onResponse());
+  });
   readonly #baseUrl: string;
   #session: { http2: ClientHttp2Session; streamCount: number; silentIntervalCount: number } | undefined;
 
   constructor(
     address: string,
     private readonly options: ConnectionOptions,
-    onResponseBytes?: () => void,
+    /** Runs when bytes of a response arrive, and while the address is being resolved. */
+    private readonly onProgress?: () => void,
   ) {
     this.#baseUrl = `${options.tls ? "https" : "http"}://${address}`;
     const transportOptions: GrpcTransportOptions = {
@@ -54,7 +63,7 @@ export class Connection {
         request: async (method, path, headers) => this.#openStream({ ...headers, ":method": method, ":path": path }),
         notifyResponseByteRead: () => {
           if (this.#session) this.#session.silentIntervalCount = 0;
-          onResponseBytes?.();
+          onProgress?.();
         },
       },
     };
@@ -81,8 +90,18 @@ export class Connection {
   }
 
   #dial() {
+    // The resolver bounds a lookup itself, and needs 5 s to pass a silent name server.
+    let isResolving = false;
+    const lookup: LookupFunction = (host, options, callback) => {
+      isResolving = true;
+      dns.lookup(host, options, (...result) => {
+        isResolving = false;
+        callback(...result);
+      });
+    };
     const http2 = connect(this.#baseUrl, {
       ...this.options.tls,
+      lookup,
       checkServerIdentity: this.options.tls?.checkServerIdentity ?? checkNodeIdentity,
       maxSessionMemory: MAX_SESSION_MEGABYTES,
       settings: { initialWindowSize: RECEIVE_WINDOW_BYTES },
@@ -91,7 +110,9 @@ export class Connection {
     const session = { http2, streamCount: 0, silentIntervalCount: 0 };
     const timer = setInterval(() => {
       if (session.streamCount === 0 || http2.destroyed) return;
-      if (++session.silentIntervalCount > MAX_SILENT_INTERVAL_COUNT) {
+      if (isResolving) {
+        this.onProgress?.();
+      } else if (++session.silentIntervalCount > MAX_SILENT_INTERVAL_COUNT) {
         http2.destroy(new Error(`${this.#baseUrl} does not answer pings`));
       } else if (!http2.connecting) {
         http2.ping((error) => {
@@ -101,7 +122,10 @@ export class Connection {
     }, PING_INTERVAL_MS).unref();
     // Each open stream gets the same error.
     http2.on("error", () => {});
-    http2.once("close", () => clearInterval(timer));
+    http2.once("close", () => {
+      clearInterval(timer);
+      this.window.reset();
+    });
     return session;
   }
 }

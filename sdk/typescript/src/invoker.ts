@@ -1,6 +1,8 @@
 import { randomInt } from "node:crypto";
 import { type CallOptions, Code, ConnectError } from "@connectrpc/connect";
+import { RetryBudget } from "./budget.js";
 import { formatError } from "./encoding.js";
+import type { CallWindow } from "./window.js";
 
 const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 500;
@@ -99,7 +101,8 @@ async function waitForFirst<T>(results: Iterable<Promise<T>>, timeoutMs?: number
 }
 
 /** Runs the attempts of calls on a set of endpoints, until each has a result or its deadline. */
-export class Invoker<Endpoint> {
+export class Invoker<Endpoint extends { window: CallWindow }> {
+  readonly #budget = new RetryBudget();
   #preferredIndex: number;
   #nextHedgeTime = 0;
   /** The calls share this cursor, so that their few further attempts reach every endpoint. */
@@ -140,6 +143,7 @@ export class Invoker<Endpoint> {
     const attempts = new Map<number, Promise<AttemptResult<T>>>();
     let previousError: ConnectError | undefined;
     let attemptTime = 0;
+    let hasToken = false;
     let [nextIndex, backoffMs, hedgeDelayMs] = [this.#preferredIndex, MIN_BACKOFF_MS, HEDGE_DELAY_MS];
     try {
       for (let result: AttemptResult<T> | undefined; ; ) {
@@ -147,6 +151,10 @@ export class Invoker<Endpoint> {
         if (!result && !this.#admitAttempt([...attempts.keys()], deadline - performance.now() < timeoutMs / 2)) {
           delayMs = HEDGE_INTERVAL_MS / 2;
         } else if (!result) {
+          if (previousError && attempts.size === 0) {
+            hasToken = await this.#budget.acquireToken(deadline, cancellation.signal);
+            if (!hasToken) throw classifyError(cancellation.signal.reason ?? previousError, true, requestId);
+          }
           if (attempts.size > 0) {
             delayMs = hedgeDelayMs *= 2;
             nextIndex = this.#preferredIndex;
@@ -156,9 +164,11 @@ export class Invoker<Endpoint> {
           attempts.set(nextIndex, this.#runAttempt(nextIndex, sendRequest, cancellation.signal, deadline));
           nextIndex = this.#getNextIndex(nextIndex);
         } else if ("response" in result) {
+          this.#budget.recordSuccess();
           return result.response;
         } else {
           const { error, endpointIndex } = result;
+          hasToken &&= !isTransient(error) && error.code !== Code.ResourceExhausted;
           if ((isTransient(error) || error.code === Code.Unauthenticated) && endpointIndex === this.#preferredIndex)
             this.#preferredIndex = this.#getNextIndex(endpointIndex);
           if (attempts.size === 0) delayMs = backoffMs * (0.5 + Math.random() / 2);
@@ -183,6 +193,7 @@ export class Invoker<Endpoint> {
     } finally {
       signal?.removeEventListener("abort", handleAbort);
       if (attempts.size > 0) cancellation.abort();
+      if (hasToken) this.#budget.returnToken();
     }
   }
 
@@ -244,12 +255,19 @@ export class Invoker<Endpoint> {
     signal: AbortSignal,
     deadline: number,
   ): Promise<AttemptResult<T>> {
+    const endpoint = this.endpoints[endpointIndex] as Endpoint;
+    if (!endpoint.window.tryAcquireSlot() && !(await endpoint.window.waitForSlot(deadline, signal))) {
+      const message = "not sent: the network to the node is congested";
+      const refusal = new ConnectError(message, Code.ResourceExhausted, { [OUTCOME_HEADER]: "attempt-not-applied" });
+      return { endpointIndex, error: signal.aborted ? ConnectError.from(signal.reason) : refusal };
+    }
     const timeoutMs = Math.min(Math.max(Math.ceil(deadline - performance.now()), 1), MAX_ATTEMPT_TIMEOUT_MS);
     try {
-      const response = await sendRequest(this.endpoints[endpointIndex] as Endpoint, { signal, timeoutMs });
-      return { endpointIndex, response };
+      return { endpointIndex, response: await sendRequest(endpoint, { signal, timeoutMs }) };
     } catch (thrown) {
       return { endpointIndex, error: ConnectError.from(thrown) };
+    } finally {
+      endpoint.window.releaseSlot();
     }
   }
 }

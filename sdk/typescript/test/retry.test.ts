@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { once } from "node:events";
 import { createServer } from "node:http2";
 import type { AddressInfo } from "node:net";
@@ -64,7 +65,7 @@ async function startScriptedServer(context: TestContext, answers: Answer[], serv
   }
   const client = new Client({ endpoints });
   context.after(() => client.close());
-  return { client, requestIds, serverIndexes, contentTypes };
+  return { client, endpoints, requestIds, serverIndexes, contentTypes };
 }
 
 test("every attempt of a write has the same request ID", async (context) => {
@@ -273,4 +274,30 @@ test("consecutive further attempts try different endpoints", async (context) => 
   controller.abort();
   await puts;
   assert.equal(new Set(serverIndexes.slice(0, 7)).size, 3);
+});
+
+test("the retries in an outage do not grow with the number of calls", async (context) => {
+  const { client, requestIds } = await startScriptedServer(context, [Code.Unavailable]);
+  const [callCount, timeoutMs] = [500, 5000];
+  await Promise.allSettled(Array.from({ length: callCount }, () => client.put("key", "", "value", { timeoutMs })));
+  // The budget has 256 tokens and gains 20 a second. Backoff alone allows each call 15 attempts.
+  assert.ok(requestIds.length < callCount + 500, `${requestIds.length} attempts`);
+});
+
+test("a backlog of retries drains faster than the budget refills", async (context) => {
+  const callCount = 2000;
+  const { client } = await startScriptedServer(context, [...Array(callCount).fill(Code.Unavailable), "success"]);
+  await Promise.all(Array.from({ length: callCount }, () => client.put("key", "", "value", { timeoutMs: 60_000 })));
+});
+
+test("a slow lookup of the endpoint's name is not abandoned", async (context) => {
+  const { endpoints } = await startScriptedServer(context, ["success"]);
+  const lookup = dns.lookup;
+  const mocked = context.mock.method(dns, "lookup", (_: string, options: dns.LookupOptions, callback: () => void) => {
+    setTimeout(() => lookup("127.0.0.1", options, callback), 5000);
+  });
+  const client = new Client({ endpoints: endpoints.map((endpoint) => endpoint.replace("127.0.0.1", "node.test")) });
+  context.after(() => client.close());
+  await client.put("key", "", "value");
+  assert.equal(mocked.mock.callCount(), 1);
 });

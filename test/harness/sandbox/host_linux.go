@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -20,6 +21,8 @@ var hostCount atomic.Uint32
 type Host struct {
 	Address   netip.Addr
 	namespace netns.NsHandle
+	// outerIndex and innerIndex are those of the router's and the host's end of the link.
+	outerIndex, innerIndex int
 }
 
 // NewHost creates a host with an unused address.
@@ -79,6 +82,7 @@ func (h *Host) connectToRouter(interfaceName string) error {
 	if err != nil {
 		return err
 	}
+	h.outerIndex, h.innerIndex = outer.Index, inner.Attrs().Index
 	return errors.Join(
 		netlink.LinkSetUp(outer), inside.LinkSetUp(inner), inside.LinkSetUp(loopback),
 		inside.AddrAdd(inner, &netlink.Addr{IPNet: toHostPrefix(h.Address)}),
@@ -101,6 +105,23 @@ func (h *Host) AddLocalAddress(address netip.Addr) error {
 		return err
 	}
 	return inside.AddrAdd(loopback, &netlink.Addr{IPNet: toHostPrefix(address), Scope: int(netlink.SCOPE_HOST)})
+}
+
+// LimitBandwidth caps each direction of the host's link. A packet that would wait for longer than queueDelay is dropped.
+func (h *Host) LimitBandwidth(bytesPerSecond uint64, queueDelay time.Duration) error {
+	const burstBytes = 16 << 10
+	makeShaper := func(linkIndex int) *netlink.Tbf {
+		return &netlink.Tbf{
+			QdiscAttrs: netlink.QdiscAttrs{LinkIndex: linkIndex, Parent: netlink.HANDLE_ROOT}, Rate: bytesPerSecond,
+			Limit: uint32(queueDelay.Seconds()*float64(bytesPerSecond)) + burstBytes, Buffer: netlink.Xmittime(bytesPerSecond, burstBytes),
+		}
+	}
+	inside, err := netlink.NewHandleAt(h.namespace)
+	if err != nil {
+		return err
+	}
+	defer inside.Close()
+	return errors.Join(netlink.QdiscReplace(makeShaper(h.outerIndex)), inside.QdiscReplace(makeShaper(h.innerIndex)))
 }
 
 // GetCommandPrefix returns the arguments that run the command after them on this host.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 )
 
 var errUnsupported = errors.New("namespaces require Linux")
@@ -31,6 +32,9 @@ func (*Host) GetCommandPrefix() []string { return nil }
 
 // Dial always fails.
 func (*Host) Dial(context.Context, string, string) (net.Conn, error) { return nil, errUnsupported }
+
+// LimitBandwidth always fails.
+func (*Host) LimitBandwidth(uint64, time.Duration) error { return errUnsupported }
 
 // Close does nothing.
 func (*Host) Close() error { return nil }

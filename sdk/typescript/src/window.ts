@@ -1,0 +1,98 @@
+import { WaitQueue } from "./wait-queue.js";
+
+const MIN_LIMIT = 4;
+const MAX_LIMIT = 8192;
+const MAX_WAITING_COUNT = 8192;
+const ROUND_INTERVAL_MS = 50;
+/** A ping may take this much longer than one and a half times the fastest. */
+const QUEUE_TARGET_MS = 100;
+/** This many slow pings in a row at MIN_LIMIT show a longer path, not a queue of the client's making. */
+const MAX_SLOW_COUNT = 8;
+/** A call is refused if the oldest has waited for this part of its remaining time. Otherwise it waits for half of it. */
+const REFUSAL_FRACTION = 1 / 8;
+
+/**
+ * Limits the calls in flight on one connection, so that an overload queues in the client, where a call can expire
+ * unsent. A ping waits behind the connection's data and for nothing in the node, so slow calls do not lower the limit.
+ */
+export class CallWindow {
+  #limit = MAX_LIMIT;
+  #inFlightCount = 0;
+  readonly #queue = new WaitQueue();
+  #baseDelayMs = Infinity;
+  #slowCount = 0;
+  /** The unanswered ping. */
+  #ping: { startTime: number } | undefined;
+  /** It runs while the limit matters. */
+  #timer: NodeJS.Timeout | undefined;
+
+  /** sendPing returns false without a connection. */
+  constructor(private readonly sendPing: (onResponse: () => void) => boolean) {}
+
+  /** After true, the caller must call releaseSlot. */
+  tryAcquireSlot(): boolean {
+    if (this.#inFlightCount >= MIN_LIMIT && !this.#timer) {
+      this.#timer = setInterval(() => this.#advanceRound(), ROUND_INTERVAL_MS).unref();
+      this.#advanceRound();
+    }
+    if (this.#inFlightCount >= this.#limit) return false;
+    this.#inFlightCount++;
+    return true;
+  }
+
+  /** Follows a failed tryAcquireSlot, and has the same result. */
+  async waitForSlot(deadline: number, signal: AbortSignal): Promise<boolean> {
+    const remainingMs = deadline - performance.now();
+    if (this.#queue.size >= MAX_WAITING_COUNT || this.#queue.getAgeMs() > remainingMs * REFUSAL_FRACTION) return false;
+    return this.#queue.waitForGrant(remainingMs / 2, signal);
+  }
+
+  releaseSlot(): void {
+    this.#inFlightCount--;
+    this.#grantSlots();
+  }
+
+  /** Follows the end of a connection, whose ping gets no response. */
+  reset(): void {
+    this.#ping = undefined;
+  }
+
+  #advanceRound(): void {
+    if (this.#ping) {
+      // The queue must not grow while the ping is in it.
+      if (this.#isSlow(performance.now() - this.#ping.startTime))
+        this.#setLimit(Math.min(this.#limit, this.#inFlightCount));
+    } else if (this.#inFlightCount < MIN_LIMIT && this.#limit === MAX_LIMIT) {
+      clearInterval(this.#timer);
+      this.#timer = undefined;
+    } else {
+      const ping = { startTime: performance.now() };
+      this.#ping = ping;
+      if (this.sendPing(() => this.#ping === ping && this.#finishRound(performance.now() - ping.startTime))) return;
+      this.#ping = undefined;
+      this.#setLimit(2 * this.#limit);
+    }
+  }
+
+  #finishRound(delayMs: number): void {
+    this.#ping = undefined;
+    this.#baseDelayMs = Math.min(this.#baseDelayMs, delayMs);
+    const isSlow = this.#isSlow(delayMs);
+    this.#slowCount = isSlow && this.#limit === MIN_LIMIT ? this.#slowCount + 1 : 0;
+    if (this.#slowCount === MAX_SLOW_COUNT) this.#baseDelayMs = delayMs;
+    this.#setLimit(isSlow ? Math.min(this.#limit, this.#inFlightCount) / 2 : this.#limit * 1.25 + 1);
+  }
+
+  #isSlow(delayMs: number): boolean {
+    return delayMs > 1.5 * this.#baseDelayMs + QUEUE_TARGET_MS;
+  }
+
+  #setLimit(limit: number): void {
+    this.#limit = Math.min(Math.max(limit, MIN_LIMIT), MAX_LIMIT);
+    this.#grantSlots();
+  }
+
+  #grantSlots(): void {
+    for (; this.#inFlightCount < this.#limit && this.#queue.size > 0; this.#inFlightCount++) this.#queue.grantOldest();
+  }
+}

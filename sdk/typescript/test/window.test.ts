@@ -1,0 +1,42 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { CallWindow } from "../src/window.js";
+
+test("an overload of a link queues in the client, and ends with its cause", async (context) => {
+  // Time advances in steps of 1 ms. The link carries one call in each, and a ping waits behind the calls.
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  context.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
+  const link: { isPing: boolean; deliver: () => void }[] = [];
+  const window = new CallWindow((deliver) => link.push({ isPing: true, deliver }) > 0);
+  let result = { successCount: 0, failureCount: 0, maxQueueLength: 0 };
+  const runCall = async () => {
+    const deadline = now + 5000;
+    if (window.tryAcquireSlot() || (await window.waitForSlot(deadline, new AbortController().signal))) {
+      await new Promise<void>((deliver) => link.push({ isPing: false, deliver }));
+      window.releaseSlot();
+      result[now <= deadline ? "successCount" : "failureCount"]++;
+    } else {
+      result.failureCount++;
+    }
+  };
+  const runPhase = async (load: number, durationMs: number) => {
+    result = { successCount: 0, failureCount: 0, maxQueueLength: 0 };
+    for (let step = 0, dueCount = 0; step < durationMs; step++, now++) {
+      context.mock.timers.tick(1);
+      for (dueCount += load; dueCount >= 1; dueCount--) void runCall();
+      while (link[0]?.isPing) link.shift()?.deliver();
+      link.shift()?.deliver();
+      await new Promise(setImmediate);
+      result.maxQueueLength = Math.max(result.maxQueueLength, link.length);
+    }
+    return result;
+  };
+
+  assert.equal((await runPhase(0.5, 2000)).failureCount, 0);
+  await runPhase(3, 3000);
+  const overloaded = await runPhase(3, 20_000);
+  assert.ok(overloaded.successCount > 16_000 && overloaded.maxQueueLength < 500, JSON.stringify(overloaded));
+  await runPhase(0.5, 3000);
+  assert.equal((await runPhase(0.5, 2000)).failureCount, 0);
+});
