@@ -40,12 +40,19 @@ func findRecordedMethod(name string) protoreflect.MethodDescriptor {
 
 // invokeAdmin runs one admin call.
 func (c *Client) invokeAdmin(ctx context.Context, invocation *wire.Invocation) ([]byte, error) {
-	method := findRecordedMethod(invocation.Method)
-	if method == nil || invocation.Session != nil {
-		return c.invokeSerialized(ctx, destination{}, invocation)
-	}
 	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
+	method := adminService.Methods().ByName(protoreflect.Name(invocation.Method))
+	if method != nil && method.Input().Fields().ByName("horizon") != nil {
+		body, err := c.addBackupHorizon(ctx, method, invocation.Body)
+		if err != nil {
+			return nil, err
+		}
+		invocation.Body = body
+	}
+	if method = findRecordedMethod(invocation.Method); method == nil || invocation.Session != nil {
+		return c.invokeSerialized(ctx, destination{}, invocation)
+	}
 	body, err := c.addTableID(ctx, method.Input(), invocation.Body)
 	if err != nil {
 		return nil, err

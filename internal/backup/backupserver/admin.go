@@ -3,10 +3,14 @@ package backupserver
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -21,14 +25,28 @@ const (
 	backupsPerPage  = 500
 )
 
+// errOutcomeUnknown is the code of a call whose earlier attempts may have been applied and forgotten.
+const errOutcomeUnknown client.Code = "outcome_unknown"
+
 var wireCodes = map[client.Code]wire.Code{
 	client.ErrConditionFailed: wire.Code_CODE_FAILED_PRECONDITION, client.ErrInvalidArgument: wire.Code_CODE_INVALID_ARGUMENT,
 	client.ErrNotFound: wire.Code_CODE_NOT_FOUND, client.ErrAlreadyExists: wire.Code_CODE_ALREADY_EXISTS,
 	client.ErrResourceExhausted: wire.Code_CODE_RESOURCE_EXHAUSTED, client.ErrDataLoss: wire.Code_CODE_DATA_LOSS,
+	errOutcomeUnknown: wire.Code_CODE_OUTCOME_UNKNOWN,
+}
+
+type adminHandler func(*Service, context.Context, *wire.Invocation) ([]byte, error)
+
+// adminHandlers has the methods of keelsonv1.AdminService that a node serves instead of the manager.
+var adminHandlers = map[string]adminHandler{
+	"ListBackups": makeHandler((*Service).listBackups), "VerifyBackup": makeHandler((*Service).verifyPage),
+	"DeleteBackups": makeHandler((*Service).deleteBackups), "RestoreBackup": (*Service).requestRestore,
+	"CreateBackup": (*Service).forwardTableCall, "SetBackupSchedule": (*Service).forwardTableCall,
+	"GetBackupStatus": (*Service).forwardTableCall, "CancelBackup": (*Service).forwardTableCall,
 }
 
 func (s *Service) serveAdminCall(ctx context.Context, invocation *wire.Invocation) *wire.Response {
-	body, err := s.dispatchAdminCall(ctx, invocation)
+	body, err := adminHandlers[invocation.Method](s, ctx, invocation)
 	if err == nil {
 		return &wire.Response{Body: body}
 	}
@@ -45,17 +63,8 @@ type tableRequest interface {
 	GetTable() string
 }
 
-func (s *Service) dispatchAdminCall(ctx context.Context, invocation *wire.Invocation) ([]byte, error) {
-	var request tableRequest
-	switch invocation.Method {
-	case "ListBackups":
-		return invokeHandler(invocation.Body, bindContext(ctx, s.listBackups))
-	case "VerifyBackup":
-		return invokeHandler(invocation.Body, bindContext(ctx, s.verifyPage))
-	case "RestoreBackup":
-		return invokeHandler(invocation.Body, func(request *keelsonv1.RestoreBackupRequest) (*keelsonv1.RestoreBackupResponse, error) {
-			return s.requestRestore(ctx, invocation.Session, request)
-		})
+func decodeTableRequest(method string, body []byte) (request tableRequest, _ error) {
+	switch method {
 	case "CreateBackup":
 		request = &keelsonv1.CreateBackupRequest{}
 	case "SetBackupSchedule":
@@ -64,28 +73,35 @@ func (s *Service) dispatchAdminCall(ctx context.Context, invocation *wire.Invoca
 		request = &keelsonv1.GetBackupStatusRequest{}
 	case "CancelBackup":
 		request = &keelsonv1.CancelBackupRequest{}
+	case "RestoreBackup":
+		request = &keelsonv1.RestoreBackupRequest{}
 	default:
-		return nil, makeUnknownMethodError(invocation.Method)
+		return nil, repository.NewError(client.ErrInvalidArgument, "unknown admin method %.64q", method)
 	}
-	if err := decodeRequest(invocation.Body, request); err != nil {
+	return request, decodeRequest(body, request)
+}
+
+func (s *Service) forwardTableCall(ctx context.Context, invocation *wire.Invocation) ([]byte, error) {
+	request, err := decodeTableRequest(invocation.Method, invocation.Body)
+	if err != nil {
 		return nil, err
 	}
 	repositoryID, err := s.prepareTableRequest(ctx, request)
 	if err != nil {
 		return nil, markFinal(err)
 	}
-	deadline, _ := ctx.Deadline() // HandleRequest has set one.
-	binding, cancel := context.WithTimeout(ctx, min(time.Until(deadline)/bindTimeoutDivisor, maxBindTimeout))
-	defer cancel()
-	tableID, err := parseTableID(s.bindTable(binding, invocation.Session, request.GetTable()))
-	if err != nil {
-		return nil, err
-	}
-	result, err := s.sendTask(ctx, request.GetTable(), 0, &wire.BackupTask{
-		Type: wire.BackupTask_TYPE_CONTROL, RepositoryId: repositoryID, AdminMethod: invocation.Method,
-		AdminBody: mustMarshal(request), TableId: tableID, CallHash: computeCallHash(invocation.Session),
-	})
+	result, err := s.sendTask(ctx, request.GetTable(), 0, makeControlTask(invocation, request, repositoryID))
 	return result.GetAdminBody(), err
+}
+
+func makeControlTask(invocation *wire.Invocation, request tableRequest, repositoryID uint64) *wire.BackupTask {
+	task := &wire.BackupTask{
+		Type: wire.BackupTask_TYPE_CONTROL, RepositoryId: repositoryID, AdminMethod: invocation.Method, AdminBody: mustMarshal(request),
+	}
+	if session := invocation.Session; session != nil {
+		task.CallHash = xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, session.Sequence), session.Id)
+	}
+	return task
 }
 
 // prepareTableRequest validates request, sets its defaults, and creates the repository that it names.
@@ -98,6 +114,10 @@ func (s *Service) prepareTableRequest(ctx context.Context, request tableRequest)
 	case *keelsonv1.SetBackupScheduleRequest:
 		if request.Location == nil {
 			return 0, nil
+		}
+		if limit := uint64(coordinator.MaxVerifyInterval / time.Second); request.VerifyIntervalSeconds > limit {
+			return 0, repository.NewError(client.ErrInvalidArgument,
+				"verify_interval_seconds is %d; the limit is %d", request.VerifyIntervalSeconds, limit)
 		}
 		request.IntervalSeconds = cmp.Or(request.IntervalSeconds, uint64(defaultInterval/time.Second))
 		request.KeepSeconds = cmp.Or(request.KeepSeconds, uint64(defaultKeep/time.Second))
@@ -121,10 +141,6 @@ func markFinal(err error) error {
 	return err
 }
 
-func makeUnknownMethodError(method string) error {
-	return repository.NewError(client.ErrInvalidArgument, "unknown admin method %.64q", method)
-}
-
 func decodeRequest(body []byte, request repository.Message) error {
 	if err := request.UnmarshalVT(body); err != nil {
 		return repository.NewError(client.ErrInvalidArgument, "malformed admin request: %v", err)
@@ -132,26 +148,21 @@ func decodeRequest(body []byte, request repository.Message) error {
 	return nil
 }
 
-func bindContext[Request, Response any](
-	ctx context.Context, handle func(context.Context, Request) (Response, error),
-) func(Request) (Response, error) {
-	return func(request Request) (Response, error) { return handle(ctx, request) }
-}
-
-// invokeHandler returns the encoded response of handle.
-func invokeHandler[Request any, Pointer interface {
+func makeHandler[Request any, Pointer interface {
 	*Request
 	repository.Message
-}, Response repository.Message](body []byte, handle func(Pointer) (Response, error)) ([]byte, error) {
-	request := Pointer(new(Request))
-	if err := decodeRequest(body, request); err != nil {
-		return nil, err
+}, Response repository.Message](handle func(*Service, context.Context, Pointer) (Response, error)) adminHandler {
+	return func(s *Service, ctx context.Context, invocation *wire.Invocation) ([]byte, error) {
+		request := Pointer(new(Request))
+		if err := decodeRequest(invocation.Body, request); err != nil {
+			return nil, err
+		}
+		response, err := handle(s, ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return response.MarshalVT()
 	}
-	response, err := handle(request)
-	if err != nil {
-		return nil, err
-	}
-	return response.MarshalVT()
 }
 
 func (s *Service) listBackups(
@@ -175,7 +186,9 @@ func (s *Service) listBackups(
 	}
 	summaries, problems, err := source.ReadSummaries(ctx, backups)
 	for _, summary := range summaries {
-		response.Backups = append(response.Backups, summary.Backup)
+		if summary != nil {
+			response.Backups = append(response.Backups, summary.Backup)
+		}
 	}
 	response.Problems = problems
 	return response, err

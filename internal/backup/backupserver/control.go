@@ -2,6 +2,7 @@ package backupserver
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -9,22 +10,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// This file holds the changes of a table's wire.BackupControl.
+// A paused node can execute an attempt of an admin call long after another attempt has succeeded. So the control record lists
+// the calls that it has applied, and every attempt has the table ID and the latest call from before the first one.
 
-const (
-	maxJobCount          = 8
-	cleanupFailurePrefix = "the job is complete, but its cleanup has failed: "
-	// preemptionDelay is the time after which a scheduled job yields to a request that cannot join it. The jobs of a large
-	// table follow each other without a pause.
-	preemptionDelay = 5 * time.Second
-)
+const cleanupFailurePrefix = "the job is complete, but its cleanup has failed: "
 
 // updateControl atomically changes the control record of partition 0, and returns the result. change runs in the shard.
 func (t *term) updateControl(change func(control *wire.BackupControl) error) (*wire.BackupControl, error) {
@@ -33,7 +29,8 @@ func (t *term) updateControl(change func(control *wire.BackupControl) error) (*w
 		if err := control.UnmarshalVT(stored); err != nil {
 			return nil, err
 		}
-		if len(stored) == 0 && t.hasRestartedEmpty() {
+		// Every forced recovery records a fork, unless it starts the partition without any entry.
+		if len(stored) == 0 && t.primary.GetConfiguration().RecoveryCount > 0 && len(t.forks) == 0 {
 			control.IsScheduleLost = true
 		}
 		if err := change(control); err != nil {
@@ -43,183 +40,163 @@ func (t *term) updateControl(change func(control *wire.BackupControl) error) (*w
 	})
 }
 
-// hasRestartedEmpty reports whether a forced recovery has started the partition without any entry. Every other one
-// records a fork. It runs in the shard.
-func (t *term) hasRestartedEmpty() bool {
-	return t.primary.GetConfiguration().RecoveryCount > 0 && len(t.forks) == 0
-}
-
-// findRunningJob returns nil if there is none.
-func findRunningJob(control *wire.BackupControl) *wire.BackupJobRecord {
-	count := len(control.Jobs)
-	if count > 0 && control.Jobs[count-1].Job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING {
-		return control.Jobs[count-1]
-	}
-	return nil
-}
-
-// usesRepository compares the URL too, because a copy of a repository has the ID of the original.
-func usesRepository(record *wire.BackupJobRecord, location *keelsonv1.BackupLocation, repositoryID uint64) bool {
-	return record.RepositoryId == repositoryID && record.Job.Url == location.GetUrl()
-}
-
-// addJob starts a job. It takes over the checkpoint of the previous job in its repository, if that has failed.
-func (t *term) addJob(control *wire.BackupControl, location *keelsonv1.BackupLocation, repositoryID uint64) *wire.BackupJobRecord {
-	added := &wire.BackupJobRecord{
-		Location: location, RepositoryId: repositoryID,
-		Job: &keelsonv1.BackupJob{
-			TableId: fmt.Sprintf("%010x", t.table.Id), Number: 1, Url: location.GetUrl(), State: keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING,
-		},
-	}
-	for _, earlier := range control.Jobs {
-		added.Job.Number = earlier.Job.Number + 1
-		if usesRepository(earlier, location, repositoryID) {
-			added.Checkpoint, added.ParentSequence = earlier.Checkpoint, earlier.ParentSequence
-			added.PrecedingSequence = earlier.PrecedingSequence
-		}
-	}
-	control.Jobs = append(control.Jobs[max(len(control.Jobs)+1-maxJobCount, 0):], added)
-	return added
-}
-
-// endJob takes an empty failure for a success.
-func endJob(record *wire.BackupJobRecord, failure string) {
-	if record.Summary != nil {
-		// The backup may exist, and its retention may delete the checkpoint's objects.
-		record.Checkpoint, record.PrecedingSequence = nil, nil
-	}
-	record.Location, record.Summary = nil, nil
-	record.Job.State, record.Job.Error = keelsonv1.BackupJobState_BACKUP_JOB_STATE_FAILED, failure
-	if failure == "" {
-		record.Job.State, record.Job.Progress = keelsonv1.BackupJobState_BACKUP_JOB_STATE_SUCCEEDED, 1
-	}
-}
-
-// startNextBackup continues a job after its intermediate backup, which becomes the parent.
-func startNextBackup(record *wire.BackupJobRecord) {
-	record.Checkpoint, record.PrecedingSequence, record.Summary, record.IsIntermediate = nil, nil, nil, false
-	record.Job.BackupId, record.Job.TransferredBytes = "", 0
-}
-
-func convertSeconds(seconds uint64) time.Duration { return time.Duration(seconds) * time.Second }
-
-// startScheduledJob returns the time until the schedule is due again.
-func (t *term) startScheduledJob(control *wire.BackupControl, age int64) time.Duration {
-	if schedule := control.Schedule; schedule != nil && age >= control.DueAge && findRunningJob(control) == nil {
-		record := t.addJob(control, schedule.Location, control.ScheduleRepositoryId)
-		record.KeepSeconds, record.IntervalSeconds, record.StartAge = schedule.KeepSeconds, schedule.IntervalSeconds, age
-		control.DueAge = age + convertSeconds(schedule.IntervalSeconds).Microseconds()
-	}
-	return time.Duration(control.DueAge-age) * time.Microsecond
-}
-
 // controlCall is an admin call that has reached partition 0. Its methods run in the shard.
 type controlCall struct {
-	*coordinator
-	control      *wire.BackupControl
-	repositoryID uint64
+	*scheduler
+	control *wire.BackupControl
+	task    *wire.BackupTask
 }
 
-func (t *term) findCoordinator() (*coordinator, error) {
-	stored, found := t.service.coordinators.Load(t.partitionID.GetTable())
-	if !found {
-		return nil, partition.ErrPrimaryStopped
+func (s *scheduler) serveControlCall(ctx context.Context, task *wire.BackupTask) ([]byte, error) {
+	request, err := decodeTableRequest(task.AdminMethod, task.AdminBody)
+	if err != nil {
+		return nil, err
 	}
-	return stored.(*coordinator), nil // The map holds no other type.
-}
-
-func (c *coordinator) serveControlCall(request *wire.BackupTask) (body []byte, _ error) {
-	control, err := c.updateControl(func(control *wire.BackupControl) (err error) {
-		call := controlCall{c, control, request.RepositoryId}
-		if index := slices.IndexFunc(control.Calls, func(recorded *wire.BackupCall) bool { return recorded.Hash == request.CallHash }); index >= 0 {
-			body, err = call.repeatResponse(request, control.Calls[index])
-			return err
+	var body []byte
+	control, err := s.updateControl(func(control *wire.BackupControl) error {
+		call := controlCall{s, control, task}
+		response, err := call.executeOnce(request)
+		if err == nil {
+			body = mustMarshal(response)
 		}
-		running := findRunningJob(control)
-		switch method := request.AdminMethod; {
-		case method == "GetBackupStatus":
-			body, err = invokeHandler(request.AdminBody, call.getStatus)
-		case method == "CancelBackup":
-			body, err = invokeHandler(request.AdminBody, call.cancelJob)
-		case method == "RestoreBackup":
-			body, err = invokeHandler(request.AdminBody, call.startRestore)
-		case c.table.Settings.GetRestoring():
-			err = repository.NewError(client.ErrConditionFailed, "the restore of table %q is not complete", c.table.Name)
-		case method == "CreateBackup":
-			body, err = invokeHandler(request.AdminBody, call.startBackup)
-		case method == "SetBackupSchedule":
-			body, err = invokeHandler(request.AdminBody, call.setSchedule)
-		default:
-			err = makeUnknownMethodError(method)
-		}
-		call.recordCall(request.CallHash, cmp.Or(findRunningJob(control), running))
 		return err
 	})
-	if err == nil && request.AdminMethod != "GetBackupStatus" {
-		c.handleControlChange(control)
+	if err == nil && !wire.IsReadOnlyMethod(task.AdminMethod) {
+		s.handleControlChange(control)
+	}
+	if _, isSchedule := request.(*keelsonv1.SetBackupScheduleRequest); err == nil && isSchedule && control.DeletedBackupId != "" {
+		err = s.completeDeletion(ctx, control.DeletedBackupUrl, control.DeletedBackupId)
 	}
 	return body, err
 }
 
-func (c controlCall) startBackup(request *keelsonv1.CreateBackupRequest) (*keelsonv1.CreateBackupResponse, error) {
-	record := findRunningJob(c.control)
-	switch {
-	case record == nil:
-	case record.Summary != nil || record.Job.Restore:
-		return nil, fmt.Errorf("job %d of table %q is ending", record.Job.Number, c.table.Name)
-	case !usesRepository(record, request.Location, c.repositoryID) || request.Full && !record.Full:
-		age := int64(c.primary.GetAge())
-		running := c.runningJob.Load()
-		if !isPreemptible(c.control, record, age, running != nil && running.retriedError.Load() != nil) {
-			return nil, fmt.Errorf("another backup of table %q is running, to %s", c.table.Name, record.Job.Url)
+// completeDeletion deletes a summary that a runner may be deleting, so that the runner's late request changes nothing.
+func (s *scheduler) completeDeletion(ctx context.Context, url, deletedID string) error {
+	backupID, _ := repository.ParseBackupID(deletedID) // The runner has formatted it.
+	target, err := s.service.openRepository(ctx, &keelsonv1.BackupLocation{Url: url}, false)
+	if err == nil {
+		_, err = target.DeleteUnpinnedSummary(ctx, backupID)
+	}
+	_, commitErr := s.updateControl(func(control *wire.BackupControl) error {
+		if control.DeletedBackupId == deletedID {
+			control.DeletedBackupId, control.DeletedBackupUrl = "", ""
 		}
-		endJob(record, "a requested backup has preempted it; the schedule's next job resumes it")
-		record, c.control.DueAge = nil, age
+		return nil
+	})
+	if err != nil {
+		return repository.NewError(client.ErrConditionFailed,
+			"the schedule is changed, but the deletion of the expired backup %s may still end: %v", backupID, err)
 	}
-	if record == nil {
-		record = c.addJob(c.control, request.Location, c.repositoryID)
-		record.Full = request.Full
-	}
-	record.NeedsCut, record.IntervalSeconds, record.KeepSeconds = true, 0, max(record.KeepSeconds, request.KeepSeconds)
-	return &keelsonv1.CreateBackupResponse{Job: record.Job}, nil
+	return commitErr
 }
 
-// isPreemptible reports whether the job with record yields to a request. If a backup is due, the job first stores one,
-// unless it isRetrying an operation.
-func isPreemptible(control *wire.BackupControl, record *wire.BackupJobRecord, age int64, isRetrying bool) bool {
-	return record.IntervalSeconds != 0 && age >= record.StartAge+preemptionDelay.Microseconds() &&
-		(isRetrying || control.ProtectedAge > record.StartAge || !isIntermediateBackupDue(control, record, age, 0))
+// executeOnce answers every attempt of a call with the present state of the job on which the first one has acted.
+func (c controlCall) executeOnce(request tableRequest) (repository.Message, error) {
+	changing, isChanging := request.(interface {
+		GetHorizon() *keelsonv1.BackupHorizon
+	})
+	if !isChanging {
+		return c.getStatus(), nil
+	}
+	recorded := coordinator.FindCall(c.control, c.task.CallHash)
+	if recorded == nil {
+		record, err := c.applyRequest(request, changing.GetHorizon())
+		if err != nil {
+			return nil, err
+		}
+		if recorded = (&wire.BackupCall{Hash: c.task.CallHash, JobNumber: record.GetJob().GetNumber()}); recorded.Hash != 0 {
+			coordinator.RecordCall(c.control, recorded)
+		}
+	}
+	var job *keelsonv1.BackupJob
+	for _, record := range coordinator.ListJobs(c.control) {
+		if record.Job.Number == recorded.JobNumber {
+			job = record.Job
+		}
+	}
+	if schedule, isSchedule := request.(*keelsonv1.SetBackupScheduleRequest); isSchedule {
+		return &keelsonv1.SetBackupScheduleResponse{Schedule: describeSchedule(schedule)}, nil
+	} else if job == nil && recorded.JobNumber != 0 {
+		return nil, repository.NewError(client.ErrConditionFailed,
+			"an earlier attempt of this call has acted on job %d, which table %q no longer lists", recorded.JobNumber, c.table.Name)
+	}
+	switch request.(type) {
+	case *keelsonv1.CreateBackupRequest:
+		return &keelsonv1.CreateBackupResponse{Job: job}, nil
+	case *keelsonv1.RestoreBackupRequest:
+		return &keelsonv1.RestoreBackupResponse{Table: c.table.Name, Job: job}, nil
+	default:
+		return &keelsonv1.CancelBackupResponse{Job: job}, nil
+	}
+}
+
+// applyRequest returns the job on which it has acted, or nil. Clients of release 0.4.0 send no horizon.
+func (c controlCall) applyRequest(request tableRequest, horizon *keelsonv1.BackupHorizon) (*wire.BackupJobRecord, error) {
+	isInHorizon := horizon == nil || slices.Contains(horizon.TableIds, c.table.Id)
+	restore, isRestore := request.(*keelsonv1.RestoreBackupRequest)
+	_, isCancel := request.(*keelsonv1.CancelBackupRequest)
+	switch {
+	case isRestore:
+		return c.startRestore(restore, isInHorizon)
+	case !isInHorizon:
+		return nil, repository.NewError(client.ErrNotFound, "table %q has been created since this call began", c.table.Name)
+	case horizon != nil && !coordinator.HasCallsAfter(c.control, horizon.LastCallHash):
+		return nil, repository.NewError(errOutcomeUnknown, "table %q no longer lists all calls since this one began", c.table.Name)
+	case isCancel:
+		return c.cancelJobs(), nil
+	case c.table.Settings.GetRestoring():
+		return nil, repository.NewError(client.ErrConditionFailed, "the restore of table %q is not complete", c.table.Name)
+	}
+	creation, _ := request.(*keelsonv1.CreateBackupRequest)
+	schedule, _ := request.(*keelsonv1.SetBackupScheduleRequest)
+	if (creation.GetVerify() || schedule.GetVerifyIntervalSeconds() != 0) && !c.service.hasVersion5() {
+		return nil, repository.NewError(client.ErrConditionFailed,
+			"--verify and --verify-every need cluster version 5; run `keelson cluster finalize-upgrade`")
+	}
+	age := int64(c.primary.GetAge())
+	if schedule != nil {
+		schedule.Horizon = nil
+		coordinator.SetSchedule(c.control, schedule, c.task.RepositoryId, age)
+		return nil, nil
+	}
+	coordinator.StartDueJob(c.control, c.table.Id, age)
+	requested := coordinator.MakeJob(c.control, c.table.Id, creation.Location, c.task.RepositoryId)
+	requested.Full, requested.Verify, requested.KeepSeconds = creation.Full, creation.Verify, creation.KeepSeconds
+	if record := coordinator.RequestBackup(c.control, requested, age, c.service.hasVersion5()); record != nil {
+		return record, nil
+	}
+	return nil, fmt.Errorf("other backups of table %q are running or due; see `keelson backup status`", c.table.Name)
 }
 
 // startRestore joins or resumes an earlier job. The table's origin names the backup.
-func (c controlCall) startRestore(request *keelsonv1.RestoreBackupRequest) (*keelsonv1.RestoreBackupResponse, error) {
-	record := findRunningJob(c.control)
-	if record == nil {
-		record = c.addJob(c.control, request.Location, c.repositoryID)
+func (c controlCall) startRestore(request *keelsonv1.RestoreBackupRequest, mayResume bool) (*wire.BackupJobRecord, error) {
+	record := coordinator.FindRunningJob(c.control)
+	switch {
+	case !c.table.Settings.GetRestoring() || record == nil && len(c.control.Jobs) > 0 && !mayResume:
+		return nil, makeExistenceError(c.table.Name)
+	case record == nil:
+		record = coordinator.MakeJob(c.control, c.table.Id, request.Location, c.task.RepositoryId)
 		record.Job.Restore, record.Job.BackupId = true, c.table.Settings.GetOrigin().GetBackupId()
-		c.control.RestoreTime = int64(c.primary.ReadClock().Time)
-	} else if !usesRepository(record, request.Location, c.repositoryID) {
+		coordinator.StartJob(c.control, record)
+	case !coordinator.UsesRepository(record, request.Location.GetUrl(), c.task.RepositoryId):
 		return nil, repository.NewError(client.ErrAlreadyExists,
 			"table %q is being restored from %s; `keelson backup cancel` stops that job", c.table.Name, record.Job.Url)
 	}
-	return &keelsonv1.RestoreBackupResponse{Table: c.table.Name, Job: record.Job}, nil
+	return record, nil
 }
 
-func (c controlCall) setSchedule(request *keelsonv1.SetBackupScheduleRequest) (*keelsonv1.SetBackupScheduleResponse, error) {
-	age := int64(c.primary.GetAge())
-	c.control.Schedule, c.control.ScheduleRepositoryId, c.control.DueAge, c.control.ProtectedAge = request, c.repositoryID, age, age
-	c.control.IsScheduleLost = false
-	if request.Location == nil {
-		c.control.Schedule = nil
+// cancelJobs returns the last job that it has ended, or nil.
+func (c controlCall) cancelJobs() (record *wire.BackupJobRecord) {
+	const failure = "it was cancelled"
+	if record = coordinator.FindRunningJob(c.control); record != nil {
+		coordinator.EndJob(record, failure)
 	}
-	// A job of the earlier schedule deletes only what both schedules allow.
-	if record := findRunningJob(c.control); record.GetIntervalSeconds() != 0 || record.GetStartAge() != 0 {
-		record.KeepSeconds = max(record.KeepSeconds, request.KeepSeconds)
-		if !usesRepository(record, request.Location, c.repositoryID) {
-			record.KeepSeconds = 0
-		}
+	if c.control.QueuedJob != nil {
+		record = c.control.QueuedJob
+		coordinator.StartJob(c.control, record)
+		coordinator.EndJob(record, failure)
 	}
-	return &keelsonv1.SetBackupScheduleResponse{Schedule: describeSchedule(c.control.Schedule)}, nil
+	return record
 }
 
 func describeSchedule(schedule *keelsonv1.SetBackupScheduleRequest) *keelsonv1.BackupSchedule {
@@ -228,33 +205,43 @@ func describeSchedule(schedule *keelsonv1.SetBackupScheduleRequest) *keelsonv1.B
 	}
 	return &keelsonv1.BackupSchedule{
 		Url: schedule.Location.Url, IntervalSeconds: schedule.IntervalSeconds, KeepSeconds: schedule.KeepSeconds,
-		Encrypted: len(schedule.Location.EncryptionKey) > 0,
+		Encrypted:             len(schedule.Location.EncryptionKey) > 0,
+		VerifyIntervalSeconds: cmp.Or(schedule.VerifyIntervalSeconds, uint64(coordinator.DefaultVerifyInterval/time.Second)),
 	}
 }
 
-func (c controlCall) getStatus(*keelsonv1.GetBackupStatusRequest) (*keelsonv1.GetBackupStatusResponse, error) {
-	response := &keelsonv1.GetBackupStatusResponse{Schedule: describeSchedule(c.control.Schedule)}
-	for index, record := range c.control.Jobs {
+// findPinnedRestore returns the job of a complete restore that has ended before it had deleted its pin, or nil. A job can
+// also fail or be cancelled after the manager has let its table serve.
+func (s *scheduler) findPinnedRestore(control *wire.BackupControl) *wire.BackupJobRecord {
+	for _, record := range slices.Backward(control.Jobs) {
+		if record.Job.Restore {
+			if record.Job.Error != "" && record != coordinator.FindRunningJob(control) && !s.table.Settings.GetRestoring() {
+				return record
+			}
+			break
+		}
+	}
+	return nil
+}
+
+func (c controlCall) getStatus() *keelsonv1.GetBackupStatusResponse {
+	response := &keelsonv1.GetBackupStatusResponse{
+		Schedule: describeSchedule(c.control.Schedule), Horizon: &keelsonv1.BackupHorizon{TableIds: []uint64{c.table.Id}},
+	}
+	if count := len(c.control.Calls); count > 0 {
+		response.Horizon.LastCallHash = c.control.Calls[count-1].Hash
+	}
+	for _, record := range coordinator.ListJobs(c.control) {
 		described := proto.CloneOf(record.Job)
-		// A job can fail or be cancelled after the manager has let its table serve.
-		isLastRestore := described.Restore && (index+1 == len(c.control.Jobs) || !c.control.Jobs[index+1].Job.Restore)
-		if isLastRestore && !c.table.Settings.GetRestoring() && described.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_FAILED {
+		if record == c.findPinnedRestore(c.control) && described.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_FAILED {
 			described.State, described.Progress = keelsonv1.BackupJobState_BACKUP_JOB_STATE_SUCCEEDED, 1
 			described.Error = cleanupFailurePrefix + described.Error
 		}
 		if running := c.runningJob.Load(); running != nil && running.number == described.Number &&
-			record == findRunningJob(c.control) {
+			record == coordinator.FindRunningJob(c.control) {
 			running.describeProgress(described)
 		}
 		response.Jobs = append(response.Jobs, described)
 	}
-	return response, nil
-}
-
-func (c controlCall) cancelJob(*keelsonv1.CancelBackupRequest) (*keelsonv1.CancelBackupResponse, error) {
-	record := findRunningJob(c.control)
-	if record != nil {
-		endJob(record, "it was cancelled")
-	}
-	return &keelsonv1.CancelBackupResponse{Job: record.GetJob()}, nil
+	return response
 }

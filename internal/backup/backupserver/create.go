@@ -3,7 +3,7 @@ package backupserver
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -22,30 +23,34 @@ import (
 // partition of the table: every 200 s with 40,000.
 const logIntervalPerPartition, maxLogInterval = 5 * time.Millisecond, 10 * time.Minute
 
+// manifestReadTimeout is the time after which a job uploads everything if the store refuses the manifest that it continues.
+const manifestReadTimeout = 30 * time.Second
+
 // backupJob is a job that creates a backup.
 type backupJob struct {
 	*job
+	// claim is nil at cluster version 4, once the job has its summary.
+	claim     *wire.BackupClaim
 	backupID  repository.BackupID
 	manifests repository.Directory
 	manifest  *wire.BackupManifest
-	// hasExpiredBackups is set once the job has begun to delete summaries.
-	hasExpiredBackups bool
-	// isIntermediate is set if uploadBases has returned before the end of the verification.
-	isIntermediate bool
-	// summaryRetryCount counts the consecutive repetitions of describeOwnedRepository for a summary of another table.
-	summaryRetryCount int
+	// replacementCount counts the partitions with an unreadable object.
+	replacementCount atomic.Int64
 }
 
 func (j *job) createBackup(ctx context.Context) error {
 	b := &backupJob{job: j, manifests: j.repository.GetManifestDirectory(id.Table(j.table.Id))}
-	err := j.retryOperation(ctx, b.loadManifest)
+	err := j.retryOperation(ctx, b.acquireClaim)
+	if deadline := time.Now().Add(manifestReadTimeout); err == nil {
+		err = j.retryOperation(ctx, func(ctx context.Context) error { return b.loadManifest(ctx, deadline) })
+	}
 	for err == nil && j.record.Summary == nil {
-		if err = b.uploadBases(ctx); err == nil {
+		if err = b.prepareCut(ctx); err == nil {
 			err = b.takeCut(ctx)
 		}
 	}
 	if err == nil {
-		err = j.retryOperation(ctx, func(ctx context.Context) error { return j.repository.WriteSummary(ctx, j.record.Summary) })
+		err = j.retryOperation(ctx, b.writeSummary)
 	}
 	if err == nil {
 		j.cleanupErr = b.releasePartitions(ctx)
@@ -53,50 +58,24 @@ func (j *job) createBackup(ctx context.Context) error {
 	return err
 }
 
-// assignSequence names the backup, and chooses its parent.
-func (b *backupJob) assignSequence(ctx context.Context) error {
-	backups, err := b.listTableBackups(ctx, id.Table(b.table.Id))
-	if err != nil {
-		return err
-	}
-	var newestSequence, parentSequence uint64
-	if len(backups) > 0 {
-		newestSequence = backups[len(backups)-1].Sequence
-		parentSequence, err = b.selectParent(ctx, backups[len(backups)-1])
-	} else {
-		_, err = b.describeOwnedRepository(ctx) // The cut would find a refusal only after the upload of the whole table.
+// writeSummary completes the backup, unless another writer has come between or has deleted the inherited objects.
+func (b *backupJob) writeSummary(ctx context.Context) error {
+	err := b.confirmClaim(ctx)
+	if parent := (repository.BackupID{Table: b.backupID.Table, Sequence: b.record.ParentSequence}); err == nil && parent.Sequence != 0 {
+		// The retention of an earlier runner of this job may have deleted the parent.
+		if err = b.repository.RequireBackup(ctx, parent); err != nil && b.repository.RequireBackup(ctx, b.backupID) == nil {
+			err = nil
+		}
 	}
 	if err != nil {
 		return err
 	}
-	return b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
-		state.Control.LastSequence = max(state.Control.LastSequence, newestSequence) + 1
-		record.Job.BackupId = repository.BackupID{Table: id.Table(b.table.Id), Sequence: state.Control.LastSequence}.String()
-		// Retention does not spare the objects of a checkpoint that another backup has followed.
-		if record.ParentSequence != parentSequence || getPrecedingSequence(record) != newestSequence {
-			record.Checkpoint = nil
-		}
-		record.ParentSequence, record.PrecedingSequence = parentSequence, &newestSequence
-	})
+	return b.repository.WriteSummary(ctx, b.record.Summary)
 }
 
-// getPrecedingSequence returns the parent for a record of release 0.3.0.
-func getPrecedingSequence(record *wire.BackupJobRecord) uint64 {
-	return max(record.GetPrecedingSequence(), record.ParentSequence)
-}
-
-func (b *backupJob) listTableBackups(ctx context.Context, table id.Table) ([]repository.BackupID, error) {
-	backups, err := b.repository.ListBackups(ctx)
-	return slices.DeleteFunc(backups, func(other repository.BackupID) bool { return other.Table != table }), err
-}
-
-// loadManifest reads the state from which the job continues. If that is damaged, it uploads everything.
-func (b *backupJob) loadManifest(ctx context.Context) (err error) {
-	if b.record.Job.BackupId == "" {
-		if err := b.assignSequence(ctx); err != nil {
-			return err
-		}
-	}
+// loadManifest reads the state from which the job continues. If that is damaged, or still unreadable at deadline, the job
+// uploads everything.
+func (b *backupJob) loadManifest(ctx context.Context, deadline time.Time) (err error) {
 	record := b.record
 	b.manifest = &wire.BackupManifest{}
 	switch b.backupID, err = repository.ParseBackupID(record.Job.BackupId); {
@@ -109,11 +88,11 @@ func (b *backupJob) loadManifest(ctx context.Context) (err error) {
 		parent := repository.BackupID{Table: b.backupID.Table, Sequence: record.ParentSequence}
 		_, b.manifest, err = b.repository.ReadBackup(ctx, parent)
 	}
-	if repository.IsObjectError(err) {
+	if repository.IsObjectError(err) && (!repository.IsUnreadable(err) || time.Now().After(deadline)) {
 		b.manifest, err = nil, nil
 	}
 	b.manifest = &wire.BackupManifest{
-		BackupId: record.Job.BackupId, Settings: b.table.Settings, Partitions: b.manifest.GetPartitions(),
+		BackupId: repository.FormatManifestID(b.backupID), Settings: b.table.Settings, Partitions: b.manifest.GetPartitions(),
 		Verification: b.manifest.GetVerification(),
 	}
 	for len(b.manifest.Partitions) < int(b.table.PartitionCount) {
@@ -123,7 +102,10 @@ func (b *backupJob) loadManifest(ctx context.Context) (err error) {
 }
 
 func (b *backupJob) writeManifest(ctx context.Context) (reference *wire.ObjectReference, _ error) {
-	b.manifest.BackupId = repository.FormatManifestID(b.backupID, b.manifest)
+	if pass := b.manifest.Verification; !b.service.hasVersion5() {
+		b.manifest.Verification = &wire.VerificationPass{StartAge: pass.StartAge, VerifiedAge: pass.VerifiedAge}
+		defer func() { b.manifest.Verification = pass }()
+	}
 	err := b.retryOperation(ctx, func(ctx context.Context) (err error) {
 		reference, err = b.manifests.WriteMessage(ctx, b.backupID.Sequence, b.manifest)
 		return err
@@ -132,124 +114,126 @@ func (b *backupJob) writeManifest(ctx context.Context) (reference *wire.ObjectRe
 	return reference, err
 }
 
-// uploadBases runs rounds of tasks until every partition has a complete base, and has verified the inherited
-// objects. An intermediate backup needs only the bases. It saves a checkpoint after each round.
-func (b *backupJob) uploadBases(ctx context.Context) error {
-	const baseShare = 0.95
-	if !isVerificationPlanned(b.manifest, b.record) {
-		state, err := b.readControlState()
-		if err != nil {
-			return err
-		}
-		planVerification(b.manifest, b.record, state.Age)
+// prepareCut completes the base of every partition, and the job's share of the scrub.
+func (b *backupJob) prepareCut(ctx context.Context) error {
+	state, err := b.readControlState()
+	if err != nil {
+		return err
 	}
-	b.isIntermediate = false
-	isComplete, isReadyForCut := make([]bool, b.table.PartitionCount), make([]bool, b.table.PartitionCount)
-	logInterval := min(time.Duration(b.table.PartitionCount)*logIntervalPerPartition, maxLogInterval)
-	for round, logTime := 0, time.Now(); slices.Contains(isComplete, false) && !b.isIntermediate; round++ {
-		roundStartTime := time.Now()
+	start := coordinator.Instant{Age: b.claim.Age, Time: b.claim.Time}
+	coordinator.PlanScrub(b.manifest, b.record, start, coordinator.GetVerifyInterval(state.Control, b.record))
+	for isLast := false; err == nil && !isLast; {
+		var target float64
+		target, isLast = coordinator.AdvanceScrub(b.manifest)
+		err = b.runRounds(ctx, target, coordinator.GetMaxBaseAge(state.Control, b.record))
+	}
+	return err
+}
+
+// runRounds runs tasks until every partition has a complete base, and has verified its objects up to the position target. It
+// saves a checkpoint after each round. If too many partitions have an unreadable object, it fails once the others are complete.
+func (b *backupJob) runRounds(ctx context.Context, target float64, maxBaseAge int64) error {
+	const baseShare = 0.95
+	count := b.table.PartitionCount
+	isComplete, mayReplace, errs := make([]bool, count), make([]bool, count), make([]error, count)
+	logInterval := min(time.Duration(count)*logIntervalPerPartition, maxLogInterval)
+	for round, logTime := 0, time.Now(); slices.Contains(isComplete, false); round++ {
 		isLogDue := time.Since(logTime) >= logInterval
 		if isLogDue {
 			logTime = time.Now()
 		}
 		var hasChanged atomic.Bool
 		err := b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
-			if isComplete[index] && !isLogDue {
+			if isComplete[index] && !isLogDue || errs[index] != nil {
 				return nil
 			}
 			previous := b.manifest.Partitions[index]
-			request := &wire.BackupTask{Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0, TargetFraction: 1}
-			result, err := b.runTask(ctx, index, request)
-			if err == nil {
-				b.manifest.Partitions[index], isComplete[index] = result.Partition, result.Progress == 1
-				isReadyForCut[index] = isComplete[index] || result.IsReadyForCut
-				b.setProgress(index, baseShare*result.Progress)
-				hasChanged.CompareAndSwap(false, round > 0 || !isComplete[index] || !proto.Equal(result.Partition, previous))
+			result, err := b.runTask(ctx, index, &wire.BackupTask{
+				Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0, TargetFraction: target,
+				MaxBaseAge: maxBaseAge, ReportsUnreadable: !mayReplace[index],
+			})
+			if err != nil {
+				return err
 			}
-			return err
+			if limit := coordinator.GetMaxReplacementCount(count); result.UnreadableError != "" {
+				if mayReplace[index] = b.replacementCount.Add(1) <= limit; !mayReplace[index] {
+					errs[index] = fmt.Errorf("partition %d: %s; one job replaces such objects in at most %d partitions",
+						index, result.UnreadableError, limit)
+				}
+			}
+			b.manifest.Partitions[index], isComplete[index] = result.Partition, result.Progress == 1 || errs[index] != nil
+			b.setProgress(index, baseShare*result.Progress)
+			hasChanged.CompareAndSwap(false, round > 0 || !isComplete[index] || !proto.Equal(result.Partition, previous))
+			return nil
 		})
 		if err == nil && hasChanged.Load() {
-			err = b.saveCheckpoint(ctx, slices.Contains(isComplete, false) && !slices.Contains(isReadyForCut, false), time.Since(roundStartTime))
+			err = b.saveCheckpoint(ctx)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return cmp.Or(errs...)
 }
 
-// saveCheckpoint also sets isIntermediate, and ends a verification that delays a later schedule.
-func (b *backupJob) saveCheckpoint(ctx context.Context, isOnlyVerifying bool, roundDuration time.Duration) error {
+func (b *backupJob) saveCheckpoint(ctx context.Context) error {
 	checkpoint, err := b.writeManifest(ctx)
 	if err != nil {
 		return err
 	}
-	var preemptionErr error
-	err = b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
-		record.Checkpoint, preemptionErr = checkpoint, nil
-		if schedule := state.Control.Schedule; isOnlyVerifying && record.IntervalSeconds != 0 && schedule != nil &&
-			!usesRepository(record, schedule.Location, state.Control.ScheduleRepositoryId) {
-			preemptionErr = errors.New("a schedule for another URL has preempted it")
-			endJob(record, preemptionErr.Error())
-		}
-		b.isIntermediate = isOnlyVerifying && isIntermediateBackupDue(state.Control, record, state.Age, roundDuration)
-	})
-	return cmp.Or(err, preemptionErr)
+	return b.updateJob(func(_ *wire.BackupControlState, record *wire.BackupJobRecord) { record.Checkpoint = checkpoint })
 }
 
-// startCut commits a new epoch, and describes the table at that moment in summary and the manifest.
-func (b *backupJob) startCut(summary *wire.BackupSummary) (epoch uint64, err error) {
-	err = b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
+// startCut commits a new epoch, and describes the table at that moment in the summary and the manifest.
+func (b *backupJob) startCut() (summary *wire.BackupSummary, epoch uint64, _ error) {
+	err := b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
 		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
 		state.Control.CutEpoch += 1 + uint64(rand.Uint32())
-		epoch, record.NeedsCut = state.Control.CutEpoch, false
-		summary.ProtectedSeconds = max(state.Control.Schedule.GetKeepSeconds(), 2*state.Control.Schedule.GetIntervalSeconds())
-		b.recordRun(state, summary)
-		summary.Age, summary.StepTotal = state.Age, state.StepTotal+state.UnacceptedStep
-		summary.Backup.Time = timestamppb.New(time.UnixMicro(state.PresentTime))
-		b.manifest.Settings, summary.Backup.ReplicaCount = state.Settings, state.ReplicaCount
+		schedule := coordinator.FindSchedule(state.Control, record)
+		epoch, record.NeedsCut, b.manifest.Settings = state.Control.CutEpoch, false, state.Settings
+		summary = &wire.BackupSummary{
+			Backup: &keelsonv1.Backup{
+				Id: b.backupID.String(), Table: b.table.Name, Time: timestamppb.New(time.UnixMicro(state.PresentTime)),
+				PartitionCount: b.table.PartitionCount, ReplicaCount: state.ReplicaCount, Encrypted: len(record.Location.EncryptionKey) > 0,
+			},
+			ParentSequence: record.ParentSequence, ClusterId: b.service.config.GetClusterID(), Token: b.claim.Token,
+			Age: state.Age, StepTotal: state.StepTotal + state.UnacceptedStep,
+			ProtectedSeconds: max(record.KeepSeconds, schedule.GetKeepSeconds(), 2*schedule.GetIntervalSeconds()),
+			Predecessors: slices.DeleteFunc(slices.Clone(b.claim.Predecessors), func(predecessor *wire.BackupPredecessor) bool {
+				return predecessor.TableId == b.table.Id
+			}),
+		}
 	})
 	if err == nil && summary.Backup.Time.Seconds == 0 {
-		err = errors.New("the primary of partition 0 does not have the cluster's time yet")
+		err = errNoTime
 	}
-	return epoch, err
+	return summary, epoch, err
 }
 
 // takeCut commits the job's summary, unless a partition has lost its log or a further request has joined meanwhile.
 func (b *backupJob) takeCut(ctx context.Context) error {
-	summary := &wire.BackupSummary{ParentSequence: b.record.ParentSequence, Backup: &keelsonv1.Backup{
-		Id: b.backupID.String(), Table: b.table.Name, PartitionCount: b.table.PartitionCount,
-		Encrypted: len(b.record.Location.EncryptionKey) > 0,
-	}}
-	var previous *wire.BackupSummary
-	err := b.retryOperation(ctx, func(ctx context.Context) error {
-		tables, err := b.describeOwnedRepository(ctx)
-		if err != nil {
-			return err
-		}
-		summary.ClusterId, previous = b.service.config.GetClusterID(), b.findOwnSummary(tables)
-		summary.Predecessors, err = b.listPredecessors(ctx, tables)
+	var summary *wire.BackupSummary
+	var epoch uint64
+	err := b.retryOperation(ctx, func(context.Context) (err error) {
+		summary, epoch, err = b.startCut()
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	epoch, err := b.startCut(summary)
-	if err != nil {
-		return err
-	}
-	setPredecessorAges(summary, previous)
 	var needsCut atomic.Bool
+	var addedBytes atomic.Uint64
 	epochs := make([]uint64, b.table.PartitionCount)
 	err = b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
-		request := &wire.BackupTask{Type: wire.BackupTask_TYPE_CUT, Partition: b.manifest.Partitions[index], CutEpoch: epoch}
-		result, err := b.runTask(ctx, index, request)
+		result, err := b.runTask(ctx, index, &wire.BackupTask{
+			Type: wire.BackupTask_TYPE_CUT, Partition: b.manifest.Partitions[index], CutEpoch: epoch,
+			PrecedingSequence: b.record.GetPrecedingSequence(), ReportsUnreadable: true,
+		})
 		if err == nil {
 			b.manifest.Partitions[index], epochs[index] = result.Partition, result.CutEpoch
-			if !b.isIntermediate {
-				b.setProgress(index, result.Progress)
-			}
+			b.setProgress(index, result.Progress)
 			needsCut.CompareAndSwap(false, result.Progress != 1)
+			addedBytes.Add(result.AddedBytes)
 		}
 		return err
 	})
@@ -259,22 +243,27 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	if err == nil {
 		summary.Manifest, err = b.writeManifest(ctx)
 	}
-	if parent := (repository.BackupID{Table: b.backupID.Table, Sequence: summary.ParentSequence}); err == nil && parent.Sequence != 0 {
-		// The retention of a table with the same name, in another cluster, may have deleted the inherited objects.
-		err = b.retryOperation(ctx, func(ctx context.Context) error { return b.repository.RequireBackup(ctx, parent) })
-	}
 	if err != nil {
 		return err
 	}
 	for _, uploaded := range b.manifest.Partitions {
 		summary.Backup.TotalBytes += uploaded.TotalBytes
 	}
+	unreadDuration := b.claim.Age - coordinator.GetVerifiedAge(b.manifest)
+	if b.service.hasVersion5() {
+		// The sum of the transfers, which is all that a primary of release 0.4.0 reports, can count a task twice.
+		b.transferredBytes.Store(addedBytes.Load() + summary.Manifest.SizeBytes)
+		summary.Backup.VerifiedSince = timestamppb.New(time.UnixMicro(max(b.claim.Time-unreadDuration, 0)))
+	}
 	summary.Backup.UploadedBytes = b.transferredBytes.Load()
-	highestEpoch := max(epoch, slices.Max(epochs))
 	return b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
-		state.Control.CutEpoch, record.Checkpoint = highestEpoch, summary.Manifest
-		if !record.NeedsCut && !needsCut.Load() && isVerificationPlanned(b.manifest, record) {
-			record.Summary, record.IsIntermediate = summary, b.isIntermediate || hasEndedEarlierPass(b.manifest, record)
+		control := state.Control
+		control.CutEpoch, record.Checkpoint = max(epoch, slices.Max(epochs)), summary.Manifest
+		if !record.NeedsCut && !needsCut.Load() {
+			record.Summary = summary
+		}
+		if coordinator.FindSchedule(control, record) != nil && b.service.hasVersion5() {
+			control.IsScrubOverdue = unreadDuration > coordinator.GetVerifyInterval(control, record)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -24,9 +25,11 @@ import (
 const pollInterval = 20 * time.Millisecond
 
 // requestRestore creates the table unless an earlier request has, and starts or resumes its job.
-func (s *Service) requestRestore(
-	ctx context.Context, session *wire.Session, request *keelsonv1.RestoreBackupRequest,
-) (*keelsonv1.RestoreBackupResponse, error) {
+func (s *Service) requestRestore(ctx context.Context, invocation *wire.Invocation) ([]byte, error) {
+	request := &keelsonv1.RestoreBackupRequest{}
+	if err := decodeRequest(invocation.Body, request); err != nil {
+		return nil, err
+	}
 	if err := s.requireCurrentVersion(ctx); err != nil {
 		return nil, err
 	}
@@ -38,7 +41,7 @@ func (s *Service) requestRestore(
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.restoreSelected(ctx, session, request, source, repositoryID, backupID)
+	response, err := s.restoreSelected(ctx, invocation, request, source, repositoryID, backupID)
 	if errors.Is(err, client.ErrDataLoss) && errors.Is(source.RequireBackup(ctx, backupID), client.ErrNotFound) {
 		// The client repeats the request, which selects again.
 		err = repository.NewError(client.ErrUnavailable, "backup %s has expired before the restore could pin it", backupID)
@@ -59,9 +62,9 @@ func (s *Service) requireCurrentVersion(ctx context.Context) error {
 	return err
 }
 
-func (s *Service) restoreSelected(ctx context.Context, session *wire.Session, request *keelsonv1.RestoreBackupRequest,
+func (s *Service) restoreSelected(ctx context.Context, invocation *wire.Invocation, request *keelsonv1.RestoreBackupRequest,
 	source *repository.Repository, repositoryID uint64, backupID repository.BackupID,
-) (*keelsonv1.RestoreBackupResponse, error) {
+) ([]byte, error) {
 	summary, manifest, err := source.ReadBackup(ctx, backupID)
 	if err != nil {
 		return nil, err
@@ -75,29 +78,23 @@ func (s *Service) restoreSelected(ctx context.Context, session *wire.Session, re
 		ReplicaCount: cmp.Or(request.ReplicaCount, summary.Backup.ReplicaCount),
 		Settings:     makeRestoredSettings(backupID, manifest.Settings),
 	}
-	if manifest.Settings.GetOrigin() == nil && s.config.GetClusterVersion() >= id.ClusterVersion4 {
+	if manifest.Settings.GetOrigin() == nil {
 		creation.Settings.Origin.OriginalTableName = summary.Backup.Table
 	}
 	if creation.Settings.Origin.ClockStepOffset, err = s.computeClockStepOffset(summary, manifest); err != nil {
 		return nil, err
 	}
-	table, err := s.ensureRestoredTable(ctx, session, creation, source, backupID, manifest)
+	table, err := s.ensureRestoredTable(ctx, invocation.Session, creation, source, backupID, manifest)
 	if err != nil {
 		return nil, err
 	}
-	tableID, err := parseTableID(table)
-	if err != nil {
+	task := makeControlTask(invocation, request, repositoryID)
+	if task.TableId, err = strconv.ParseUint(table.Id, 16, id.TableBits); err != nil {
 		return nil, err
 	}
-	result, err := s.sendTask(ctx, table.Name, 0, &wire.BackupTask{
-		Type: wire.BackupTask_TYPE_CONTROL, TableId: tableID, RepositoryId: repositoryID,
-		AdminMethod: "RestoreBackup", AdminBody: mustMarshal(request), CallHash: computeCallHash(session),
-	})
-	if err != nil {
-		return nil, err
-	}
-	response := &keelsonv1.RestoreBackupResponse{Backup: summary.Backup}
-	return response, response.UnmarshalVT(result.AdminBody)
+	result, err := s.sendTask(ctx, table.Name, 0, task)
+	// Concatenated messages are merged.
+	return append(mustMarshal(&keelsonv1.RestoreBackupResponse{Backup: summary.Backup}), result.GetAdminBody()...), err
 }
 
 // computeClockStepOffset returns the keelsonv1.TableOrigin.ClockStepOffset of a restore. A timer's delay is stored relative
@@ -128,28 +125,19 @@ func makeRestoredSettings(backupID repository.BackupID, backedUp *keelsonv1.Tabl
 func (s *Service) ensureRestoredTable(ctx context.Context, session *wire.Session, creation *keelsonv1.CreateTableRequest,
 	source *repository.Repository, backupID repository.BackupID, manifest *wire.BackupManifest,
 ) (*keelsonv1.TableInfo, error) {
-	connected, err := s.config.GetClient()
-	if err != nil {
-		return nil, err
-	}
 	origin := creation.Settings.Origin
-	existing := s.bindTable(ctx, session, creation.Name)
-	if existing == nil {
-		existing, err = findTable(ctx, connected, creation.Name)
-	}
-	switch {
+	existing, err := s.findTable(ctx, func(table *keelsonv1.TableInfo) bool { return table.Name == creation.Name })
+	switch existingID := existing.GetSettings().GetOrigin().GetBackupId(); {
 	case err != nil:
 		return nil, err
 	case existing == nil:
-	case !existing.Settings.GetRestoring() || existing.Dropping:
+	case existingID == origin.BackupId && !existing.Dropping:
+		return existing, nil // Its partition 0 knows whether an earlier attempt of this call has restored it.
+	case existing.Settings.GetRestoring() && !existing.Dropping:
 		return nil, repository.NewError(client.ErrAlreadyExists,
-			"table %q already exists; restore under another name, or drop it", existing.Name)
-	case existing.Settings.Origin.GetBackupId() != origin.BackupId:
-		return nil, repository.NewError(client.ErrAlreadyExists,
-			"table %q is being restored from backup %s; name that backup to resume, or drop the table",
-			existing.Name, existing.Settings.Origin.GetBackupId())
+			"table %q is being restored from backup %s; name that backup to resume, or drop the table", existing.Name, existingID)
 	default:
-		return existing, nil
+		return nil, makeExistenceError(existing.Name)
 	}
 	var generation id.Generation
 	s.config.ReadRouting(func(table *routing.Table) { generation = id.Generation(table.GetGeneration()) })
@@ -161,15 +149,13 @@ func (s *Service) ensureRestoredTable(ctx context.Context, session *wire.Session
 	}
 	var created *keelsonv1.TableInfo
 	// Retention spares a backup that still exists after its pin was written.
-	pin := repository.MakeEpochPin(backupID, origin.VersionEpoch)
-	if s.config.GetClusterVersion() >= id.ClusterVersion4 {
-		err = source.PinBackup(ctx, pin)
-	}
+	pin := repository.MakePin(origin)
+	err = source.PinBackup(ctx, pin)
 	if err == nil {
 		_, err = source.ReadSummary(ctx, backupID)
 	}
 	if err == nil {
-		created, err = s.invokeTableMethod(ctx, session, "CreateTable", creation)
+		created, err = s.createTable(ctx, session, creation)
 	}
 	isOfOtherAttempt := err == nil && created.GetSettings().GetOrigin().GetVersionEpoch() != origin.VersionEpoch
 	if isOfOtherAttempt || err != nil && !client.IsOutcomeUnknown(err) {
@@ -182,13 +168,35 @@ func (s *Service) ensureRestoredTable(ctx context.Context, session *wire.Session
 	return created, err
 }
 
-// findTable returns nil if the manager has no table with name.
-func findTable(ctx context.Context, connected *client.Client, name string) (*keelsonv1.TableInfo, error) {
+func makeExistenceError(tableName string) error {
+	return repository.NewError(client.ErrAlreadyExists, "table %q already exists; restore under another name, or drop it", tableName)
+}
+
+// createTable runs at most once for session.
+func (s *Service) createTable(
+	ctx context.Context, session *wire.Session, request *keelsonv1.CreateTableRequest,
+) (*keelsonv1.TableInfo, error) {
+	connected, err := s.config.GetClient()
+	if err != nil {
+		return nil, err
+	}
+	response := &keelsonv1.CreateTableResponse{}
+	body, err := connected.InvokeAdminInSession(ctx, session, "CreateTable", mustMarshal(request))
+	if err == nil {
+		err = response.UnmarshalVT(body)
+	}
+	return response.Table, err
+}
+
+// findTable returns nil if the manager has no table for which isMatch is true.
+func (s *Service) findTable(ctx context.Context, isMatch func(*keelsonv1.TableInfo) bool) (*keelsonv1.TableInfo, error) {
+	connected, err := s.config.GetClient()
+	if err != nil {
+		return nil, err
+	}
 	listed, err := connected.GetAdmin().ListTables(ctx, &keelsonv1.ListTablesRequest{})
-	for _, table := range listed.GetTables() {
-		if table.Name == name {
-			return table, nil
-		}
+	if index := slices.IndexFunc(listed.GetTables(), isMatch); index >= 0 {
+		return listed.Tables[index], nil
 	}
 	return nil, err
 }
@@ -199,22 +207,12 @@ func (j *job) restoreTable(ctx context.Context) error {
 		err = j.fillPartitions(ctx, backupID)
 	}
 	if err == nil {
-		j.cleanupErr = j.retryOperation(ctx, func(ctx context.Context) error {
-			// The cluster version may have risen during the restore.
-			ctx = context.WithoutCancel(ctx)
-			return cmp.Or(j.repository.UnpinBackup(ctx, j.makePin(backupID, id.ClusterVersion4)),
-				j.repository.UnpinBackup(ctx, j.makePin(backupID, id.ClusterVersion3)))
-		})
+		j.cleanupErr = j.retryOperation(ctx, func(ctx context.Context) error { return j.repository.UnpinBackup(ctx, j.getPin()) })
 	}
 	return err
 }
 
-func (j *job) makePin(backupID repository.BackupID, version id.ClusterVersion) repository.Pin {
-	if version < id.ClusterVersion4 {
-		return repository.MakeTablePin(backupID, id.Table(j.table.Id))
-	}
-	return repository.MakeEpochPin(backupID, j.table.Settings.GetOrigin().GetVersionEpoch())
-}
+func (t *term) getPin() repository.Pin { return repository.MakePin(t.table.Settings.GetOrigin()) }
 
 // fillPartitions applies a backup, and then lets the table serve. It waits for a term of partition 0 with the new settings:
 // until a partition has them, a manager rebuild can lose them.
@@ -225,7 +223,7 @@ func (j *job) fillPartitions(ctx context.Context, backupID repository.BackupID) 
 	}
 	var manifest *wire.BackupManifest
 	err = j.retryOperation(ctx, func(ctx context.Context) (err error) {
-		if err = j.repository.PinBackup(ctx, j.makePin(backupID, j.service.config.GetClusterVersion())); err == nil {
+		if err = j.repository.PinBackup(ctx, j.getPin()); err == nil {
 			manifest, err = j.readRestoredManifest(ctx, backupID)
 		}
 		return err

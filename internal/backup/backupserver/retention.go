@@ -5,188 +5,210 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
+	"strconv"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A backup refers only to objects of its parent, and to objects with a sequence above its parent's. So if no later backup
-// has a parent below the oldest kept one, an object up to that one's sequence is needed only if that one refers to it.
-// That stays true whatever runs later, so the deletion needs no lock, and a superseded coordinator may finish it.
+// maxExpiredListCount bounds wire.BackupTask.ExpiredLists.
+const maxExpiredListCount = 64
 
-// pinDuration is the time by which an incomplete restore delays the expiry of its backup. It may have been abandoned.
-const pinDuration = 7 * 24 * time.Hour
+// sweep names the objects that are left of the expired backups. Their manifests are deleted last, so that a later job can
+// tell that a sweep is incomplete.
+type sweep struct {
+	predecessors []*wire.BackupPredecessor
+	// oldest is the oldest kept backup, or nil if none has expired.
+	oldest         *wire.BackupSummary
+	oldestManifest *wire.BackupManifest
+	oldestSequence uint64
+	// expiredLists has the wire.BackupTask.ExpiredLists of each partition.
+	expiredLists [][]*wire.ObjectReference
+}
 
 // releasePartitions follows a complete backup. It frees the logs that the backup covers, and deletes expired backups.
 func (b *backupJob) releasePartitions(ctx context.Context) error {
-	var oldestSequence uint64
-	var oldest *wire.BackupManifest
-	var predecessors []*wire.BackupPredecessor
+	var s sweep
 	expiryErr := b.retryOperation(ctx, func(ctx context.Context) (err error) {
-		if predecessors, err = b.deletePredecessorSummaries(ctx); err == nil {
-			oldestSequence, oldest, err = b.deleteExpiredSummaries(ctx)
+		if s = (sweep{}); b.record.KeepSeconds != 0 {
+			err = b.deleteExpiredSummaries(ctx, &s)
 		}
 		return err
 	})
 	err := b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
 		request := &wire.BackupTask{
-			Type: wire.BackupTask_TYPE_RELEASE, Partition: b.manifest.Partitions[index], ExpiredPredecessors: predecessors,
+			Type: wire.BackupTask_TYPE_RELEASE, Partition: b.manifest.Partitions[index], ExpiredPredecessors: s.predecessors,
 		}
-		if oldest != nil {
-			request.Oldest, request.OldestSequence = oldest.Partitions[index], oldestSequence
+		if s.oldest != nil {
+			request.Oldest, request.OldestSequence = s.oldestManifest.Partitions[index], s.oldestSequence
+			request.ExpiredLists = s.expiredLists[index]
 		}
 		_, err := b.runTask(ctx, index, request)
 		return err
 	})
-	if err == nil {
-		err = b.retryOperation(ctx, func(ctx context.Context) error { return b.deletePredecessorManifests(ctx, predecessors) })
-	}
-	return cmp.Or(expiryErr, err)
-}
-
-// deleteSummaries deletes the leading backups, up to the first that is pinned and for which respectsPin is true. It
-// returns their number. A restore writes its pin and then reads the summary, so the pins are listed again afterwards.
-func (b *backupJob) deleteSummaries(
-	ctx context.Context, backups []repository.BackupID, respectsPin func(repository.BackupID) bool,
-) (int, error) {
-	countUnpinned := func(ctx context.Context) (count int, _ error) {
-		pinnedIDs, err := b.repository.ListPinnedBackups(ctx)
-		for count < len(backups) && (!slices.Contains(pinnedIDs, backups[count].String()) || !respectsPin(backups[count])) {
-			count++
-		}
-		return count, err
-	}
-	count, err := countUnpinned(ctx)
-	if err != nil || count == 0 {
-		return 0, err
-	}
-	backups = backups[:count]
-	summaries, _, err := b.repository.ReadSummaries(ctx, backups)
-	for index := 0; err == nil && index < count; index++ {
-		if err = b.confirmKeepSeconds(); err == nil {
-			err = b.repository.DeleteSummary(ctx, backups[index])
-		}
-	}
-	undoErr := b.retryOperation(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
-		count, err = countUnpinned(ctx)
-		for _, summary := range summaries {
-			if err == nil && count < len(backups) && summary.Backup.Id >= backups[count].String() {
-				err = b.repository.WriteSummary(ctx, summary)
-			}
-		}
-		return err
-	})
-	return count, cmp.Or(err, undoErr)
-}
-
-// confirmKeepSeconds fails if the job has ended, or if a change of the schedule requires a new selection of the expired backups.
-func (b *backupJob) confirmKeepSeconds() error {
-	previous := b.record.KeepSeconds
-	if err := b.updateJob(nil); err != nil || b.record.KeepSeconds == previous {
-		return err
-	}
-	b.hasExpiredBackups = false
-	return fmt.Errorf("keep_seconds has changed from %d to %d", previous, b.record.KeepSeconds)
-}
-
-// deleteExpiredSummaries returns the oldest kept backup, or nil if none has expired.
-func (b *backupJob) deleteExpiredSummaries(ctx context.Context) (oldestSequence uint64, oldest *wire.BackupManifest, _ error) {
-	if b.record.KeepSeconds == 0 {
-		return 0, nil, nil
-	}
-	backups, err := b.listTableBackups(ctx, b.backupID.Table)
 	if err != nil {
-		return 0, nil, err
+		return cmp.Or(expiryErr, err)
 	}
-	summaries, _, err := b.repository.ReadSummaries(ctx, backups)
-	if err != nil {
-		return 0, nil, err
-	}
+	return cmp.Or(expiryErr, b.retryOperation(ctx, func(ctx context.Context) (err error) {
+		if s.oldest != nil {
+			err = b.manifests.DeleteUnreferenced(ctx, s.oldestSequence, []*wire.ObjectReference{s.oldest.Manifest})
+		}
+		for _, predecessor := range s.predecessors {
+			err = cmp.Or(err, b.repository.DeleteDirectory(ctx, getLastBackupID(predecessor), repository.ManifestDirectoryName))
+		}
+		// A store that permits no deletion only collects claims.
+		_ = b.repository.DeleteOldClaims(ctx, b.getChainID())
+		return err
+	}))
+}
+
+func getLastBackupID(predecessor *wire.BackupPredecessor) repository.BackupID {
+	return repository.BackupID{Table: id.Table(predecessor.TableId), Sequence: predecessor.Sequence}
+}
+
+// deleteExpiredSummaries adds to s what the deleted backups have left.
+func (b *backupJob) deleteExpiredSummaries(ctx context.Context, s *sweep) error {
+	retention := coordinator.Retention{Summary: b.record.Summary, Manifest: b.manifest, KeepSeconds: b.record.KeepSeconds}
 	pinnedIDs, err := b.repository.ListPinnedBackups(ctx)
 	if err != nil {
-		return 0, nil, err
+		return err
 	}
-	for _, summary := range summaries {
-		summary.Age += measureAgeJump(summary, b.record.Summary)
-	}
-	// A rollback or a forced recovery can set the age back. No backup is younger than a later one.
-	for index := len(summaries) - 2; index >= 0; index-- {
-		summaries[index].Age = min(summaries[index].Age, summaries[index+1].Age)
-	}
-	for _, summary := range summaries {
-		if slices.Contains(pinnedIDs, summary.Backup.Id) {
-			summary.Age += pinDuration.Microseconds()
+	for _, predecessor := range b.claim.GetPredecessors() {
+		if predecessor.TableId == b.table.Id || !retention.IsPredecessorExpired(predecessor, false) {
+			continue
+		}
+		backups, err := b.repository.ListTableBackups(ctx, id.Table(predecessor.TableId))
+		// A later backup shows that a copy of the cluster still has the table, at cluster version 4.
+		isDeleted := len(backups) == 0 || backups[len(backups)-1].Sequence <= predecessor.Sequence
+		if err == nil && isDeleted {
+			if !retention.IsPredecessorExpired(predecessor, true) {
+				isDeleted, err = b.deleteSummaries(ctx, backups, nil)
+			} else {
+				isDeleted, err = b.deleteSummaries(ctx, backups, pinnedIDs)
+			}
+		}
+		if err != nil {
+			return err
+		} else if isDeleted {
+			s.predecessors = append(s.predecessors, predecessor)
 		}
 	}
-	expiredCount := countExpired(backups, summaries, b.getMinKeptAge())
-	// A failed attempt may have deleted the summaries, and not their objects.
-	if b.hasExpiredBackups = b.hasExpiredBackups || expiredCount > 0; !b.hasExpiredBackups || len(backups) == 0 {
-		return 0, nil, nil
-	}
-	deletedCount, err := b.deleteSummaries(ctx, backups[:expiredCount], func(backupID repository.BackupID) bool {
-		return !slices.Contains(pinnedIDs, backupID.String()) // countExpired has allowed for the other pins.
-	})
-	if err != nil || deletedCount < expiredCount {
-		return 0, nil, err
-	}
-	kept := backups[expiredCount]
-	summary, oldest, err := b.repository.ReadBackup(ctx, kept)
-	if err != nil {
-		return 0, nil, err
-	}
-	return kept.Sequence, oldest, b.manifests.DeleteUnreferenced(ctx, kept.Sequence, []*wire.ObjectReference{summary.Manifest})
+	return b.deleteOwnSummaries(ctx, s, retention, pinnedIDs)
 }
 
-// measureAgeJump returns the microseconds by which the age has advanced more than the time, between two cuts. A
-// partition that restarts empty loses the lag of its age. With this correction a backup expires only if both clocks agree.
-func measureAgeJump(earlier, later *wire.BackupSummary) int64 {
-	elapsedTime := later.Backup.Time.AsTime().UnixMicro() - earlier.Backup.Time.AsTime().UnixMicro()
-	return max(later.Age-earlier.Age-elapsedTime, 0)
-}
-
-// getMinKeptAge counts from the verification, and not from the cut. A backup is therefore deleted only if every object
-// of a later one has been found intact since it expired.
-func (b *backupJob) getMinKeptAge() int64 {
-	return min(getVerifiedAge(b.manifest), b.record.Summary.Age) - convertSeconds(b.record.KeepSeconds).Microseconds()
-}
-
-// countExpired returns the number of leading backups that may be deleted: they are from before minAge, and every later
-// backup descends from the next one or from none. summaries lacks those that are damaged.
-func countExpired(backups []repository.BackupID, summaries []*wire.BackupSummary, minAge int64) (count int) {
-	summariesByID := map[string]*wire.BackupSummary{}
-	for _, summary := range summaries {
-		summariesByID[summary.Backup.Id] = summary
-	}
-	for index, backupID := range backups[:max(len(backups)-1, 0)] {
-		if summary := summariesByID[backupID.String()]; summary != nil && summary.Age >= minAge {
-			break
-		} else if summary != nil {
-			count = index + 1
+// deleteOwnSummaries reads only as many of the oldest summaries as the decision needs.
+func (b *backupJob) deleteOwnSummaries(ctx context.Context, s *sweep, retention coordinator.Retention, pinnedIDs []string) error {
+	backups, err := b.repository.ListTableBackups(ctx, b.backupID.Table)
+	var stored []coordinator.StoredBackup
+	count, isFinal := -1, false
+	for err == nil && !isFinal && len(stored) < len(backups) {
+		var summaries []*wire.BackupSummary
+		batch := backups[len(stored):min(2*len(stored)+4, len(backups))]
+		summaries, _, err = b.repository.ReadSummaries(ctx, batch)
+		for index, summary := range summaries {
+			isPinned := slices.Contains(pinnedIDs, batch[index].String())
+			stored = append(stored, coordinator.StoredBackup{Sequence: batch[index].Sequence, Summary: summary, IsPinned: isPinned})
+		}
+		if err == nil {
+			count, isFinal = retention.CountExpired(stored, coordinator.FindPredecessor(b.claim.GetPredecessors(), b.table.Id))
 		}
 	}
-	for index := len(backups) - 1; index > count; index-- {
-		parentSequence := summariesByID[backups[index].String()].GetParentSequence()
-		for parentSequence != 0 && count > 0 && parentSequence < backups[count].Sequence {
-			count--
+	if err != nil || count < 0 {
+		return err
+	}
+	hasRemains, err := b.manifests.HasObjects(ctx, backups[0].Sequence-1)
+	if err != nil || count == 0 && !hasRemains {
+		return err
+	}
+	s.expiredLists = make([][]*wire.ObjectReference, b.table.PartitionCount)
+	if !hasRemains && stored[0].Summary.GetParentSequence() != 0 && count <= maxExpiredListCount {
+		b.readExpiredLists(ctx, backups[:count], s.expiredLists)
+	}
+	// CountExpired has allowed for pinnedIDs.
+	if isDeleted, err := b.deleteSummaries(ctx, backups[:count], pinnedIDs); err != nil || !isDeleted {
+		return err
+	}
+	summary, manifest, err := b.repository.ReadBackup(ctx, backups[count])
+	if err == nil {
+		s.oldest, s.oldestManifest, s.oldestSequence = summary, manifest, backups[count].Sequence
+	}
+	return err
+}
+
+// readExpiredLists leaves lists empty after an error, so that the partitions list their directories.
+func (b *backupJob) readExpiredLists(ctx context.Context, expired []repository.BackupID, lists [][]*wire.ObjectReference) {
+	for _, backupID := range expired {
+		_, manifest, err := b.repository.ReadBackup(ctx, backupID)
+		if err != nil {
+			clear(lists)
+			return
+		}
+		for index, backedUp := range manifest.Partitions {
+			lists[index] = append(lists[index], backedUp.Objects)
 		}
 	}
-	return count
+}
+
+// deleteSummaries stops at the first backup that has a pin and is not in expiredPinnedIDs. It commits each backup's ID before
+// the deletion, unless the job has ended or a change of the schedule requires a new selection.
+func (b *backupJob) deleteSummaries(ctx context.Context, backups []repository.BackupID, expiredPinnedIDs []string) (bool, error) {
+	keepSeconds, isDeleted := b.record.KeepSeconds, true
+	commitDeletion := func(backupID string) error {
+		err := b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
+			if (record.KeepSeconds == keepSeconds || backupID == "") && b.service.hasVersion5() {
+				state.Control.DeletedBackupId, state.Control.DeletedBackupUrl = backupID, record.Job.Url
+			}
+		})
+		if err == nil && b.record.KeepSeconds != keepSeconds {
+			err = fmt.Errorf("keep_seconds has changed from %d to %d", keepSeconds, b.record.KeepSeconds)
+		}
+		return err
+	}
+	for index := 0; isDeleted && index < len(backups); index++ {
+		err := commitDeletion(backups[index].String())
+		if err == nil && slices.Contains(expiredPinnedIDs, backups[index].String()) {
+			err = b.repository.DeleteSummary(ctx, backups[index])
+		} else if err == nil {
+			isDeleted, err = b.repository.DeleteUnpinnedSummary(ctx, backups[index])
+		}
+		if err == nil && (!isDeleted || index == len(backups)-1) {
+			err = commitDeletion("")
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return isDeleted, nil
 }
 
 func (t *task) releasePartition(ctx context.Context) error {
-	_, err := t.holdLog(t.getHolderID(), t.request.Partition.GetLastEntry().GetIndex())
-	if err == nil {
-		err = t.deletePredecessorObjects(ctx)
+	request := t.request
+	_, err := t.holdLog(t.getHolderID(), request.Partition.GetLastEntry().GetIndex())
+	for _, predecessor := range request.ExpiredPredecessors {
+		for index := t.partitionID.GetIndex(); err == nil && index < predecessor.PartitionCount; index += t.table.PartitionCount {
+			err = t.repository.DeleteDirectory(ctx, getLastBackupID(predecessor), strconv.Itoa(int(index)))
+		}
 	}
-	if err != nil || t.request.Oldest == nil {
+	if err != nil || request.Oldest == nil {
 		return err
 	}
-	list, err := readObjectList(ctx, t.directory, t.request.Oldest.Objects)
+	list, err := readObjectList(ctx, t.directory, request.Oldest.Objects)
 	if err != nil {
 		return err
 	}
-	return t.directory.DeleteUnreferenced(ctx, t.request.OldestSequence, append(listKeptObjects(list), t.request.Oldest.Objects))
+	kept := append(listKeptObjects(list), request.Oldest.Objects)
+	// While the base stays, the backups only add objects. What failed tasks have left is deleted together with the base.
+	if len(request.ExpiredLists) > 0 {
+		expired, err := readObjectList(ctx, t.directory, request.ExpiredLists[0])
+		if err == nil && proto.Equal(expired.Base, list.Base) {
+			return t.directory.DeleteObjects(ctx, request.ExpiredLists, kept)
+		}
+	}
+	return t.directory.DeleteUnreferenced(ctx, request.OldestSequence, kept)
 }
 
 // listKeptObjects includes the incomplete base, which a later backup may have completed.

@@ -57,8 +57,6 @@ type Config struct {
 	GetClusterVersion func() id.ClusterVersion
 	GetClusterID      func() uint64
 	ReadClock         func() clustertime.Reading
-	// GetRunID is nodecore.Node.GetRunID.
-	GetRunID func() uint64
 	// ReserveBandwidth returns the pause that must follow the transfer of byteCount bytes.
 	ReserveBandwidth func(byteCount int) time.Duration
 }
@@ -70,8 +68,8 @@ type Service struct {
 	requestSlots  *semaphore.Weighted
 	transferSlots *transferSlots
 	bufferPool    sync.Pool
-	// coordinators maps an id.Table to its *coordinator.
-	coordinators sync.Map
+	// schedulers maps an id.Table to its *scheduler.
+	schedulers sync.Map
 	// restoringPartitions has the id.Partition of each running restore task.
 	restoringPartitions sync.Map
 
@@ -96,7 +94,7 @@ func New(config Config) *Service {
 // OwnsRequest reports whether request is for HandleRequest.
 func OwnsRequest(request *wire.Request) bool {
 	if request.Admin != nil {
-		return strings.Contains(request.Admin.Method, "Backup")
+		return adminHandlers[request.Admin.Method] != nil
 	}
 	return request.Workflow.GetMethod() == taskMethod
 }
@@ -113,13 +111,16 @@ func (s *Service) HandleRequest(request *wire.Request, respond func(*wire.Respon
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		if request.Admin != nil {
-			request.Admin.Session = request.Session
+			request.Admin.Session = cmp.Or(request.Admin.Session, request.Session)
 			respond(s.serveAdminCall(ctx, request.Admin))
 		} else {
 			respond(s.serveTask(ctx, id.Partition(request.Partition), request.Workflow.Body))
 		}
 	}()
 }
+
+// hasVersion5 reports whether the cluster may store what release 0.4.0 does not know.
+func (s *Service) hasVersion5() bool { return s.config.GetClusterVersion() >= id.ClusterVersion5 }
 
 // openRepository returns a cached repository if there is one.
 func (s *Service) openRepository(

@@ -74,19 +74,18 @@ func (s *Service) serveTask(ctx context.Context, partitionID id.Partition, body 
 
 func (t *task) executeRequest(ctx context.Context) (err error) {
 	request := t.request
-	if version := t.service.config.GetClusterVersion(); version < id.ClusterVersion3 {
-		return repository.NewError(client.ErrConditionFailed,
-			"backups need cluster version 3, but it is %d; run `keelson cluster finalize-upgrade`", version)
-	}
 	if request.TableId != 0 && request.TableId != t.table.Id {
 		return fmt.Errorf("table %q has the ID %010x, expected %010x", t.table.Name, t.table.Id, request.TableId)
 	}
 	if request.Type == wire.BackupTask_TYPE_CONTROL || request.Type == wire.BackupTask_TYPE_SWAP_CONTROL {
-		c, err := t.findCoordinator()
-		if err == nil && request.Type == wire.BackupTask_TYPE_CONTROL {
-			t.result.AdminBody, err = c.serveControlCall(request)
-		} else if err == nil {
-			t.result.ControlState, err = c.swapControl(request)
+		stored, found := t.service.schedulers.Load(t.partitionID.GetTable())
+		switch {
+		case !found:
+			err = partition.ErrPrimaryStopped
+		case request.Type == wire.BackupTask_TYPE_CONTROL:
+			t.result.AdminBody, err = stored.(*scheduler).serveControlCall(ctx, request)
+		default:
+			t.result.ControlState, err = stored.(*scheduler).swapControl(request)
 		}
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -15,15 +16,9 @@ import (
 )
 
 const (
-	// A base is replaced once its changes have half its size or maxLogObjectCount objects, and after maxBaseAge.
+	// A base is replaced once its changes have half its size or maxLogObjectCount objects, and at the request's max_base_age.
 	// That bounds the time of a restore, and the time for which deleted and expired rows stay in new backups.
 	maxLogObjectCount = 4096
-	// maxPassDuration is the time in which a node verifies 1.3 TiB at the lowest transfer rate.
-	maxPassDuration = 48 * time.Hour
-	// Retention waits for up to two verification passes.
-	maxBaseAge = 30*24*time.Hour - 2*maxPassDuration
-	// replacementDuration is the time over which backups spread that upload, so that none of them is late.
-	replacementDuration = 24 * time.Hour
 	// maxIncompleteProgress is below 1, which means that the work is complete.
 	maxIncompleteProgress = 0.999
 )
@@ -42,15 +37,20 @@ type upload struct {
 }
 
 func (t *task) uploadPartition(ctx context.Context) error {
+	err := t.uploadSlice(ctx)
+	if repository.IsUnreadable(err) && t.request.ReportsUnreadable {
+		t.result, err = &wire.BackupTaskResult{Partition: t.request.Partition, UnreadableError: err.Error()}, nil
+	}
+	return err
+}
+
+func (t *task) uploadSlice(ctx context.Context) error {
 	input := append(mustMarshal(t.request.Partition), t.request.BackupId...)
 	saved := t.repository.ReadProgress(ctx, t.partitionID, input)
 	previous := cmp.Or(saved.GetResult(), t.request.Partition)
 	t.result.TransferredBytes = saved.GetTransferredBytes()
 	list, err := readObjectList(ctx, t.directory, previous.GetObjects())
 	previousList := mustMarshal(list)
-	if err == nil && previous.GetObjects() != nil && t.request.Type == wire.BackupTask_TYPE_PREPARE && !t.request.UploadsLog {
-		err = t.directory.CheckPresence(ctx, listKeptObjects(list))
-	}
 	// The log hold must be renewed even if no coordinator reaches its second round.
 	t.request.UploadsLog = t.request.UploadsLog || saved != nil
 	u := &upload{task: t, list: list, lastEntry: previous.GetLastEntry(), verifiedFraction: previous.GetVerifiedFraction()}
@@ -73,15 +73,25 @@ func (t *task) uploadPartition(ctx context.Context) error {
 		next.Objects, err = t.directory.WriteMessage(ctx, t.backupID.Sequence, u.list)
 		t.result.TransferredBytes += next.Objects.GetSizeBytes()
 	}
+	for _, object := range append(listKeptObjects(u.list), next.Objects) {
+		if object.GetSequence() > t.request.PrecedingSequence {
+			t.result.AddedBytes += object.SizeBytes
+		}
+	}
 	if err == nil && (t.result.TransferredBytes > 0 || u.hasVerifiedObject) {
 		err = t.repository.SaveProgress(ctx, t.partitionID, input, t.result)
 	}
 	return cmp.Or(sliceErr, err)
 }
 
-// discardIfDamaged starts the partition's upload again if err is a *repository.ObjectError, and else returns err.
+// mustReplace reports whether err names an object that the task replaces.
+func (t *task) mustReplace(err error) bool {
+	return repository.IsObjectError(err) && (!repository.IsUnreadable(err) || !t.request.ReportsUnreadable)
+}
+
+// discardIfDamaged starts the partition's upload again if mustReplace(err) is true, and else returns err.
 func (u *upload) discardIfDamaged(err error) error {
-	if !repository.IsObjectError(err) {
+	if !u.mustReplace(err) {
 		return err
 	}
 	u.service.config.Logger.Warn("earlier backups are damaged; the partition is uploaded again", "table", u.table.Name, "error", err)
@@ -92,9 +102,6 @@ func (u *upload) discardIfDamaged(err error) error {
 
 func (u *upload) runSlice(ctx context.Context) error {
 	if err := u.discardIfDamaged(u.verifyInherited(ctx)); err != nil {
-		return err
-	}
-	if err := u.discardIfDamaged(u.verifyModified(ctx)); err != nil {
 		return err
 	}
 	isContinuous, err := u.isLogContinuous(ctx)
@@ -141,13 +148,9 @@ func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error)
 	for isDue := true; err == nil && u.list.Base == nil && isDue; isDue = time.Now().Before(u.deadline) {
 		err = u.uploadChunk(ctx)
 	}
-	hasModifiedObject := slices.ContainsFunc(listKeptObjects(u.list), (*wire.ObjectReference).GetNeedsVerification)
-	u.result.Progress, u.result.IsReadyForCut = 1, u.list.Base != nil && !hasModifiedObject
+	u.result.Progress = 1
 	if u.verifiedFraction < u.request.TargetFraction {
 		u.result.Progress = min(u.verifiedFraction/u.request.TargetFraction, maxIncompleteProgress)
-	}
-	if hasModifiedObject {
-		u.result.Progress = min(u.result.Progress, maxIncompleteProgress)
 	}
 	if err == nil && u.list.Base == nil {
 		fraction := keys.MeasurePartitionFraction(u.list.NextBase.Cursor, u.table.PartitionCount)
@@ -160,7 +163,7 @@ func (u *upload) isBaseOutdated() bool {
 	base := u.list.Base
 	changedBytes := sumObjectBytes(base.Patches) + sumObjectBytes(u.list.Log)
 	return 2*changedBytes > sumObjectBytes(base.Chunks) || len(u.list.Log) >= maxLogObjectCount ||
-		u.lastEntry.Age-base.StartAge > maxBaseAge.Microseconds()
+		u.request.MaxBaseAge != 0 && u.lastEntry.Age-base.StartAge > u.request.MaxBaseAge
 }
 
 // restartList begins a base at the end of the log. It inherits the uploaded chunks, so that only changes are uploaded.
@@ -192,7 +195,7 @@ func (u *upload) continueReplacement(ctx context.Context) error {
 		u.list.NextBase = u.makeEmptyBase()
 	}
 	next := u.list.NextBase
-	elapsedFraction := float64(u.lastEntry.Age-next.StartAge) / float64(replacementDuration.Microseconds())
+	elapsedFraction := float64(u.lastEntry.Age-next.StartAge) / float64(coordinator.ReplacementDuration.Microseconds())
 	dueBytes := 2 * sumObjectBytes(u.listLogAfter(next.StartIndex))
 	dueBytes += uint64(elapsedFraction * float64(sumObjectBytes(u.list.Base.Chunks)))
 	for {
@@ -214,7 +217,7 @@ func (u *upload) uploadChunk(ctx context.Context) error {
 	isPatch := next.ComparedCount < next.InheritedCount
 	if isPatch {
 		err := u.directory.ReadObject(ctx, next.Chunks[next.ComparedCount], &u.buffers.Buffers, validateBatch)
-		if repository.IsObjectError(err) {
+		if u.mustReplace(err) {
 			u.list.NextBase = u.makeEmptyBase()
 			return nil
 		} else if err != nil {
@@ -301,9 +304,8 @@ func (u *upload) uploadLog(ctx context.Context, lastIndex uint64) error {
 func (u *upload) uploadCut(ctx context.Context) error {
 	mark, err := u.markCut(u.request.CutEpoch)
 	u.result.CutEpoch = mark.Epoch
-	cutIndex := mark.Version % (1 << partition.VersionIndexBits)
-	if err != nil || mark.Epoch != u.request.CutEpoch || u.list.Base == nil ||
-		cutIndex < max(u.list.Base.EndIndex, u.lastEntry.Index) {
+	cutIndex, isUsable := coordinator.FindCutIndex(mark.Version, max(u.list.Base.GetEndIndex(), u.lastEntry.Index))
+	if err != nil || mark.Epoch != u.request.CutEpoch || u.list.Base == nil || !isUsable {
 		return err
 	}
 	u.result.Progress, u.result.Partition.CutVersion = 1, mark.Version

@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 )
@@ -12,6 +13,8 @@ const (
 	// A directory gets no further call while its abandoned ones hold maxAbandonedBytes. Each counts as minCallBytes or more.
 	maxAbandonedBytes, minCallBytes = 16 << 20, 64 << 10
 )
+
+var errBlocked = errors.New("a file system call has not returned")
 
 // abandoned belongs to the process, like the threads, and outlives each Repository.
 var abandoned = struct {
@@ -42,7 +45,7 @@ func runWithTimeout[Result any](
 	case ctx.Err() != nil:
 		return empty, ctx.Err()
 	case addAbandonedBytes(r.directory, 0) >= maxAbandonedBytes:
-		return empty, fmt.Errorf("earlier file system calls in %s are still blocked", r.directory)
+		return empty, fmt.Errorf("%w in %s; earlier calls are still blocked", errBlocked, r.directory)
 	}
 	var result Result
 	var err error
@@ -61,6 +64,6 @@ func runWithTimeout[Result any](
 			<-done
 			addAbandonedBytes(r.directory, -byteCount)
 		}()
-		return empty, fmt.Errorf("a file system call in %s has not returned: %w", r.directory, ctx.Err())
+		return empty, fmt.Errorf("%w in %s: %w", errBlocked, r.directory, ctx.Err())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -60,6 +61,12 @@ func (r *Repository) ListBackups(ctx context.Context) ([]BackupID, error) {
 	return backups, err
 }
 
+// ListTableBackups is ListBackups for one table.
+func (r *Repository) ListTableBackups(ctx context.Context, table id.Table) ([]BackupID, error) {
+	backups, err := r.ListBackups(ctx)
+	return slices.DeleteFunc(backups, func(other BackupID) bool { return other.Table != table }), err
+}
+
 // ReadSummary fails with an *ObjectError if the backup does not exist.
 func (r *Repository) ReadSummary(ctx context.Context, backupID BackupID) (*wire.BackupSummary, error) {
 	summary, name := &wire.BackupSummary{}, summaryDirectory+backupID.String()
@@ -72,8 +79,8 @@ func (r *Repository) ReadSummary(ctx context.Context, backupID BackupID) (*wire.
 	return summary, nil
 }
 
-// ReadSummaries returns the intact summaries, in the order of backups, and a problem for each damaged one. It omits
-// those that retention has deleted since the listing.
+// ReadSummaries returns the summary of each of backups or nil, and a problem for each damaged or unreadable one. Retention
+// may have deleted the others since the listing.
 func (r *Repository) ReadSummaries(
 	ctx context.Context, backups []BackupID,
 ) (summaries []*wire.BackupSummary, problems []string, _ error) {
@@ -91,14 +98,12 @@ func (r *Repository) ReadSummaries(
 	if err := group.Wait(); err != nil {
 		return nil, nil, err
 	}
-	for index, summary := range results {
-		if summary != nil {
-			summaries = append(summaries, summary)
-		} else if !errors.Is(errs[index], errMissing) {
-			problems = append(problems, errs[index].Error())
+	for _, err := range errs {
+		if err != nil && !errors.Is(err, errMissing) {
+			problems = append(problems, err.Error())
 		}
 	}
-	return summaries, problems, nil
+	return results, problems, nil
 }
 
 // WriteSummary completes a backup. It may be repeated, and replaces no other summary.
@@ -123,20 +128,15 @@ func (r *Repository) DeleteSummary(ctx context.Context, backupID BackupID) error
 
 // FindClusterVersion returns the cluster version that a restore of manifest needs.
 func FindClusterVersion(manifest *wire.BackupManifest) id.ClusterVersion {
-	version := id.ClusterVersion3
+	version := id.ClusterVersion4
 	for _, backedUp := range manifest.Partitions {
 		version = max(version, id.ClusterVersion(backedUp.ClusterVersion))
 	}
 	return version
 }
 
-// FormatManifestID returns the BackupId to store in manifest.
-func FormatManifestID(backupID BackupID, manifest *wire.BackupManifest) string {
-	if FindClusterVersion(manifest) >= id.ClusterVersion4 {
-		return backupID.String() + version4Suffix
-	}
-	return backupID.String()
-}
+// FormatManifestID returns the BackupId to store in a manifest.
+func FormatManifestID(backupID BackupID) string { return backupID.String() + version4Suffix }
 
 // ReadBackup returns the summary and the manifest of a backup.
 func (r *Repository) ReadBackup(ctx context.Context, backupID BackupID) (*wire.BackupSummary, *wire.BackupManifest, error) {

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -20,7 +19,9 @@ import (
 )
 
 const (
-	checksumBytes = 16
+	// ManifestDirectoryName follows the names of the partitions' directories.
+	ManifestDirectoryName = "manifests"
+	checksumBytes         = 16
 	// An encrypted object is a salt and the result of AES-256-GCM. Its key is derived from the salt and used once, so the
 	// nonce is constant, and the number of objects has no limit.
 	saltBytes, nonceBytes, tagBytes = 32, 12, 16
@@ -44,8 +45,6 @@ type Buffers struct {
 	// Content is the result of ReadObject. WriteObject does not use it, so its caller may.
 	Content []byte
 	stored  []byte
-	// modificationTime is that of stored.
-	modificationTime time.Time
 }
 
 // Directory holds the immutable objects of one partition, or the manifests of one table.
@@ -56,12 +55,16 @@ type Directory struct {
 
 // GetPartitionDirectory returns the directory of a partition's chunks, log and object lists.
 func (r *Repository) GetPartitionDirectory(table id.Table, partitionIndex uint32) Directory {
-	return Directory{r, fmt.Sprintf("tables/%010x/%d/", uint64(table), partitionIndex)}
+	return r.getDirectory(table, fmt.Sprint(partitionIndex))
 }
 
 // GetManifestDirectory returns the directory of a table's manifests.
 func (r *Repository) GetManifestDirectory(table id.Table) Directory {
-	return Directory{r, fmt.Sprintf("tables/%010x/manifests/", uint64(table))}
+	return r.getDirectory(table, ManifestDirectoryName)
+}
+
+func (r *Repository) getDirectory(table id.Table, name string) Directory {
+	return Directory{r, fmt.Sprintf("tables/%010x/%s/", uint64(table), name)}
 }
 
 func formatSequence(sequence uint64) string { return fmt.Sprintf("%010d", sequence) }
@@ -116,26 +119,17 @@ func (d Directory) WriteObject(
 		// The result is no *ObjectError, because a repetition replaces the object.
 		return nil, fmt.Errorf("after its upload to %s: %s", d.repository.url, err.Error())
 	}
-	reference.ModificationTime = encodeTime(buffers.modificationTime)
 	return reference, nil
-}
-
-func encodeTime(modificationTime time.Time) int64 {
-	if modificationTime.IsZero() {
-		return 0
-	}
-	return modificationTime.UnixNano()
 }
 
 // CheckObject reads an object, and fails with an *ObjectError unless it has the checksum of reference.
 func (d Directory) CheckObject(ctx context.Context, reference *wire.ObjectReference, buffers *Buffers) error {
 	name := d.prefix + formatName(reference)
-	stored, err := d.repository.readStoredObject(ctx, name, buffers.stored, int64(min(reference.GetSizeBytes(), maxObjectBytes)))
+	stored, err := d.repository.readBytes(ctx, name, buffers.stored, int64(min(reference.GetSizeBytes(), maxObjectBytes)))
 	if err != nil {
 		return err
 	}
-	buffers.stored, buffers.modificationTime = stored.content, stored.modificationTime
-	if !bytes.Equal(computeChecksum(stored.content), reference.GetChecksum()) {
+	if buffers.stored = stored; !bytes.Equal(computeChecksum(stored), reference.GetChecksum()) {
 		return newDamageError(name, errChecksum)
 	}
 	return nil
@@ -187,44 +181,35 @@ func (d Directory) ReadMessage(ctx context.Context, reference *wire.ObjectRefere
 	return d.ReadObject(ctx, reference, &Buffers{}, message.UnmarshalVT)
 }
 
-// CheckPresence fails with an *ObjectError if the directory's listing lacks one of references. It sets NeedsVerification
-// in those that it lists with another size or time.
-func (d Directory) CheckPresence(ctx context.Context, references []*wire.ObjectReference) error {
-	objects, err := d.repository.listObjects(ctx, d.prefix, endOfNames, true)
-	if err != nil {
-		return err
-	}
-	objectsByName := map[string]listedObject{}
-	for _, object := range objects {
-		objectsByName[object.name] = object
-	}
-	for _, reference := range references {
-		listed, found := objectsByName[formatName(reference)]
-		if !found {
-			return &ObjectError{d.prefix + formatName(reference), errMissing}
-		}
-		listedTime := encodeTime(listed.modificationTime)
-		if uint64(listed.sizeBytes) != reference.SizeBytes || reference.ModificationTime != 0 && listedTime != reference.ModificationTime {
-			reference.NeedsVerification = true
-		}
-		reference.ModificationTime = listedTime
-	}
-	return nil
-}
-
 // HasObjects reports whether the directory has an object of the backups up to lastSequence.
 func (d Directory) HasObjects(ctx context.Context, lastSequence uint64) (bool, error) {
 	names, err := d.repository.listNames(ctx, d.prefix, formatSequence(lastSequence+1))
 	return len(names) > 0, err
 }
 
-// DeleteUnreferenced deletes the objects of the backups up to lastSequence, except for kept.
+// DeleteUnreferenced lists the directory, and deletes the objects of the backups up to lastSequence, except for kept.
 func (d Directory) DeleteUnreferenced(ctx context.Context, lastSequence uint64, kept []*wire.ObjectReference) error {
+	names, err := d.repository.listNames(ctx, d.prefix, formatSequence(lastSequence+1))
+	if err != nil {
+		return err
+	}
+	return d.deleteNames(ctx, names, kept)
+}
+
+// DeleteObjects deletes objects, except for kept.
+func (d Directory) DeleteObjects(ctx context.Context, objects, kept []*wire.ObjectReference) error {
+	var names []string
+	for _, reference := range objects {
+		names = append(names, formatName(reference))
+	}
+	return d.deleteNames(ctx, slices.Compact(names), kept)
+}
+
+func (d Directory) deleteNames(ctx context.Context, names []string, kept []*wire.ObjectReference) (err error) {
 	isKept := map[string]bool{}
 	for _, reference := range kept {
 		isKept[formatName(reference)] = true
 	}
-	names, err := d.repository.listNames(ctx, d.prefix, formatSequence(lastSequence+1))
 	for _, name := range names {
 		if err == nil && !isKept[name] {
 			err = d.repository.deleteObject(ctx, d.prefix+name)

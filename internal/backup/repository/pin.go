@@ -1,11 +1,14 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 // A pin tells the retention of the original table, which may be in another cluster, that a restore needs a backup.
@@ -15,15 +18,9 @@ const pinDirectory = "pins/"
 // Pin is the name of a pin's object.
 type Pin string
 
-// MakeTablePin identifies a restore by its table. Release 0.3.0 deletes only this pin.
-func MakeTablePin(backupID BackupID, restored id.Table) Pin {
-	return Pin(fmt.Sprintf("%s%s.%010x", pinDirectory, backupID, uint64(restored)))
-}
-
-// MakeEpochPin identifies a restore by its version epoch, which is known before its table exists. It needs
-// id.ClusterVersion4.
-func MakeEpochPin(backupID BackupID, versionEpoch uint32) Pin {
-	return Pin(fmt.Sprintf("%s%s.%d", pinDirectory, backupID, versionEpoch))
+// MakePin identifies a restore by its version epoch, which is known before its table exists.
+func MakePin(origin *keelsonv1.TableOrigin) Pin {
+	return Pin(fmt.Sprintf("%s%s.%d", pinDirectory, origin.GetBackupId(), origin.GetVersionEpoch()))
 }
 
 // PinBackup records that a restore is reading a backup. It may be repeated.
@@ -43,4 +40,29 @@ func (r *Repository) ListPinnedBackups(ctx context.Context) ([]string, error) {
 		names[index], _, _ = strings.Cut(name, ".")
 	}
 	return names, err
+}
+
+// DeleteUnpinnedSummary is DeleteSummary unless the backup has a pin. A restore writes its pin and then reads the summary, so
+// the pins are listed again afterwards, and the summary is written back if it has one.
+func (r *Repository) DeleteUnpinnedSummary(ctx context.Context, backupID BackupID) (isDeleted bool, _ error) {
+	const retryDelay = time.Second
+	if pinnedIDs, err := r.ListPinnedBackups(ctx); err != nil || slices.Contains(pinnedIDs, backupID.String()) {
+		return false, err
+	}
+	summary, err := r.ReadSummary(ctx, backupID)
+	if err != nil && !IsObjectError(err) {
+		return false, err
+	}
+	deletionErr := r.DeleteSummary(ctx, backupID)
+	ctx = context.WithoutCancel(ctx)
+	for deadline := time.Now().Add(transferTimeout); ; time.Sleep(retryDelay) {
+		pinnedIDs, err := r.ListPinnedBackups(ctx)
+		isPinned := slices.Contains(pinnedIDs, backupID.String())
+		if isPinned && summary != nil {
+			err = r.WriteSummary(ctx, summary)
+		}
+		if err == nil || time.Now().After(deadline) {
+			return !isPinned, cmp.Or(deletionErr, err)
+		}
+	}
 }

@@ -34,10 +34,15 @@ func (r *Repository) ReadProgress(ctx context.Context, partitionID id.Partition,
 	return progress
 }
 
-// DeletePartition deletes every object of a partition of last's table, up to the sequence of last.
-func (r *Repository) DeletePartition(ctx context.Context, last BackupID, index uint32) error {
-	if err := r.GetPartitionDirectory(last.Table, index).DeleteUnreferenced(ctx, last.Sequence, nil); err != nil {
+// ListTableDirectories returns the names of the directories of a table's partitions and manifests, in order.
+func (r *Repository) ListTableDirectories(ctx context.Context, table id.Table) ([]string, error) {
+	return r.listNames(ctx, fmt.Sprintf("tables/%010x/", uint64(table)), endOfNames)
+}
+
+// DeleteDirectory deletes the objects up to the sequence of last in one directory of its table, and the progress object.
+func (r *Repository) DeleteDirectory(ctx context.Context, last BackupID, name string) error {
+	if err := r.deleteObject(ctx, fmt.Sprintf("progress/%010x/%s", uint64(last.Table), name)); err != nil {
 		return err
 	}
-	return r.deleteObject(ctx, formatProgressName(id.MakePartition(last.Table, index)))
+	return r.getDirectory(last.Table, name).DeleteUnreferenced(ctx, last.Sequence, nil)
 }

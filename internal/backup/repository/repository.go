@@ -190,6 +190,9 @@ func (e *ObjectError) Unwrap() []error {
 // IsObjectError reports whether err wraps an *ObjectError.
 func IsObjectError(err error) bool { return errors.As(err, new(*ObjectError)) }
 
+// IsUnreadable reports whether err wraps an *ObjectError for an object that the store does not return.
+func IsUnreadable(err error) bool { return errors.Is(err, errUnreadable) }
+
 func newDamageError(name string, cause error) error {
 	return &ObjectError{name, fmt.Errorf("damaged: %w", cause)}
 }

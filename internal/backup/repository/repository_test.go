@@ -90,9 +90,9 @@ func TestSummaryIsNeverReplaced(t *testing.T) {
 
 func TestSelectionNeedsNameAmongSeveralTables(t *testing.T) {
 	r := openDirectory(t, nil)
-	addBackup := func(backupID BackupID, table string, seconds int64) {
+	addBackup := func(backupID BackupID, table string, predecessors ...*wire.BackupPredecessor) {
 		testutil.RequireNoError(t, r.WriteSummary(t.Context(), &wire.BackupSummary{
-			Backup: &keelsonv1.Backup{Id: backupID.String(), Table: table, Time: &timestamppb.Timestamp{Seconds: seconds}},
+			Backup: &keelsonv1.Backup{Id: backupID.String(), Table: table}, Predecessors: predecessors,
 		}))
 	}
 	requireSelection := func(table string, expected BackupID) {
@@ -102,11 +102,12 @@ func TestSelectionNeedsNameAmongSeveralTables(t *testing.T) {
 		testutil.RequireEqual(t, err == nil, expected != BackupID{})
 	}
 	requireSelection("", BackupID{})
-	addBackup(BackupID{9, 5}, "a", 10)
-	addBackup(BackupID{3, 9}, "a", 20)
-	addBackup(BackupID{3, 10}, "a", 30)
+	addBackup(BackupID{9, 5}, "a")
+	addBackup(BackupID{3, 9}, "a", &wire.BackupPredecessor{TableId: 9, Sequence: 4})
+	requireSelection("a", BackupID{})
+	addBackup(BackupID{3, 10}, "a", &wire.BackupPredecessor{TableId: 9, Sequence: 6})
 	requireSelection("copy", BackupID{3, 10})
-	addBackup(BackupID{4, 1}, "b", 40)
+	addBackup(BackupID{4, 1}, "b")
 	requireSelection("copy", BackupID{})
 	requireSelection("a", BackupID{3, 10})
 }

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,32 +19,27 @@ type TableBackups struct {
 	Newest BackupID
 	// Summary is the newest intact one, or nil.
 	Summary *wire.BackupSummary
-	// ReadError is an error other than an *ObjectError that has ended the search for Summary.
-	ReadError error
-	// damage is nil if Summary is that of Newest.
-	damage error
+	// Damage is the *ObjectError of the summary of Newest, or nil.
+	Damage error
 }
 
-// DescribeTables returns an element for each table ID of backups, which is a result of ListBackups.
-func (r *Repository) DescribeTables(ctx context.Context, backups []BackupID) (tables []*TableBackups) {
+// DescribeTables returns an element for each table ID with a backup.
+func (r *Repository) DescribeTables(ctx context.Context) (tables []*TableBackups, _ error) {
+	backups, err := r.ListBackups(ctx)
 	var table *TableBackups
 	for _, backupID := range slices.Backward(backups) {
 		if table == nil || table.Newest.Table != backupID.Table {
 			table = &TableBackups{Newest: backupID}
 			tables = append(tables, table)
 		}
-		if table.Summary != nil || table.ReadError != nil {
+		if table.Summary != nil || err != nil {
 			continue
 		}
-		var err error
-		if table.Summary, err = r.ReadSummary(ctx, backupID); !IsObjectError(err) {
-			table.ReadError = err
-		}
-		if backupID == table.Newest {
-			table.damage = err
+		if table.Summary, err = r.ReadSummary(ctx, backupID); IsObjectError(err) {
+			table.Damage, err = cmp.Or(table.Damage, err), nil
 		}
 	}
-	return tables
+	return tables, err
 }
 
 // RequireBackup fails with client.ErrNotFound if the backup does not exist. It accepts a damaged summary.
@@ -69,15 +65,12 @@ func (r *Repository) SelectBackup(ctx context.Context, backupID, tableName strin
 		}
 		return selected, err
 	}
-	backups, err := r.ListBackups(ctx)
+	tables, err := r.DescribeTables(ctx)
 	if err != nil {
 		return BackupID{}, err
 	}
 	tablesByName := map[string][]*TableBackups{}
-	for _, table := range r.DescribeTables(ctx, backups) {
-		if table.ReadError != nil {
-			return BackupID{}, table.ReadError
-		}
+	for _, table := range tables {
 		if table.Summary == nil {
 			return BackupID{}, table.explainDamage()
 		}
@@ -97,29 +90,31 @@ func (r *Repository) SelectBackup(ctx context.Context, backupID, tableName strin
 	return selectNewest(tablesByName[tableName])
 }
 
-// selectNewest takes the tables of one name. Their clocks decide only between backups of which none lists another.
+// selectNewest takes the tables of one name, and selects the one that has taken over or was restored from the newest backups of
+// all others. The clocks of two clusters cannot decide.
 func selectNewest(tables []*TableBackups) (BackupID, error) {
-	isSuperseded := map[BackupID]bool{}
+	supersededSequences := map[id.Table]uint64{}
 	for _, table := range tables {
-		for _, predecessor := range table.Summary.Predecessors {
-			isSuperseded[BackupID{id.Table(predecessor.TableId), predecessor.Sequence}] = true
+		for _, listed := range table.Summary.Predecessors {
+			supersededSequences[id.Table(listed.TableId)] = max(supersededSequences[id.Table(listed.TableId)], listed.Sequence)
 		}
 	}
-	// Only summaries that were merged from several repositories can all list each other.
-	if latest := slices.DeleteFunc(slices.Clone(tables), func(t *TableBackups) bool { return isSuperseded[t.Newest] }); len(latest) > 0 {
-		tables = latest
-	}
+	var candidates []BackupID
 	for _, table := range tables {
-		if table.damage != nil {
-			return BackupID{}, table.explainDamage()
+		if table.Newest.Sequence > supersededSequences[table.Newest.Table] {
+			if candidates = append(candidates, table.Newest); table.Damage != nil {
+				return BackupID{}, table.explainDamage()
+			}
 		}
 	}
-	return slices.MaxFunc(tables, func(a, b *TableBackups) int {
-		return a.Summary.Backup.Time.AsTime().Compare(b.Summary.Backup.Time.AsTime())
-	}).Newest, nil
+	if len(candidates) != 1 {
+		return BackupID{}, NewError(client.ErrConditionFailed, "several tables with the name %q have backups, and none supersedes "+
+			"the others; select one with --backup ID, such as one of %v", tables[0].Summary.Backup.Table, candidates)
+	}
+	return candidates[0], nil
 }
 
 func (t *TableBackups) explainDamage() error {
-	problem, _ := errors.AsType[*ObjectError](t.damage)
+	problem, _ := errors.AsType[*ObjectError](t.Damage)
 	return &ObjectError{problem.name, fmt.Errorf("%w. It may be the newest backup; select another with --backup ID", problem.cause)}
 }

@@ -22,7 +22,6 @@ func (n *node) createBackupService() {
 		ReadRouting:       func(read func(*routing.Table)) { n.control.ReadRouting(read) },
 		GetClusterVersion: func() id.ClusterVersion { return n.core.GetClusterVersion() },
 		GetClusterID:      func() uint64 { return n.core.GetClusterID() },
-		GetRunID:          func() uint64 { return n.core.GetRunID() },
 		ReadClock:         func() clustertime.Reading { return n.core.ReadClock() },
 		ReserveBandwidth:  func(byteCount int) time.Duration { return n.core.ReserveBackupBandwidth(byteCount) },
 	})

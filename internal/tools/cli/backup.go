@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ func newBackupCommand(connection *connectionFlags) *cobra.Command {
 	command := newParentCommand("backup", "Back up and restore tables",
 		newBackupCreateCommand(connection), newBackupListCommand(connection), newBackupVerifyCommand(connection),
 		newBackupRestoreCommand(connection), newBackupScheduleCommand(connection), newBackupUnscheduleCommand(connection),
-		newBackupStatusCommand(connection), newBackupCancelCommand(connection))
+		newBackupStatusCommand(connection), newBackupCancelCommand(connection), newBackupDeleteCommand(connection))
 	command.Long = backupDescription
 	return command
 }
@@ -76,7 +77,8 @@ func newBackupCreateCommand(connection *connectionFlags) *cobra.Command {
 	request := &keelsonv1.CreateBackupRequest{}
 	addSecondsFlag(command, &request.KeepSeconds, "keep",
 		"afterwards, delete the table's backups at URL that are older than this `duration`")
-	command.Flags().BoolVar(&request.Full, "full", false, "upload everything again, and take URL over from another copy of the cluster")
+	command.Flags().BoolVar(&request.Full, "full", false, "upload everything again, and take URL over from an earlier table or a copy")
+	command.Flags().BoolVar(&request.Verify, "verify", false, "read every object of the new backup, instead of a share of the earlier ones")
 	mustWait := addWaitFlag(command)
 	return connection.withLocation(command, func(s *commandSession, location *keelsonv1.BackupLocation) error {
 		request.Table, request.Location = s.table, location
@@ -118,6 +120,8 @@ func (s *commandSession) waitForBackupJob(table string, job *keelsonv1.BackupJob
 		state.description, state.doneCount = "Transferred "+humanize.IBytes(job.TransferredBytes), int(100*job.Progress)
 		state.done = job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_SUCCEEDED
 		switch {
+		case job.Queued:
+			state.blockers = append(state.blockers, "an earlier job of the table is running")
 		case job.Error == "":
 		case job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING:
 			state.blockers = append(state.blockers, job.Error)
@@ -208,14 +212,46 @@ func newBackupListCommand(connection *connectionFlags) *cobra.Command {
 			slices.SortStableFunc(listed.Backups, func(a, b *keelsonv1.Backup) int {
 				return a.Time.AsTime().Compare(b.Time.AsTime())
 			})
-			rows := [][]any{{"ID", "TABLE", "TIME", "PARTITIONS", "SIZE", "UPLOADED", "ENCRYPTED"}}
+			rows := [][]any{{"ID", "TABLE", "TIME", "PARTITIONS", "SIZE", "UPLOADED", "ENCRYPTED", "VERIFIED SINCE"}}
 			for _, backup := range listed.Backups {
+				verifiedSince := ""
+				if backup.VerifiedSince != nil {
+					verifiedSince = backup.VerifiedSince.AsTime().Format(time.RFC3339)
+				}
 				rows = append(rows, []any{backup.Id, backup.Table, formatBackupTime(backup), backup.PartitionCount,
-					humanize.IBytes(backup.TotalBytes), humanize.IBytes(backup.UploadedBytes), backup.Encrypted})
+					humanize.IBytes(backup.TotalBytes), humanize.IBytes(backup.UploadedBytes), backup.Encrypted, verifiedSince})
 			}
 			return errors.Join(s.printTable(listed, rows), joinProblems(listed.Problems))
 		}),
 	}
+}
+
+func newBackupDeleteCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "delete URL", Short: "Delete all backups of a table that this cluster does not have, such as one of a lost cluster",
+		Example: "  keelson backup delete file:///mnt/backups --newest-backup 3f9a0c51e2-0000000042",
+	}
+	request := &keelsonv1.DeleteBackupsRequest{}
+	command.Flags().StringVar(&request.BackupId, "newest-backup", "", "the `ID` of the table's newest backup")
+	command.Flags().BoolVar(&request.IgnorePins, "ignore-pins", false, "also delete backups that an incomplete restore needs")
+	confirm := requireConfirmation(command)
+	return connection.withLocation(command, func(s *commandSession, location *keelsonv1.BackupLocation) error {
+		if request.Location = location; request.BackupId == "" {
+			return newUsageError("--newest-backup is required; `keelson backup list` shows the IDs")
+		}
+		err := confirm(fmt.Sprintf("This deletes backup %s and all earlier backups of its table.", request.BackupId))
+		var response *keelsonv1.DeleteBackupsResponse
+		for hasMore := true; err == nil && hasMore; hasMore = request.PageToken != "" {
+			ctx, cancel := context.WithTimeout(s.command.Context(), max(s.timeout, backupPageTimeout))
+			response, err = s.admin.DeleteBackups(ctx, request)
+			cancel()
+			request.PageToken = response.GetNextPageToken()
+		}
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, "Deleted backup %s and all earlier backups of its table", request.BackupId)
+	})
 }
 
 // joinProblems returns nil if there is none.

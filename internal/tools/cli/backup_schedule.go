@@ -17,6 +17,8 @@ func newBackupScheduleCommand(connection *connectionFlags) *cobra.Command {
 	request := &keelsonv1.SetBackupScheduleRequest{}
 	addSecondsFlag(command, &request.IntervalSeconds, "every", "the `duration` between the starts of two backups (default 4m)")
 	addSecondsFlag(command, &request.KeepSeconds, "keep", "delete the table's backups at URL after this `duration` (default 7d)")
+	addSecondsFlag(command, &request.VerifyIntervalSeconds, "verify-every",
+		"the `duration` in which the backups read every earlier object once (default 7d, at most 14d)")
 	return connection.withLocation(command, func(s *commandSession, location *keelsonv1.BackupLocation) error {
 		request.Table, request.Location = s.table, location
 		return s.setBackupSchedule(request)
@@ -46,8 +48,9 @@ func formatBackupSchedule(table string, schedule *keelsonv1.BackupSchedule) stri
 	if schedule == nil {
 		return fmt.Sprintf("Table %q has no backup schedule", table)
 	}
-	return fmt.Sprintf("Table %q is backed up to %s every %s; backups are kept for %s",
-		table, schedule.Url, formatSeconds(float64(schedule.IntervalSeconds)), formatSeconds(float64(schedule.KeepSeconds)))
+	return fmt.Sprintf("Table %q is backed up to %s every %s; backups are kept for %s, and verified every %s",
+		table, schedule.Url, formatSeconds(float64(schedule.IntervalSeconds)), formatSeconds(float64(schedule.KeepSeconds)),
+		formatSeconds(float64(schedule.VerifyIntervalSeconds)))
 }
 
 func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
@@ -70,8 +73,11 @@ func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
 				if job.Restore {
 					jobType = "restore"
 				}
-				rows = append(rows, []any{job.Number, jobType, formatEnum(job.State, "BACKUP_JOB_STATE_"),
-					fmt.Sprintf("%d%%", int(100*job.Progress)),
+				state := formatEnum(job.State, "BACKUP_JOB_STATE_")
+				if job.Queued {
+					state = "queued"
+				}
+				rows = append(rows, []any{job.Number, jobType, state, fmt.Sprintf("%d%%", int(100*job.Progress)),
 					humanize.IBytes(job.TransferredBytes), job.BackupId, job.Url, job.Error})
 			}
 			return s.printRows(rows)
@@ -81,7 +87,7 @@ func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
 
 func newBackupCancelCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
-		Use: "cancel", Short: "Stop a table's running backup or restore",
+		Use: "cancel", Short: "Stop a table's running backup or restore, and its queued backup",
 		Example: "  keelson backup cancel --table shipments", Args: requireArguments,
 		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			response, err := invokeMethod(s, s.admin.CancelBackup, &keelsonv1.CancelBackupRequest{Table: s.table})

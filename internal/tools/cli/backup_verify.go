@@ -11,8 +11,8 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// verificationPageTimeout allows for a node that yields to its clients.
-const verificationPageTimeout = 5 * time.Minute
+// backupPageTimeout allows for a node that yields to its clients.
+const backupPageTimeout = 5 * time.Minute
 
 func newBackupVerifyCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
@@ -57,7 +57,7 @@ func (s *commandSession) verifyPages(
 			request := &keelsonv1.VerifyBackupRequest{Location: location, PageToken: total.NextPageTokens[0]}
 			total.NextPageTokens = total.NextPageTokens[1:]
 			go func() {
-				ctx, cancel := context.WithTimeout(s.command.Context(), max(s.timeout, verificationPageTimeout))
+				ctx, cancel := context.WithTimeout(s.command.Context(), max(s.timeout, backupPageTimeout))
 				defer cancel()
 				response, err := s.admin.VerifyBackup(ctx, request)
 				results <- pageResult{response, err}

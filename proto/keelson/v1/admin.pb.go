@@ -4925,7 +4925,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xf2\x18\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xc8\x19\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12K\n" +
 	"\n" +
@@ -4944,6 +4944,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\fCancelBackup\x12\x1f.keelson.v1.CancelBackupRequest\x1a .keelson.v1.CancelBackupResponse\x12N\n" +
 	"\vListBackups\x12\x1e.keelson.v1.ListBackupsRequest\x1a\x1f.keelson.v1.ListBackupsResponse\x12Q\n" +
 	"\fVerifyBackup\x12\x1f.keelson.v1.VerifyBackupRequest\x1a .keelson.v1.VerifyBackupResponse\x12T\n" +
+	"\rDeleteBackups\x12 .keelson.v1.DeleteBackupsRequest\x1a!.keelson.v1.DeleteBackupsResponse\x12T\n" +
 	"\rRestoreBackup\x12 .keelson.v1.RestoreBackupRequest\x1a!.keelson.v1.RestoreBackupResponse\x12H\n" +
 	"\tListNodes\x12\x1c.keelson.v1.ListNodesRequest\x1a\x1d.keelson.v1.ListNodesResponse\x12H\n" +
 	"\tDrainNode\x12\x1c.keelson.v1.DrainNodeRequest\x1a\x1d.keelson.v1.DrainNodeResponse\x12N\n" +
@@ -5066,15 +5067,17 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*CancelBackupRequest)(nil),       // 77: keelson.v1.CancelBackupRequest
 	(*ListBackupsRequest)(nil),        // 78: keelson.v1.ListBackupsRequest
 	(*VerifyBackupRequest)(nil),       // 79: keelson.v1.VerifyBackupRequest
-	(*RestoreBackupRequest)(nil),      // 80: keelson.v1.RestoreBackupRequest
-	(*GetTrafficResponse)(nil),        // 81: keelson.v1.GetTrafficResponse
-	(*CreateBackupResponse)(nil),      // 82: keelson.v1.CreateBackupResponse
-	(*SetBackupScheduleResponse)(nil), // 83: keelson.v1.SetBackupScheduleResponse
-	(*GetBackupStatusResponse)(nil),   // 84: keelson.v1.GetBackupStatusResponse
-	(*CancelBackupResponse)(nil),      // 85: keelson.v1.CancelBackupResponse
-	(*ListBackupsResponse)(nil),       // 86: keelson.v1.ListBackupsResponse
-	(*VerifyBackupResponse)(nil),      // 87: keelson.v1.VerifyBackupResponse
-	(*RestoreBackupResponse)(nil),     // 88: keelson.v1.RestoreBackupResponse
+	(*DeleteBackupsRequest)(nil),      // 80: keelson.v1.DeleteBackupsRequest
+	(*RestoreBackupRequest)(nil),      // 81: keelson.v1.RestoreBackupRequest
+	(*GetTrafficResponse)(nil),        // 82: keelson.v1.GetTrafficResponse
+	(*CreateBackupResponse)(nil),      // 83: keelson.v1.CreateBackupResponse
+	(*SetBackupScheduleResponse)(nil), // 84: keelson.v1.SetBackupScheduleResponse
+	(*GetBackupStatusResponse)(nil),   // 85: keelson.v1.GetBackupStatusResponse
+	(*CancelBackupResponse)(nil),      // 86: keelson.v1.CancelBackupResponse
+	(*ListBackupsResponse)(nil),       // 87: keelson.v1.ListBackupsResponse
+	(*VerifyBackupResponse)(nil),      // 88: keelson.v1.VerifyBackupResponse
+	(*DeleteBackupsResponse)(nil),     // 89: keelson.v1.DeleteBackupsResponse
+	(*RestoreBackupResponse)(nil),     // 90: keelson.v1.RestoreBackupResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	71, // 0: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
@@ -5115,69 +5118,71 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	77, // 35: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
 	78, // 36: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
 	79, // 37: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
-	80, // 38: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
-	21, // 39: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
-	23, // 40: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
-	25, // 41: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
-	27, // 42: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	33, // 43: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	31, // 44: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	29, // 45: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
-	36, // 46: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	39, // 47: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	43, // 48: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	41, // 49: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
-	48, // 50: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
-	50, // 51: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
-	53, // 52: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
-	55, // 53: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
-	58, // 54: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
-	45, // 55: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	61, // 56: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	63, // 57: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	65, // 58: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	67, // 59: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	69, // 60: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
-	2,  // 61: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	81, // 62: keelson.v1.AdminService.GetTraffic:output_type -> keelson.v1.GetTrafficResponse
-	4,  // 63: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 64: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 65: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 66: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 67: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 68: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
-	19, // 69: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	82, // 70: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
-	83, // 71: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
-	84, // 72: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
-	85, // 73: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
-	86, // 74: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	87, // 75: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
-	88, // 76: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
-	22, // 77: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	24, // 78: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	26, // 79: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	28, // 80: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	35, // 81: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	32, // 82: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	30, // 83: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	38, // 84: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	40, // 85: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	44, // 86: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	42, // 87: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
-	49, // 88: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	51, // 89: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	54, // 90: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
-	57, // 91: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
-	59, // 92: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
-	46, // 93: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	62, // 94: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	64, // 95: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	66, // 96: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	68, // 97: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	70, // 98: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
-	61, // [61:99] is the sub-list for method output_type
-	23, // [23:61] is the sub-list for method input_type
+	80, // 38: keelson.v1.AdminService.DeleteBackups:input_type -> keelson.v1.DeleteBackupsRequest
+	81, // 39: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
+	21, // 40: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
+	23, // 41: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
+	25, // 42: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
+	27, // 43: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
+	33, // 44: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	31, // 45: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	29, // 46: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	36, // 47: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	39, // 48: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	43, // 49: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	41, // 50: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
+	48, // 51: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	50, // 52: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	53, // 53: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
+	55, // 54: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
+	58, // 55: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
+	45, // 56: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	61, // 57: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	63, // 58: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	65, // 59: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	67, // 60: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	69, // 61: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
+	2,  // 62: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	82, // 63: keelson.v1.AdminService.GetTraffic:output_type -> keelson.v1.GetTrafficResponse
+	4,  // 64: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 65: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 66: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 67: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 68: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 69: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
+	19, // 70: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	83, // 71: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
+	84, // 72: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
+	85, // 73: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
+	86, // 74: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
+	87, // 75: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	88, // 76: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
+	89, // 77: keelson.v1.AdminService.DeleteBackups:output_type -> keelson.v1.DeleteBackupsResponse
+	90, // 78: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
+	22, // 79: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	24, // 80: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	26, // 81: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	28, // 82: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	35, // 83: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	32, // 84: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	30, // 85: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	38, // 86: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	40, // 87: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	44, // 88: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	42, // 89: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	49, // 90: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	51, // 91: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	54, // 92: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
+	57, // 93: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
+	59, // 94: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
+	46, // 95: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	62, // 96: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	64, // 97: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	66, // 98: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	68, // 99: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	70, // 100: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
+	62, // [62:101] is the sub-list for method output_type
+	23, // [23:62] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name
 	23, // [23:23] is the sub-list for extension extendee
 	0,  // [0:23] is the sub-list for field type_name

@@ -144,6 +144,8 @@ type Backup struct {
 	// What this backup added to the repository.
 	UploadedBytes uint64 `protobuf:"varint,7,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	Encrypted     bool   `protobuf:"varint,8,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
+	// Every object of the backup has been read and found intact at or after this time. Unset below cluster version 5.
+	VerifiedSince *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=verified_since,json=verifiedSince,proto3" json:"verified_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *Backup) GetEncrypted() bool {
 	return false
 }
 
+func (x *Backup) GetVerifiedSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.VerifiedSince
+	}
+	return nil
+}
+
 // BackupJob is the creation or the restore of one backup.
 type BackupJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -249,7 +258,9 @@ type BackupJob struct {
 	Progress         float64 `protobuf:"fixed64,7,opt,name=progress,proto3" json:"progress,omitempty"`
 	TransferredBytes uint64  `protobuf:"varint,8,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// As in TableInfo. A later table with the same name numbers its jobs from 1 again. Empty if release 0.3.0 has started the job.
-	TableId       string `protobuf:"bytes,9,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableId string `protobuf:"bytes,9,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// The job starts when the preceding one has ended. Its state is RUNNING.
+	Queued        bool `protobuf:"varint,10,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +358,68 @@ func (x *BackupJob) GetTableId() string {
 	return ""
 }
 
+func (x *BackupJob) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
+}
+
+// BackupHorizon binds the attempts of one call to the state before the first of them. Clients and the gateway set it.
+type BackupHorizon struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tables on which the call may act.
+	TableIds []uint64 `protobuf:"fixed64,1,rep,packed,name=table_ids,json=tableIds,proto3" json:"table_ids,omitempty"`
+	// The latest call that the table has recorded, or 0.
+	LastCallHash  uint64 `protobuf:"fixed64,2,opt,name=last_call_hash,json=lastCallHash,proto3" json:"last_call_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupHorizon) Reset() {
+	*x = BackupHorizon{}
+	mi := &file_keelson_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupHorizon) ProtoMessage() {}
+
+func (x *BackupHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupHorizon.ProtoReflect.Descriptor instead.
+func (*BackupHorizon) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackupHorizon) GetTableIds() []uint64 {
+	if x != nil {
+		return x.TableIds
+	}
+	return nil
+}
+
+func (x *BackupHorizon) GetLastCallHash() uint64 {
+	if x != nil {
+		return x.LastCallHash
+	}
+	return 0
+}
+
 type CreateBackupRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Table    string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -354,15 +427,18 @@ type CreateBackupRequest struct {
 	// If not 0, the table's backups that are older than this are deleted once the new one is complete.
 	KeepSeconds uint64 `protobuf:"varint,3,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
 	// Uploads everything again, so that the backup shares no object with a damaged one. It also takes the repository over
-	// from another copy of the cluster.
-	Full          bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	// from an earlier table with this name, or from another copy of the cluster.
+	Full bool `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	// Reads every object of the new backup, instead of a share of the inherited ones. It needs cluster version 5.
+	Verify        bool           `protobuf:"varint,5,opt,name=verify,proto3" json:"verify,omitempty"`
+	Horizon       *BackupHorizon `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[3]
+	mi := &file_keelson_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +450,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[3]
+	mi := &file_keelson_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +463,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateBackupRequest) GetTable() string {
@@ -418,6 +494,20 @@ func (x *CreateBackupRequest) GetFull() bool {
 	return false
 }
 
+func (x *CreateBackupRequest) GetVerify() bool {
+	if x != nil {
+		return x.Verify
+	}
+	return false
+}
+
+func (x *CreateBackupRequest) GetHorizon() *BackupHorizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
 type CreateBackupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *BackupJob             `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -427,7 +517,7 @@ type CreateBackupResponse struct {
 
 func (x *CreateBackupResponse) Reset() {
 	*x = CreateBackupResponse{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[4]
+	mi := &file_keelson_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +529,7 @@ func (x *CreateBackupResponse) String() string {
 func (*CreateBackupResponse) ProtoMessage() {}
 
 func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[4]
+	mi := &file_keelson_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +542,7 @@ func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupResponse.ProtoReflect.Descriptor instead.
 func (*CreateBackupResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateBackupResponse) GetJob() *BackupJob {
@@ -470,14 +560,18 @@ type SetBackupScheduleRequest struct {
 	// The time between the starts of two backups. 0 means 4 minutes.
 	IntervalSeconds uint64 `protobuf:"varint,3,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
 	// 0 means 7 days.
-	KeepSeconds   uint64 `protobuf:"varint,4,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepSeconds uint64 `protobuf:"varint,4,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
+	// The time in which the backups read every inherited object once: at most 14 days. 0 means 7 days. Another value needs
+	// cluster version 5.
+	VerifyIntervalSeconds uint64         `protobuf:"varint,5,opt,name=verify_interval_seconds,json=verifyIntervalSeconds,proto3" json:"verify_interval_seconds,omitempty"`
+	Horizon               *BackupHorizon `protobuf:"bytes,6,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SetBackupScheduleRequest) Reset() {
 	*x = SetBackupScheduleRequest{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[5]
+	mi := &file_keelson_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +583,7 @@ func (x *SetBackupScheduleRequest) String() string {
 func (*SetBackupScheduleRequest) ProtoMessage() {}
 
 func (x *SetBackupScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[5]
+	mi := &file_keelson_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +596,7 @@ func (x *SetBackupScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBackupScheduleRequest.ProtoReflect.Descriptor instead.
 func (*SetBackupScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetBackupScheduleRequest) GetTable() string {
@@ -533,6 +627,20 @@ func (x *SetBackupScheduleRequest) GetKeepSeconds() uint64 {
 	return 0
 }
 
+func (x *SetBackupScheduleRequest) GetVerifyIntervalSeconds() uint64 {
+	if x != nil {
+		return x.VerifyIntervalSeconds
+	}
+	return 0
+}
+
+func (x *SetBackupScheduleRequest) GetHorizon() *BackupHorizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
 type SetBackupScheduleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Schedule      *BackupSchedule        `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
@@ -542,7 +650,7 @@ type SetBackupScheduleResponse struct {
 
 func (x *SetBackupScheduleResponse) Reset() {
 	*x = SetBackupScheduleResponse{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[6]
+	mi := &file_keelson_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +662,7 @@ func (x *SetBackupScheduleResponse) String() string {
 func (*SetBackupScheduleResponse) ProtoMessage() {}
 
 func (x *SetBackupScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[6]
+	mi := &file_keelson_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +675,7 @@ func (x *SetBackupScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBackupScheduleResponse.ProtoReflect.Descriptor instead.
 func (*SetBackupScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetBackupScheduleResponse) GetSchedule() *BackupSchedule {
@@ -578,18 +686,19 @@ func (x *SetBackupScheduleResponse) GetSchedule() *BackupSchedule {
 }
 
 type BackupSchedule struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Url             string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	IntervalSeconds uint64                 `protobuf:"varint,2,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
-	KeepSeconds     uint64                 `protobuf:"varint,3,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
-	Encrypted       bool                   `protobuf:"varint,4,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Url                   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	IntervalSeconds       uint64                 `protobuf:"varint,2,opt,name=interval_seconds,json=intervalSeconds,proto3" json:"interval_seconds,omitempty"`
+	KeepSeconds           uint64                 `protobuf:"varint,3,opt,name=keep_seconds,json=keepSeconds,proto3" json:"keep_seconds,omitempty"`
+	Encrypted             bool                   `protobuf:"varint,4,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
+	VerifyIntervalSeconds uint64                 `protobuf:"varint,5,opt,name=verify_interval_seconds,json=verifyIntervalSeconds,proto3" json:"verify_interval_seconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *BackupSchedule) Reset() {
 	*x = BackupSchedule{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[7]
+	mi := &file_keelson_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +710,7 @@ func (x *BackupSchedule) String() string {
 func (*BackupSchedule) ProtoMessage() {}
 
 func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[7]
+	mi := &file_keelson_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +723,7 @@ func (x *BackupSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSchedule.ProtoReflect.Descriptor instead.
 func (*BackupSchedule) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupSchedule) GetUrl() string {
@@ -645,6 +754,13 @@ func (x *BackupSchedule) GetEncrypted() bool {
 	return false
 }
 
+func (x *BackupSchedule) GetVerifyIntervalSeconds() uint64 {
+	if x != nil {
+		return x.VerifyIntervalSeconds
+	}
+	return 0
+}
+
 type GetBackupStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -654,7 +770,7 @@ type GetBackupStatusRequest struct {
 
 func (x *GetBackupStatusRequest) Reset() {
 	*x = GetBackupStatusRequest{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[8]
+	mi := &file_keelson_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +782,7 @@ func (x *GetBackupStatusRequest) String() string {
 func (*GetBackupStatusRequest) ProtoMessage() {}
 
 func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[8]
+	mi := &file_keelson_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +795,7 @@ func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBackupStatusRequest) GetTable() string {
@@ -692,15 +808,16 @@ func (x *GetBackupStatusRequest) GetTable() string {
 type GetBackupStatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Schedule *BackupSchedule        `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	// The table's latest jobs, oldest first. Only the last one can be running.
-	Jobs          []*BackupJob `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The table's latest jobs, oldest first. Only the last one can be running, or the last two if one is queued.
+	Jobs          []*BackupJob   `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Horizon       *BackupHorizon `protobuf:"bytes,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBackupStatusResponse) Reset() {
 	*x = GetBackupStatusResponse{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[9]
+	mi := &file_keelson_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +829,7 @@ func (x *GetBackupStatusResponse) String() string {
 func (*GetBackupStatusResponse) ProtoMessage() {}
 
 func (x *GetBackupStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[9]
+	mi := &file_keelson_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +842,7 @@ func (x *GetBackupStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetBackupStatusResponse) GetSchedule() *BackupSchedule {
@@ -742,16 +859,24 @@ func (x *GetBackupStatusResponse) GetJobs() []*BackupJob {
 	return nil
 }
 
+func (x *GetBackupStatusResponse) GetHorizon() *BackupHorizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
 type CancelBackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Horizon       *BackupHorizon         `protobuf:"bytes,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CancelBackupRequest) Reset() {
 	*x = CancelBackupRequest{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[10]
+	mi := &file_keelson_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +888,7 @@ func (x *CancelBackupRequest) String() string {
 func (*CancelBackupRequest) ProtoMessage() {}
 
 func (x *CancelBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[10]
+	mi := &file_keelson_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +901,7 @@ func (x *CancelBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelBackupRequest.ProtoReflect.Descriptor instead.
 func (*CancelBackupRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelBackupRequest) GetTable() string {
@@ -784,6 +909,13 @@ func (x *CancelBackupRequest) GetTable() string {
 		return x.Table
 	}
 	return ""
+}
+
+func (x *CancelBackupRequest) GetHorizon() *BackupHorizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
 }
 
 type CancelBackupResponse struct {
@@ -796,7 +928,7 @@ type CancelBackupResponse struct {
 
 func (x *CancelBackupResponse) Reset() {
 	*x = CancelBackupResponse{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[11]
+	mi := &file_keelson_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +940,7 @@ func (x *CancelBackupResponse) String() string {
 func (*CancelBackupResponse) ProtoMessage() {}
 
 func (x *CancelBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[11]
+	mi := &file_keelson_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +953,7 @@ func (x *CancelBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelBackupResponse.ProtoReflect.Descriptor instead.
 func (*CancelBackupResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelBackupResponse) GetJob() *BackupJob {
@@ -842,7 +974,7 @@ type ListBackupsRequest struct {
 
 func (x *ListBackupsRequest) Reset() {
 	*x = ListBackupsRequest{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +986,7 @@ func (x *ListBackupsRequest) String() string {
 func (*ListBackupsRequest) ProtoMessage() {}
 
 func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +999,7 @@ func (x *ListBackupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsRequest.ProtoReflect.Descriptor instead.
 func (*ListBackupsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListBackupsRequest) GetLocation() *BackupLocation {
@@ -897,7 +1029,7 @@ type ListBackupsResponse struct {
 
 func (x *ListBackupsResponse) Reset() {
 	*x = ListBackupsResponse{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[13]
+	mi := &file_keelson_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1041,7 @@ func (x *ListBackupsResponse) String() string {
 func (*ListBackupsResponse) ProtoMessage() {}
 
 func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[13]
+	mi := &file_keelson_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1054,7 @@ func (x *ListBackupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBackupsResponse.ProtoReflect.Descriptor instead.
 func (*ListBackupsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListBackupsResponse) GetBackups() []*Backup {
@@ -960,7 +1092,7 @@ type VerifyBackupRequest struct {
 
 func (x *VerifyBackupRequest) Reset() {
 	*x = VerifyBackupRequest{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[14]
+	mi := &file_keelson_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1104,7 @@ func (x *VerifyBackupRequest) String() string {
 func (*VerifyBackupRequest) ProtoMessage() {}
 
 func (x *VerifyBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[14]
+	mi := &file_keelson_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1117,7 @@ func (x *VerifyBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBackupRequest.ProtoReflect.Descriptor instead.
 func (*VerifyBackupRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VerifyBackupRequest) GetLocation() *BackupLocation {
@@ -1032,7 +1164,7 @@ type VerifyBackupResponse struct {
 
 func (x *VerifyBackupResponse) Reset() {
 	*x = VerifyBackupResponse{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1176,7 @@ func (x *VerifyBackupResponse) String() string {
 func (*VerifyBackupResponse) ProtoMessage() {}
 
 func (x *VerifyBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1189,7 @@ func (x *VerifyBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBackupResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBackupResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VerifyBackupResponse) GetBackup() *Backup {
@@ -1088,6 +1220,121 @@ func (x *VerifyBackupResponse) GetNextPageTokens() [][]byte {
 	return nil
 }
 
+type DeleteBackupsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location *BackupLocation        `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// The newest backup of a table that this cluster does not have. All backups of that table are deleted.
+	BackupId string `protobuf:"bytes,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// Also deletes the backups that an incomplete restore has pinned.
+	IgnorePins    bool   `protobuf:"varint,3,opt,name=ignore_pins,json=ignorePins,proto3" json:"ignore_pins,omitempty"`
+	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteBackupsRequest) Reset() {
+	*x = DeleteBackupsRequest{}
+	mi := &file_keelson_v1_backup_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteBackupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteBackupsRequest) ProtoMessage() {}
+
+func (x *DeleteBackupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_backup_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteBackupsRequest.ProtoReflect.Descriptor instead.
+func (*DeleteBackupsRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DeleteBackupsRequest) GetLocation() *BackupLocation {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *DeleteBackupsRequest) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *DeleteBackupsRequest) GetIgnorePins() bool {
+	if x != nil {
+		return x.IgnorePins
+	}
+	return false
+}
+
+func (x *DeleteBackupsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type DeleteBackupsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty once all objects are deleted.
+	NextPageToken string `protobuf:"bytes,1,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteBackupsResponse) Reset() {
+	*x = DeleteBackupsResponse{}
+	mi := &file_keelson_v1_backup_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteBackupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteBackupsResponse) ProtoMessage() {}
+
+func (x *DeleteBackupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_backup_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteBackupsResponse.ProtoReflect.Descriptor instead.
+func (*DeleteBackupsResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeleteBackupsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type RestoreBackupRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location *BackupLocation        `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
@@ -1096,14 +1343,16 @@ type RestoreBackupRequest struct {
 	// The table to create. Empty for the name in the backup.
 	Table string `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	// 0 for the count in the backup.
-	ReplicaCount  uint32 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// It lists the tables whose restore the call may resume.
+	Horizon       *BackupHorizon `protobuf:"bytes,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreBackupRequest) Reset() {
 	*x = RestoreBackupRequest{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1364,7 @@ func (x *RestoreBackupRequest) String() string {
 func (*RestoreBackupRequest) ProtoMessage() {}
 
 func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1377,7 @@ func (x *RestoreBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBackupRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoreBackupRequest) GetLocation() *BackupLocation {
@@ -1159,6 +1408,13 @@ func (x *RestoreBackupRequest) GetReplicaCount() uint32 {
 	return 0
 }
 
+func (x *RestoreBackupRequest) GetHorizon() *BackupHorizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
 type RestoreBackupResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -1170,7 +1426,7 @@ type RestoreBackupResponse struct {
 
 func (x *RestoreBackupResponse) Reset() {
 	*x = RestoreBackupResponse{}
-	mi := &file_keelson_v1_backup_proto_msgTypes[17]
+	mi := &file_keelson_v1_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1438,7 @@ func (x *RestoreBackupResponse) String() string {
 func (*RestoreBackupResponse) ProtoMessage() {}
 
 func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_backup_proto_msgTypes[17]
+	mi := &file_keelson_v1_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1451,7 @@ func (x *RestoreBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBackupResponse.ProtoReflect.Descriptor instead.
 func (*RestoreBackupResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RestoreBackupResponse) GetTable() string {
@@ -1227,7 +1483,7 @@ const file_keelson_v1_backup_proto_rawDesc = "" +
 	"keelson.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"N\n" +
 	"\x0eBackupLocation\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
-	"\x0eencryption_key\x18\x02 \x01(\fB\x03\x80\x01\x01R\rencryptionKey\"\x92\x02\n" +
+	"\x0eencryption_key\x18\x02 \x01(\fB\x03\x80\x01\x01R\rencryptionKey\"\xd5\x02\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12.\n" +
@@ -1237,7 +1493,8 @@ const file_keelson_v1_backup_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x06 \x01(\x04R\n" +
 	"totalBytes\x12%\n" +
 	"\x0euploaded_bytes\x18\a \x01(\x04R\ruploadedBytes\x12\x1c\n" +
-	"\tencrypted\x18\b \x01(\bR\tencrypted\"\x98\x02\n" +
+	"\tencrypted\x18\b \x01(\bR\tencrypted\x12A\n" +
+	"\x0everified_since\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\rverifiedSince\"\xb0\x02\n" +
 	"\tBackupJob\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arestore\x18\x02 \x01(\bR\arestore\x12\x10\n" +
@@ -1247,33 +1504,45 @@ const file_keelson_v1_backup_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x1a\n" +
 	"\bprogress\x18\a \x01(\x01R\bprogress\x12+\n" +
 	"\x11transferred_bytes\x18\b \x01(\x04R\x10transferredBytes\x12\x19\n" +
-	"\btable_id\x18\t \x01(\tR\atableId\"\x9f\x01\n" +
+	"\btable_id\x18\t \x01(\tR\atableId\x12\x16\n" +
+	"\x06queued\x18\n" +
+	" \x01(\bR\x06queued\"R\n" +
+	"\rBackupHorizon\x12\x1b\n" +
+	"\ttable_ids\x18\x01 \x03(\x06R\btableIds\x12$\n" +
+	"\x0elast_call_hash\x18\x02 \x01(\x06R\flastCallHash\"\xec\x01\n" +
 	"\x13CreateBackupRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12;\n" +
 	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12!\n" +
 	"\fkeep_seconds\x18\x03 \x01(\x04R\vkeepSeconds\x12\x12\n" +
-	"\x04full\x18\x04 \x01(\bR\x04full\"?\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\x12\x16\n" +
+	"\x06verify\x18\x05 \x01(\bR\x06verify\x123\n" +
+	"\ahorizon\x18\x06 \x01(\v2\x19.keelson.v1.BackupHorizonR\ahorizon\"?\n" +
 	"\x14CreateBackupResponse\x12'\n" +
-	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\"\xbb\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\"\xa8\x02\n" +
 	"\x18SetBackupScheduleRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12;\n" +
 	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12)\n" +
 	"\x10interval_seconds\x18\x03 \x01(\x04R\x0fintervalSeconds\x12!\n" +
-	"\fkeep_seconds\x18\x04 \x01(\x04R\vkeepSeconds\"S\n" +
+	"\fkeep_seconds\x18\x04 \x01(\x04R\vkeepSeconds\x126\n" +
+	"\x17verify_interval_seconds\x18\x05 \x01(\x04R\x15verifyIntervalSeconds\x123\n" +
+	"\ahorizon\x18\x06 \x01(\v2\x19.keelson.v1.BackupHorizonR\ahorizon\"S\n" +
 	"\x19SetBackupScheduleResponse\x126\n" +
-	"\bschedule\x18\x01 \x01(\v2\x1a.keelson.v1.BackupScheduleR\bschedule\"\x8e\x01\n" +
+	"\bschedule\x18\x01 \x01(\v2\x1a.keelson.v1.BackupScheduleR\bschedule\"\xc6\x01\n" +
 	"\x0eBackupSchedule\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12)\n" +
 	"\x10interval_seconds\x18\x02 \x01(\x04R\x0fintervalSeconds\x12!\n" +
 	"\fkeep_seconds\x18\x03 \x01(\x04R\vkeepSeconds\x12\x1c\n" +
-	"\tencrypted\x18\x04 \x01(\bR\tencrypted\".\n" +
+	"\tencrypted\x18\x04 \x01(\bR\tencrypted\x126\n" +
+	"\x17verify_interval_seconds\x18\x05 \x01(\x04R\x15verifyIntervalSeconds\".\n" +
 	"\x16GetBackupStatusRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"|\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xb1\x01\n" +
 	"\x17GetBackupStatusResponse\x126\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1a.keelson.v1.BackupScheduleR\bschedule\x12)\n" +
-	"\x04jobs\x18\x02 \x03(\v2\x15.keelson.v1.BackupJobR\x04jobs\"+\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x15.keelson.v1.BackupJobR\x04jobs\x123\n" +
+	"\ahorizon\x18\x03 \x01(\v2\x19.keelson.v1.BackupHorizonR\ahorizon\"`\n" +
 	"\x13CancelBackupRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"?\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x123\n" +
+	"\ahorizon\x18\x02 \x01(\v2\x19.keelson.v1.BackupHorizonR\ahorizon\"?\n" +
 	"\x14CancelBackupResponse\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\"p\n" +
 	"\x12ListBackupsRequest\x12;\n" +
@@ -1294,12 +1563,22 @@ const file_keelson_v1_backup_proto_rawDesc = "" +
 	"\x06backup\x18\x01 \x01(\v2\x12.keelson.v1.BackupR\x06backup\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12%\n" +
 	"\x0everified_bytes\x18\x03 \x01(\x04R\rverifiedBytes\x12(\n" +
-	"\x10next_page_tokens\x18\x04 \x03(\fR\x0enextPageTokens\"\xab\x01\n" +
+	"\x10next_page_tokens\x18\x04 \x03(\fR\x0enextPageTokens\"\xb0\x01\n" +
+	"\x14DeleteBackupsRequest\x12;\n" +
+	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12\x1b\n" +
+	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12\x1f\n" +
+	"\vignore_pins\x18\x03 \x01(\bR\n" +
+	"ignorePins\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"?\n" +
+	"\x15DeleteBackupsResponse\x12&\n" +
+	"\x0fnext_page_token\x18\x01 \x01(\tR\rnextPageToken\"\xe0\x01\n" +
 	"\x14RestoreBackupRequest\x12;\n" +
 	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\tR\x05table\x12#\n" +
-	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\"\x82\x01\n" +
+	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x123\n" +
+	"\ahorizon\x18\x05 \x01(\v2\x19.keelson.v1.BackupHorizonR\ahorizon\"\x82\x01\n" +
 	"\x15RestoreBackupResponse\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12*\n" +
 	"\x06backup\x18\x02 \x01(\v2\x12.keelson.v1.BackupR\x06backup\x12'\n" +
@@ -1323,51 +1602,61 @@ func file_keelson_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_keelson_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_keelson_v1_backup_proto_goTypes = []any{
 	(BackupJobState)(0),               // 0: keelson.v1.BackupJobState
 	(*BackupLocation)(nil),            // 1: keelson.v1.BackupLocation
 	(*Backup)(nil),                    // 2: keelson.v1.Backup
 	(*BackupJob)(nil),                 // 3: keelson.v1.BackupJob
-	(*CreateBackupRequest)(nil),       // 4: keelson.v1.CreateBackupRequest
-	(*CreateBackupResponse)(nil),      // 5: keelson.v1.CreateBackupResponse
-	(*SetBackupScheduleRequest)(nil),  // 6: keelson.v1.SetBackupScheduleRequest
-	(*SetBackupScheduleResponse)(nil), // 7: keelson.v1.SetBackupScheduleResponse
-	(*BackupSchedule)(nil),            // 8: keelson.v1.BackupSchedule
-	(*GetBackupStatusRequest)(nil),    // 9: keelson.v1.GetBackupStatusRequest
-	(*GetBackupStatusResponse)(nil),   // 10: keelson.v1.GetBackupStatusResponse
-	(*CancelBackupRequest)(nil),       // 11: keelson.v1.CancelBackupRequest
-	(*CancelBackupResponse)(nil),      // 12: keelson.v1.CancelBackupResponse
-	(*ListBackupsRequest)(nil),        // 13: keelson.v1.ListBackupsRequest
-	(*ListBackupsResponse)(nil),       // 14: keelson.v1.ListBackupsResponse
-	(*VerifyBackupRequest)(nil),       // 15: keelson.v1.VerifyBackupRequest
-	(*VerifyBackupResponse)(nil),      // 16: keelson.v1.VerifyBackupResponse
-	(*RestoreBackupRequest)(nil),      // 17: keelson.v1.RestoreBackupRequest
-	(*RestoreBackupResponse)(nil),     // 18: keelson.v1.RestoreBackupResponse
-	(*timestamppb.Timestamp)(nil),     // 19: google.protobuf.Timestamp
+	(*BackupHorizon)(nil),             // 4: keelson.v1.BackupHorizon
+	(*CreateBackupRequest)(nil),       // 5: keelson.v1.CreateBackupRequest
+	(*CreateBackupResponse)(nil),      // 6: keelson.v1.CreateBackupResponse
+	(*SetBackupScheduleRequest)(nil),  // 7: keelson.v1.SetBackupScheduleRequest
+	(*SetBackupScheduleResponse)(nil), // 8: keelson.v1.SetBackupScheduleResponse
+	(*BackupSchedule)(nil),            // 9: keelson.v1.BackupSchedule
+	(*GetBackupStatusRequest)(nil),    // 10: keelson.v1.GetBackupStatusRequest
+	(*GetBackupStatusResponse)(nil),   // 11: keelson.v1.GetBackupStatusResponse
+	(*CancelBackupRequest)(nil),       // 12: keelson.v1.CancelBackupRequest
+	(*CancelBackupResponse)(nil),      // 13: keelson.v1.CancelBackupResponse
+	(*ListBackupsRequest)(nil),        // 14: keelson.v1.ListBackupsRequest
+	(*ListBackupsResponse)(nil),       // 15: keelson.v1.ListBackupsResponse
+	(*VerifyBackupRequest)(nil),       // 16: keelson.v1.VerifyBackupRequest
+	(*VerifyBackupResponse)(nil),      // 17: keelson.v1.VerifyBackupResponse
+	(*DeleteBackupsRequest)(nil),      // 18: keelson.v1.DeleteBackupsRequest
+	(*DeleteBackupsResponse)(nil),     // 19: keelson.v1.DeleteBackupsResponse
+	(*RestoreBackupRequest)(nil),      // 20: keelson.v1.RestoreBackupRequest
+	(*RestoreBackupResponse)(nil),     // 21: keelson.v1.RestoreBackupResponse
+	(*timestamppb.Timestamp)(nil),     // 22: google.protobuf.Timestamp
 }
 var file_keelson_v1_backup_proto_depIdxs = []int32{
-	19, // 0: keelson.v1.Backup.time:type_name -> google.protobuf.Timestamp
-	0,  // 1: keelson.v1.BackupJob.state:type_name -> keelson.v1.BackupJobState
-	1,  // 2: keelson.v1.CreateBackupRequest.location:type_name -> keelson.v1.BackupLocation
-	3,  // 3: keelson.v1.CreateBackupResponse.job:type_name -> keelson.v1.BackupJob
-	1,  // 4: keelson.v1.SetBackupScheduleRequest.location:type_name -> keelson.v1.BackupLocation
-	8,  // 5: keelson.v1.SetBackupScheduleResponse.schedule:type_name -> keelson.v1.BackupSchedule
-	8,  // 6: keelson.v1.GetBackupStatusResponse.schedule:type_name -> keelson.v1.BackupSchedule
-	3,  // 7: keelson.v1.GetBackupStatusResponse.jobs:type_name -> keelson.v1.BackupJob
-	3,  // 8: keelson.v1.CancelBackupResponse.job:type_name -> keelson.v1.BackupJob
-	1,  // 9: keelson.v1.ListBackupsRequest.location:type_name -> keelson.v1.BackupLocation
-	2,  // 10: keelson.v1.ListBackupsResponse.backups:type_name -> keelson.v1.Backup
-	1,  // 11: keelson.v1.VerifyBackupRequest.location:type_name -> keelson.v1.BackupLocation
-	2,  // 12: keelson.v1.VerifyBackupResponse.backup:type_name -> keelson.v1.Backup
-	1,  // 13: keelson.v1.RestoreBackupRequest.location:type_name -> keelson.v1.BackupLocation
-	2,  // 14: keelson.v1.RestoreBackupResponse.backup:type_name -> keelson.v1.Backup
-	3,  // 15: keelson.v1.RestoreBackupResponse.job:type_name -> keelson.v1.BackupJob
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	22, // 0: keelson.v1.Backup.time:type_name -> google.protobuf.Timestamp
+	22, // 1: keelson.v1.Backup.verified_since:type_name -> google.protobuf.Timestamp
+	0,  // 2: keelson.v1.BackupJob.state:type_name -> keelson.v1.BackupJobState
+	1,  // 3: keelson.v1.CreateBackupRequest.location:type_name -> keelson.v1.BackupLocation
+	4,  // 4: keelson.v1.CreateBackupRequest.horizon:type_name -> keelson.v1.BackupHorizon
+	3,  // 5: keelson.v1.CreateBackupResponse.job:type_name -> keelson.v1.BackupJob
+	1,  // 6: keelson.v1.SetBackupScheduleRequest.location:type_name -> keelson.v1.BackupLocation
+	4,  // 7: keelson.v1.SetBackupScheduleRequest.horizon:type_name -> keelson.v1.BackupHorizon
+	9,  // 8: keelson.v1.SetBackupScheduleResponse.schedule:type_name -> keelson.v1.BackupSchedule
+	9,  // 9: keelson.v1.GetBackupStatusResponse.schedule:type_name -> keelson.v1.BackupSchedule
+	3,  // 10: keelson.v1.GetBackupStatusResponse.jobs:type_name -> keelson.v1.BackupJob
+	4,  // 11: keelson.v1.GetBackupStatusResponse.horizon:type_name -> keelson.v1.BackupHorizon
+	4,  // 12: keelson.v1.CancelBackupRequest.horizon:type_name -> keelson.v1.BackupHorizon
+	3,  // 13: keelson.v1.CancelBackupResponse.job:type_name -> keelson.v1.BackupJob
+	1,  // 14: keelson.v1.ListBackupsRequest.location:type_name -> keelson.v1.BackupLocation
+	2,  // 15: keelson.v1.ListBackupsResponse.backups:type_name -> keelson.v1.Backup
+	1,  // 16: keelson.v1.VerifyBackupRequest.location:type_name -> keelson.v1.BackupLocation
+	2,  // 17: keelson.v1.VerifyBackupResponse.backup:type_name -> keelson.v1.Backup
+	1,  // 18: keelson.v1.DeleteBackupsRequest.location:type_name -> keelson.v1.BackupLocation
+	1,  // 19: keelson.v1.RestoreBackupRequest.location:type_name -> keelson.v1.BackupLocation
+	4,  // 20: keelson.v1.RestoreBackupRequest.horizon:type_name -> keelson.v1.BackupHorizon
+	2,  // 21: keelson.v1.RestoreBackupResponse.backup:type_name -> keelson.v1.Backup
+	3,  // 22: keelson.v1.RestoreBackupResponse.job:type_name -> keelson.v1.BackupJob
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_backup_proto_init() }
@@ -1381,7 +1670,7 @@ func file_keelson_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_backup_proto_rawDesc), len(file_keelson_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

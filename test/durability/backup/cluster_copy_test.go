@@ -29,27 +29,30 @@ func (c *cluster) recreateDefaultTable() {
 	c.requireSuccess("table", "create", "default", "--partitions", "1", "--replicas", "1")
 }
 
+// The original's schedule keeps backups for 30 days.
 func TestCopyThatReusesTableNameDeletesNoBackupOfOriginal(t *testing.T) {
 	t.Parallel()
-	earlierURL, laterURL, c := openDirectory(t).url, openDirectory(t).url, startCluster(t, 1, 3)
-	backupIDs := map[string]string{earlierURL: c.createBackup(earlierURL).BackupID}
-	c.undoOnAllDisks(func() { backupIDs[laterURL] = c.createBackup(laterURL).BackupID })
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	var originalID string
+	c.undoOnAllDisks(func() {
+		c.requireSuccess("backup", "schedule", url, "--every", "24h", "--keep", "720h")
+		originalID = c.createBackup(url).BackupID
+	})
 	c.recreateDefaultTable()
-	for url, backupID := range backupIDs {
-		c.requireFailure("another table with this name", "backup", "create", url)
-		c.createBackup(url, "--full")
-		c.runShortRetention(url)
-		c.requireSuccess("backup", "verify", url, "--backup", backupID)
-	}
+	c.requireFailure("another table with this name", "backup", "create", url)
+	c.createBackup(url, "--full")
+	c.runShortRetention(url)
+	c.requireSuccess("backup", "verify", url, "--backup", originalID)
 }
 
+// The copy's table is the earlier one. The backups of both expire by the original's --keep.
 func TestCopyDeletesNoBackupOfTableThatOriginalHasCreatedSince(t *testing.T) {
 	t.Parallel()
 	url, c := openDirectory(t).url, startCluster(t, 1, 3)
 	var originalID string
 	c.undoOnAllDisks(func() {
 		c.recreateDefaultTable()
-		originalID = c.createBackup(url).BackupID
+		originalID = c.createBackup(url, "--keep", "1h").BackupID
 	})
 	c.requireFailure("another table with this name", "backup", "create", url)
 	c.createBackup(url, "--full")
@@ -57,57 +60,103 @@ func TestCopyDeletesNoBackupOfTableThatOriginalHasCreatedSince(t *testing.T) {
 	c.requireSuccess("backup", "verify", url, "--backup", originalID)
 }
 
-// addBackupOfLaterTable backs the table up, and stores a summary from another run that has dropped it. It returns that one's ID.
-func (c *cluster) addBackupOfLaterTable(url string) string {
-	t := c.t
-	successor := readSummary(t, url, c.createBackup(url).BackupID)
-	droppedID, err := repository.ParseBackupID(successor.Backup.Id)
-	testutil.RequireNoError(t, err)
-	successor.Backup.Id = repository.BackupID{Table: droppedID.Table ^ 1, Sequence: 1}.String()
-	successor.RunId++
-	successor.Predecessors = []*wire.BackupPredecessor{{TableId: uint64(droppedID.Table), Sequence: droppedID.Sequence, IsDropped: true}}
-	testutil.RequireNoError(t, openRepository(t, url).WriteSummary(t.Context(), successor))
-	return successor.Backup.Id
+func TestOneFullBackupContinuesAfterRollbackOfAllDisks(t *testing.T) {
+	t.Parallel()
+	url, c, items := openDirectory(t).url, startCluster(t, 1, 3), make(itemSet, 20)
+	items.changeItems(t, c.client, 1, 64)
+	var undoneID string
+	c.undoOnAllDisks(func() {
+		make(itemSet, 20).changeItems(t, c.newTableClient("default"), 1, 64)
+		undoneID = c.createBackup(url, "--keep", "1h").BackupID
+	})
+	c.requireFailure("backup create --full", "backup", "create", url)
+	c.createBackup(url, "--full")
+	c.runShortRetention(url)
+	c.requireRestoredItems(url, "restored", items)
+	c.requireSuccess("backup", "verify", url, "--backup", undoneID)
 }
 
-func TestFailedReadOfSummaryLetsNoCopyContinue(t *testing.T) {
+// addClaim stores the next claim of the only chain, as a copy of the cluster would, after change has modified it.
+func addClaim(t *testing.T, url string, change func(*wire.BackupClaim)) {
+	opened := openRepository(t, url)
+	claims, err := opened.ReadNewestClaims(t.Context())
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the chain count", len(claims), 1)
+	for chainID, claim := range claims {
+		claim.Number, claim.Sequence, claim.Token = claim.Number+1, claim.Sequence+1, claim.Token+2
+		change(claim)
+		testutil.RequireNoError(t, opened.WriteClaim(t.Context(), chainID, claim))
+	}
+}
+
+func TestUnreadableClaimLetsNoCopyContinueAndStopsNoOtherTable(t *testing.T) {
 	t.Parallel()
 	server, c := startS3Mock(t), startCluster(t, 1, 3)
 	url := server.makeURL("repository")
-	summaryKey := "repository/backups/" + c.addBackupOfLaterTable(url)
-	var readCount atomic.Int64
-	server.setHook(func(_, key string) s3Error {
-		if key == summaryKey && readCount.Add(1) <= 2 {
-			return accessDenied
-		}
-		return s3Error{}
-	})
+	c.createBackup(url)
+	addClaim(t, url, func(claim *wire.BackupClaim) { claim.TableId ^= 1 })
 	c.requireFailure("another table with this name", "backup", "create", url)
-}
-
-func TestCopyOfDroppedTableDoesNotContinue(t *testing.T) {
-	t.Parallel()
-	url, c := openDirectory(t).url, startCluster(t, 1, 3)
-	c.addBackupOfLaterTable(url)
-	c.requireFailure("another table with this name", "backup", "create", url)
+	claimKeys := server.listKeys("repository/claims/")
+	server.failReads(claimKeys[len(claimKeys)-1], accessDenied)
+	c.requireFailure("damaged or unreadable", "backup", "create", url)
+	c.requireSuccess("table", "create", "orders", "--partitions", "1")
+	c.createBackup(url, "--table", "orders")
 	c.createBackup(url, "--full")
 	c.createBackup(url)
 }
 
-// A restore is the usual step after a disaster, so its table continues. If it is a copy's, the original prevails.
-func TestRestoredTableContinuesAfterColdStartUntilItsOriginalDoes(t *testing.T) {
+// The repository has no claims, like one of release 0.4.0. A later table of the original has superseded this one.
+func TestUnreadableSummaryLetsNoCopyContinue(t *testing.T) {
 	t.Parallel()
-	url, c := openDirectory(t).url, startCluster(t, 1, 3)
-	c.createBackup(url)
-	snapshots := c.swapAllDisks(nil)
-	c.dropDefaultTable()
-	c.requireSuccess("backup", "restore", url, "--replicas", "1")
-	c.runShortRetention(url)
-	snapshots = c.swapAllDisks(snapshots)
-	c.createBackup(url)
-	c.createBackup(url)
-	c.swapAllDisks(snapshots)
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	successor := readSummary(t, url, c.createBackup(url).BackupID)
+	droppedID, err := repository.ParseBackupID(successor.Backup.Id)
+	testutil.RequireNoError(t, err)
+	successor.Backup.Id = repository.BackupID{Table: droppedID.Table ^ 1, Sequence: 1}.String()
+	successor.Predecessors = []*wire.BackupPredecessor{{TableId: uint64(droppedID.Table), Sequence: droppedID.Sequence, IsDropped: true}}
+	testutil.RequireNoError(t, openRepository(t, url).WriteSummary(t.Context(), successor))
+	server.deleteObject(server.listKeys("repository/claims/")[0])
 	c.requireFailure("another table with this name", "backup", "create", url)
+	server.failReads("repository/backups/"+successor.Backup.Id, accessDenied)
+	c.requireFailure("is unreadable", "backup", "create", url)
+}
+
+func TestDirectoryStoresOneOfConcurrentClaims(t *testing.T) {
+	t.Parallel()
+	checkOneOfConcurrentClaimsIsStored(t, openDirectory(t).url)
+}
+
+func checkOneOfConcurrentClaimsIsStored(t *testing.T, url string) {
+	opened, chainID := openRepository(t, url), repository.MakeChainID(1, "orders")
+	for number := range uint64(20) {
+		var successCount, storedToken atomic.Uint64
+		runConcurrently(t, 8, func(index int) error {
+			if opened.WriteClaim(t.Context(), chainID, &wire.BackupClaim{Number: number + 1, Token: uint64(index)}) == nil {
+				successCount.Add(1)
+				storedToken.Store(uint64(index))
+			}
+			return nil
+		})
+		claim, err := opened.ReadClaim(t.Context(), chainID, number+1)
+		testutil.RequireNoError(t, err)
+		testutil.RequireValue(t, "the successful writes", successCount.Load(), 1)
+		testutil.RequireValue(t, "the stored token", claim.Token, storedToken.Load())
+	}
+}
+
+// The clocks do not decide: the lost cluster has the later backup.
+func TestRestoreByNameFollowsRestoresBetweenClusters(t *testing.T) {
+	t.Parallel()
+	url, original, c, items := openDirectory(t).url, startCluster(t, 1, 3), startCluster(t, 1, 3), make(itemSet, 20)
+	original.createBackup(url)
+	c.dropDefaultTable()
+	c.requireSuccess("backup", "restore", url)
+	items.changeItems(t, c.newTableClient("default"), 1, 64)
+	c.createBackup(url)
+	c.requireRestoredItems(url, "restored", items)
+	original.createBackup(url)
+	c.requireFailure("select one with --backup", "backup", "restore", url, "--table", "ambiguous")
 }
 
 // swapAllDisks restarts the cluster, from snapshots unless that is nil, and returns snapshots of the previous contents.
@@ -147,6 +196,7 @@ func TestBackupsAndRetentionContinueAfterRestarts(t *testing.T) {
 		c.WaitUntilHealthy()
 	}
 	c.recreateDefaultTable()
+	c.createBackup(url, "--full")
 	c.runShortRetention(url)
 	c.requireFailure("has no backup", "backup", "verify", url, "--backup", droppedID)
 }
@@ -176,26 +226,22 @@ func addSuccessor(t *testing.T, url, backupID string, offset uint64, change func
 	testutil.RequireNoError(t, openRepository(t, url).WriteSummary(t.Context(), summary))
 }
 
-// A forced recovery on the other side of a network split has the same run, and a higher configuration number.
-func TestAbandonedQuorumDoesNotTakeOverURL(t *testing.T) {
-	t.Parallel()
-	url, c := openDirectory(t).url, startCluster(t, 1, 3)
-	addSuccessor(t, url, c.createBackup(url).BackupID, 1, func(summary *wire.BackupSummary) { summary.ConfigurationNumber += 1000 })
-	c.requireFailure("which this table did not create", "backup", "create", url)
-}
-
-// The job's sequence is 2 above that of its parent. A copy writes a lower or a higher one while it runs.
+// The job's sequence is 2 above that of its parent. While it runs, a copy stores a claim, or a lower or a higher backup.
 func TestBackupDoesNotSucceedAfterOneOfCopy(t *testing.T) {
 	t.Parallel()
 	server, c := startS3Mock(t), startCluster(t, 1, 3)
-	for _, offset := range []uint64{1, 3} {
+	for _, offset := range []uint64{0, 1, 3} {
 		url := server.makeURL(fmt.Sprint("shared-", offset))
 		firstID := c.createBackup(url).BackupID
 		c.createBackup(server.makeURL("own"))
 		server.refuseRequests(http.MethodPut, fmt.Sprint("shared-", offset, "/tables/"))
 		c.requireSuccess("backup", "create", url, "--wait=false")
 		c.waitForJob("default", "retries an upload", func(job *keelsonv1.BackupJob) bool { return strings.Contains(job.Error, "AccessDenied") })
-		addSuccessor(t, url, firstID, offset, func(summary *wire.BackupSummary) { summary.RunId++ })
+		if offset == 0 {
+			addClaim(t, url, func(*wire.BackupClaim) {})
+		} else {
+			addSuccessor(t, url, firstID, offset, func(summary *wire.BackupSummary) { summary.Token++ })
+		}
 		server.clearHook()
 		c.waitForJob("default", "fails", func(job *keelsonv1.BackupJob) bool {
 			if hasSucceeded(job) {

@@ -27,10 +27,9 @@ func TestBackupToCopyOfRepositoryJoinsNoJobOfOriginal(t *testing.T) {
 	items.changeItems(t, c.client, 1, 64)
 	server.refuseRequests(http.MethodPut, "original/tables/")
 	c.requireSuccess("backup", "schedule", originalURL)
-	admin := c.NewClient(client.WithDefaultTimeout(time.Second)).GetAdmin()
-	response, err := admin.CreateBackup(t.Context(), &keelsonv1.CreateBackupRequest{Location: &keelsonv1.BackupLocation{Url: copyURL}})
-	if err == nil {
-		t.Fatalf("the request for %s has joined job {%v}", copyURL, response.Job)
+	response, err := c.client.GetAdmin().CreateBackup(t.Context(), &keelsonv1.CreateBackupRequest{Location: &keelsonv1.BackupLocation{Url: copyURL}})
+	if err != nil || response.Job.Url != copyURL || !response.Job.Queued {
+		t.Fatalf("the request for %s has joined job {%v}: %v", copyURL, response.GetJob(), err)
 	}
 	server.clearHook()
 	c.createBackup(copyURL)

@@ -2,12 +2,11 @@ package backup_test
 
 import (
 	"context"
-	"errors"
+	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -31,6 +30,24 @@ func (c *cluster) requireSuccessfulAttempt(request *wire.Request) {
 	c.WaitUntil(timeout, request.Admin.Method+" succeeds", func() error { return c.sendAttempt(request) })
 }
 
+// makeRemoval returns an attempt of `backup unschedule`, with the horizon that a client would read now.
+func (c *cluster) makeRemoval(sequence uint64) *wire.Request {
+	return makeAdminAttempt(c.t, sequence, "SetBackupSchedule", &keelsonv1.SetBackupScheduleRequest{Horizon: c.getBackupStatus().Horizon})
+}
+
+func (c *cluster) requireFailedAttempt(request *wire.Request, expectedCode wire.Code) {
+	c.t.Helper()
+	c.WaitUntil(timeout, request.Admin.Method+" fails", func() error {
+		err := c.sendAttempt(request)
+		if err == nil {
+			c.t.Fatalf("%s has succeeded, expected %v", request.Admin.Method, expectedCode)
+		} else if strings.Contains(err.Error(), expectedCode.String()) {
+			return nil
+		}
+		return err
+	})
+}
+
 func (c *cluster) getBackupStatus() *keelsonv1.GetBackupStatusResponse {
 	status, err := c.client.GetAdmin().GetBackupStatus(c.t.Context(), &keelsonv1.GetBackupStatusRequest{})
 	testutil.RequireNoError(c.t, err)
@@ -47,7 +64,7 @@ func TestDelayedAttemptOfBackupCallHasNoSecondEffect(t *testing.T) {
 	}
 	testutil.RequireValue(t, "the job count", len(c.getBackupStatus().Jobs), 1)
 
-	removal := makeAdminAttempt(t, 2, "SetBackupSchedule", &keelsonv1.SetBackupScheduleRequest{})
+	removal := c.makeRemoval(2)
 	c.requireSuccessfulAttempt(removal)
 	c.requireSuccess("backup", "schedule", url)
 	c.requireSuccessfulAttempt(removal)
@@ -56,27 +73,52 @@ func TestDelayedAttemptOfBackupCallHasNoSecondEffect(t *testing.T) {
 	c.waitForJob("default", "of the schedule succeeds", func(job *keelsonv1.BackupJob) bool { return job.Number >= 2 && hasSucceeded(job) })
 	c.recreateDefaultTable()
 	c.requireSuccess("backup", "schedule", url)
-	c.waitForJob("default", "succeeds", hasSucceeded)
-	t.Log("the attempt on the later table:", c.sendAttempt(removal))
+	c.requireFailedAttempt(removal, wire.Code_CODE_NOT_FOUND)
 	testutil.RequireValue(t, "the URL of the later table's schedule", c.getBackupStatus().Schedule.GetUrl(), url)
 }
 
 func TestDelayedBackupCallWithoutManagerSparesLaterTable(t *testing.T) {
 	t.Parallel()
 	url, c := openDirectory(t).url, startCluster(t, 1, 3)
-	removal := makeAdminAttempt(t, 1, "SetBackupSchedule", &keelsonv1.SetBackupScheduleRequest{})
+	removal := c.makeRemoval(1)
 	c.requireSuccessfulAttempt(removal)
 	c.recreateDefaultTable()
 	c.requireSuccess("backup", "schedule", url)
 	c.requireSuccessfulAttempt(makeAdminAttempt(t, 2, "GetBackupStatus", &keelsonv1.GetBackupStatusRequest{}))
 	c.WaitUntilHealthy()
 	c.Kill(c.ListManagers()...)
+	c.requireFailedAttempt(removal, wire.Code_CODE_NOT_FOUND)
+	testutil.RequireValue(t, "the URL of the later table's schedule", c.getBackupStatus().Schedule.GetUrl(), url)
+}
+
+func TestDelayedBackupCallAfterEvictionOfItsRecordHasUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	const recordedCallCount = 4096
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	removal := c.makeRemoval(1)
 	c.requireSuccessfulAttempt(removal)
-	var violation error
-	if c.getBackupStatus().Schedule == nil {
-		violation = errors.New("a call for the dropped table has removed the schedule of the later one")
-	}
-	knownbug.ExpectFailure(t, violation)
+	runConcurrently(t, recordedCallCount, func(int) error {
+		_, err := c.client.GetAdmin().CancelBackup(t.Context(), &keelsonv1.CancelBackupRequest{})
+		return err
+	})
+	c.requireSuccess("backup", "schedule", url)
+	c.requireFailedAttempt(removal, wire.Code_CODE_OUTCOME_UNKNOWN)
+	testutil.RequireValue(t, "the URL of the later schedule", c.getBackupStatus().Schedule.GetUrl(), url)
+}
+
+func TestDelayedAttemptOfRestoreResumesNoLaterTable(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	make(itemSet, 20).changeItems(t, c.client, 1, 1024)
+	c.createBackup(url)
+	restore := makeAdminAttempt(t, 1, "RestoreBackup", &keelsonv1.RestoreBackupRequest{
+		Location: &keelsonv1.BackupLocation{Url: url}, Table: "copy", Horizon: &keelsonv1.BackupHorizon{},
+	})
+	server.refuseRequests(http.MethodGet, server.findLargestKey("repository/tables/"))
+	c.requireSuccess("backup", "restore", url, "--table", "copy", "--wait=false")
+	c.requireSuccess("backup", "cancel", "--table", "copy")
+	c.requireFailedAttempt(restore, wire.Code_CODE_ALREADY_EXISTS)
 }
 
 func TestDelayedAttemptOfRestoreCreatesNoDroppedTable(t *testing.T) {

@@ -91,7 +91,7 @@ func TestCommandReportsNoJobOfLaterTableWithItsName(t *testing.T) {
 	}
 	c.recreateDefaultTable()
 	server.clearHook()
-	c.createBackup(url)
+	c.createBackup(url, "--full")
 	close(gate.resume)
 	if exitCode := <-exitCodes; exitCode == 0 {
 		t.Fatalf("the backup of the dropped table has succeeded: %s", &output)

@@ -1,10 +1,8 @@
 package backup_test
 
 import (
+	"errors"
 	"testing"
-	"time"
-
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -23,36 +21,33 @@ func TestFullBackupTakesURLOverFromEarlierTableOfCopy(t *testing.T) {
 	c.requireFailure("another table with this name", "backup", "create", url)
 }
 
-func TestSecondRestoreContinuesAfterColdStart(t *testing.T) {
+func TestRestoredTableTakesItsNameOverWithOneFullBackup(t *testing.T) {
 	t.Parallel()
-	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	url, c, items := openDirectory(t).url, startCluster(t, 1, 3), make(itemSet, 20)
 	backupID := c.createBackup(url).BackupID
 	for range 2 {
-		c.swapAllDisks(nil)
 		c.dropDefaultTable()
 		c.requireSuccess("backup", "restore", url, "--backup", backupID, "--replicas", "1")
-		c.createBackup(url)
+		c.requireFailure("another table with this name", "backup", "create", url)
+		c.createBackup(url, "--full")
+		items.changeItems(t, c.newTableClient("default"), 1, 64)
 		c.createBackup(url)
 	}
+	c.requireRestoredItems(url, "restored", items)
 }
 
-func TestBackupsContinueBesideMorePredecessorsThanSummaryLists(t *testing.T) {
+func TestBackupsContinueBesideMorePredecessorsThanClaimLists(t *testing.T) {
 	t.Parallel()
 	url, c := openDirectory(t).url, startCluster(t, 1, 3)
 	summary, opened := readSummary(t, url, c.createBackup(url).BackupID), openRepository(t, url)
-	summary.RunId++
 	for table := range id.Table(260) {
 		summary.Backup.Id = repository.BackupID{Table: 1 + table, Sequence: 1}.String()
-		testutil.RequireNoError(t, opened.WriteSummary(t.Context(), summary))
+		_, err := opened.GetManifestDirectory(1+table).WriteMessage(t.Context(), 1, summary)
+		testutil.RequireNoError(t, errors.Join(err, opened.WriteSummary(t.Context(), summary)))
 	}
+	c.recreateDefaultTable()
 	c.createBackup(url, "--full")
-	latestID := c.createBackup(url).BackupID
-
-	// A copy of the cluster replaces the table.
-	summary.Backup.Id = repository.BackupID{Table: 1000, Sequence: 1}.String()
-	summary.Backup.Time = timestamppb.New(readSummary(t, url, latestID).Backup.Time.AsTime().Add(time.Second))
-	testutil.RequireNoError(t, opened.WriteSummary(t.Context(), summary))
-	c.requireFailure("another table with this name", "backup", "create", url)
+	c.requireSuccess("backup", "verify", url, "--backup", c.createBackup(url).BackupID)
 }
 
 // The client of a later coordinator can still have the smaller table under the name.
@@ -80,6 +75,7 @@ func TestCopyOfRestoredTableDoesNotSupersedeItsSuccessor(t *testing.T) {
 	c.undoOnAllDisks(func() {
 		c.createBackup(url)
 		c.recreateDefaultTable()
+		c.createBackup(url, "--full")
 		c.runShortRetention(url)
 		c.createBackup(url)
 	})

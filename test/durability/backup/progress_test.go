@@ -27,8 +27,11 @@ func TestBackupKeepsUploadsOfEndedTerms(t *testing.T) {
 			}
 		}
 	}
-	if job, valueBytes := c.createBackup(url, "--table", "orders"), len(items)*len(items[0].Value); job.TransferredBytes < valueBytes {
-		t.Fatalf("the job reports %d transferred bytes, expected at least %d", job.TransferredBytes, valueBytes)
+	job, valueBytes := c.createBackup(url, "--table", "orders"), len(items)*len(items[0].Value)
+	// The keys, the log and the lists add less than a chunk.
+	if uploadedBytes := readSummary(t, url, job.BackupID).Backup.UploadedBytes; job.TransferredBytes != int(uploadedBytes) ||
+		job.TransferredBytes < valueBytes || job.TransferredBytes > valueBytes*21/20 {
+		t.Fatalf("the job reports %d bytes and the backup %d, expected about %d", job.TransferredBytes, uploadedBytes, valueBytes)
 	}
 	if count := termCount.Load(); count < 4 || count > maxTermCount {
 		t.Fatalf("a backup of about 5 chunks has uploaded %d, expected 4 to %d", count, maxTermCount)

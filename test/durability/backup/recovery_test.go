@@ -47,7 +47,7 @@ func (c *cluster) synchronizeVoter(voter *harness.Process) {
 	c.requireSuccess("partition", "move-primary", "0", primary.Name)
 }
 
-func TestBackupsContinueAfterForcedRecovery(t *testing.T) {
+func TestOneFullBackupContinuesAfterForcedRecoveryHasLostToken(t *testing.T) {
 	t.Parallel()
 	c, survivor := startRecoveryCluster(t)
 	store, items := openDirectory(t), make(itemSet, 50)
@@ -57,7 +57,8 @@ func TestBackupsContinueAfterForcedRecovery(t *testing.T) {
 	make(itemSet, 50).changeItems(t, c.client, 2, 64)
 	c.createBackup(store.url)
 	c.recoverFromSurvivor(survivor)
-	c.createBackup(store.url)
+	c.requireFailure("which this table did not create", "backup", "create", store.url)
+	c.createBackup(store.url, "--full")
 	c.requireRestoredItems(store.url, "restored", items, "--replicas", "1")
 }
 
@@ -161,7 +162,7 @@ func TestLostScheduleIsReported(t *testing.T) {
 		})
 	}
 	waitForWarning(true)
-	c.createBackup(store.url)
+	c.createBackup(store.url, "--full")
 	c.requireSuccess("backup", "schedule", store.url)
 	c.waitForJob("default", "succeeds", hasSucceeded)
 	waitForWarning(false)

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -25,7 +27,7 @@ func TestRetentionDeletesBackupsFromBeforeRestore(t *testing.T) {
 	earlierTableID, _, _ := strings.Cut(earlierID, "-")
 	c.requireSuccess("table", "drop", "default", "--yes")
 	c.requireRestoredItems(url, "default", items)
-	c.createBackup(url, "--keep", "1h")
+	c.createBackup(url, "--keep", "1h", "--full")
 	time.Sleep(time.Second)
 	c.createBackup(url, "--keep", "1h")
 	pinKey := "repository/pins/" + earlierID + ".1"
@@ -91,6 +93,7 @@ func TestRetentionDeletesBackupsOfDroppedTableButNotOfOtherCluster(t *testing.T)
 	otherID, droppedID := other.createBackup(url).BackupID, c.createBackup(url).BackupID
 	c.requireSuccess("table", "drop", "default", "--yes")
 	c.requireSuccess("table", "create", "default", "--partitions", "1")
+	c.createBackup(url, "--full")
 	for range 3 {
 		c.createBackup(url, "--keep", "1s")
 		time.Sleep(1100 * time.Millisecond)
@@ -125,6 +128,7 @@ func TestRetentionRespectsScheduleOfDroppedTable(t *testing.T) {
 	droppedID := c.createBackup(url).BackupID
 	c.requireSuccess("table", "drop", "default", "--yes")
 	c.requireSuccess("backup", "restore", url)
+	c.createBackup(url, "--full")
 	c.runShortRetention(url)
 	c.requireSuccess("backup", "verify", url, "--backup", droppedID)
 }
@@ -138,16 +142,21 @@ func TestRetentionDeletesBackupWithAgeThatRollbackHasUndone(t *testing.T) {
 	c.requireFailure("has no backup", "backup", "verify", url, "--backup", takeoverID)
 }
 
-// The summary with the lower ages stands for a partition 0 that has since restarted empty, at the cluster's time.
+// The claim and the summary with the lower ages stand for a partition 0 that has since restarted empty, at the cluster's time.
 func TestJumpOfAgeExpiresNoBackup(t *testing.T) {
 	t.Parallel()
+	const jump = int64(720 * time.Hour / time.Microsecond)
 	url, c := openDirectory(t).url, startCluster(t, 1, 3)
 	droppedID := c.createBackup(url).BackupID
 	c.recreateDefaultTable()
-	ownID := c.createBackup(url).BackupID
-	addSuccessor(t, url, ownID, 1, func(summary *wire.BackupSummary) {
-		summary.Age -= (720 * time.Hour).Microseconds()
-		summary.Predecessors[0].Age = summary.Age
+	ownID, opened := c.createBackup(url, "--full").BackupID, openRepository(t, url)
+	summary := readSummary(t, url, ownID)
+	summary.Age -= jump
+	backupID, err := repository.ParseBackupID(ownID)
+	testutil.RequireNoError(t, errors.Join(err, opened.DeleteSummary(t.Context(), backupID), opened.WriteSummary(t.Context(), summary)))
+	addClaim(t, url, func(claim *wire.BackupClaim) {
+		claim.Token, claim.Sequence, claim.Age = summary.Token, backupID.Sequence, claim.Age-jump
+		claim.Predecessors[0].Age -= jump
 	})
 	c.createBackup(url, "--keep", "1h")
 	c.createBackup(url, "--keep", "1h")

@@ -65,3 +65,11 @@ func TestS3RestoreAfterLossOfCluster(t *testing.T) {
 func TestS3DamageIsNamedAndRefused(t *testing.T) {
 	checkDamageIsNamedAndRefused(t, startSeaweedFS(t))
 }
+
+func TestS3DeleteRemovesBackupsOfLostCluster(t *testing.T) {
+	checkDeleteRemovesBackupsOfLostCluster(t, startSeaweedFS(t))
+}
+
+func TestS3StoresOneOfConcurrentClaims(t *testing.T) {
+	checkOneOfConcurrentClaimsIsStored(t, startSeaweedFS(t).url)
+}

@@ -37,6 +37,8 @@ type s3Mock struct {
 	listsDescending, omitsLength atomic.Bool
 	// onLargeUpload, if not nil, runs before each upload of over 64 KiB. It must be set before the first request.
 	onLargeUpload func()
+	// onListing, if set, takes the prefix of each listing.
+	onListing atomic.Pointer[func(prefix string)]
 
 	mutex   sync.Mutex
 	objects map[string][]byte
@@ -155,11 +157,19 @@ func (m *s3Mock) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (m *s3Mock) executeRequest(request *http.Request, key string, content []byte) (body []byte, _ s3Error) {
 	switch {
 	case request.URL.Query().Has("list-type"):
-		keys := m.listKeys(request.URL.Query().Get("prefix"))
+		prefix := request.URL.Query().Get("prefix")
+		if onListing := m.onListing.Load(); onListing != nil {
+			(*onListing)(prefix)
+		}
+		keys := m.listKeys(prefix)
 		if m.listsDescending.Load() {
 			slices.Reverse(keys)
 		}
 		for _, key := range keys {
+			if directory, _, isNested := strings.Cut(key[len(prefix):], "/"); isNested && request.URL.Query().Get("delimiter") == "/" {
+				body = fmt.Appendf(body, "<CommonPrefixes><Prefix>%s%s/</Prefix></CommonPrefixes>", prefix, directory)
+				continue
+			}
 			body = fmt.Appendf(body,
 				"<Contents><Key>%s</Key><Size>%d</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>",
 				key, len(m.getObject(key)))

@@ -74,6 +74,9 @@ const (
 	// AdminServiceVerifyBackupProcedure is the fully-qualified name of the AdminService's VerifyBackup
 	// RPC.
 	AdminServiceVerifyBackupProcedure = "/keelson.v1.AdminService/VerifyBackup"
+	// AdminServiceDeleteBackupsProcedure is the fully-qualified name of the AdminService's
+	// DeleteBackups RPC.
+	AdminServiceDeleteBackupsProcedure = "/keelson.v1.AdminService/DeleteBackups"
 	// AdminServiceRestoreBackupProcedure is the fully-qualified name of the AdminService's
 	// RestoreBackup RPC.
 	AdminServiceRestoreBackupProcedure = "/keelson.v1.AdminService/RestoreBackup"
@@ -156,15 +159,17 @@ type AdminServiceClient interface {
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
-	// CreateBackup starts a job, or joins the one that is running for the same repository. GetBackupStatus shows its end.
+	// CreateBackup starts a job, or queues one behind the running job. GetBackupStatus shows its end.
 	CreateBackup(context.Context, *v1.CreateBackupRequest) (*v1.CreateBackupResponse, error)
 	SetBackupSchedule(context.Context, *v1.SetBackupScheduleRequest) (*v1.SetBackupScheduleResponse, error)
 	GetBackupStatus(context.Context, *v1.GetBackupStatusRequest) (*v1.GetBackupStatusResponse, error)
-	// CancelBackup stops the table's running backup or restore.
+	// CancelBackup stops the table's running backup or restore, and the queued backup.
 	CancelBackup(context.Context, *v1.CancelBackupRequest) (*v1.CancelBackupResponse, error)
 	ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error)
 	// VerifyBackup reads one page of the objects that a restore needs.
 	VerifyBackup(context.Context, *v1.VerifyBackupRequest) (*v1.VerifyBackupResponse, error)
+	// DeleteBackups deletes one page of the objects of a table that no longer exists.
+	DeleteBackups(context.Context, *v1.DeleteBackupsRequest) (*v1.DeleteBackupsResponse, error)
 	// RestoreBackup creates a table and starts the job that fills it, or resumes that job.
 	RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
@@ -311,6 +316,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceVerifyBackupProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("VerifyBackup")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteBackups: connect.NewClient[v1.DeleteBackupsRequest, v1.DeleteBackupsResponse](
+			httpClient,
+			baseURL+AdminServiceDeleteBackupsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("DeleteBackups")),
 			connect.WithClientOptions(opts...),
 		),
 		restoreBackup: connect.NewClient[v1.RestoreBackupRequest, v1.RestoreBackupResponse](
@@ -471,6 +482,7 @@ type adminServiceClient struct {
 	cancelBackup      *connect.Client[v1.CancelBackupRequest, v1.CancelBackupResponse]
 	listBackups       *connect.Client[v1.ListBackupsRequest, v1.ListBackupsResponse]
 	verifyBackup      *connect.Client[v1.VerifyBackupRequest, v1.VerifyBackupResponse]
+	deleteBackups     *connect.Client[v1.DeleteBackupsRequest, v1.DeleteBackupsResponse]
 	restoreBackup     *connect.Client[v1.RestoreBackupRequest, v1.RestoreBackupResponse]
 	listNodes         *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 	drainNode         *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
@@ -625,6 +637,15 @@ func (c *adminServiceClient) ListBackups(ctx context.Context, req *v1.ListBackup
 // VerifyBackup calls keelson.v1.AdminService.VerifyBackup.
 func (c *adminServiceClient) VerifyBackup(ctx context.Context, req *v1.VerifyBackupRequest) (*v1.VerifyBackupResponse, error) {
 	response, err := c.verifyBackup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteBackups calls keelson.v1.AdminService.DeleteBackups.
+func (c *adminServiceClient) DeleteBackups(ctx context.Context, req *v1.DeleteBackupsRequest) (*v1.DeleteBackupsResponse, error) {
+	response, err := c.deleteBackups.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -855,15 +876,17 @@ type AdminServiceHandler interface {
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
-	// CreateBackup starts a job, or joins the one that is running for the same repository. GetBackupStatus shows its end.
+	// CreateBackup starts a job, or queues one behind the running job. GetBackupStatus shows its end.
 	CreateBackup(context.Context, *v1.CreateBackupRequest) (*v1.CreateBackupResponse, error)
 	SetBackupSchedule(context.Context, *v1.SetBackupScheduleRequest) (*v1.SetBackupScheduleResponse, error)
 	GetBackupStatus(context.Context, *v1.GetBackupStatusRequest) (*v1.GetBackupStatusResponse, error)
-	// CancelBackup stops the table's running backup or restore.
+	// CancelBackup stops the table's running backup or restore, and the queued backup.
 	CancelBackup(context.Context, *v1.CancelBackupRequest) (*v1.CancelBackupResponse, error)
 	ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error)
 	// VerifyBackup reads one page of the objects that a restore needs.
 	VerifyBackup(context.Context, *v1.VerifyBackupRequest) (*v1.VerifyBackupResponse, error)
+	// DeleteBackups deletes one page of the objects of a table that no longer exists.
+	DeleteBackups(context.Context, *v1.DeleteBackupsRequest) (*v1.DeleteBackupsResponse, error)
 	// RestoreBackup creates a table and starts the job that fills it, or resumes that job.
 	RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
@@ -1006,6 +1029,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceVerifyBackupProcedure,
 		svc.VerifyBackup,
 		connect.WithSchema(adminServiceMethods.ByName("VerifyBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceDeleteBackupsHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceDeleteBackupsProcedure,
+		svc.DeleteBackups,
+		connect.WithSchema(adminServiceMethods.ByName("DeleteBackups")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceRestoreBackupHandler := connect.NewUnaryHandlerSimple(
@@ -1178,6 +1207,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListBackupsHandler.ServeHTTP(w, r)
 		case AdminServiceVerifyBackupProcedure:
 			adminServiceVerifyBackupHandler.ServeHTTP(w, r)
+		case AdminServiceDeleteBackupsProcedure:
+			adminServiceDeleteBackupsHandler.ServeHTTP(w, r)
 		case AdminServiceRestoreBackupProcedure:
 			adminServiceRestoreBackupHandler.ServeHTTP(w, r)
 		case AdminServiceListNodesProcedure:
@@ -1291,6 +1322,10 @@ func (UnimplementedAdminServiceHandler) ListBackups(context.Context, *v1.ListBac
 
 func (UnimplementedAdminServiceHandler) VerifyBackup(context.Context, *v1.VerifyBackupRequest) (*v1.VerifyBackupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.VerifyBackup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) DeleteBackups(context.Context, *v1.DeleteBackupsRequest) (*v1.DeleteBackupsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.DeleteBackups is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error) {

@@ -36,7 +36,7 @@ const (
 	BackupTask_TYPE_RESTORE BackupTask_Type = 4
 	// Runs admin_method on partition 0.
 	BackupTask_TYPE_CONTROL BackupTask_Type = 5
-	// Stores new_control, if that is set and partition 0 has expected_control. It needs cluster version 4.
+	// Stores new_control, if that is set and partition 0 has expected_control.
 	BackupTask_TYPE_SWAP_CONTROL BackupTask_Type = 6
 )
 
@@ -86,7 +86,7 @@ func (x BackupTask_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use BackupTask_Type.Descriptor instead.
 func (BackupTask_Type) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16, 0}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // RepositoryHeader marks a URL as a repository.
@@ -161,13 +161,9 @@ type ObjectReference struct {
 	Checksum  []byte `protobuf:"bytes,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	SizeBytes uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// In an object of log entries: the index of the last one.
-	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// The store's modification time in Unix nanoseconds, or 0 if it is unknown.
-	ModificationTime int64 `protobuf:"fixed64,5,opt,name=modification_time,json=modificationTime,proto3" json:"modification_time,omitempty"`
-	// A listing had another size or time, and the object has not been read since.
-	NeedsVerification bool `protobuf:"varint,6,opt,name=needs_verification,json=needsVerification,proto3" json:"needs_verification,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectReference) Reset() {
@@ -228,20 +224,6 @@ func (x *ObjectReference) GetLastIndex() uint64 {
 	return 0
 }
 
-func (x *ObjectReference) GetModificationTime() int64 {
-	if x != nil {
-		return x.ModificationTime
-	}
-	return 0
-}
-
-func (x *ObjectReference) GetNeedsVerification() bool {
-	if x != nil {
-		return x.NeedsVerification
-	}
-	return false
-}
-
 // BackupSummary makes a backup complete. It is not encrypted.
 type BackupSummary struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -256,9 +238,8 @@ type BackupSummary struct {
 	ClusterId uint64 `protobuf:"varint,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The minimum keep_seconds that a successor applies to this table's backups. It is 0 without a schedule.
 	ProtectedSeconds uint64 `protobuf:"varint,7,opt,name=protected_seconds,json=protectedSeconds,proto3" json:"protected_seconds,omitempty"`
-	// The cluster's run and the configuration of partition 0 at the cut. Both are 0 below cluster version 4.
-	RunId               uint64 `protobuf:"fixed64,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	ConfigurationNumber uint64 `protobuf:"fixed64,9,opt,name=configuration_number,json=configurationNumber,proto3" json:"configuration_number,omitempty"`
+	// BackupToken.token of the job. Releases before 0.4.0 do not set it.
+	Token uint64 `protobuf:"fixed64,8,opt,name=token,proto3" json:"token,omitempty"`
 	// ClusterTime.step_total at the cut, plus the table's TableOrigin.clock_step_offset and a pending step forward.
 	StepTotal     int64 `protobuf:"varint,10,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -344,16 +325,9 @@ func (x *BackupSummary) GetProtectedSeconds() uint64 {
 	return 0
 }
 
-func (x *BackupSummary) GetRunId() uint64 {
+func (x *BackupSummary) GetToken() uint64 {
 	if x != nil {
-		return x.RunId
-	}
-	return 0
-}
-
-func (x *BackupSummary) GetConfigurationNumber() uint64 {
-	if x != nil {
-		return x.ConfigurationNumber
+		return x.Token
 	}
 	return 0
 }
@@ -365,19 +339,123 @@ func (x *BackupSummary) GetStepTotal() int64 {
 	return 0
 }
 
-// BackupPredecessor names the newest backup of an earlier table with the same name.
+// BackupClaim gives a chain, the backups of one cluster ID and table name, to one job. It is not encrypted.
+type BackupClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The claims of a chain are numbered from 1. It is 0 below cluster version 5, where none is stored.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Token  uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The backup that the job creates.
+	TableId        uint64 `protobuf:"varint,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Sequence       uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	// The age of partition 0 and the cluster's time at the start of the job.
+	Age           int64                `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
+	Time          int64                `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
+	Predecessors  []*BackupPredecessor `protobuf:"bytes,8,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupClaim) Reset() {
+	*x = BackupClaim{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupClaim) ProtoMessage() {}
+
+func (x *BackupClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupClaim.ProtoReflect.Descriptor instead.
+func (*BackupClaim) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackupClaim) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *BackupClaim) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *BackupClaim) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *BackupClaim) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *BackupClaim) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *BackupClaim) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *BackupClaim) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *BackupClaim) GetPredecessors() []*BackupPredecessor {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+// BackupPredecessor names the backups that a table supersedes: those of table_id up to sequence.
 type BackupPredecessor struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	TableId        uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	// The age of the first summary that has listed it.
+	// The age of partition 0 at the takeover.
 	Age int64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
 	// Copied from its BackupSummary.
 	ProtectedSeconds uint64 `protobuf:"varint,6,opt,name=protected_seconds,json=protectedSeconds,proto3" json:"protected_seconds,omitempty"`
-	// The run of the cluster that created the backup has also listed it here, so its table no longer exists.
+	// Set by release 0.4.0 for a table that its cluster has dropped.
 	IsDropped bool `protobuf:"varint,7,opt,name=is_dropped,json=isDropped,proto3" json:"is_dropped,omitempty"`
-	// A full backup has listed it, which takes the URL over from its table. That table may still exist in a copy.
+	// The backups are of this chain, so they expire. Otherwise the table was restored from them.
 	IsTakenOver   bool `protobuf:"varint,8,opt,name=is_taken_over,json=isTakenOver,proto3" json:"is_taken_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -385,7 +463,7 @@ type BackupPredecessor struct {
 
 func (x *BackupPredecessor) Reset() {
 	*x = BackupPredecessor{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +475,7 @@ func (x *BackupPredecessor) String() string {
 func (*BackupPredecessor) ProtoMessage() {}
 
 func (x *BackupPredecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +488,7 @@ func (x *BackupPredecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPredecessor.ProtoReflect.Descriptor instead.
 func (*BackupPredecessor) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupPredecessor) GetTableId() uint64 {
@@ -475,7 +553,7 @@ type BackupManifest struct {
 
 func (x *BackupManifest) Reset() {
 	*x = BackupManifest{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +565,7 @@ func (x *BackupManifest) String() string {
 func (*BackupManifest) ProtoMessage() {}
 
 func (x *BackupManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +578,7 @@ func (x *BackupManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupManifest.ProtoReflect.Descriptor instead.
 func (*BackupManifest) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupManifest) GetBackupId() string {
@@ -531,7 +609,7 @@ func (x *BackupManifest) GetVerification() *VerificationPass {
 	return nil
 }
 
-// VerificationPass is the reading of all inherited objects, by one backup or by consecutive ones. Ages are of partition 0.
+// VerificationPass is the state of the scrub: the reading of all inherited objects, by consecutive backups. Ages are of partition 0.
 type VerificationPass struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StartAge int64                  `protobuf:"varint,1,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
@@ -539,15 +617,22 @@ type VerificationPass struct {
 	VerifiedAge int64 `protobuf:"varint,2,opt,name=verified_age,json=verifiedAge,proto3" json:"verified_age,omitempty"`
 	// The latest backup that has taken part in the pass.
 	BackupId string `protobuf:"bytes,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	// A request has started the pass, in that backup.
-	IsWhole       bool `protobuf:"varint,5,opt,name=is_whole,json=isWhole,proto3" json:"is_whole,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The fields below are stored from cluster version 5 on.
+	// The age before which no object was last read, for each of 128 equal ranges of positions in the previous pass, and
+	// then for each range that this pass has reached.
+	SegmentAges []int64 `protobuf:"varint,6,rep,packed,name=segment_ages,json=segmentAges,proto3" json:"segment_ages,omitempty"`
+	// The age and the cluster's time at the start of the job of backup_id.
+	JobAge  int64 `protobuf:"varint,7,opt,name=job_age,json=jobAge,proto3" json:"job_age,omitempty"`
+	JobTime int64 `protobuf:"varint,8,opt,name=job_time,json=jobTime,proto3" json:"job_time,omitempty"`
+	// The position up to which that job reads. Above 1 it continues into the next pass.
+	TargetPosition float64 `protobuf:"fixed64,9,opt,name=target_position,json=targetPosition,proto3" json:"target_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VerificationPass) Reset() {
 	*x = VerificationPass{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +644,7 @@ func (x *VerificationPass) String() string {
 func (*VerificationPass) ProtoMessage() {}
 
 func (x *VerificationPass) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +657,7 @@ func (x *VerificationPass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPass.ProtoReflect.Descriptor instead.
 func (*VerificationPass) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VerificationPass) GetStartAge() int64 {
@@ -596,11 +681,32 @@ func (x *VerificationPass) GetBackupId() string {
 	return ""
 }
 
-func (x *VerificationPass) GetIsWhole() bool {
+func (x *VerificationPass) GetSegmentAges() []int64 {
 	if x != nil {
-		return x.IsWhole
+		return x.SegmentAges
 	}
-	return false
+	return nil
+}
+
+func (x *VerificationPass) GetJobAge() int64 {
+	if x != nil {
+		return x.JobAge
+	}
+	return 0
+}
+
+func (x *VerificationPass) GetJobTime() int64 {
+	if x != nil {
+		return x.JobTime
+	}
+	return 0
+}
+
+func (x *VerificationPass) GetTargetPosition() float64 {
+	if x != nil {
+		return x.TargetPosition
+	}
+	return 0
 }
 
 type PartitionBackup struct {
@@ -624,7 +730,7 @@ type PartitionBackup struct {
 
 func (x *PartitionBackup) Reset() {
 	*x = PartitionBackup{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +742,7 @@ func (x *PartitionBackup) String() string {
 func (*PartitionBackup) ProtoMessage() {}
 
 func (x *PartitionBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +755,7 @@ func (x *PartitionBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionBackup.ProtoReflect.Descriptor instead.
 func (*PartitionBackup) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartitionBackup) GetObjects() *ObjectReference {
@@ -714,7 +820,7 @@ type BackupTaskProgress struct {
 
 func (x *BackupTaskProgress) Reset() {
 	*x = BackupTaskProgress{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +832,7 @@ func (x *BackupTaskProgress) String() string {
 func (*BackupTaskProgress) ProtoMessage() {}
 
 func (x *BackupTaskProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +845,7 @@ func (x *BackupTaskProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskProgress.ProtoReflect.Descriptor instead.
 func (*BackupTaskProgress) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupTaskProgress) GetInputChecksum() []byte {
@@ -775,7 +881,7 @@ type EntryIdentity struct {
 
 func (x *EntryIdentity) Reset() {
 	*x = EntryIdentity{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +893,7 @@ func (x *EntryIdentity) String() string {
 func (*EntryIdentity) ProtoMessage() {}
 
 func (x *EntryIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +906,7 @@ func (x *EntryIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryIdentity.ProtoReflect.Descriptor instead.
 func (*EntryIdentity) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntryIdentity) GetIndex() uint64 {
@@ -838,7 +944,7 @@ type ObjectList struct {
 
 func (x *ObjectList) Reset() {
 	*x = ObjectList{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +956,7 @@ func (x *ObjectList) String() string {
 func (*ObjectList) ProtoMessage() {}
 
 func (x *ObjectList) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +969,7 @@ func (x *ObjectList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectList.ProtoReflect.Descriptor instead.
 func (*ObjectList) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ObjectList) GetBase() *BackupBase {
@@ -910,7 +1016,7 @@ type BackupBase struct {
 
 func (x *BackupBase) Reset() {
 	*x = BackupBase{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1028,7 @@ func (x *BackupBase) String() string {
 func (*BackupBase) ProtoMessage() {}
 
 func (x *BackupBase) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1041,7 @@ func (x *BackupBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupBase.ProtoReflect.Descriptor instead.
 func (*BackupBase) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupBase) GetChunks() []*ObjectReference {
@@ -1017,19 +1123,25 @@ type BackupControl struct {
 	RestoredChecksum []byte `protobuf:"bytes,8,opt,name=restored_checksum,json=restoredChecksum,proto3" json:"restored_checksum,omitempty"`
 	// An earlier record was lost. It may have had a schedule, and none has been set or removed since.
 	IsScheduleLost bool `protobuf:"varint,10,opt,name=is_schedule_lost,json=isScheduleLost,proto3" json:"is_schedule_lost,omitempty"`
-	// The latest runs of the cluster in which this table has taken a cut, oldest first.
-	Runs []*BackupRun `protobuf:"bytes,11,rep,name=runs,proto3" json:"runs,omitempty"`
-	// When the table's restore began, in microseconds since 1970, or 0.
-	RestoreTime int64 `protobuf:"varint,12,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
+	// Oldest first.
+	Tokens []*BackupToken `protobuf:"bytes,11,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The latest admin calls that could change this record, oldest first.
-	Calls         []*BackupCall `protobuf:"bytes,13,rep,name=calls,proto3" json:"calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Calls []*BackupCall `protobuf:"bytes,13,rep,name=calls,proto3" json:"calls,omitempty"`
+	// The fields below are stored from cluster version 5 on.
+	// The requested job that follows the running one.
+	QueuedJob *BackupJobRecord `protobuf:"bytes,14,opt,name=queued_job,json=queuedJob,proto3" json:"queued_job,omitempty"`
+	// The latest backup in the schedule's repository has an object that was not read within the verification interval.
+	IsScrubOverdue bool `protobuf:"varint,15,opt,name=is_scrub_overdue,json=isScrubOverdue,proto3" json:"is_scrub_overdue,omitempty"`
+	// The backup whose summary a runner may be deleting, and its repository.
+	DeletedBackupId  string `protobuf:"bytes,16,opt,name=deleted_backup_id,json=deletedBackupId,proto3" json:"deleted_backup_id,omitempty"`
+	DeletedBackupUrl string `protobuf:"bytes,17,opt,name=deleted_backup_url,json=deletedBackupUrl,proto3" json:"deleted_backup_url,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackupControl) Reset() {
 	*x = BackupControl{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1153,7 @@ func (x *BackupControl) String() string {
 func (*BackupControl) ProtoMessage() {}
 
 func (x *BackupControl) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1166,7 @@ func (x *BackupControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupControl.ProtoReflect.Descriptor instead.
 func (*BackupControl) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupControl) GetSchedule() *v1.SetBackupScheduleRequest {
@@ -1120,18 +1232,11 @@ func (x *BackupControl) GetIsScheduleLost() bool {
 	return false
 }
 
-func (x *BackupControl) GetRuns() []*BackupRun {
+func (x *BackupControl) GetTokens() []*BackupToken {
 	if x != nil {
-		return x.Runs
+		return x.Tokens
 	}
 	return nil
-}
-
-func (x *BackupControl) GetRestoreTime() int64 {
-	if x != nil {
-		return x.RestoreTime
-	}
-	return 0
 }
 
 func (x *BackupControl) GetCalls() []*BackupCall {
@@ -1139,6 +1244,34 @@ func (x *BackupControl) GetCalls() []*BackupCall {
 		return x.Calls
 	}
 	return nil
+}
+
+func (x *BackupControl) GetQueuedJob() *BackupJobRecord {
+	if x != nil {
+		return x.QueuedJob
+	}
+	return nil
+}
+
+func (x *BackupControl) GetIsScrubOverdue() bool {
+	if x != nil {
+		return x.IsScrubOverdue
+	}
+	return false
+}
+
+func (x *BackupControl) GetDeletedBackupId() string {
+	if x != nil {
+		return x.DeletedBackupId
+	}
+	return ""
+}
+
+func (x *BackupControl) GetDeletedBackupUrl() string {
+	if x != nil {
+		return x.DeletedBackupUrl
+	}
+	return ""
 }
 
 type BackupCall struct {
@@ -1153,7 +1286,7 @@ type BackupCall struct {
 
 func (x *BackupCall) Reset() {
 	*x = BackupCall{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1298,7 @@ func (x *BackupCall) String() string {
 func (*BackupCall) ProtoMessage() {}
 
 func (x *BackupCall) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1311,7 @@ func (x *BackupCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCall.ProtoReflect.Descriptor instead.
 func (*BackupCall) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupCall) GetHash() uint64 {
@@ -1195,30 +1328,32 @@ func (x *BackupCall) GetJobNumber() uint64 {
 	return 0
 }
 
-type BackupRun struct {
+// BackupToken proves that this copy of partition 0 has started the job of a claim or a summary.
+type BackupToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	RunId uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	// The sequence of the run's latest cut.
+	// The high 24 bits are a hash of the URL, and the rest is random. Release 0.4.0 stores the ID of its cluster's run.
+	Token uint64 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The sequence of the latest backup with the token.
 	LastSequence  uint64 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BackupRun) Reset() {
-	*x = BackupRun{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
+func (x *BackupToken) Reset() {
+	*x = BackupToken{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BackupRun) String() string {
+func (x *BackupToken) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BackupRun) ProtoMessage() {}
+func (*BackupToken) ProtoMessage() {}
 
-func (x *BackupRun) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[13]
+func (x *BackupToken) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,19 +1364,19 @@ func (x *BackupRun) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BackupRun.ProtoReflect.Descriptor instead.
-func (*BackupRun) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{13}
+// Deprecated: Use BackupToken.ProtoReflect.Descriptor instead.
+func (*BackupToken) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *BackupRun) GetRunId() uint64 {
+func (x *BackupToken) GetToken() uint64 {
 	if x != nil {
-		return x.RunId
+		return x.Token
 	}
 	return 0
 }
 
-func (x *BackupRun) GetLastSequence() uint64 {
+func (x *BackupToken) GetLastSequence() uint64 {
 	if x != nil {
 		return x.LastSequence
 	}
@@ -1258,7 +1393,7 @@ type BackupJobRecord struct {
 	// A BackupManifest from which the work resumes, and the backup that it continues.
 	Checkpoint     *ObjectReference `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	ParentSequence uint64           `protobuf:"varint,6,opt,name=parent_sequence,json=parentSequence,proto3" json:"parent_sequence,omitempty"`
-	// A further request has joined the job since it took its latest cut.
+	// A further request has joined the job since it took its latest cut. Only cluster version 4 has no queued job.
 	NeedsCut bool `protobuf:"varint,7,opt,name=needs_cut,json=needsCut,proto3" json:"needs_cut,omitempty"`
 	// Once this is set, the content of the backup is decided.
 	Summary *BackupSummary `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
@@ -1268,21 +1403,20 @@ type BackupJobRecord struct {
 	// The table's newest backup in the repository when the job got its sequence, or 0. Every object that the job or its
 	// checkpoint has uploaded has a higher one. Release 0.3.0 does not set it.
 	PrecedingSequence *uint64 `protobuf:"varint,11,opt,name=preceding_sequence,json=precedingSequence,proto3,oneof" json:"preceding_sequence,omitempty"`
-	// The verification was incomplete at the cut of summary, so the job continues with another backup.
-	IsIntermediate bool `protobuf:"varint,12,opt,name=is_intermediate,json=isIntermediate,proto3" json:"is_intermediate,omitempty"`
 	// The age at which the schedule started the job.
 	StartAge int64 `protobuf:"varint,13,opt,name=start_age,json=startAge,proto3" json:"start_age,omitempty"`
 	// Random. Only the runner that knows it may change the record, and each of its changes replaces it.
 	RunnerToken uint64 `protobuf:"fixed64,14,opt,name=runner_token,json=runnerToken,proto3" json:"runner_token,omitempty"`
 	// The age from which a coordinator may replace the runner. It is unset during the runner's own term.
 	TakeoverAge   *int64 `protobuf:"varint,15,opt,name=takeover_age,json=takeoverAge,proto3,oneof" json:"takeover_age,omitempty"`
+	Verify        bool   `protobuf:"varint,16,opt,name=verify,proto3" json:"verify,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupJobRecord) Reset() {
 	*x = BackupJobRecord{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1428,7 @@ func (x *BackupJobRecord) String() string {
 func (*BackupJobRecord) ProtoMessage() {}
 
 func (x *BackupJobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1441,7 @@ func (x *BackupJobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupJobRecord.ProtoReflect.Descriptor instead.
 func (*BackupJobRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupJobRecord) GetJob() *v1.BackupJob {
@@ -1387,13 +1521,6 @@ func (x *BackupJobRecord) GetPrecedingSequence() uint64 {
 	return 0
 }
 
-func (x *BackupJobRecord) GetIsIntermediate() bool {
-	if x != nil {
-		return x.IsIntermediate
-	}
-	return false
-}
-
 func (x *BackupJobRecord) GetStartAge() int64 {
 	if x != nil {
 		return x.StartAge
@@ -1415,14 +1542,20 @@ func (x *BackupJobRecord) GetTakeoverAge() int64 {
 	return 0
 }
 
+func (x *BackupJobRecord) GetVerify() bool {
+	if x != nil {
+		return x.Verify
+	}
+	return false
+}
+
 // BackupControlState is a reading of the primary of partition 0.
 type BackupControlState struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Control             *BackupControl         `protobuf:"bytes,1,opt,name=control,proto3" json:"control,omitempty"`
-	Settings            *v1.TableSettings      `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	ReplicaCount        uint32                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	ConfigurationNumber uint64                 `protobuf:"fixed64,4,opt,name=configuration_number,json=configurationNumber,proto3" json:"configuration_number,omitempty"`
-	Age                 int64                  `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Control      *BackupControl         `protobuf:"bytes,1,opt,name=control,proto3" json:"control,omitempty"`
+	Settings     *v1.TableSettings      `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	ReplicaCount uint32                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	Age          int64                  `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"`
 	// The date, or 0 if the node does not have the cluster's time.
 	PresentTime int64 `protobuf:"varint,6,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
 	// As in BackupSummary.
@@ -1435,7 +1568,7 @@ type BackupControlState struct {
 
 func (x *BackupControlState) Reset() {
 	*x = BackupControlState{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1580,7 @@ func (x *BackupControlState) String() string {
 func (*BackupControlState) ProtoMessage() {}
 
 func (x *BackupControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1593,7 @@ func (x *BackupControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupControlState.ProtoReflect.Descriptor instead.
 func (*BackupControlState) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupControlState) GetControl() *BackupControl {
@@ -1480,13 +1613,6 @@ func (x *BackupControlState) GetSettings() *v1.TableSettings {
 func (x *BackupControlState) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
-	}
-	return 0
-}
-
-func (x *BackupControlState) GetConfigurationNumber() uint64 {
-	if x != nil {
-		return x.ConfigurationNumber
 	}
 	return 0
 }
@@ -1543,14 +1669,23 @@ type BackupTask struct {
 	ExpectedControl     *BackupControl       `protobuf:"bytes,15,opt,name=expected_control,json=expectedControl,proto3" json:"expected_control,omitempty"`
 	NewControl          *BackupControl       `protobuf:"bytes,16,opt,name=new_control,json=newControl,proto3" json:"new_control,omitempty"`
 	// CONTROL: BackupCall.hash, or 0.
-	CallHash      uint64 `protobuf:"fixed64,17,opt,name=call_hash,json=callHash,proto3" json:"call_hash,omitempty"`
+	CallHash uint64 `protobuf:"fixed64,17,opt,name=call_hash,json=callHash,proto3" json:"call_hash,omitempty"`
+	// PREPARE and CUT: an unreadable object is reported instead of replaced.
+	ReportsUnreadable bool `protobuf:"varint,18,opt,name=reports_unreadable,json=reportsUnreadable,proto3" json:"reports_unreadable,omitempty"`
+	// PREPARE: the microseconds after which a base is replaced. Release 0.4.0 does not set it.
+	MaxBaseAge int64 `protobuf:"varint,19,opt,name=max_base_age,json=maxBaseAge,proto3" json:"max_base_age,omitempty"`
+	// CUT: BackupJobRecord.preceding_sequence.
+	PrecedingSequence uint64 `protobuf:"varint,20,opt,name=preceding_sequence,json=precedingSequence,proto3" json:"preceding_sequence,omitempty"`
+	// RELEASE: the ObjectList of each backup that has just expired, oldest first. If it is empty, or the first has another
+	// base than oldest, the task lists its directory.
+	ExpiredLists  []*ObjectReference `protobuf:"bytes,21,rep,name=expired_lists,json=expiredLists,proto3" json:"expired_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupTask) Reset() {
 	*x = BackupTask{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1697,7 @@ func (x *BackupTask) String() string {
 func (*BackupTask) ProtoMessage() {}
 
 func (x *BackupTask) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[16]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1710,7 @@ func (x *BackupTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTask.ProtoReflect.Descriptor instead.
 func (*BackupTask) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{16}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupTask) GetType() BackupTask_Type {
@@ -1697,6 +1832,34 @@ func (x *BackupTask) GetCallHash() uint64 {
 	return 0
 }
 
+func (x *BackupTask) GetReportsUnreadable() bool {
+	if x != nil {
+		return x.ReportsUnreadable
+	}
+	return false
+}
+
+func (x *BackupTask) GetMaxBaseAge() int64 {
+	if x != nil {
+		return x.MaxBaseAge
+	}
+	return 0
+}
+
+func (x *BackupTask) GetPrecedingSequence() uint64 {
+	if x != nil {
+		return x.PrecedingSequence
+	}
+	return 0
+}
+
+func (x *BackupTask) GetExpiredLists() []*ObjectReference {
+	if x != nil {
+		return x.ExpiredLists
+	}
+	return nil
+}
+
 type BackupTaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A client.Code, or empty after a success.
@@ -1709,17 +1872,19 @@ type BackupTaskResult struct {
 	// CUT: the partition's epoch.
 	CutEpoch  uint64 `protobuf:"varint,6,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
 	AdminBody []byte `protobuf:"bytes,7,opt,name=admin_body,json=adminBody,proto3" json:"admin_body,omitempty"`
-	// PREPARE: only the verification pass keeps progress below 1.
-	IsReadyForCut bool `protobuf:"varint,8,opt,name=is_ready_for_cut,json=isReadyForCut,proto3" json:"is_ready_for_cut,omitempty"`
 	// SWAP_CONTROL: the state afterwards.
-	ControlState  *BackupControlState `protobuf:"bytes,9,opt,name=control_state,json=controlState,proto3" json:"control_state,omitempty"`
+	ControlState *BackupControlState `protobuf:"bytes,9,opt,name=control_state,json=controlState,proto3" json:"control_state,omitempty"`
+	// The error of an object that the task has not replaced because of reports_unreadable.
+	UnreadableError string `protobuf:"bytes,10,opt,name=unreadable_error,json=unreadableError,proto3" json:"unreadable_error,omitempty"`
+	// CUT: the size of the partition's objects above preceding_sequence.
+	AddedBytes    uint64 `protobuf:"varint,11,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupTaskResult) Reset() {
 	*x = BackupTaskResult{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1896,7 @@ func (x *BackupTaskResult) String() string {
 func (*BackupTaskResult) ProtoMessage() {}
 
 func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[17]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1909,7 @@ func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskResult.ProtoReflect.Descriptor instead.
 func (*BackupTaskResult) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{17}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupTaskResult) GetErrorCode() string {
@@ -1796,18 +1961,25 @@ func (x *BackupTaskResult) GetAdminBody() []byte {
 	return nil
 }
 
-func (x *BackupTaskResult) GetIsReadyForCut() bool {
-	if x != nil {
-		return x.IsReadyForCut
-	}
-	return false
-}
-
 func (x *BackupTaskResult) GetControlState() *BackupControlState {
 	if x != nil {
 		return x.ControlState
 	}
 	return nil
+}
+
+func (x *BackupTaskResult) GetUnreadableError() string {
+	if x != nil {
+		return x.UnreadableError
+	}
+	return ""
+}
+
+func (x *BackupTaskResult) GetAddedBytes() uint64 {
+	if x != nil {
+		return x.AddedBytes
+	}
+	return 0
 }
 
 // VerificationPage is a page token of VerifyBackup.
@@ -1826,7 +1998,7 @@ type VerificationPage struct {
 
 func (x *VerificationPage) Reset() {
 	*x = VerificationPage{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2010,7 @@ func (x *VerificationPage) String() string {
 func (*VerificationPage) ProtoMessage() {}
 
 func (x *VerificationPage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2023,7 @@ func (x *VerificationPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPage.ProtoReflect.Descriptor instead.
 func (*VerificationPage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerificationPage) GetBackupId() string {
@@ -1897,16 +2069,14 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x10RepositoryHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tkey_check\x18\x03 \x01(\fR\bkeyCheck\"\xe3\x01\n" +
+	"\tkey_check\x18\x03 \x01(\fR\bkeyCheck\"\x93\x01\n" +
 	"\x0fObjectReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12+\n" +
-	"\x11modification_time\x18\x05 \x01(\x10R\x10modificationTime\x12-\n" +
-	"\x12needs_verification\x18\x06 \x01(\bR\x11needsVerification\"\xb1\x03\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x83\x03\n" +
 	"\rBackupSummary\x12*\n" +
 	"\x06backup\x18\x01 \x01(\v2\x12.keelson.v1.BackupR\x06backup\x12<\n" +
 	"\bmanifest\x18\x02 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\bmanifest\x12'\n" +
@@ -1915,12 +2085,21 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\fpredecessors\x18\x05 \x03(\v2\".keelson.wire.v1.BackupPredecessorR\fpredecessors\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x06 \x01(\x04R\tclusterId\x12+\n" +
-	"\x11protected_seconds\x18\a \x01(\x04R\x10protectedSeconds\x12\x15\n" +
-	"\x06run_id\x18\b \x01(\x06R\x05runId\x121\n" +
-	"\x14configuration_number\x18\t \x01(\x06R\x13configurationNumber\x12\x1d\n" +
+	"\x11protected_seconds\x18\a \x01(\x04R\x10protectedSeconds\x12\x14\n" +
+	"\x05token\x18\b \x01(\x06R\x05token\x12\x1d\n" +
 	"\n" +
 	"step_total\x18\n" +
-	" \x01(\x03R\tstepTotal\"\xfb\x01\n" +
+	" \x01(\x03R\tstepTotalJ\x04\b\t\x10\n" +
+	"\"\x89\x02\n" +
+	"\vBackupClaim\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x19\n" +
+	"\btable_id\x18\x03 \x01(\x04R\atableId\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12\x10\n" +
+	"\x03age\x18\x06 \x01(\x03R\x03age\x12\x12\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\x12F\n" +
+	"\fpredecessors\x18\b \x03(\v2\".keelson.wire.v1.BackupPredecessorR\fpredecessors\"\xfb\x01\n" +
 	"\x11BackupPredecessor\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -1936,12 +2115,15 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2 .keelson.wire.v1.PartitionBackupR\n" +
 	"partitions\x12E\n" +
-	"\fverification\x18\x04 \x01(\v2!.keelson.wire.v1.VerificationPassR\fverification\"\x90\x01\n" +
+	"\fverification\x18\x04 \x01(\v2!.keelson.wire.v1.VerificationPassR\fverification\"\xfb\x01\n" +
 	"\x10VerificationPass\x12\x1b\n" +
 	"\tstart_age\x18\x01 \x01(\x03R\bstartAge\x12!\n" +
 	"\fverified_age\x18\x02 \x01(\x03R\vverifiedAge\x12\x1b\n" +
-	"\tbackup_id\x18\x03 \x01(\tR\bbackupId\x12\x19\n" +
-	"\bis_whole\x18\x05 \x01(\bR\aisWholeJ\x04\b\x04\x10\x05\"\xd1\x02\n" +
+	"\tbackup_id\x18\x03 \x01(\tR\bbackupId\x12!\n" +
+	"\fsegment_ages\x18\x06 \x03(\x03R\vsegmentAges\x12\x17\n" +
+	"\ajob_age\x18\a \x01(\x03R\x06jobAge\x12\x19\n" +
+	"\bjob_time\x18\b \x01(\x03R\ajobTime\x12'\n" +
+	"\x0ftarget_position\x18\t \x01(\x01R\x0etargetPositionJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd1\x02\n" +
 	"\x0fPartitionBackup\x12:\n" +
 	"\aobjects\x18\x01 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\aobjects\x12=\n" +
 	"\n" +
@@ -1977,7 +2159,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x06 \x01(\rR\x0einheritedCount\x12%\n" +
 	"\x0ecompared_count\x18\a \x01(\rR\rcomparedCount\x12:\n" +
 	"\apatches\x18\b \x03(\v2 .keelson.wire.v1.ObjectReferenceR\apatches\x12;\n" +
-	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xa0\x04\n" +
+	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xce\x05\n" +
 	"\rBackupControl\x12@\n" +
 	"\bschedule\x18\x01 \x01(\v2$.keelson.v1.SetBackupScheduleRequestR\bschedule\x124\n" +
 	"\x16schedule_repository_id\x18\x02 \x01(\x06R\x14scheduleRepositoryId\x12\x17\n" +
@@ -1988,19 +2170,23 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\x12+\n" +
 	"\x11restored_checksum\x18\b \x01(\fR\x10restoredChecksum\x12(\n" +
 	"\x10is_schedule_lost\x18\n" +
-	" \x01(\bR\x0eisScheduleLost\x12.\n" +
-	"\x04runs\x18\v \x03(\v2\x1a.keelson.wire.v1.BackupRunR\x04runs\x12!\n" +
-	"\frestore_time\x18\f \x01(\x03R\vrestoreTime\x121\n" +
-	"\x05calls\x18\r \x03(\v2\x1b.keelson.wire.v1.BackupCallR\x05callsJ\x04\b\t\x10\n" +
-	"\"?\n" +
+	" \x01(\bR\x0eisScheduleLost\x124\n" +
+	"\x06tokens\x18\v \x03(\v2\x1c.keelson.wire.v1.BackupTokenR\x06tokens\x121\n" +
+	"\x05calls\x18\r \x03(\v2\x1b.keelson.wire.v1.BackupCallR\x05calls\x12?\n" +
+	"\n" +
+	"queued_job\x18\x0e \x01(\v2 .keelson.wire.v1.BackupJobRecordR\tqueuedJob\x12(\n" +
+	"\x10is_scrub_overdue\x18\x0f \x01(\bR\x0eisScrubOverdue\x12*\n" +
+	"\x11deleted_backup_id\x18\x10 \x01(\tR\x0fdeletedBackupId\x12,\n" +
+	"\x12deleted_backup_url\x18\x11 \x01(\tR\x10deletedBackupUrlJ\x04\b\t\x10\n" +
+	"J\x04\b\f\x10\r\"?\n" +
 	"\n" +
 	"BackupCall\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12\x1d\n" +
 	"\n" +
-	"job_number\x18\x02 \x01(\x04R\tjobNumber\"G\n" +
-	"\tBackupRun\x12\x15\n" +
-	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12#\n" +
-	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\xa8\x05\n" +
+	"job_number\x18\x02 \x01(\x04R\tjobNumber\"H\n" +
+	"\vBackupToken\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12#\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\"\x9d\x05\n" +
 	"\x0fBackupJobRecord\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\x126\n" +
 	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12#\n" +
@@ -2015,24 +2201,23 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x04full\x18\t \x01(\bR\x04full\x12)\n" +
 	"\x10interval_seconds\x18\n" +
 	" \x01(\x04R\x0fintervalSeconds\x122\n" +
-	"\x12preceding_sequence\x18\v \x01(\x04H\x00R\x11precedingSequence\x88\x01\x01\x12'\n" +
-	"\x0fis_intermediate\x18\f \x01(\bR\x0eisIntermediate\x12\x1b\n" +
+	"\x12preceding_sequence\x18\v \x01(\x04H\x00R\x11precedingSequence\x88\x01\x01\x12\x1b\n" +
 	"\tstart_age\x18\r \x01(\x03R\bstartAge\x12!\n" +
 	"\frunner_token\x18\x0e \x01(\x06R\vrunnerToken\x12&\n" +
-	"\ftakeover_age\x18\x0f \x01(\x03H\x01R\vtakeoverAge\x88\x01\x01B\x15\n" +
+	"\ftakeover_age\x18\x0f \x01(\x03H\x01R\vtakeoverAge\x88\x01\x01\x12\x16\n" +
+	"\x06verify\x18\x10 \x01(\bR\x06verifyB\x15\n" +
 	"\x13_preceding_sequenceB\x0f\n" +
-	"\r_takeover_age\"\xe0\x02\n" +
+	"\r_takeover_ageJ\x04\b\f\x10\r\"\xb3\x02\n" +
 	"\x12BackupControlState\x128\n" +
 	"\acontrol\x18\x01 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\acontrol\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12#\n" +
-	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x121\n" +
-	"\x14configuration_number\x18\x04 \x01(\x06R\x13configurationNumber\x12\x10\n" +
+	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x10\n" +
 	"\x03age\x18\x05 \x01(\x03R\x03age\x12!\n" +
 	"\fpresent_time\x18\x06 \x01(\x03R\vpresentTime\x12\x1d\n" +
 	"\n" +
 	"step_total\x18\a \x01(\x03R\tstepTotal\x12'\n" +
-	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStepJ\x04\b\t\x10\n" +
-	"\"\xaf\a\n" +
+	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStepJ\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
+	"\"\xf6\b\n" +
 	"\n" +
 	"BackupTask\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.BackupTask.TypeR\x04type\x12\x19\n" +
@@ -2055,7 +2240,12 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x10expected_control\x18\x0f \x01(\v2\x1e.keelson.wire.v1.BackupControlR\x0fexpectedControl\x12?\n" +
 	"\vnew_control\x18\x10 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\n" +
 	"newControl\x12\x1b\n" +
-	"\tcall_hash\x18\x11 \x01(\x06R\bcallHash\"\x89\x01\n" +
+	"\tcall_hash\x18\x11 \x01(\x06R\bcallHash\x12-\n" +
+	"\x12reports_unreadable\x18\x12 \x01(\bR\x11reportsUnreadable\x12 \n" +
+	"\fmax_base_age\x18\x13 \x01(\x03R\n" +
+	"maxBaseAge\x12-\n" +
+	"\x12preceding_sequence\x18\x14 \x01(\x04R\x11precedingSequence\x12E\n" +
+	"\rexpired_lists\x18\x15 \x03(\v2 .keelson.wire.v1.ObjectReferenceR\fexpiredLists\"\x89\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_PREPARE\x10\x01\x12\f\n" +
@@ -2063,7 +2253,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\fTYPE_RELEASE\x10\x03\x12\x10\n" +
 	"\fTYPE_RESTORE\x10\x04\x12\x10\n" +
 	"\fTYPE_CONTROL\x10\x05\x12\x15\n" +
-	"\x11TYPE_SWAP_CONTROL\x10\x06\"\xff\x02\n" +
+	"\x11TYPE_SWAP_CONTROL\x10\x06\"\xa8\x03\n" +
 	"\x10BackupTaskResult\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12\x14\n" +
@@ -2073,9 +2263,12 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x11transferred_bytes\x18\x05 \x01(\x04R\x10transferredBytes\x12\x1b\n" +
 	"\tcut_epoch\x18\x06 \x01(\x04R\bcutEpoch\x12\x1d\n" +
 	"\n" +
-	"admin_body\x18\a \x01(\fR\tadminBody\x12'\n" +
-	"\x10is_ready_for_cut\x18\b \x01(\bR\risReadyForCut\x12H\n" +
-	"\rcontrol_state\x18\t \x01(\v2#.keelson.wire.v1.BackupControlStateR\fcontrolState\"\xf9\x01\n" +
+	"admin_body\x18\a \x01(\fR\tadminBody\x12H\n" +
+	"\rcontrol_state\x18\t \x01(\v2#.keelson.wire.v1.BackupControlStateR\fcontrolState\x12)\n" +
+	"\x10unreadable_error\x18\n" +
+	" \x01(\tR\x0funreadableError\x12\x1f\n" +
+	"\vadded_bytes\x18\v \x01(\x04R\n" +
+	"addedBytesJ\x04\b\b\x10\t\"\xf9\x01\n" +
 	"\x10VerificationPage\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12<\n" +
@@ -2096,76 +2289,80 @@ func file_keelson_wire_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(BackupTask_Type)(0),                // 0: keelson.wire.v1.BackupTask.Type
 	(*RepositoryHeader)(nil),            // 1: keelson.wire.v1.RepositoryHeader
 	(*ObjectReference)(nil),             // 2: keelson.wire.v1.ObjectReference
 	(*BackupSummary)(nil),               // 3: keelson.wire.v1.BackupSummary
-	(*BackupPredecessor)(nil),           // 4: keelson.wire.v1.BackupPredecessor
-	(*BackupManifest)(nil),              // 5: keelson.wire.v1.BackupManifest
-	(*VerificationPass)(nil),            // 6: keelson.wire.v1.VerificationPass
-	(*PartitionBackup)(nil),             // 7: keelson.wire.v1.PartitionBackup
-	(*BackupTaskProgress)(nil),          // 8: keelson.wire.v1.BackupTaskProgress
-	(*EntryIdentity)(nil),               // 9: keelson.wire.v1.EntryIdentity
-	(*ObjectList)(nil),                  // 10: keelson.wire.v1.ObjectList
-	(*BackupBase)(nil),                  // 11: keelson.wire.v1.BackupBase
-	(*BackupControl)(nil),               // 12: keelson.wire.v1.BackupControl
-	(*BackupCall)(nil),                  // 13: keelson.wire.v1.BackupCall
-	(*BackupRun)(nil),                   // 14: keelson.wire.v1.BackupRun
-	(*BackupJobRecord)(nil),             // 15: keelson.wire.v1.BackupJobRecord
-	(*BackupControlState)(nil),          // 16: keelson.wire.v1.BackupControlState
-	(*BackupTask)(nil),                  // 17: keelson.wire.v1.BackupTask
-	(*BackupTaskResult)(nil),            // 18: keelson.wire.v1.BackupTaskResult
-	(*VerificationPage)(nil),            // 19: keelson.wire.v1.VerificationPage
-	(*v1.Backup)(nil),                   // 20: keelson.v1.Backup
-	(*v1.TableSettings)(nil),            // 21: keelson.v1.TableSettings
-	(*v1.SetBackupScheduleRequest)(nil), // 22: keelson.v1.SetBackupScheduleRequest
-	(*v1.BackupJob)(nil),                // 23: keelson.v1.BackupJob
-	(*v1.BackupLocation)(nil),           // 24: keelson.v1.BackupLocation
+	(*BackupClaim)(nil),                 // 4: keelson.wire.v1.BackupClaim
+	(*BackupPredecessor)(nil),           // 5: keelson.wire.v1.BackupPredecessor
+	(*BackupManifest)(nil),              // 6: keelson.wire.v1.BackupManifest
+	(*VerificationPass)(nil),            // 7: keelson.wire.v1.VerificationPass
+	(*PartitionBackup)(nil),             // 8: keelson.wire.v1.PartitionBackup
+	(*BackupTaskProgress)(nil),          // 9: keelson.wire.v1.BackupTaskProgress
+	(*EntryIdentity)(nil),               // 10: keelson.wire.v1.EntryIdentity
+	(*ObjectList)(nil),                  // 11: keelson.wire.v1.ObjectList
+	(*BackupBase)(nil),                  // 12: keelson.wire.v1.BackupBase
+	(*BackupControl)(nil),               // 13: keelson.wire.v1.BackupControl
+	(*BackupCall)(nil),                  // 14: keelson.wire.v1.BackupCall
+	(*BackupToken)(nil),                 // 15: keelson.wire.v1.BackupToken
+	(*BackupJobRecord)(nil),             // 16: keelson.wire.v1.BackupJobRecord
+	(*BackupControlState)(nil),          // 17: keelson.wire.v1.BackupControlState
+	(*BackupTask)(nil),                  // 18: keelson.wire.v1.BackupTask
+	(*BackupTaskResult)(nil),            // 19: keelson.wire.v1.BackupTaskResult
+	(*VerificationPage)(nil),            // 20: keelson.wire.v1.VerificationPage
+	(*v1.Backup)(nil),                   // 21: keelson.v1.Backup
+	(*v1.TableSettings)(nil),            // 22: keelson.v1.TableSettings
+	(*v1.SetBackupScheduleRequest)(nil), // 23: keelson.v1.SetBackupScheduleRequest
+	(*v1.BackupJob)(nil),                // 24: keelson.v1.BackupJob
+	(*v1.BackupLocation)(nil),           // 25: keelson.v1.BackupLocation
 }
 var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
-	20, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
+	21, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
 	2,  // 1: keelson.wire.v1.BackupSummary.manifest:type_name -> keelson.wire.v1.ObjectReference
-	4,  // 2: keelson.wire.v1.BackupSummary.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	21, // 3: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
-	7,  // 4: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
-	6,  // 5: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
-	2,  // 6: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
-	9,  // 7: keelson.wire.v1.PartitionBackup.last_entry:type_name -> keelson.wire.v1.EntryIdentity
-	7,  // 8: keelson.wire.v1.BackupTaskProgress.result:type_name -> keelson.wire.v1.PartitionBackup
-	11, // 9: keelson.wire.v1.ObjectList.base:type_name -> keelson.wire.v1.BackupBase
-	11, // 10: keelson.wire.v1.ObjectList.next_base:type_name -> keelson.wire.v1.BackupBase
-	2,  // 11: keelson.wire.v1.ObjectList.log:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 12: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 13: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
-	9,  // 14: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
-	22, // 15: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
-	15, // 16: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
-	14, // 17: keelson.wire.v1.BackupControl.runs:type_name -> keelson.wire.v1.BackupRun
-	13, // 18: keelson.wire.v1.BackupControl.calls:type_name -> keelson.wire.v1.BackupCall
-	23, // 19: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
-	24, // 20: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
-	2,  // 21: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
-	3,  // 22: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
-	12, // 23: keelson.wire.v1.BackupControlState.control:type_name -> keelson.wire.v1.BackupControl
-	21, // 24: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
-	0,  // 25: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
-	24, // 26: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
-	7,  // 27: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
-	7,  // 28: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
-	4,  // 29: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	12, // 30: keelson.wire.v1.BackupTask.expected_control:type_name -> keelson.wire.v1.BackupControl
-	12, // 31: keelson.wire.v1.BackupTask.new_control:type_name -> keelson.wire.v1.BackupControl
-	7,  // 32: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
-	16, // 33: keelson.wire.v1.BackupTaskResult.control_state:type_name -> keelson.wire.v1.BackupControlState
-	2,  // 34: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 35: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	5,  // 2: keelson.wire.v1.BackupSummary.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
+	5,  // 3: keelson.wire.v1.BackupClaim.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
+	22, // 4: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
+	8,  // 5: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
+	7,  // 6: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
+	2,  // 7: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
+	10, // 8: keelson.wire.v1.PartitionBackup.last_entry:type_name -> keelson.wire.v1.EntryIdentity
+	8,  // 9: keelson.wire.v1.BackupTaskProgress.result:type_name -> keelson.wire.v1.PartitionBackup
+	12, // 10: keelson.wire.v1.ObjectList.base:type_name -> keelson.wire.v1.BackupBase
+	12, // 11: keelson.wire.v1.ObjectList.next_base:type_name -> keelson.wire.v1.BackupBase
+	2,  // 12: keelson.wire.v1.ObjectList.log:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 13: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 14: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
+	10, // 15: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
+	23, // 16: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
+	16, // 17: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
+	15, // 18: keelson.wire.v1.BackupControl.tokens:type_name -> keelson.wire.v1.BackupToken
+	14, // 19: keelson.wire.v1.BackupControl.calls:type_name -> keelson.wire.v1.BackupCall
+	16, // 20: keelson.wire.v1.BackupControl.queued_job:type_name -> keelson.wire.v1.BackupJobRecord
+	24, // 21: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
+	25, // 22: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
+	2,  // 23: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
+	3,  // 24: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
+	13, // 25: keelson.wire.v1.BackupControlState.control:type_name -> keelson.wire.v1.BackupControl
+	22, // 26: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
+	0,  // 27: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
+	25, // 28: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
+	8,  // 29: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
+	8,  // 30: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
+	5,  // 31: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
+	13, // 32: keelson.wire.v1.BackupTask.expected_control:type_name -> keelson.wire.v1.BackupControl
+	13, // 33: keelson.wire.v1.BackupTask.new_control:type_name -> keelson.wire.v1.BackupControl
+	2,  // 34: keelson.wire.v1.BackupTask.expired_lists:type_name -> keelson.wire.v1.ObjectReference
+	8,  // 35: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
+	17, // 36: keelson.wire.v1.BackupTaskResult.control_state:type_name -> keelson.wire.v1.BackupControlState
+	2,  // 37: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 38: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_backup_proto_init() }
@@ -2173,14 +2370,14 @@ func file_keelson_wire_v1_backup_proto_init() {
 	if File_keelson_wire_v1_backup_proto != nil {
 		return
 	}
-	file_keelson_wire_v1_backup_proto_msgTypes[14].OneofWrappers = []any{}
+	file_keelson_wire_v1_backup_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_backup_proto_rawDesc), len(file_keelson_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

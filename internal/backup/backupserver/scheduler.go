@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
@@ -29,16 +30,18 @@ const (
 	retryTimeout = 2 * time.Minute
 	// overdueDelay is the time beyond a schedule's interval after which the status warns.
 	overdueDelay = time.Minute
+	// A pin that its job has left is deleted within unpinTimeout, or else again after unpinRetryDelay.
+	unpinTimeout, unpinRetryDelay = 10 * time.Second, time.Minute
 )
 
-// coordinator runs the jobs of one table, during one term of its partition 0.
-type coordinator struct {
+// scheduler runs the jobs of one table, during one term of its partition 0.
+type scheduler struct {
 	*term
 	termContext context.Context
 	stop        context.CancelFunc
 	signal      wait.Signal
 	runningJob  atomic.Pointer[job]
-	warning     atomic.Pointer[overdueWarning]
+	warnings    atomic.Pointer[[]overdueWarning]
 }
 
 type overdueWarning struct {
@@ -50,96 +53,126 @@ type overdueWarning struct {
 func (s *Service) StartPrimary(primary *replica.Primary) {
 	if primary.GetID().GetIndex() == 0 {
 		ctx, stop := context.WithCancel(context.Background())
-		c := &coordinator{term: s.newTerm(primary), termContext: ctx, stop: stop, signal: wait.NewSignal()}
-		s.coordinators.Store(primary.GetID().GetTable(), c)
-		go c.runJobs(ctx)
+		started := &scheduler{term: s.newTerm(primary), termContext: ctx, stop: stop, signal: wait.NewSignal()}
+		started.warnings.Store(new([]overdueWarning))
+		s.schedulers.Store(primary.GetID().GetTable(), started)
+		go started.runJobs(ctx)
 	}
 }
 
 // StopPrimary runs in the shard of a primary that has stopped.
 func (s *Service) StopPrimary(partitionID id.Partition) {
 	if partitionID.GetIndex() == 0 {
-		stored, _ := s.coordinators.LoadAndDelete(partitionID.GetTable())
-		stored.(*coordinator).stop() // StartPrimary has stored it.
+		stored, _ := s.schedulers.LoadAndDelete(partitionID.GetTable())
+		stored.(*scheduler).stop() // StartPrimary has stored it.
 	}
 }
 
 // ListWarnings names the schedules that are overdue. It does not block.
 func (s *Service) ListWarnings() (warnings []string) {
-	for _, stored := range s.coordinators.Range {
-		if warning := stored.(*coordinator).warning.Load(); warning != nil && time.Now().After(warning.startTime) {
-			warnings = append(warnings, warning.text)
+	for _, stored := range s.schedulers.Range {
+		for _, warning := range *stored.(*scheduler).warnings.Load() {
+			if time.Now().After(warning.startTime) {
+				warnings = append(warnings, warning.text)
+			}
 		}
 	}
 	slices.Sort(warnings)
 	return warnings
 }
 
-func (c *coordinator) runJobs(ctx context.Context) {
+func (s *scheduler) runJobs(ctx context.Context) {
 	for ctx.Err() == nil {
 		var delay, claimDelay time.Duration
-		control, err := c.updateControl(func(control *wire.BackupControl) error {
-			age := int64(c.primary.GetAge())
-			delay = c.startScheduledJob(control, age)
-			if record := findRunningJob(control); record != nil {
-				claimDelay = claimJob(record, age, c.service.config.GetClusterVersion())
+		control, err := s.updateControl(func(control *wire.BackupControl) error {
+			age := int64(s.primary.GetAge())
+			coordinator.StartDueJob(control, s.table.Id, age)
+			if record := coordinator.FindRunningJob(control); record != nil {
+				claimDelay = coordinator.ReplaceRunner(record, age, makeRunnerToken())
 			}
-			c.updateWarning(control)
+			delay = time.Duration(control.DueAge-age) * time.Microsecond
+			s.updateWarnings(control, age)
 			return nil
 		})
+		hasPin := err == nil && !s.deleteRemainingPin(ctx, control)
 		var due <-chan time.Time
-		switch record := findRunningJob(control); {
+		switch record := coordinator.FindRunningJob(control); {
 		case err != nil:
 			due = time.After(retryDelay)
 		case claimDelay > 0:
 			due = time.After(claimDelay)
 		case record != nil:
-			c.runJob(ctx, record)
+			s.runJob(ctx, record)
 			continue
+		case hasPin && (control.Schedule == nil || delay > unpinRetryDelay):
+			due = time.After(unpinRetryDelay)
 		case control.Schedule != nil:
 			due = time.After(delay)
 		}
 		select {
 		case <-due:
-		case <-c.signal:
+		case <-s.signal:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// updateWarning runs in the shard.
-func (c *coordinator) updateWarning(control *wire.BackupControl) {
-	if control.Schedule == nil && control.IsScheduleLost {
-		c.warning.Store(&overdueWarning{text: fmt.Sprintf("table %q has lost its backup schedule, if it had one; "+
-			"run `keelson backup schedule URL --table %[1]s`, or `keelson backup unschedule --table %[1]s`", c.table.Name)})
-		return
+// deleteRemainingPin reports whether the table's restore has left no pin.
+func (s *scheduler) deleteRemainingPin(ctx context.Context, control *wire.BackupControl) bool {
+	record := s.findPinnedRestore(control)
+	if record == nil {
+		return true
 	}
-	if control.Schedule == nil {
-		c.warning.Store(nil)
-		return
+	ctx, cancel := context.WithTimeout(ctx, unpinTimeout)
+	defer cancel()
+	source, err := s.service.openRepository(ctx, &keelsonv1.BackupLocation{Url: record.Job.Url}, false)
+	if err != nil || source.UnpinBackup(ctx, s.getPin()) != nil {
+		return false
 	}
-	limit := convertSeconds(control.Schedule.IntervalSeconds) + overdueDelay
-	c.warning.Store(&overdueWarning{
-		text: fmt.Sprintf("table %q has no backup from the last %v; see `keelson backup status --table %[1]s`",
-			c.table.Name, limit),
-		startTime: time.Now().Add(limit - time.Duration(int64(c.primary.GetAge())-control.ProtectedAge)*time.Microsecond),
+	_, err = s.updateControl(func(control *wire.BackupControl) error {
+		if record := s.findPinnedRestore(control); record != nil {
+			coordinator.EndJob(record, "")
+		}
+		return nil
 	})
+	return err == nil
+}
+
+// updateWarnings runs in the shard.
+func (s *scheduler) updateWarnings(control *wire.BackupControl, age int64) {
+	var warnings []overdueWarning
+	addWarning := func(delay time.Duration, format string, arguments ...any) {
+		warnings = append(warnings, overdueWarning{fmt.Sprintf(format, arguments...), time.Now().Add(delay)})
+	}
+	if control.Schedule != nil {
+		limit := time.Duration(control.Schedule.IntervalSeconds)*time.Second + overdueDelay
+		addWarning(limit-time.Duration(age-control.ProtectedAge)*time.Microsecond,
+			"table %q has no backup from the last %v; see `keelson backup status --table %[1]s`", s.table.Name, limit)
+	} else if control.IsScheduleLost {
+		addWarning(0, "table %q has lost its backup schedule, if it had one; "+
+			"run `keelson backup schedule URL --table %[1]s`, or `keelson backup unschedule --table %[1]s`", s.table.Name)
+	}
+	if control.IsScrubOverdue {
+		addWarning(0, "the newest backup of table %q has objects that were not read within --verify-every; "+
+			"see `keelson backup list`", s.table.Name)
+	}
+	s.warnings.Store(&warnings)
 }
 
 // handleControlChange takes the control record after an admin call.
-func (c *coordinator) handleControlChange(control *wire.BackupControl) {
-	running := c.runningJob.Load()
+func (s *scheduler) handleControlChange(control *wire.BackupControl) {
+	running := s.runningJob.Load()
 	for _, record := range control.Jobs {
-		if running != nil && record.Job.Number == running.number && record != findRunningJob(control) {
+		if running != nil && record.Job.Number == running.number && record != coordinator.FindRunningJob(control) {
 			running.cancel()
 		}
 	}
-	c.signal.Notify()
+	s.signal.Notify()
 }
 
 // job is the run of a wire.BackupJobRecord by one runner.
 type job struct {
-	*coordinator
+	*scheduler
 	number uint64
 	cancel context.CancelFunc
 	// record is the latest committed state. It does not change while tasks run.
@@ -163,17 +196,17 @@ type job struct {
 
 const progressScale = 1 << 20
 
-func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) {
+func (s *scheduler) runJob(ctx context.Context, record *wire.BackupJobRecord) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	j := &job{
-		coordinator: c, number: record.Job.Number, cancel: cancel, record: record, partitionProgress: make([]int64, c.table.PartitionCount),
+		scheduler: s, number: record.Job.Number, cancel: cancel, record: record, partitionProgress: make([]int64, s.table.PartitionCount),
 		runnerToken: record.RunnerToken,
 	}
 	j.transferredBytes.Store(record.Job.TransferredBytes)
-	c.runningJob.Store(j)
-	defer c.runningJob.Store(nil)
-	logger := c.service.config.Logger.With("table", c.table.Name, "job", j.number,
+	s.runningJob.Store(j)
+	defer s.runningJob.Store(nil)
+	logger := s.service.config.Logger.With("table", s.table.Name, "job", j.number,
 		"restore", record.Job.Restore, "url", record.Job.Url)
 	logger.Info("backup job running")
 	var renewal sync.WaitGroup
@@ -183,23 +216,18 @@ func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) 
 	renewal.Wait()
 	err := j.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
 		control := state.Control
-		if cmp.Or(jobErr, j.cleanupErr) != nil && c.hasTermEnded() {
-			releaseJob(state, record) // The cause may be this node.
+		if cmp.Or(jobErr, j.cleanupErr) != nil && s.hasTermEnded() {
+			record.TakeoverAge = &state.Age // The cause may be this node, so the present coordinator continues.
 			return
 		}
 		if jobErr != nil {
-			endJob(record, classifyError(jobErr).Message)
+			coordinator.EndJob(record, classifyError(jobErr).Message)
 			return
 		}
-		if record.Summary != nil && usesRepository(record, control.Schedule.GetLocation(), control.ScheduleRepositoryId) {
+		if record.Summary != nil && coordinator.FindSchedule(control, record) != nil {
 			control.ProtectedAge = record.Summary.Age
 		}
-		if record.IsIntermediate {
-			startNextBackup(record)
-			releaseJob(state, record)
-			return
-		}
-		if endJob(record, ""); j.cleanupErr != nil {
+		if coordinator.EndJob(record, ""); j.cleanupErr != nil {
 			record.Job.Error = cleanupFailurePrefix + classifyError(j.cleanupErr).Message
 		}
 	})
@@ -252,7 +280,7 @@ func (j *job) retryOperation(ctx context.Context, operation func(context.Context
 			deadline = time.Now().Add(retryTimeout)
 		}
 		failure := classifyError(err)
-		mustRelease := j.hasTermEnded() && time.Since(startTime) > runnerTimeout
+		mustRelease := j.hasTermEnded() && time.Since(startTime) > coordinator.RunnerTimeout
 		if failure.Code != client.ErrUnavailable || time.Now().After(deadline) || mustRelease || ctx.Err() != nil {
 			return err
 		}

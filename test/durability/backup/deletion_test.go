@@ -1,0 +1,116 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+func TestDeleteRemovesBackupsOfLostOriginalCluster(t *testing.T) {
+	t.Parallel()
+	checkDeleteRemovesBackupsOfLostCluster(t, openDirectory(t))
+}
+
+func checkDeleteRemovesBackupsOfLostCluster(t *testing.T, store objectStore) {
+	original, items := startCluster(t, 1, 3), make(itemSet, 50)
+	items.changeItems(t, original.client, 1, 64)
+	firstID, newestID := original.createBackup(store.url).BackupID, original.createBackup(store.url).BackupID
+	tableID, _, _ := strings.Cut(newestID, "-")
+	deletion := []string{"backup", "delete", store.url, "--yes", "--newest-backup"}
+	original.requireFailure("which this cluster has", append(deletion, newestID)...)
+	original.Kill(original.ListProcesses()...)
+
+	c := startCluster(t, 1, 3)
+	c.dropDefaultTable()
+	c.requireSuccess("backup", "restore", store.url)
+	c.runShortRetention(store.url)
+	c.requireFailure("the newest backup of table", append(deletion, firstID)...)
+	c.requireFailure("has no backup", append(deletion, "0000000001-0000000001")...)
+	testutil.RequireNoError(t, store.bucket.WriteAll(t.Context(), "pins/"+firstID+".1", []byte(firstID), nil))
+	c.requireFailure("--ignore-pins", append(deletion, newestID)...)
+	c.requireSuccess("backup", "verify", store.url, "--backup", firstID)
+	c.requireSuccess(append(deletion, newestID, "--ignore-pins")...)
+	for _, prefix := range []string{"backups/", "tables/", "progress/"} {
+		testutil.RequireValue(t, "the remaining objects in "+prefix, len(store.listObjects(t, prefix+tableID)), 0)
+	}
+	c.requireRestoredItems(store.url, "restored", items)
+}
+
+func TestDeleteResumesAndFencesRunningJobOfOtherCluster(t *testing.T) {
+	t.Parallel()
+	server, original, c, items := startS3Mock(t), startCluster(t, 1, 3), startCluster(t, 1, 3), make(itemSet, 50)
+	url := server.makeURL("repository")
+	items.changeItems(t, original.client, 1, 64)
+	deletion := []string{"backup", "delete", url, "--yes", "--newest-backup", original.createBackup(url).BackupID}
+	var deletionCount atomic.Int64
+	server.setHook(func(method, key string) s3Error {
+		isManifestUpload := method == http.MethodPut && strings.Contains(key, "/manifests/")
+		if isManifestUpload || method == http.MethodDelete && strings.Contains(key, "/tables/") && deletionCount.Add(1) == 1 {
+			return accessDenied
+		}
+		return s3Error{}
+	})
+	original.createBackup(url, "--full", "--wait=false")
+	original.waitForJob("default", "has uploaded its chunks", isAccessDenied)
+	c.requireSuccess(deletion...)
+	testutil.RequireValue(t, "the remaining objects", fmt.Sprint(server.listKeys("repository/tables/")), "[]")
+	server.clearHook()
+	original.waitForJob("default", "fails", func(job *keelsonv1.BackupJob) bool {
+		return job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_FAILED
+	})
+	original.createBackup(url, "--full")
+	original.requireRestoredItems(url, "restored", items)
+}
+
+// The store executes the runner's deletion only after the command has returned.
+func TestNoBackupDisappearsAfterUnschedule(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	for range 3 {
+		c.createBackup(url)
+	}
+	time.Sleep(1100 * time.Millisecond)
+	blocking, stopBlocking := context.WithCancel(t.Context())
+	defer stopBlocking()
+	var isBlocked atomic.Bool
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodDelete && strings.Contains(key, "/backups/") && !isBlocked.Swap(true) {
+			<-blocking.Done()
+		}
+		return s3Error{}
+	})
+	c.requireSuccess("backup", "schedule", url, "--keep", "1s")
+	testutil.WaitUntil(t, timeout, "the scheduled job deletes a backup", isBlocked.Load)
+	c.requireSuccess("backup", "unschedule")
+	listed := c.requireSuccess("backup", "list", url)
+	stopBlocking()
+	c.waitForJob("default", "succeeds", hasSucceeded)
+	testutil.RequireValue(t, "the backups after the job", c.requireSuccess("backup", "list", url), listed)
+}
+
+func TestCrashDuringCleanupOfCancelledRestoreLeavesNoPin(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	c.createBackup(url)
+	server.refuseRequests(http.MethodDelete, "repository/pins/")
+	c.requireSuccess("backup", "restore", url, "--table", "restored", "--wait=false")
+	c.waitForJob("restored", "retries the deletion of its pin", isAccessDenied)
+	c.requireSuccess("backup", "cancel", "--table", "restored")
+	c.Kill(c.ListProcesses()...)
+	c.StartProcesses(c.ListProcesses()...)
+	c.waitForJob("restored", "is complete", func(job *keelsonv1.BackupJob) bool {
+		return job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_SUCCEEDED
+	})
+	server.clearHook()
+	c.createBackup(url, "--table", "restored")
+	testutil.RequireValue(t, "the pins of the complete restore", fmt.Sprint(server.listKeys("repository/pins/")), "[]")
+}
