@@ -66,8 +66,6 @@ func (dp *Dispatcher) startHandler(call *Call, invocation *wire.Invocation) {
 		invokeHandler(call, body, dp.tableHandler.handleUpdateTable)
 	case "FinishRestore":
 		invokeHandler(call, body, dp.tableHandler.finishRestore)
-	case "BindTable":
-		invokeHandler(call, body, dp.tableHandler.bindTable)
 	case "DropTable":
 		invokeHandler(call, body, dp.tableHandler.handleDropTable)
 	case "ListNodes":

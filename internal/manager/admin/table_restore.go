@@ -27,16 +27,6 @@ func (th *TableHandler) finishRestore(call *Call, restored *wire.Table) {
 	call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.DescribeTable()})
 }
 
-// bindTable records the table on which a backup call acts, so that a delayed attempt cannot reach a later one with its
-// name. The result has the type of CreateTable's, because a restore uses both methods in one session.
-func (th *TableHandler) bindTable(call *Call, request *keelsonv1.CreateTableRequest) {
-	if th.tables.FindTable(request.Name) == nil {
-		call.finishCall(&wire.Response{}) // It is not recorded, because a CreateTable can follow.
-	} else if t := call.requireCurrentTable(request.Name); t != nil {
-		call.respondWithResult(&keelsonv1.CreateTableResponse{Table: t.DescribeTable()})
-	}
-}
-
 func (c *Call) refuseDuringRestore(p *view.Partition) {
 	c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 		"table %q is being restored; run `keelson table drop --force`, and restore it again", p.Table.Info.Name)

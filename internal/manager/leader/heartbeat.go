@@ -25,7 +25,6 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 		l.term.Commands.RunAfterCommit(func() { respond(response) })
 		return
 	}
-	response.RunId = l.registry.UpdateRunID(heartbeat)
 	n := l.nodes.GetNode(id.Node(heartbeat.NodeId))
 	l.restarts.TrackRestart(n, heartbeat)
 	l.registry.UpdateNode(n, heartbeat)

@@ -28,8 +28,6 @@ type Registry struct {
 	restarts *RestartTracker
 
 	NextHighWaterMarks time.Duration
-	// runID is wire.HeartbeatResponse.RunId, or 0 before the first admission.
-	runID uint64
 	// DownStores is HeartbeatResponse.RequestedMarks.
 	DownStores []*wire.PeerMark
 }

@@ -88,8 +88,6 @@ type Host interface {
 	GetWallTime() id.Time
 	// SetClusterClock takes effect at once. clock is nil if the cluster's time is unknown.
 	SetClusterClock(clock *clustertime.Clock)
-	// SetRunID takes effect at once. No other cluster, and no copy of this one's disks, gets runID.
-	SetRunID(runID uint64)
 	// GetPeerHighWaterMark returns the highest durable position that store has acknowledged.
 	GetPeerHighWaterMark(store id.Store) id.Position
 	DeleteQuarantinedStore(store id.Store)
@@ -140,8 +138,6 @@ type Agent struct {
 	lookups   tableLookups
 	stalls    stallBatch
 	storeList storeListState
-	// runID is the latest wire.HeartbeatResponse.RunId. It must never reach a disk.
-	runID uint64
 	// memberHighWaterMarks makes the node a holder of the manager members' high-water marks.
 	memberHighWaterMarks highwater.Set
 	// isInformed is true once a leader has addressed this process. Any other message can be older than the marks that the

@@ -28,7 +28,6 @@ var selfID = uint64(id.HashNodeName("self"))
 // testHost records an Agent's effects. Messages are listed by receiver: a node ID or a manager address.
 type testHost struct {
 	*Agent
-	hostRunID uint64
 
 	now     time.Duration
 	sent    map[any][]*wire.ControlMessage
@@ -70,7 +69,6 @@ func (h *testHost) RaiseDoubtLevel(wire.DoubtLevel)           {}
 func (h *testHost) SetAdmissionNumber(uint64)                 {}
 func (h *testHost) Activate(*wire.ReplicaAdmission, uint64)   { h.calls = append(h.calls, "activate") }
 func (h *testHost) GetWallTime() id.Time                      { return 0 }
-func (h *testHost) SetRunID(runID uint64)                     { h.hostRunID = runID }
 func (h *testHost) SetClusterClock(*clustertime.Clock)        {}
 func (h *testHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	h.calls = append(h.calls, fmt.Sprint("commands ", replicaCommands.Generation))

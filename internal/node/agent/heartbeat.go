@@ -188,7 +188,6 @@ func (a *Agent) sendHeartbeat() {
 	}
 	heartbeat.PeerMarks = a.listPeerMarks()
 	heartbeat.CleanStop = a.cleanStop.message
-	heartbeat.RunId = a.runID
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
 	heartbeat.Quarantined = diagnostics.Quarantined
@@ -221,11 +220,6 @@ func (a *Agent) handleHeartbeatResponse(response *wire.HeartbeatResponse, assign
 		return
 	}
 	a.heartbeat.requestedMarks = response.RequestedMarks
-	if response.RunId != 0 {
-		a.runID = response.RunId
-		// A manager rebuild can split the running processes into two clusters, so each generation is a run of its own.
-		a.host.SetRunID(response.RunId ^ response.Generation)
-	}
 	a.handleAdmission(response, assignment)
 	a.advanceCleanStop(response)
 	a.updateReadiness(response)

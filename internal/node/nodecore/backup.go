@@ -11,9 +11,3 @@ import (
 func (n *Node) ReserveBackupBandwidth(byteCount int) time.Duration {
 	return n.copyPacer.reserveBandwidth(n.driver.GetTime(), transfer.CopySent, byteCount)
 }
-
-// GetRunID returns a number that lasts while a node or the manager's leader runs and the manager is not rebuilt, or 0 before
-// the node's admission. A cluster that is started from copies of the disks has another one.
-func (n *Node) GetRunID() uint64 { return n.runID.Load() }
-
-func (h agentHost) SetRunID(runID uint64) { h.runID.Store(runID) }

@@ -46,7 +46,6 @@ type Node struct {
 	id        id.Node
 	storeID   id.Store
 	clusterID atomic.Uint64
-	runID     atomic.Uint64
 	// clusterVersion is the id.ClusterVersion that the directory has stored.
 	clusterVersion atomic.Uint32
 

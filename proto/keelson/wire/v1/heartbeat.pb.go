@@ -149,10 +149,8 @@ type Heartbeat struct {
 	Suspected bool `protobuf:"varint,74,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	// The admission number that the replicas of an active node send.
 	AdmissionNumber uint64 `protobuf:"fixed64,75,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
-	// The latest HeartbeatResponse.run_id, or 0.
-	RunId         uint64 `protobuf:"fixed64,171,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -458,13 +456,6 @@ func (x *Heartbeat) GetAdmissionNumber() uint64 {
 	return 0
 }
 
-func (x *Heartbeat) GetRunId() uint64 {
-	if x != nil {
-		return x.RunId
-	}
-	return 0
-}
-
 // PeerMark is the highest durable position that a node has seen in the messages of another node's store.
 type PeerMark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -752,11 +743,8 @@ type HeartbeatResponse struct {
 	RequestedMarks []*PeerMark `protobuf:"bytes,72,rep,name=requested_marks,json=requestedMarks,proto3" json:"requested_marks,omitempty"`
 	// From cluster version 5 on: rises with each admitted process of the node, also across manager rebuilds.
 	AdmissionNumber uint64 `protobuf:"fixed64,73,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
-	// Names the time since the cluster's last cold start. It is only in memory, so a copy of the disks has another one.
-	// 0 unless the node is admitted.
-	RunId         uint64 `protobuf:"fixed64,171,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -911,13 +899,6 @@ func (x *HeartbeatResponse) GetRequestedMarks() []*PeerMark {
 func (x *HeartbeatResponse) GetAdmissionNumber() uint64 {
 	if x != nil {
 		return x.AdmissionNumber
-	}
-	return 0
-}
-
-func (x *HeartbeatResponse) GetRunId() uint64 {
-	if x != nil {
-		return x.RunId
 	}
 	return 0
 }
@@ -1152,7 +1133,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xb5\f\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xa5\f\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1199,8 +1180,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"peer_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\tpeerMarks\x12/\n" +
 	"\x13marked_incarnations\x18I \x03(\x06R\x12markedIncarnations\x12\x1c\n" +
 	"\tsuspected\x18J \x01(\bR\tsuspected\x12)\n" +
-	"\x10admission_number\x18K \x01(\x06R\x0fadmissionNumber\x12\x16\n" +
-	"\x06run_id\x18\xab\x01 \x01(\x06R\x05runId\"y\n" +
+	"\x10admission_number\x18K \x01(\x06R\x0fadmissionNumberJ\x06\b\xab\x01\x10\xac\x01\"y\n" +
 	"\bPeerMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
@@ -1220,7 +1200,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\vSampledRate\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xdd\x06\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xcd\x06\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1242,8 +1222,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x11replica_admission\x18; \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x10replicaAdmission\x120\n" +
 	"\x14clean_stop_committed\x18< \x01(\bR\x12cleanStopCommitted\x12B\n" +
 	"\x0frequested_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\x0erequestedMarks\x12)\n" +
-	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumber\x12\x16\n" +
-	"\x06run_id\x18\xab\x01 \x01(\x06R\x05runId\"\x87\x01\n" +
+	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumberJ\x06\b\xab\x01\x10\xac\x01\"\x87\x01\n" +
 	"\tCleanStop\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12doubted_partitions\x18\x02 \x03(\x06R\x11doubtedPartitions\x12)\n" +

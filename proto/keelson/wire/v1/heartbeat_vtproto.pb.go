@@ -51,14 +51,6 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RunId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xd9
-	}
 	if m.HasSuffixes {
 		i--
 		if m.HasSuffixes {
@@ -706,14 +698,6 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RunId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xd9
-	}
 	if m.LeaderClock != nil {
 		size, err := m.LeaderClock.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1235,9 +1219,6 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.HasSuffixes {
 		n += 3
 	}
-	if m.RunId != 0 {
-		n += 10
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1406,9 +1387,6 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.LeaderClock != nil {
 		l = m.LeaderClock.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.RunId != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2513,16 +2491,6 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasSuffixes = bool(v != 0)
-		case 171:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
-			}
-			m.RunId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3601,16 +3569,6 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 171:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
-			}
-			m.RunId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5258,16 +5216,6 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasSuffixes = bool(v != 0)
-		case 171:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
-			}
-			m.RunId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6362,16 +6310,6 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 171:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
-			}
-			m.RunId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
