@@ -124,12 +124,12 @@ func TestUnreadableSummaryLetsNoCopyContinue(t *testing.T) {
 
 func TestDirectoryStoresOneOfConcurrentClaims(t *testing.T) {
 	t.Parallel()
-	checkOneOfConcurrentClaimsIsStored(t, openDirectory(t).url)
+	checkOneOfConcurrentClaimsIsStored(t, openDirectory(t).url, 20)
 }
 
-func checkOneOfConcurrentClaimsIsStored(t *testing.T, url string) {
+func checkOneOfConcurrentClaimsIsStored(t *testing.T, url string, claimCount uint64) {
 	opened, chainID := openRepository(t, url), repository.MakeChainID(1, "orders")
-	for number := range uint64(20) {
+	for number := range claimCount {
 		var successCount, storedToken atomic.Uint64
 		runConcurrently(t, 8, func(index int) error {
 			if opened.WriteClaim(t.Context(), chainID, &wire.BackupClaim{Number: number + 1, Token: uint64(index)}) == nil {

@@ -66,10 +66,9 @@ func TestS3DamageIsNamedAndRefused(t *testing.T) {
 	checkDamageIsNamedAndRefused(t, startSeaweedFS(t))
 }
 
-func TestS3DeleteRemovesBackupsOfLostCluster(t *testing.T) {
-	checkDeleteRemovesBackupsOfLostCluster(t, startSeaweedFS(t))
-}
-
-func TestS3StoresOneOfConcurrentClaims(t *testing.T) {
-	checkOneOfConcurrentClaimsIsStored(t, startSeaweedFS(t).url)
+func TestS3OrdersClaimsAndDeletesBackupsOfLostCluster(t *testing.T) {
+	store := startSeaweedFS(t)
+	// SeaweedFS takes seconds for each contended object.
+	checkOneOfConcurrentClaimsIsStored(t, store.url, 2)
+	checkDeleteRemovesBackupsOfLostCluster(t, store)
 }

@@ -1,0 +1,41 @@
+# Claims own a backup URL
+
+## Problem
+
+Copies of a cluster's disks have the same cluster ID and table IDs. Release 0.4.0 inferred who may continue at a URL from a run ID that lived only in
+memory, from lists of predecessors, from clocks, and from the newest summary of every other table. Seven fixes had each added an exception, and two bugs were open:
+an unreadable summary let a copy continue, and nothing could delete a lost cluster's backups.
+
+## Decision
+
+Record the owner. A job commits a random token in partition 0, and then creates the next claim of its chain with a conditional write
+([design](../docs/internals/backup.md#claims)). The run ID is gone from the manager, the agent and the heartbeats.
+
+| Question | Options | Choice |
+|---|---|---|
+| Is the conditional write atomic? | In gocloud 0.51.0, `fileblob` checks with `Stat` and then renames, under a mutex of the process. `s3blob` sends `If-None-Match: *`, and maps 409 and 412 to one code | A directory uses `link(2)`. S3 repeats a 409. SeaweedFS 4.18 stored exactly one of 8 concurrent writes in each of 20 rounds |
+| What happens at cluster version 4? | Writing claims would be invisible to a coordinator of 0.4.0, whose backups then look foreign. Only `last_sequence` lets a copy pass that has backed up to another URL | The token goes where 0.4.0 stores its run ID, in the summary and in the record. Each release then recognizes the other's backups. Summaries keep their predecessors, without which 0.4.0 refuses a reused name |
+| How many tokens does a record keep? | One for each URL breaks the move to a copy of the repository, and a claim that the store executes after its attempt has failed | 32 for each URL, and always the one that proved the ownership |
+| How does a file copy learn that it is one? | The primary's own doubt also holds for one moved directory, and ends with the term's first entry, so a crash would erase it | The manager sets `suspected_number` in that very entry if every answering replica is suspected. Later configurations inherit it |
+| May a restored table continue its chain? | 0.4.0 allowed it, and needed three rules for a restored copy beside its live original | No. It needs one `--full`, which it would upload anyway |
+| What does `backup delete` do about a live table elsewhere? | A check of the newest ID alone leaves a running job without its objects | It also stores a claim without a token |
+
+A chain without claims refuses if any table has neither a readable summary nor a claim, because that table may have the chain's name. So one unreadable object can
+stop other tables until their first claim. The alternative was the open bug.
+
+## Cost
+
+- A rollback of partition 0 behind its newest claim equals a clone, so it needs one `--full`. The run ID had excused a forced recovery within one run.
+- A job makes one more commit, one conditional write, and three listings of `claims/`.
+- Old claims are deleted, so a stalled writer can create one with an old number. It is never the newest, and every job confirms its claim before its summary.
+
+## Wrong guesses
+
+- The random model first expected every job with the newest claim to succeed. A copy from between the commit of a token and its claim shares that token, and
+  the check of the preceding backup is what separates the two.
+- `backup delete` first deleted the manifests together with the partitions. After one refused deletion, its repetition found no trace of the table and failed.
+
+## Admin calls
+
+The horizon of a backup call is the table's ID and the hash of its latest recorded call. A counter would have been a new stored field, which a coordinator of 0.4.0
+does not advance. A restore may not know its table's name, so it carries the IDs of all tables that are being restored, and needs them only to resume an ended job.
