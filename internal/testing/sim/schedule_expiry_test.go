@@ -81,6 +81,18 @@ func TestAcceptedWrongTimeExpiresNothing(t *testing.T) {
 	})
 }
 
+func TestExpiredItemStaysAbsentAfterStepBack(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.putExpiring("a", time.Second)
+		s.runFor(2 * time.Second)
+		s.requireExpired("a", true)
+		setClocks(s.world, s.listServers(), -time.Hour)
+		s.runFor(2 * time.Second)
+		s.acceptTime()
+		s.requireExpired("a", true)
+	})
+}
+
 func TestIdlePartitionFreesExpiredItemsAndThenLogsNothing(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		const sortKey = "k7Qw2ZpX"

@@ -39,8 +39,10 @@ func extractCluster(t *testing.T, f fixture) *openedCluster {
 // setClocks applies to the later starts of all processes.
 func (c *openedCluster) setClocks() {
 	binary := c.CopyBinaryWithClockOffset(harness.GetBinary(), time.Until(c.KillTime.Add(downtime)))
+	// The result then depends neither on the boot that has made the fixture, nor on this machine's uptime or NTP.
+	c.Reboot(c.listServers()...)
 	for _, process := range c.ListProcesses() {
-		process.Argv[0] = binary
+		process.InstallBinary(binary)
 	}
 }
 

@@ -2,7 +2,7 @@ package main
 
 // These mutants remove the rules of expiry and erasure.
 var _ = registerMutants([]mutant{
-	{name: "expiry-not-logged", focus: "expiry,clock", edits: []edit{
+	{name: "expiry-not-logged", test: "TestExpiredItemStaysAbsentAfterStepBack", edits: []edit{
 		{"dataplane/kv/expiry_check.go", "c.primary.ProposeExpiry(expiryTime)", ""},
 		{"dataplane/kv/read.go", "r.awaitExpiry()\n\t\treturn true\n\t}\n\tr.hasResult = true", "found = false\n\t}\n\tr.hasResult = true"},
 	}},
