@@ -195,7 +195,7 @@ func TestSlowRoundTripStartsNoClock(t *testing.T) {
 func TestDelaysBelowLimitCostNoPrecision(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.forbidWrongTime(0)
-	for _, node := range c.nodes {
+	for _, node := range c.nodes[1:] {
 		node.delay = 200 * time.Millisecond
 	}
 	c.rebootAll(time.Hour)

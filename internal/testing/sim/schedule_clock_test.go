@@ -120,19 +120,23 @@ func TestAcceptedStepForgetsNoRequestID(t *testing.T) {
 
 func TestColdStartWithClocksAheadFiresNoTimer(t *testing.T) {
 	runScriptWith(t, 3, addWorker, func(s *script) {
+		getState[clockFaults](s.world).hidesClockErrors = true
 		s.sendCanaries()
 		s.restartServers(func() { setClocks(s.world, s.listServers(), longOutage) })
 		s.waitPastQueuePoll()
+		s.requireTrueTime()
 	})
 }
 
 func TestColdRebuildWithClocksAheadFiresNoTimer(t *testing.T) {
 	runScriptWith(t, 3, addWorker, func(s *script) {
+		getState[clockFaults](s.world).hidesClockErrors = true
 		s.sendCanaries()
 		s.stopNodes(s.nodes...)
 		setClocks(s.world, s.listServers(), longOutage)
 		s.rebuildManagerWith(s.nodes...)
 		s.waitPastQueuePoll()
+		s.requireTrueTime()
 	})
 }
 
@@ -264,11 +268,12 @@ func TestClockAloneWithManagerFiresNoTimer(t *testing.T) {
 	})
 }
 
-// The drift that a node subtracts grows with the age of the last reading in its WAL, which scrub entries limit.
+// A running clock survives a restart only with a recent time in the WAL, which scrub entries provide.
 func TestRestartAfterIdleHourLosesNoTime(t *testing.T) {
 	runScript(t, 3, func(s *script) {
+		getState[clockFaults](s.world).hidesClockErrors = true
 		s.runFor(time.Hour)
-		s.restartServers(func() { s.runFor(2 * time.Second) })
+		s.restartServers(func() { setClocks(s.world, s.listServers(), time.Hour) })
 		s.runFor(3 * time.Second)
 		s.requireTrueTime()
 	})
