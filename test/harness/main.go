@@ -21,6 +21,7 @@ package harness
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -48,9 +49,14 @@ const (
 // errNoSandbox is nil if the tests run in the sandbox, and otherwise tells why they do not.
 var errNoSandbox = errors.New("TestMain does not call harness.Main")
 
-// Main builds the keelson executable, runs the tests in private namespaces if the kernel allows it, and exits.
+// Main builds the keelson executable, runs the tests in private namespaces if the kernel allows it, and exits. With
+// -short it runs no test.
 func Main(m *testing.M) {
 	sandbox.RunSubcommand()
+	if flag.Parse(); testing.Short() {
+		fmt.Println("-short skips the tests of real processes")
+		os.Exit(0)
+	}
 	exitCode, err := runTests(m)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "harness:", err)

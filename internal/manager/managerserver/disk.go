@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -22,6 +23,7 @@ const (
 // disk is a consensus.Disk whose I/O runs on its own goroutine. To the member, a full disk looks like a stalled one.
 type disk struct {
 	log               *wal.Log
+	inodes            *datadir.InodeReserve
 	logger            *slog.Logger
 	releaseBefore     atomic.Uint64
 	requested, synced wait.Signal
@@ -29,9 +31,9 @@ type disk struct {
 	closing, closed   chan struct{}
 }
 
-func startDisk(log *wal.Log, logger *slog.Logger) *disk {
+func startDisk(log *wal.Log, inodes *datadir.InodeReserve, logger *slog.Logger) *disk {
 	d := &disk{
-		log: log, logger: logger, requested: wait.NewSignal(), synced: wait.NewSignal(), failure: make(chan error, 1),
+		log: log, inodes: inodes, logger: logger, requested: wait.NewSignal(), synced: wait.NewSignal(), failure: make(chan error, 1),
 		closing: make(chan struct{}), closed: make(chan struct{}),
 	}
 	go func() {
@@ -71,12 +73,14 @@ func (d *disk) runSyncs() error {
 			if retry == nil {
 				d.logger.Error("the disk is full; the member acknowledges nothing until it has space", "error", err)
 			}
+			d.inodes.Release()
 			retry = time.After(fullDiskRetryInterval)
 		case err != nil:
 			return err
 		default:
 			retry = nil
 			d.synced.Notify()
+			d.inodes.Refill()
 		}
 	}
 }

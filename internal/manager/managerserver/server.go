@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +19,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/restart"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -126,12 +126,12 @@ func (s *server) runMembers(ctx context.Context) error {
 		switch err := s.runMember(ctx); {
 		case errors.Is(err, consensus.ErrDiskInvalid), errors.Is(err, wal.ErrCorrupt):
 			s.config.Logger.Error("quarantining the log and continuing with an empty one", "cause", err)
-			if err := s.directory.QuarantineStore(); err != nil && !errors.Is(err, syscall.ENOSPC) {
+			if err := s.directory.QuarantineStore(); err != nil && !medium.IsFull(err) {
 				return err
 			} else if err != nil {
 				s.waitForSpace(ctx, err)
 			}
-		case errors.Is(err, wal.ErrDiskFull), errors.Is(err, syscall.ENOSPC):
+		case errors.Is(err, wal.ErrDiskFull), medium.IsFull(err):
 			s.waitForSpace(ctx, err)
 		default:
 			return err
@@ -141,6 +141,7 @@ func (s *server) runMembers(ctx context.Context) error {
 }
 
 func (s *server) waitForSpace(ctx context.Context, cause error) {
+	s.directory.OpenInodeReserve().Release()
 	s.config.Logger.Error("the disk is full", "error", cause)
 	select {
 	case <-ctx.Done():
@@ -154,7 +155,7 @@ func (s *server) runMember(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open the manager's log: %w", err)
 	}
-	disk := startDisk(log, s.config.Logger)
+	disk := startDisk(log, s.directory.OpenInodeReserve(), s.config.Logger)
 	defer disk.closeLog()
 	evidence, err := s.judgeLog(log)
 	if err != nil {

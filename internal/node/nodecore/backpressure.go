@@ -119,7 +119,8 @@ func (n *Node) checkSpace() error {
 	n.space.exhaustedPosition.Store(durable + (space.UsableBytes-keptBytes)/2)
 	wasFull := n.space.isFull.Swap(space.Full)
 	if wasFull != space.Full {
-		n.logger.Warn("disk space changed", "full", space.Full, "available_bytes", space.AvailableBytes)
+		n.logger.Warn("disk space changed", "full", space.Full, "available_bytes", space.AvailableBytes,
+			"available_inodes", space.AvailableInodes)
 	}
 	return nil
 }

@@ -28,9 +28,9 @@ func (d *nodeDirectory) OpenQuarantinedData(storeID id.Store) (quarantinedstore.
 	}
 	data := &quarantinedData{failed: make(chan struct{})}
 	err := data.runCall(func() (err error) {
-		data.database, _, err = openStore(d.GetPathOfStore(storeID), engine.Options{
+		data.database, _, err = openStore(d.GetPathOfStore(storeID), store.Options{Options: engine.Options{
 			MemoryBytes: quarantinedMemoryBytes, IsReadOnly: true, OnFailure: data.handleFailure, Logger: d.node.logger,
-		}, runengine.Options{})
+		}}, runengine.Options{})
 		if err == nil {
 			data.shard = data.database.NewShard()
 		}

@@ -3,6 +3,7 @@ package nodeserver
 import (
 	"context"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
@@ -22,12 +23,14 @@ type nodeDirectory struct {
 	retentionBytes uint64
 	// maxFileBytes lets the merge of a file fit in the reserve of a full disk.
 	maxFileBytes int64
+	// hasFailedFlush means that the store has lacked space since the latest CheckSpace.
+	hasFailedFlush atomic.Bool
 }
 
 // newNodeDirectory limits the WAL's retention to a quarter of the disk.
 func (n *node) newNodeDirectory() (*nodeDirectory, error) {
 	monitor := n.directory.NewSpaceMonitor()
-	space, err := monitor.Check(0)
+	space, err := monitor.Check(0, false)
 	if err != nil {
 		return nil, err
 	}
@@ -38,24 +41,25 @@ func (n *node) newNodeDirectory() (*nodeDirectory, error) {
 }
 
 func (d *nodeDirectory) CheckSpace(usedBytes uint64) (datadir.Space, error) {
-	return d.space.Check(usedBytes)
+	return d.space.Check(usedBytes, d.hasFailedFlush.Swap(false) || d.node.core.IsDiskFull())
 }
 
 func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	n := d.node
-	n.database, n.engine, err = openStore(d.GetStorePath(), engine.Options{
+	n.database, n.engine, err = openStore(d.GetStorePath(), store.Options{OnDiskFull: func() { d.hasFailedFlush.Store(true) }, Options: engine.Options{
 		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.loop.pacer.GetBackgroundCores, Logger: n.logger,
 		OnDamage: n.core.HandleDamage,
-	}, runengine.Options{
-		IsConfirmed: n.core.IsActive, Tuning: runengine.Tuning{JitterSeed: uint64(n.id), MaxFileBytes: d.maxFileBytes},
+	}}, runengine.Options{
+		GetAvailableBytes: d.space.GetAvailableBytes,
+		IsConfirmed:       n.core.IsActive, Tuning: runengine.Tuning{JitterSeed: uint64(n.id), MaxFileBytes: d.maxFileBytes},
 	})
 	return nodeDatabase{n.database}, err
 }
 
 // openStore opens the applied data in a store's directory.
-func openStore(directory string, common engine.Options, options runengine.Options) (*store.DB, *runengine.Engine, error) {
+func openStore(directory string, common store.Options, options runengine.Options) (*store.DB, *runengine.Engine, error) {
 	var opened *runengine.Engine
-	database, err := store.Open(store.Options{Options: common}, func(common engine.Options) (_ engine.Engine, err error) {
+	database, err := store.Open(common, func(common engine.Options) (_ engine.Engine, err error) {
 		opened, err = runengine.Open(filepath.Join(directory, datadir.RunsName), common, options)
 		return opened, err
 	})

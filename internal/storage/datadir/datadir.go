@@ -13,12 +13,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/gofrs/flock"
 	"github.com/zeebo/xxh3"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
 
 const (
@@ -105,6 +106,9 @@ func openLocked(path string, load func(*Directory) error) (*Directory, error) {
 	if !locked {
 		return nil, fmt.Errorf("%w: %s", ErrInUse, path)
 	}
+	if err := wal.CheckAlignment(directory.lock.Path()); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), directory.Close())
+	}
 	if err := load(directory); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
@@ -176,7 +180,7 @@ func (d *Directory) loadIdentity(role Role, name string) error {
 	}
 	if !areFilesEqual && d.GetIdentity().FormatVersion >= id.OldestClusterVersion {
 		// The valid file suffices, and a full disk must not prevent the start.
-		if err := d.saveIdentity(d.GetIdentity()); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		if err := d.saveIdentity(d.GetIdentity()); err != nil && !medium.IsFull(err) {
 			return err
 		}
 	}

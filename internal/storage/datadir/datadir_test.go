@@ -149,12 +149,12 @@ func TestMissingStoreGetsNewID(t *testing.T) {
 type fixedDisk struct{ availableBytes uint64 }
 
 func (d *fixedDisk) measureUsage(string) (medium.Usage, error) {
-	return medium.Usage{AvailableBytes: d.availableBytes, TotalBytes: 100 << 20}, nil
+	return medium.Usage{AvailableBytes: d.availableBytes, TotalBytes: 100 << 20, AvailableInodes: medium.UnlimitedInodes}, nil
 }
 
 func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
 	disk := &fixedDisk{}
-	monitor := &SpaceMonitor{measureUsage: disk.measureUsage, directory: t.TempDir()}
+	monitor := newSpaceMonitor(t.TempDir(), disk.measureUsage)
 	for _, step := range []struct {
 		availableMiB  uint64
 		restart, full bool
@@ -164,10 +164,10 @@ func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
 		{0, true, true, 2}, {0, false, true, 2}, {20, false, true, 2}, {30, false, false, 4},
 	} {
 		if step.restart {
-			monitor = &SpaceMonitor{measureUsage: disk.measureUsage, directory: monitor.directory}
+			monitor = newSpaceMonitor(monitor.directory, disk.measureUsage)
 		}
 		disk.availableBytes = step.availableMiB << 20
-		space, err := monitor.Check(0)
+		space, err := monitor.Check(0, false)
 		testutil.RequireNoError(t, err)
 		names, err := os.ReadDir(monitor.directory)
 		testutil.RequireNoError(t, err)
@@ -179,7 +179,7 @@ func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
 
 func TestReserveIsHeldUntilDiskStopsFilling(t *testing.T) {
 	disk := &fixedDisk{}
-	monitor := &SpaceMonitor{measureUsage: disk.measureUsage, directory: t.TempDir()}
+	monitor := newSpaceMonitor(t.TempDir(), disk.measureUsage)
 	// The reserve is 16 MiB.
 	for _, step := range []struct {
 		availableMiB, usedMiB, heldMiB uint64
@@ -189,7 +189,7 @@ func TestReserveIsHeldUntilDiskStopsFilling(t *testing.T) {
 		{8, 100, 12, false}, {3, 100, 12, true}, {3, 100, 0, true}, {30, 100, 12, false}, {0, 100, 0, true},
 	} {
 		disk.availableBytes = step.availableMiB << 20
-		space, err := monitor.Check(step.usedMiB << 20)
+		space, err := monitor.Check(step.usedMiB<<20, false)
 		testutil.RequireNoError(t, err)
 		if heldMiB := monitor.measureReserveFile() >> 20; heldMiB != step.heldMiB || space.Full != step.isFull || !space.AcceptsDeletes {
 			t.Fatalf("%d MiB are held with %+v, expected %+v", heldMiB, space, step)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
@@ -45,7 +44,7 @@ func WriteFileAtomically(path string, data []byte) error {
 // survives. On a full disk it overwrites the file, which needs no space.
 func replaceSmallFile(path string, data []byte) error {
 	replaceErr := WriteFileAtomically(path, data)
-	if !errors.Is(replaceErr, syscall.ENOSPC) && !errors.Is(replaceErr, syscall.EDQUOT) {
+	if !medium.IsFull(replaceErr) {
 		return replaceErr
 	}
 	if stored, err := os.ReadFile(path); err == nil && bytes.Equal(stored, data) {

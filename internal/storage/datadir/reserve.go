@@ -44,7 +44,7 @@ func (m *SpaceMonitor) resizeReserveFile(heldBytes, targetBytes uint64) (uint64,
 	switch {
 	case targetBytes == heldBytes:
 		return heldBytes, nil
-	case targetBytes > heldBytes && m.allocateFile(path, int64(targetBytes)) == nil:
+	case targetBytes > heldBytes && allocateFile(path, targetBytes) == nil:
 		return targetBytes, nil
 	case targetBytes != 0 && targetBytes < heldBytes && os.Truncate(path, int64(targetBytes)) == nil:
 		return targetBytes, nil

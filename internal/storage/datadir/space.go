@@ -3,15 +3,17 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 const (
 	ballastName = "BALLAST"
-	// ballastFileSize is enough for the identity file, the engine's manifest, and the WAL records of a failover.
+	// ballastFileSize is enough for the identity file, a manifest, and the WAL records of a failover.
 	ballastFileSize  = 2 << 20
 	ballastFileCount = 4
 	ballastSize      = ballastFileCount * ballastFileSize
@@ -19,11 +21,13 @@ const (
 	// sixteenth of a small file system, up to usualReserveBytes, and a smaller part of a large one.
 	smallReserveDivisor, largeReserveDivisor            = 16, 256
 	minReserveBytes, usualReserveBytes, maxReserveBytes = 16 << 20, 1 << 30, 8 << 30
+	// minFreeInodeCount includes the inode reserve. The rest covers the files of the flushes between two checks.
+	minFreeInodeCount = 2 * reservedInodeCount
 )
 
 // Space is the state of the file system that holds a data directory.
 type Space struct {
-	AvailableBytes, TotalBytes uint64
+	AvailableBytes, TotalBytes, AvailableInodes uint64
 	// ReserveBytes is the available space below which the disk counts as full.
 	ReserveBytes uint64
 	// UsableBytes is the space, with the reserve file, that the node can take before it needs a ballast file.
@@ -32,37 +36,43 @@ type Space struct {
 	Full, AcceptsDeletes bool
 }
 
-// SpaceMonitor decides whether a disk is full. It keeps ballast files while there is space, and removes some when
-// there is none, so that a node can fail over and restart after another program has filled the disk. It is not safe
-// for concurrent use.
+// SpaceMonitor decides whether a disk is full, for lack of blocks, inodes or quota. It keeps ballast files while there
+// is space, and removes some when there is none, so that a node can fail over and restart after another program has
+// filled the disk. Only GetAvailableBytes is safe for concurrent use.
 type SpaceMonitor struct {
-	measureUsage                 func(path string) (medium.Usage, error)
 	directory                    string
+	measureUsage                 func(path string) (medium.Usage, error)
+	inodes                       *InodeReserve
 	full, hasChecked, hasBallast bool
 	lastAvailableBytes           uint64
+	// quotaBytes is the size of the latest quota that a probe has found, or 0.
+	quotaBytes uint64
+	// hiddenBytes is the part of the file system's available space that a quota withheld at the latest Check.
+	hiddenBytes atomic.Uint64
 }
 
 // NewSpaceMonitor returns a monitor for the directory. Call Check before opening the store, and then periodically.
 func (d *Directory) NewSpaceMonitor() *SpaceMonitor {
-	return &SpaceMonitor{measureUsage: medium.MeasureUsage, directory: d.path}
+	return newSpaceMonitor(d.path, medium.MeasureUsage)
 }
 
-// Check measures the available space and creates or removes ballast. usedBytes bounds the output of a flush and a merge.
-func (m *SpaceMonitor) Check(usedBytes uint64) (Space, error) {
-	usage, err := m.measureUsage(m.directory)
+func newSpaceMonitor(directory string, measureUsage func(path string) (medium.Usage, error)) *SpaceMonitor {
+	return &SpaceMonitor{directory: directory, measureUsage: measureUsage, inodes: openInodeReserve(directory, measureUsage)}
+}
+
+// Check measures the available space and creates or removes ballast. usedBytes bounds the output of a flush and a
+// merge. hasFailedAllocation means that the caller's latest write lacked space.
+func (m *SpaceMonitor) Check(usedBytes uint64, hasFailedAllocation bool) (Space, error) {
+	heldBytes := m.measureReserveFile()
+	usage, err := m.measureUsageWithQuota(heldBytes, usedBytes, hasFailedAllocation)
 	if err != nil {
 		return Space{}, fmt.Errorf("measure free space of %s: %w", m.directory, err)
 	}
-	reserve := computeReserve(usage)
-	// The gap between the two thresholds is the size of the ballast, so its creation does not fill the disk again.
-	threshold := reserve
-	if m.full {
-		threshold += ballastSize
-	}
-	heldBytes := m.measureReserveFile()
+	reserve := m.computeReserve(usage, usedBytes)
 	freeBytes := usage.AvailableBytes + heldBytes
-	m.full = freeBytes < threshold
-	if heldBytes, err = m.resizeReserveFile(heldBytes, m.computeHeldBytes(heldBytes, usage.AvailableBytes, reserve, usedBytes)); err != nil {
+	m.full = m.isBelowThreshold(usage, heldBytes, reserve)
+	targetBytes := m.computeHeldBytes(heldBytes, usage.AvailableBytes, reserve, usedBytes)
+	if heldBytes, err = m.resizeReserveFile(heldBytes, targetBytes); err != nil {
 		return Space{}, err
 	}
 	usage.AvailableBytes = freeBytes - heldBytes
@@ -70,22 +80,80 @@ func (m *SpaceMonitor) Check(usedBytes uint64) (Space, error) {
 	switch {
 	case usage.AvailableBytes < ballastFileSize:
 		err = m.removeBallastFile()
-	case !m.hasBallast && freeBytes >= reserve+ballastSize:
+	case !m.hasBallast && !m.full && freeBytes >= reserve+ballastSize:
 		// A failure is harmless: the next call tries again.
 		m.hasBallast = m.createBallast() == nil
 	}
+	switch {
+	case usage.AvailableInodes < releasedInodeCount:
+		m.inodes.Release()
+	case !m.full:
+		m.inodes.Refill()
+	}
 	m.hasChecked = true
 	return Space{
-		AvailableBytes: usage.AvailableBytes, TotalBytes: usage.TotalBytes, ReserveBytes: reserve, Full: m.full,
-		UsableBytes: freeBytes - min(freeBytes, ballastFileSize),
+		AvailableBytes: usage.AvailableBytes, TotalBytes: usage.TotalBytes, AvailableInodes: usage.AvailableInodes,
+		ReserveBytes: reserve, Full: m.full, UsableBytes: freeBytes - min(freeBytes, ballastFileSize),
 		// Half of a ballast file stays for failovers.
 		AcceptsDeletes: usage.AvailableBytes >= ballastFileSize/2,
 	}, err
 }
 
-func computeReserve(usage medium.Usage) uint64 {
+// getThresholds returns the free space, with the held part of the reserves, below which the disk counts as full. A full
+// disk has higher thresholds, by the size of the ballast, so that its creation does not fill the disk again.
+func (m *SpaceMonitor) getThresholds(reserveBytes uint64) (byteCount, inodeCount uint64) {
+	if m.full {
+		return reserveBytes + ballastSize, minFreeInodeCount + reservedInodeCount
+	}
+	return reserveBytes, minFreeInodeCount
+}
+
+func (m *SpaceMonitor) isBelowThreshold(usage medium.Usage, heldBytes, reserveBytes uint64) bool {
+	byteCount, inodeCount := m.getThresholds(reserveBytes)
+	return usage.AvailableBytes+heldBytes < byteCount || usage.AvailableInodes+m.inodes.count < inodeCount
+}
+
+// measureUsageWithQuota probes for a quota if the file system reports space that the node may not have: at the start,
+// after a failed allocation, and before a full disk counts as free again.
+func (m *SpaceMonitor) measureUsageWithQuota(heldBytes, usedBytes uint64, hasFailedAllocation bool) (medium.Usage, error) {
+	reported, err := m.measureUsage(m.directory)
+	if err != nil {
+		return reported, err
+	}
+	usage, reserve := reported, m.computeReserve(reported, usedBytes)
+	needsProbe := m.full || hasFailedAllocation
+	if (needsProbe || !m.hasChecked) && !m.isBelowThreshold(reported, heldBytes, reserve) {
+		if !needsProbe {
+			usage, err = probeUsage(m.directory, reported, ballastFileSize, 1)
+		}
+		if byteCount, inodeCount := m.getThresholds(reserve); err == nil && (needsProbe || usage != reported) {
+			byteCount = max(byteCount-min(byteCount, heldBytes), ballastFileSize)
+			usage, err = probeUsage(m.directory, reported, byteCount, min(inodeCount, reported.AvailableInodes))
+		}
+	}
+	if usage.AvailableBytes < reported.AvailableBytes {
+		m.quotaBytes = usedBytes + heldBytes + usage.AvailableBytes + ballastSize
+	}
+	m.hiddenBytes.Store(reported.AvailableBytes - min(reported.AvailableBytes, usage.AvailableBytes))
+	return usage, err
+}
+
+// computeReserve treats a quota as the size of the disk. usedBytes above it means that the quota has been raised.
+func (m *SpaceMonitor) computeReserve(usage medium.Usage, usedBytes uint64) uint64 {
 	total := usage.TotalBytes
+	if m.quotaBytes != 0 {
+		total = min(total, max(m.quotaBytes, usedBytes))
+	}
 	return max(minReserveBytes, min(total/smallReserveDivisor, usualReserveBytes), min(total/largeReserveDivisor, maxReserveBytes))
+}
+
+// GetAvailableBytes returns the space that a write can take now. After an error, the write finds out.
+func (m *SpaceMonitor) GetAvailableBytes() int64 {
+	usage, err := m.measureUsage(m.directory)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailableBytes - min(usage.AvailableBytes, m.hiddenBytes.Load()))
 }
 
 func (m *SpaceMonitor) getBallastPath(index int) string {
@@ -93,7 +161,7 @@ func (m *SpaceMonitor) getBallastPath(index int) string {
 }
 
 // removeBallastFile frees one file. A running node gets only the first one. The others are for one restart each,
-// because a start writes to the WAL and the manifest.
+// because a start writes to the WAL.
 func (m *SpaceMonitor) removeBallastFile() error {
 	m.hasBallast = false
 	for index := range ballastFileCount {
@@ -109,21 +177,9 @@ func (m *SpaceMonitor) removeBallastFile() error {
 
 func (m *SpaceMonitor) createBallast() error {
 	for index := range ballastFileCount {
-		if err := m.allocateFile(m.getBallastPath(index), ballastFileSize); err != nil {
+		if err := allocateFile(m.getBallastPath(index), ballastFileSize); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (m *SpaceMonitor) allocateFile(path string, sizeBytes int64) error {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	// Preallocate reserves blocks without changing the size, so tools such as ls would show an empty file.
-	if err = medium.Preallocate(file, sizeBytes); err == nil {
-		_, err = file.WriteAt([]byte{0}, sizeBytes-1)
-	}
-	return errors.Join(err, file.Close())
 }

@@ -7,9 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/moby/sys/mountinfo"
+
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 // mountPointsName is a file with a line for each directory of the current store that was a mount point at the last
@@ -56,7 +57,7 @@ func (d *Directory) checkStoreVolumes() error {
 		return nil
 	}
 	// A full disk must not prevent the start.
-	if err := WriteFileAtomically(listPath, []byte(strings.Join(mountedNames, "\n"))); !errors.Is(err, syscall.ENOSPC) {
+	if err := WriteFileAtomically(listPath, []byte(strings.Join(mountedNames, "\n"))); !medium.IsFull(err) {
 		return err
 	}
 	return nil

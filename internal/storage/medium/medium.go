@@ -1,4 +1,4 @@
-// Package medium tells an unreadable part of a disk from a transient error. Only the former is damage.
+// Package medium describes the state of a disk: its free space, and whether an error is damage, a lack of space or transient.
 package medium
 
 import (

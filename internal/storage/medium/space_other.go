@@ -2,13 +2,6 @@
 
 package medium
 
-import (
-	"os"
+import "golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-)
-
-func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }
-
-// Preallocate reserves space only on Linux.
-func Preallocate(*os.File, int64) error { return nil }
+func getBlockSize(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }

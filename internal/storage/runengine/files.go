@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
 
@@ -69,7 +70,7 @@ func parseFileName(name string) (number uint64, isValid bool) {
 
 // classifyWriteError marks a lack of space or of descriptors, after which the write can be repeated.
 func classifyWriteError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || isResourceError(err) {
+	if medium.IsFull(err) || isResourceError(err) {
 		return fmt.Errorf("%w: %w", engine.ErrDiskFull, err)
 	}
 	return err

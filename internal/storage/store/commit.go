@@ -90,7 +90,7 @@ func (db *DB) commitQueuedJobs() (isDone bool) {
 	queue.mutex.Unlock()
 	for {
 		hasCommitted, err := db.commitBatch(lastSequence)
-		if errors.Is(err, engine.ErrDiskFull) {
+		if errors.Is(db.reportDiskFull(err), engine.ErrDiskFull) {
 			return false
 		}
 		db.failOnError("commit", err)

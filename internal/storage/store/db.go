@@ -46,6 +46,8 @@ type Options struct {
 	// GetTime, which is monotonic, and Sleep default to the real clock.
 	GetTime func() time.Duration
 	Sleep   func(time.Duration)
+	// OnDiskFull, if not nil, is called when a write has lacked space. It can run on any goroutine.
+	OnDiskFull func()
 }
 
 // DB is the store of a node. Its methods are safe for concurrent use.
@@ -151,7 +153,15 @@ func (db *DB) TryFlush() error {
 	if !db.commitQueuedJobs() {
 		return engine.ErrDiskFull
 	}
-	return db.engine.Sync()
+	return db.reportDiskFull(db.engine.Sync())
+}
+
+// reportDiskFull returns err.
+func (db *DB) reportDiskFull(err error) error {
+	if errors.Is(err, engine.ErrDiskFull) && db.options.OnDiskFull != nil {
+		db.options.OnDiskFull()
+	}
+	return err
 }
 
 // Close stops the store without flushing it. No other call may be in progress or follow.

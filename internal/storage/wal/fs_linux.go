@@ -46,12 +46,12 @@ func enableDirectIO(file *os.File) bool {
 	return err == nil
 }
 
-// getDirectAlignment returns PageSize unless the kernel reports a smaller alignment, which it does from version 6.1 on.
+// getDirectAlignment returns PageSize if the kernel reports no alignment, as before version 6.1.
 func getDirectAlignment(file *os.File) int {
 	var status unix.Statx_t
 	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
 	if err != nil || status.Mask&unix.STATX_DIOALIGN == 0 || status.Dio_offset_align == 0 {
 		return PageSize
 	}
-	return int(min(max(status.Dio_offset_align, status.Dio_mem_align), PageSize))
+	return int(max(status.Dio_offset_align, status.Dio_mem_align))
 }

@@ -74,7 +74,7 @@ func (s *segmentSet) getPath(name string) string { return filepath.Join(s.direct
 
 // classifyAllocationError marks the errors after which the same operation can be retried.
 func classifyAllocationError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if medium.IsFull(err) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}
 	return classifyOpenError(err)

@@ -40,6 +40,8 @@ type Disk struct {
 	isStalled  bool
 	syncDelay  time.Duration
 	capacity   int64
+	// isQuota means that statfs does not report capacity, and that a write beyond it fails with EDQUOT.
+	isQuota bool
 	// failingSyncPattern matches the base name of the file whose next sync fails. It is empty if none does.
 	failingSyncPattern string
 	failedSyncCount    int
@@ -138,9 +140,14 @@ func (d *Disk) CountFailedSyncs() int {
 }
 
 // SetFull reduces the capacity to the current usage, or restores it. Deleting a file frees its space.
-func (d *Disk) SetFull(isFull bool) {
+func (d *Disk) SetFull(isFull bool) { d.limitCapacity(isFull, false) }
+
+// SetQuotaExceeded is SetFull for a user's quota, which statfs does not report.
+func (d *Disk) SetQuotaExceeded(isExceeded bool) { d.limitCapacity(isExceeded, isExceeded) }
+
+func (d *Disk) limitCapacity(isFull, isQuota bool) {
 	d.updateState(func() {
-		d.capacity = defaultCapacity
+		d.capacity, d.isQuota = defaultCapacity, isQuota
 		if isFull {
 			d.capacity = d.measureUsage()
 		}

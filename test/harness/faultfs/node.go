@@ -31,7 +31,11 @@ func (n *node) getBackingPath(name string) string {
 func (n *node) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
 	n.disk.mutex.Lock()
 	defer n.disk.mutex.Unlock()
-	freePageCount := uint64(max(n.disk.capacity-n.disk.measureUsage(), 0) / pageSize)
+	capacity := n.disk.capacity
+	if n.disk.isQuota {
+		capacity = defaultCapacity
+	}
+	freePageCount := uint64(max(capacity-n.disk.measureUsage(), 0) / pageSize)
 	*out = fuse.StatfsOut{
 		Blocks: defaultCapacity / pageSize, Bfree: freePageCount, Bavail: freePageCount, Bsize: pageSize, Frsize: pageSize,
 		NameLen: 255,

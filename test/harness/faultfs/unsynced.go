@@ -50,6 +50,9 @@ func (d *Disk) prepareChangeLocked(h *handle, end int64) (*unsyncedFile, error) 
 		return nil, err
 	}
 	if !d.hasSpaceLocked(info.Size(), end) {
+		if d.isQuota {
+			return nil, syscall.EDQUOT
+		}
 		return nil, syscall.ENOSPC
 	}
 	if d.unsyncedFiles[h.inode] == nil {
