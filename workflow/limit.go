@@ -3,6 +3,7 @@ package workflow
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -13,22 +14,64 @@ const earlyLossWindow = 2 * time.Second
 
 // concurrencyLimiter applies Task.concurrency_limit across all streams of a worker.
 type concurrencyLimiter struct {
-	// semaphores maps each limit to a channel of that capacity.
+	// semaphores maps each limit to a *semaphore.
 	semaphores sync.Map
 }
 
+// semaphore has the permits of one limit. Run functions and deliveries share a permit in groups, because each would hold it
+// for earlyLossWindow. A group is twice as large as the last full one, which this process has survived.
+type semaphore struct {
+	permits chan struct{}
+	// shares passes the function that releases a share of a permit to a waiting member of a group.
+	shares    chan func()
+	groupSize atomic.Int64
+}
+
 // acquirePermit waits for capacity under limit, and holds it until release is called or ctx ends.
-func (l *concurrencyLimiter) acquirePermit(ctx context.Context, limit uint32) (release func(), _ error) {
-	stored, _ := l.semaphores.LoadOrStore(limit, make(chan struct{}, limit))
-	semaphore := stored.(chan struct{})
-	release = sync.OnceFunc(func() { <-semaphore })
+func (l *concurrencyLimiter) acquirePermit(ctx context.Context, limit uint32, mayNeverEnd bool) (release func(), _ error) {
+	stored, _ := l.semaphores.LoadOrStore(limit, &semaphore{permits: make(chan struct{}, limit), shares: make(chan func())})
+	s := stored.(*semaphore)
+	var shares chan func()
+	if mayNeverEnd && limit == 1 {
+		shares = s.shares
+	}
 	select {
-	case semaphore <- struct{}{}:
-		context.AfterFunc(ctx, release)
-		return release, nil
+	case s.permits <- struct{}{}:
+		if release = func() { <-s.permits }; shares != nil {
+			release = s.sharePermit()
+		}
+	case release = <-shares:
 	case <-ctx.Done():
 		return nil, ErrFenced
 	}
+	release = sync.OnceFunc(release)
+	context.AfterFunc(ctx, release)
+	return release, nil
+}
+
+// sharePermit starts a group with the waiting tasks, and returns the function that releases the caller's share.
+func (s *semaphore) sharePermit() (release func()) {
+	var holders sync.WaitGroup
+	holders.Add(1)
+	size, memberCount := max(s.groupSize.Load(), 1), int64(1)
+	for isWaiting := true; isWaiting && memberCount < size; {
+		holders.Add(1)
+		select {
+		case s.shares <- holders.Done:
+			memberCount++
+		default:
+			holders.Done()
+			isWaiting = false
+		}
+	}
+	if memberCount == size {
+		s.groupSize.Store(2 * size)
+	}
+	go func() {
+		holders.Wait()
+		<-s.permits
+	}()
+	return holders.Done
 }
 
 // waitForStart returns when the task or delivery may run and its node knows that. The task counts against its limit until its
@@ -37,7 +80,8 @@ func (l *concurrencyLimiter) waitForStart(current *execution, limit uint32) erro
 	if limit == 0 {
 		return nil
 	}
-	release, err := l.acquirePermit(current.getContext(), limit)
+	mayNeverEnd := current.task == nil || current.task.Kind == keelsonv1.TaskKind_TASK_KIND_RUN
+	release, err := l.acquirePermit(current.getContext(), limit, mayNeverEnd)
 	if err != nil {
 		return err
 	}
@@ -48,7 +92,7 @@ func (l *concurrencyLimiter) waitForStart(current *execution, limit uint32) erro
 	if err == nil && pending.outcome.GetError() != "" {
 		return ErrFenced
 	}
-	if current.task == nil || current.task.Kind == keelsonv1.TaskKind_TASK_KIND_RUN {
+	if mayNeverEnd {
 		time.AfterFunc(earlyLossWindow, release)
 	}
 	return err

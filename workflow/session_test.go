@@ -91,7 +91,7 @@ func TestIsolatedTasksStartOneAtATimeOnAllStreams(t *testing.T) {
 	})
 }
 
-func TestIsolatedDeliveryThatHangsDelaysTheNextForTheSuspectDuration(t *testing.T) {
+func TestIsolatedDeliveryThatHangsDelaysTheNextForTheEarlyLossWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		worker := NewWorker(Config{})
 		worker.RegisterSink("sink", func(ctx context.Context, _ Effect) error {

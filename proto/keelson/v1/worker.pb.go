@@ -660,7 +660,8 @@ type Task struct {
 	// If not 0, earlier attempts have lost their workers, and the node looks for the cause. Of the uncancelled tasks with one
 	// limit, on all its streams, the worker runs at most that many at once. Before it runs the task, it sends a StepRequest
 	// with the task's ID and waits for the StepOutcome. The handler's timeout begins then. A Run task counts against the
-	// limit only for its first 2 s.
+	// limit only for its first 2 s. Under a limit of 1, the worker may count a group of Run tasks and deliveries as one task. The
+	// first group of a process has one member, and the size doubles after each full group.
 	ConcurrencyLimit uint32 `protobuf:"varint,15,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

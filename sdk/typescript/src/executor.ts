@@ -115,7 +115,7 @@ export class Executor {
   /** Applies the concurrency limit of a task or a delivery. If mayNeverEnd is set, it counts for EARLY_LOSS_WINDOW_MS only. */
   async #waitForStart(work: Task | Delivery, mayNeverEnd: boolean, signal: AbortSignal): Promise<void> {
     const expiry = new AbortController();
-    await this.registry.limiter.acquire(work.concurrencyLimit, AbortSignal.any([signal, expiry.signal]));
+    await this.registry.limiter.acquire(work.concurrencyLimit, AbortSignal.any([signal, expiry.signal]), mayNeverEnd);
     await this.#sendRequest(signal, (id) => this.stream.send({ stepRequests: [{ id, runTaskId: work.id }] }));
     if (mayNeverEnd) setTimeout(() => expiry.abort(), EARLY_LOSS_WINDOW_MS).unref();
   }

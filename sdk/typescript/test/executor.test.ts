@@ -72,3 +72,20 @@ test("a hanging delivery with a concurrency limit of 1 delays an isolated step o
   await setTimeout(100);
   assert.equal(sent[1]?.stepRequests[0]?.runTaskId, 7n);
 });
+
+test("isolated run functions start in growing groups, and never beside a step", async () => {
+  const limiter = new ConcurrencyLimiter();
+  let running: { name: string; controller: AbortController }[] = [];
+  for (const name of "rrrsrrrrr") {
+    const controller = new AbortController();
+    void limiter.acquire(1, controller.signal, name === "r").then(() => running.push({ name, controller }));
+  }
+  const groups: string[] = [];
+  for (await setTimeout(0); running.length > 0; await setTimeout(0)) {
+    const ended = running;
+    running = [];
+    groups.push(ended.map(({ name }) => name).join(""));
+    for (const { controller } of ended) controller.abort();
+  }
+  assert.deepEqual(groups, ["r", "rr", "s", "rrrr", "r"]);
+});

@@ -96,7 +96,7 @@ func (t *task) tryReadResult(result *keelsonv1.TaskResult) (isLoaded bool) {
 			isLoaded = w.Partition.TryReadRow(w.MakeTimerKey(change.Name), record.SummarizeMessage) && isLoaded
 		}
 	}
-	return w.table.outboxes.TryReadOutboxes(w.Key, result.Effects, isLoaded) && isLoaded
+	return (len(result.Effects) == 0 || w.table.outboxes.TryReadOutboxes(w.Key, result.Effects, isLoaded)) && isLoaded
 }
 
 func (t *task) chargeResult(result *keelsonv1.TaskResult) {

@@ -64,8 +64,7 @@ func startStep(workflow *Instance, next work) {
 // sendToWorker sends the task with the current state to the activation's worker.
 func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	w, engine := t.instance, t.instance.table.engine
-	w.table.sweep.recordTimeOffset()
-	t.clocks = w.Partition.ReadClocks()
+	t.clocks = w.table.sweep.recordTimeOffset()
 	message := &engine.taskMessage
 	message.Time = int64(t.clocks.Time)
 	message.Table = w.Partition.GetTable().GetName()

@@ -128,8 +128,7 @@ func (s *timerSet) storeTimer(batch *partition.Batch, next *record.Control, name
 // moveTimer indexes a stored timer at indexTime. It proposes its own batch, because its caller may be filling the scratch batch.
 func (s *timerSet) moveTimer(name string, timer *wire.StoredMessage, indexTime id.Time) {
 	w := s.workflow
-	previous, clocks := record.Timer{Time: id.Time(timer.Time), Name: name}, w.Partition.ReadClocks()
-	w.table.sweep.recordTimeOffset()
+	previous, clocks := record.Timer{Time: id.Time(timer.Time), Name: name}, w.table.sweep.recordTimeOffset()
 	clocks.SetIndex(timer, indexTime)
 	timer.Cause = w.FindMessageCause(previous, timer.Cause, previous.Time)
 	var batch partition.Batch

@@ -27,25 +27,28 @@ func newTimerSweep(table *LiveTable) *timerSweep {
 	return s
 }
 
-// recordTimeOffset precedes each use of the time for a timer. It may propose a batch.
-func (s *timerSweep) recordTimeOffset() {
+// recordTimeOffset precedes each use of the time for a timer, and returns the readings. It may propose a batch.
+func (s *timerSweep) recordTimeOffset() record.Clocks {
 	records := s.table.records
-	current, highest := records.MeasureTimeOffset(), &records.Counters.TimeOffset
+	clocks := records.ReadClocks()
+	current, highest := records.MeasureTimeOffset(&clocks), &records.Counters.TimeOffset
 	hasRisen := current.Offset > highest.Offset+record.OffsetTolerance || current.StepTotal > highest.StepTotal
-	if !hasRisen || !records.ReadClock().IsKnown {
-		return
+	if !hasRisen || !clocks.IsKnown {
+		return clocks
 	}
 	highest.Offset, highest.StepTotal = max(highest.Offset, current.Offset), max(highest.StepTotal, current.StepTotal)
 	if !s.scan.IsRunning() {
 		records.SaveTimeOffset()
 	}
+	return clocks
 }
 
 func (s *timerSweep) startAfterStepBack() {
 	records := s.table.records
-	current, highest := records.MeasureTimeOffset(), &records.Counters.TimeOffset
+	clocks := records.ReadClocks()
+	current, highest := records.MeasureTimeOffset(&clocks), &records.Counters.TimeOffset
 	decrease := max(highest.Offset-current.Offset, highest.StepTotal-current.StepTotal)
-	if decrease <= record.OffsetTolerance/2 || s.scan.IsRunning() || !records.ReadClock().IsKnown {
+	if decrease <= record.OffsetTolerance/2 || s.scan.IsRunning() || !clocks.IsKnown {
 		return
 	}
 	if *highest = current; decrease <= record.OffsetTolerance {

@@ -133,11 +133,10 @@ type TimeOffset struct {
 	StepTotal id.Time
 }
 
-// MeasureTimeOffset returns the present values. The time must be known.
-func (p *Partition) MeasureTimeOffset() TimeOffset {
-	clocks := p.ReadClocks()
-	if p.GetClusterVersion() < id.ClusterVersion5 {
-		clocks.StepTotal = 0
+// MeasureTimeOffset returns the values of clocks, which must be known.
+func (p *Partition) MeasureTimeOffset(clocks *Clocks) TimeOffset {
+	if clocks.StepTotal != 0 && p.GetClusterVersion() < id.ClusterVersion5 {
+		return TimeOffset{Offset: clocks.Time - clocks.Age}
 	}
 	return TimeOffset{clocks.Time - clocks.Age, clocks.StepTotal}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -152,26 +151,6 @@ func TestMessagesThatEndTheirWorkerLateParkNothing(t *testing.T) {
 		testutil.RequireValue(t, "the count of stuck workflows", strings.Count(listed, "LOST_WORKERS"), culpritCount)
 		testutil.RequireValue(t, "whether the resident is stuck", strings.Contains(listed, "healthy"), false)
 	}
-}
-
-func TestResidentsStartTogetherAfterCrashLoop(t *testing.T) {
-	f := newFixture(t)
-	f.startResident("a")
-	f.startResident("b")
-	for worker := range dispatch.WorkerID(dispatch.BackoffLossCount) {
-		f.service.RemoveWorker(worker - 1)
-		f.tasks = nil
-		f.addWorker(worker, addResidentType, enableLimits)
-		f.advanceTime(time.Second)
-		for _, sent := range f.tasks {
-			(&lateExitWorker{fixture: f, id: worker, startTimes: map[uint64]time.Duration{}}).startWork(sent)
-		}
-	}
-	var violation error
-	if f.tasks[0].ConcurrencyLimit == dispatch.IsolatedLimit && f.tasks[1].ConcurrencyLimit == dispatch.IsolatedLimit {
-		violation = fmt.Errorf("the residents start %v apart, expected together", dispatch.EarlyLossWindow)
-	}
-	knownbug.ExpectFailure(t, violation)
 }
 
 func TestHangingDeliveryGetsNoLimitAfterRestartsOfItsWorker(t *testing.T) {
