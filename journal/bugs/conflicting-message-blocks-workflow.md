@@ -4,11 +4,11 @@ An independent test of the core updated an item 10 times a second, while a messa
 
 **Cause.** Only the conflicts of calls had a limit.
 
-**Open.** After 16 consecutive conflicts, the workflow's description names the cause. The message commits once its items stay unchanged for one run.
+**Fix.** After 16 consecutive conflicts, the workflow is listed as stuck, and its description names the cause. The message commits once its items stay unchanged for one run.
 
 | Rejected | Why |
 |---|---|
 | Count 16 conflicts over 10 s as a failure | Built and undone. An independent test showed that calls overtook the message during its backoff and got stale answers, and that 170 s of writes parked a healthy workflow |
 | Hold the writes during the next run | A handler would delay them for up to its timeout, and deadlock if it writes through a client |
 
-**Test.** `TestConflictingMessageKeepsItsOrderAndAttempts` fails with the undone fix. Its subtest `listed_as_stuck` is expected to fail.
+**Test.** `TestConflictingMessageKeepsItsOrderAndAttempts` fails with the undone fix.

@@ -1,5 +1,7 @@
 # A sink or Run function that ended its worker after 2 s parked healthy workflows
 
+[lost-workers.md](../lost-workers.md) has since replaced this fix, and closed what it left open.
+
 workflow-budgets.md recorded that such a culprit is not identified. A reading of it against the promises added the consequence: a slow step is lost
 in each of those exits, also in isolation, and is blamed.
 

@@ -6,6 +6,4 @@ An independent test of the clients killed a worker three times, 1 s after its st
 
 **Fix.** Every end of a Run task that has outlasted its losses resets them. A stored one is cleared after 30 s of running.
 
-**What remains.** The first start after such a crash loop is still isolated, and takes 2 s for each resident of a worker.
-
-**Test.** `TestStableRunFunctionLosesItsLossCounts` fails without the fix. The finder's later deployments now take under 0.1 s.
+The first start after such a crash loop is still isolated, but in growing groups ([lost-workers.md](../lost-workers.md)).

@@ -35,4 +35,4 @@ fails old workers in each rolling deployment that adds a nested field, which is 
 
 **Tests.** `TestStepStoresValuesThatDecoderSupplied`, `TestRandomZeroValueIsStored`, `TestGeneratedValueBesideUnknownFieldFailsStep`,
 `TestUnchangedFieldIsNeverHalfMigrated`, `TestUnchangedFieldGainsNoZeroValue`, `TestStepThatOnlyEmitsStoresSuppliedValues`,
-`TestUnchangedFieldWithMarshalMethodGainsNoZeroTime`. `TestAssignedZeroValueOfNewFieldIsStored` is expected to fail.
+`TestUnchangedFieldWithMarshalMethodGainsNoZeroTime`. `TestAssignedDefaultLastsOnlyWhileDefaultIsUnchanged` shows both sides of what remains, which is now an assumption.

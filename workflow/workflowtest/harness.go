@@ -16,18 +16,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/testing/memprimary"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"

@@ -5,13 +5,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

@@ -3,11 +3,10 @@ package backupserver
 import (
 	"bytes"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 )
 
 // splitKind returns the kind of a record, or 0 for a key that has none, and the rest of the key.

@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -15,6 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 

@@ -7,16 +7,15 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/job"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

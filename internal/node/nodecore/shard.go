@@ -4,12 +4,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/invariants"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 )
 
 // Shard is a shard.Shard with its share of the node. The driver serializes its events: it calls BeginEvents, then any

@@ -3,10 +3,9 @@ package nodeserver
 import (
 	"errors"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 

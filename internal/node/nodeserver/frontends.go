@@ -6,11 +6,10 @@ import (
 	"net"
 	"sync"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/dashboard"
 	"github.com/dilworth-freight/keelson/internal/rpc/gateway"

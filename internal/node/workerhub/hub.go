@@ -10,15 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"

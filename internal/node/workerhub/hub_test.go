@@ -8,11 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"

@@ -8,10 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/maintenance"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/stuck"
-
-	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 )
 
 const (

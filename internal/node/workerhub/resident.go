@@ -5,10 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

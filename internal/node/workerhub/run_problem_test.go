@@ -6,9 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/maintenance"
-
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/maintenance"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 

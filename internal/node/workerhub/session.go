@@ -11,7 +11,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )

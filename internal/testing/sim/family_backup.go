@@ -7,14 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/testing/memstore"

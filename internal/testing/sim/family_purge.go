@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"

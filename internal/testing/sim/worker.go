@@ -6,10 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
-
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -172,7 +171,7 @@ func runHandler(w *world, task *keelsonv1.Task) *keelsonv1.TaskResult {
 	return result
 }
 
-// workflowOutput is the node as an workflowcore.Output.
+// workflowOutput is the node as a workflowcore.Output.
 type workflowOutput struct{ *node }
 
 func (o workflowOutput) SendToWorker(workerID dispatch.WorkerID, batch *keelsonv1.NodeBatch) {

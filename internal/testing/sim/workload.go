@@ -176,8 +176,11 @@ func (l *workload) executeRequest(c *client, key *keyState, operation *checker.O
 			key.recordResult(operation, response)
 		case response.GetCode() == wire.Code_CODE_FAILED_PRECONDITION && len(operation.Conditions) > 0:
 			operation.Outcome = checker.OutcomeConditionFailed
-		case response == nil || response.Code == wire.Code_CODE_RESOURCE_EXHAUSTED || response.Code == wire.Code_CODE_HANDLER_FAILED:
+		case response == nil || response.Code == wire.Code_CODE_RESOURCE_EXHAUSTED:
 			operation.Outcome = checker.OutcomeNotApplied
+		case response.Code == wire.Code_CODE_HANDLER_FAILED:
+			operation.Outcome = checker.OutcomeNotApplied
+			w.checkHandlerFailure(request, response)
 		case response.Code == wire.Code_CODE_DATA_LOSS && w.mayHaveLostRange(id.Partition(request.Partition)):
 			operation.Outcome = checker.OutcomeNotApplied
 		default:

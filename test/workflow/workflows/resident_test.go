@@ -3,12 +3,14 @@ package workflows
 import (
 	"context"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
+	"github.com/dilworth-freight/keelson/workflow"
 )
 
 func TestResidentsRestartAfterSilentDeath(t *testing.T) {
@@ -58,4 +60,38 @@ func TestEveryPrimaryFindsWorkerWithoutManager(t *testing.T) {
 	}))
 	f.reportDuration(fmt.Sprintf("time until all %d nodes have run steps", nodeCount), time.Since(start), 2*time.Second)
 	f.checkLedger(accountType, workflowIDs)
+}
+
+func TestFlappingLinkParksNothingAndAbortsNoCall(t *testing.T) {
+	const cycleCount, downTime, upTime, recoveryTimeout = 6, 1200 * time.Millisecond, 800 * time.Millisecond, 30 * time.Second
+	f := startFixture(t, harness.Options{NetworkFaults: true})
+	worker := f.addWorker()
+	workflowIDs := f.makeIDs("biller", 50, nil)
+	f.startResidents(workflowIDs)
+	callResult := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(t.Context(), cycleCount*(downTime+upTime)+recoveryTimeout)
+		defer cancel()
+		input := billInput{BlockThrough: math.MaxUint64}
+		_, err := makeBillMethod(accountType).Call(ctx, f.client, "healthy", input, workflow.WithRequestID("request"))
+		callResult <- err
+	}()
+	for range cycleCount {
+		f.Isolate(worker)
+		time.Sleep(downTime)
+		f.HealNetwork()
+		time.Sleep(upTime)
+	}
+	healTime := time.Now()
+	f.writeFile(releaseFile, "")
+	f.writeFile(billingFile, "1s")
+	committed := f.waitForLines("all residents commit", len(workflowIDs), func(line logLine) bool { return line.Event == eventCommitted })
+	if delay := findLatestTime(committed).Sub(healTime); delay > recoveryTimeout {
+		t.Errorf("the last resident has committed after %v, expected at most %v", delay, recoveryTimeout)
+	}
+	testutil.RequireNoError(t, <-callResult)
+	testutil.RequireValue(t, "the parked workflows", f.readMetric("keelson_workflows_parked_total", f.ListNodes()...), 0)
+	if f.readMetric("keelson_workflow_failed_steps_total", f.ListNodes()...) == 0 {
+		t.Error("no loss has started a backoff, expected at least one")
+	}
 }

@@ -4,9 +4,8 @@ import (
 	"crypto/rand"
 	"testing"
 
-	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
-
 	"github.com/dilworth-freight/keelson/internal/testing/memprimary"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 // BenchmarkKeyOfCall measures the random cause and the key of a call that emits one effect of 100 bytes.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

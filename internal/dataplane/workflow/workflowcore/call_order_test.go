@@ -7,12 +7,10 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"

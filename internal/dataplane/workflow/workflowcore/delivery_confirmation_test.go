@@ -5,10 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
-
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/memprimary"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"

@@ -6,7 +6,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )

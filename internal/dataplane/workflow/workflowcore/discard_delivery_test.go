@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"

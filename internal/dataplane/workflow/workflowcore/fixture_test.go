@@ -7,18 +7,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/activation"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-
-	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
-	"github.com/dilworth-freight/keelson/internal/dataplane/job"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/testing/memprimary"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"

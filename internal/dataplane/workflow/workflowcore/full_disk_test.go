@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

@@ -10,7 +10,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/stuck"
-
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"

@@ -6,14 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/job"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/testing/memprimary"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"

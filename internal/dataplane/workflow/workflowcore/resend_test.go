@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"

@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
-
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

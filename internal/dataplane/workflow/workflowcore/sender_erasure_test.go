@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/maintenance"
-
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/maintenance"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"

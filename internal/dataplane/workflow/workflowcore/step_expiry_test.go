@@ -5,12 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
-
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"

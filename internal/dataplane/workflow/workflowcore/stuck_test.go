@@ -11,7 +11,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/stuck"
-
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"

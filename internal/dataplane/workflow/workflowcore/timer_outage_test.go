@@ -6,12 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
-	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
-
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"

@@ -11,6 +11,10 @@ const (
 
 // These mutants remove the rules for lost workers and failing deliveries.
 var _ = registerMutants([]mutant{
+	{name: "loss-aborts-call", focus: "worker", edits: []edit{{
+		activationPath + "loss.go", "w.table.lostCalls.addLoss(w.Key, step.call, w.Partition.DrawCause()[0])",
+		"w.calls.failCall(makeHandlerError(message))",
+	}}},
 	{name: "loss-parks-workflow", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks", edits: []edit{{
 		activationPath + "failure.go", "!details.isLoss && next.FailureCount", "next.FailureCount",
 	}}},
