@@ -54,3 +54,20 @@ func TestOneSlowVoterDelaysNoQuorum(t *testing.T) {
 	testutil.RequireValue(t, "the delay with two of 3", delays.ComputeQuorumDelay(makeVoters(1, 2, 3)), slow)
 	testutil.RequireValue(t, "the delay with two of 5", delays.ComputeQuorumDelay(makeVoters(1, 2, 3, 4, 5)), Delay{})
 }
+
+func TestOnlyBeginningOfCongestionIsTransient(t *testing.T) {
+	var congestion episode
+	var now time.Duration
+	measureTransientTime := func(median Delay) (transientTime time.Duration) {
+		for end := now + time.Minute; now < end; now += sampleInterval {
+			if congestion.addSample(now, median) {
+				transientTime += sampleInterval
+			}
+		}
+		return transientTime
+	}
+	for _, median := range []Delay{{Network: time.Second}, {Backlog: time.Second}} {
+		testutil.RequireValue(t, "the time with the backlog of a cut link", measureTransientTime(Delay{Backlog: ShedDelay}), 0)
+		testutil.RequireValue(t, "the time with congestion", measureTransientTime(median), maxTransientDuration)
+	}
+}

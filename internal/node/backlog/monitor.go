@@ -19,6 +19,7 @@ type Monitor struct {
 	mesh                      *transport.Mesh
 	isRunning, hasSlowRequest atomic.Bool
 	delays                    atomic.Pointer[Delays]
+	isTransient               atomic.Bool
 }
 
 // NewMonitor returns a Monitor of the links of mesh.
@@ -31,6 +32,10 @@ func (m *Monitor) GetDelays() Delays {
 	}
 	return nil
 }
+
+// IsTransientlyCongested reports whether most links are congested, and clients may not have reacted yet. A stall of a
+// primary is then no reason to replace it: the reconfiguration would wait in the same queues, and add to them.
+func (m *Monitor) IsTransientlyCongested() bool { return m.isTransient.Load() }
 
 // RecordLatency takes the time that a request has spent in the node. It does not block.
 func (m *Monitor) RecordLatency(latency time.Duration) {
@@ -45,6 +50,7 @@ func (m *Monitor) RecordLatency(latency time.Duration) {
 func (m *Monitor) sampleLinks() {
 	defer m.isRunning.Store(false)
 	defer m.delays.Store(nil)
+	var congestion episode
 	startTime := time.Now()
 	var meters map[*transport.Conn]linkMeter
 	for idleCount := 0; idleCount < idleSampleCount; idleCount++ {
@@ -62,7 +68,8 @@ func (m *Monitor) sampleLinks() {
 		} else {
 			m.delays.Store(nil)
 		}
-		if m.hasSlowRequest.Swap(false) || delays[medianKey].Backlog != 0 {
+		m.isTransient.Store(congestion.addSample(time.Since(startTime), delays[medianKey]))
+		if m.hasSlowRequest.Swap(false) || m.isTransient.Load() || delays[medianKey].Backlog != 0 {
 			idleCount = 0
 		}
 		time.Sleep(sampleInterval)

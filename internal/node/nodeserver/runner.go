@@ -135,6 +135,9 @@ func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *
 
 // SendResponse implements nodecore.ShardOutput.
 func (r *shardRunner) SendResponse(response *wire.ReplicaResponse) {
+	if response.Type == wire.ResponseType_RESPONSE_TYPE_STALLED && r.node.backlog.IsTransientlyCongested() {
+		return // The primary repeats it.
+	}
 	r.output.replicaResponses = append(r.output.replicaResponses, response)
 }
 
