@@ -235,7 +235,7 @@ func TestOriginalRestartsAsSuspectedAfterAdmissionOfCopy(t *testing.T) {
 	original := c.nodes[0]
 	original.isMuted = true
 	clone := c.cloneProcess(original)
-	clone.Suspected = true
+	clone.Suspected, clone.AwaitsActivation = true, true
 	testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_ADMITTED)
 	if number := c.state.GetNodeRecord(original.getID()).AdmissionNumber; number <= original.heartbeat.AdmissionNumber {
 		t.Fatalf("the copy has the admission number %x, expected one above %x", number, original.heartbeat.AdmissionNumber)

@@ -38,6 +38,10 @@ func (rt *RestartTracker) TrackRestart(n *view.Node, heartbeat *wire.Heartbeat) 
 // AnswerRestart follows UpdateNode, which has raised the store's high-water mark. response is sent after the commit.
 func (rt *RestartTracker) AnswerRestart(n *view.Node, heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
 	response.AdmissionNumber = n.Record.AdmissionNumber
+	if heartbeat.AwaitsActivation && !ensureHistory(n).Suspected {
+		ensureHistory(n).Suspected = true
+		rt.nodes.WriteNode(n)
+	}
 	if !heartbeat.Active {
 		response.ReplicaAdmission = rt.makeReplicaAdmission(n)
 		response.ReplicaAdmission.MarkIsCurrent = isMarkCurrent(n.Record, heartbeat)
@@ -76,9 +80,6 @@ func (rt *RestartTracker) recordAdmission(n *view.Node, heartbeat *wire.Heartbea
 	}
 	firstNumber := uint64(id.MakeNumber(rt.term.GetGeneration(), 0))
 	n.Record.AdmissionNumber = max(n.Record.AdmissionNumber, heartbeat.AdmissionNumber, firstNumber) + 1
-	if heartbeat.Suspected {
-		ensureHistory(n).Suspected = true
-	}
 }
 
 // makeReplicaAdmission lists every number that an earlier process can have promised, since a number is committed

@@ -170,7 +170,7 @@ func (rg *Registry) ListStores(n *view.Node) []id.Store {
 	return stores
 }
 
-// missedSuspicion reports whether the sender became active before a suspected copy of its directory was admitted. The copy
+// missedSuspicion reports whether the sender became active before a suspected copy of its directory did. The copy
 // may have acknowledged entries since, and only a restart puts the sender's replicas in doubt.
 func missedSuspicion(n *view.Node, heartbeat *wire.Heartbeat) bool {
 	return heartbeat.Active && n.FindHistory(heartbeat.StoreId).GetSuspected() &&

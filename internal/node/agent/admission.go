@@ -52,6 +52,8 @@ type admission struct {
 	// replicas and number are those of the latest admission.
 	replicas *wire.ReplicaAdmission
 	number   uint64
+	// awaitsActivation is as in wire.Heartbeat.
+	awaitsActivation bool
 	// pendingPeers have not answered.
 	pendingPeers []*wire.NodeRoute
 	checkTime    time.Duration
@@ -99,6 +101,8 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wi
 		isListLonger := len(assignment.GetNodes()) > len(a.admission.registeredNodes)
 		if a.admission.phase == phaseRegistering || a.admission.phase == phaseLoadingRouting && (a.admission.registeredNodes == nil || isListLonger) {
 			a.beginPeerCheck(response, assignment)
+		} else if a.admission.awaitsActivation {
+			a.advancePeerCheck()
 		}
 	}
 }
@@ -119,7 +123,16 @@ func (a *Agent) adoptAdmission(response *wire.HeartbeatResponse) {
 // activateNode raises the doubt first, because the manager takes an activated incarnation as proof of that.
 func (a *Agent) activateNode() {
 	check := &a.admission
-	check.phase = phaseActivating
+	// The original of a copy must not vote on the manager's word that nobody has acknowledged entries in its place. Only a
+	// leader that issues admission numbers records that.
+	if a.identity.IsSuspected && check.number != 0 && !check.replicas.GetSuspected() {
+		if !check.awaitsActivation {
+			check.awaitsActivation = true
+			a.sendHeartbeat()
+		}
+		return
+	}
+	check.phase, check.awaitsActivation = phaseActivating, false
 	if check.replicas.GetSuspected() {
 		a.host.RaiseDoubtLevel(wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED)
 	} else if !check.replicas.GetMarkIsCurrent() {

@@ -148,7 +148,7 @@ func (a *Agent) BeginHandover(now time.Duration) {
 }
 
 func (a *Agent) isHeartbeatUrgent() bool {
-	return a.admission.phase == phaseRegistering || a.heartbeat.stopping
+	return a.admission.phase == phaseRegistering || a.admission.awaitsActivation || a.heartbeat.stopping
 }
 
 func (a *Agent) maybeSendHeartbeat() {
@@ -182,7 +182,7 @@ func (a *Agent) sendHeartbeat() {
 		heartbeat.WarningKinds = append(heartbeat.WarningKinds, reported.Kind)
 	}
 	heartbeat.ManagerContactDuration = int64(a.managers.getContactDuration(a.now))
-	heartbeat.AdmissionNumber = a.admission.number
+	heartbeat.AdmissionNumber, heartbeat.AwaitsActivation = a.admission.number, a.admission.awaitsActivation
 	if !a.IsActive() {
 		heartbeat.MarkedIncarnations, heartbeat.Suspected = a.admission.markedIncarnations, a.identity.IsSuspected
 	}

@@ -200,7 +200,7 @@ func replaceByCopy(i *injector, s *identityFaults) bool {
 				s.detached = slices.DeleteFunc(s.detached, func(other *volume) bool { return other == original })
 				return true
 			}
-			if w.now < returnTime {
+			if w.now < returnTime || target.hasPassedPeerCheck && target.storeID == original.storeID {
 				return false
 			}
 			target.stopProcess(false)

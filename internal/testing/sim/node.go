@@ -38,6 +38,8 @@ type nodeProcess struct {
 	shards   []*nodecore.Shard
 	agent    *agent.Agent
 	isActive bool
+	// hasPassedPeerCheck is true once a suspected process has asked for its activation.
+	hasPassedPeerCheck bool
 	// stopCause is the error with which the process is stopping.
 	stopCause        error
 	queues           [nodecore.QueueCount]taskQueue

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // requireWaitForHolder starts all but the holder, runs steps, and requires that no failover precedes the holder's return.
@@ -122,5 +123,31 @@ func TestCrashAfterResolvedRebootNeedsNoWait(t *testing.T) {
 		s.stopNodes(s.primary, s.secondaries[0])
 		s.startNodes(s.secondaries[0])
 		s.requireWriteWithin(s.now, 2*time.Second)
+	})
+}
+
+// The copy acknowledges a write, and the manager gets none of its heartbeats after the activation.
+func TestOriginalLacksNoWriteOfUnreportedCopy(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, copied, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+		s.stopNodes(lagging)
+		s.runFor(time.Second)
+		original, image := copied.captureImage(), copied.captureImage()
+		copied.restoreImage(image, restoreFiles)
+		s.dropMessages(func(from, _ *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			return from == copied.machine && copied.isActive && control != nil || len(control.GetHeartbeat().GetPeerMarks()) > 0
+		})
+		s.startWithManager(copied)
+		s.commitWrite()
+		s.stopNodes(holder)
+		copied.restoreImage(original, restoreBlocks)
+		s.dropMessages()
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(copied, lagging)
+			s.runFor(time.Minute)
+		})
+		s.startNodes(holder)
+		s.requirePromptWrite()
 	})
 }

@@ -33,7 +33,10 @@ var _ = registerMutants([]mutant{
 		"manager/reconfigure/promote.go", " Admissions: rc.listAdmissions(p),", "",
 	}}},
 	{name: "original-ignores-admitted-copy", test: "TestOriginalRestartsAsSuspectedAfterAdmissionOfCopy", testPackage: "manager/leader", edits: []edit{{
-		"manager/nodes/restart.go", "if heartbeat.Suspected {", "if false {",
+		"manager/nodes/restart.go", "if heartbeat.AwaitsActivation && ", "if false && ",
+	}}},
+	{name: "copy-activates-unrecorded", test: "TestOriginalLacksNoWriteOfUnreportedCopy", edits: []edit{{
+		"node/agent/admission.go", "if a.identity.IsSuspected && ", "if false && ",
 	}}},
 	{name: "file-copy-displaces", test: "TestCopyDoesNotDisplaceRunningNodeWhileVoterStaysDown", testPackage: "manager/leader", edits: []edit{{
 		admissionPath, " && !heartbeat.Suspected && ", " && ",

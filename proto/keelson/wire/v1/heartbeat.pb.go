@@ -149,8 +149,10 @@ type Heartbeat struct {
 	Suspected bool `protobuf:"varint,74,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	// The admission number that the replicas of an active node send.
 	AdmissionNumber uint64 `protobuf:"fixed64,75,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A suspected node has passed its peers' check, and becomes active once ReplicaAdmission.suspected is set.
+	AwaitsActivation bool `protobuf:"varint,76,opt,name=awaits_activation,json=awaitsActivation,proto3" json:"awaits_activation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -454,6 +456,13 @@ func (x *Heartbeat) GetAdmissionNumber() uint64 {
 		return x.AdmissionNumber
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetAwaitsActivation() bool {
+	if x != nil {
+		return x.AwaitsActivation
+	}
+	return false
 }
 
 // PeerMark is the highest durable position that a node has seen in the messages of another node's store.
@@ -1133,7 +1142,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xa5\f\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xd2\f\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1180,7 +1189,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"peer_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\tpeerMarks\x12/\n" +
 	"\x13marked_incarnations\x18I \x03(\x06R\x12markedIncarnations\x12\x1c\n" +
 	"\tsuspected\x18J \x01(\bR\tsuspected\x12)\n" +
-	"\x10admission_number\x18K \x01(\x06R\x0fadmissionNumberJ\x06\b\xab\x01\x10\xac\x01\"y\n" +
+	"\x10admission_number\x18K \x01(\x06R\x0fadmissionNumber\x12+\n" +
+	"\x11awaits_activation\x18L \x01(\bR\x10awaitsActivationJ\x06\b\xab\x01\x10\xac\x01\"y\n" +
 	"\bPeerMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +

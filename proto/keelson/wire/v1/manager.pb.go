@@ -581,7 +581,7 @@ type StoreHistory struct {
 	Starts []*ProcessStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
 	// With former: the store's last process stopped cleanly. Release 0.4.0 also set it if final_high_water_mark was recent.
 	HasRecentMark bool `protobuf:"varint,7,opt,name=has_recent_mark,json=hasRecentMark,proto3" json:"has_recent_mark,omitempty"`
-	// From cluster version 5 on: a suspected directory has been admitted, and no process has reported its activation since.
+	// From cluster version 5 on: a suspected directory may have become active, and no process has reported its activation since.
 	// That directory may have acknowledged entries that neither incarnation nor the high-water mark shows.
 	Suspected     bool `protobuf:"varint,8,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	unknownFields protoimpl.UnknownFields
