@@ -8,7 +8,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
-	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -159,7 +158,7 @@ func (sh *SuffixHandler) handleGetSuffix(call *Call, request *keelsonv1.GetSuffi
 				return
 			}
 			for mutation := range content.ListMutations().IterateMutations() {
-				page.Changes = append(page.Changes, kv.DescribeMutation(entry.Index, mutation))
+				page.Changes = append(page.Changes, entrylog.DescribeMutation(entry.Index, mutation))
 			}
 		}
 		call.respondWithResult(page)

@@ -1,4 +1,4 @@
-package kv
+package entrylog
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
