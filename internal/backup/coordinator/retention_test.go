@@ -78,10 +78,17 @@ func TestExpiryNeedsBothClocksAndRespectsPinsAndTakeovers(t *testing.T) {
 // A row is deleted just after a base has copied it. The model replaces bases as the partitions do.
 func TestScheduleErasesRowWithinBound(t *testing.T) {
 	const keep = 2 * day
-	for _, interval := range []time.Duration{20 * time.Minute, 5 * time.Hour, day, 3 * day, 7 * day} {
-		schedule := &keelsonv1.SetBackupScheduleRequest{IntervalSeconds: uint64(interval / time.Second), KeepSeconds: uint64(keep / time.Second)}
+	for _, test := range [][2]time.Duration{
+		{20 * time.Minute, DefaultVerifyInterval}, {day, DefaultVerifyInterval}, {3 * day, DefaultVerifyInterval}, {7 * day, DefaultVerifyInterval},
+		{time.Hour, day}, {time.Hour, MaxVerifyInterval}, {5 * day, MaxVerifyInterval}, {6 * day, MaxVerifyInterval}, {7 * day, MaxVerifyInterval},
+	} {
+		interval := test[0]
+		schedule := &keelsonv1.SetBackupScheduleRequest{
+			IntervalSeconds: uint64(interval / time.Second), KeepSeconds: uint64(keep / time.Second), VerifyIntervalSeconds: uint64(test[1] / time.Second),
+		}
 		record := &wire.BackupJobRecord{Job: &keelsonv1.BackupJob{}, IntervalSeconds: schedule.IntervalSeconds}
 		m, maxBaseAge := newScrubModel(800<<40), GetMaxBaseAge(&wire.BackupControl{Schedule: schedule}, record)
+		m.verifyInterval = test[1]
 		deletionAge, replacementAge, lastAgeWithRow := m.now.Age, int64(0), m.now.Age
 		for isErased := false; !isErased; {
 			m.advanceClocks(interval)
@@ -95,8 +102,8 @@ func TestScheduleErasesRowWithinBound(t *testing.T) {
 			isErased = Retention{makeSummary(m.now.Age, 0), m.manifest, schedule.KeepSeconds}.isExpired(lastAgeWithRow, false, 0)
 		}
 		duration := time.Duration(m.now.Age-deletionAge)*time.Microsecond - keep
-		if t.Logf("interval %v: %.1f days", interval, duration.Hours()/24); duration > erasureDuration {
-			t.Errorf("with an interval of %v, the row stays for %v plus the keep duration", interval, duration)
+		if t.Logf("intervals %v: %.1f days", test, duration.Hours()/24); duration > erasureDuration {
+			t.Errorf("with the intervals %v, the row stays for %v plus the keep duration", test, duration)
 		}
 	}
 }

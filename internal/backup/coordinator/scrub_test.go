@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,8 @@ type scrubModel struct {
 	readTimes [2][512]int64
 	now       Instant
 	jobCount  int
+	// verifyInterval is 0 for the default.
+	verifyInterval time.Duration
 }
 
 // newScrubModel returns the state after a full backup.
@@ -39,7 +42,7 @@ func (m *scrubModel) runJob(record *wire.BackupJobRecord, partitionCount int) (s
 	m.jobCount++
 	record.Job = &keelsonv1.BackupJob{BackupId: fmt.Sprint(m.jobCount)}
 	for isLast := false; !isLast; isLast = isLast || partitionCount == 1 {
-		PlanScrub(m.manifest, record, m.now, DefaultVerifyInterval.Microseconds()) // As each new runner does.
+		PlanScrub(m.manifest, record, m.now, cmp.Or(m.verifyInterval, DefaultVerifyInterval).Microseconds()) // As each new runner does.
 		var target float64
 		target, isLast = AdvanceScrub(m.manifest)
 		for index, backedUp := range m.manifest.Partitions[:partitionCount] {

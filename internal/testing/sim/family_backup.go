@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
@@ -201,10 +202,11 @@ func (b *partitionBackup) markCut(workflows *workflowcore.Service, primary *repl
 	state := getState[backupState](w)
 	workflows.MarkCut(primary, state.epoch+1, func(mark record.CutMark, err error) {
 		finish(func() {
-			index := id.Index(mark.Version % (1 << partition.VersionIndexBits))
+			cutIndex, isUsable := coordinator.FindCutIndex(mark.Version, uint64(max(b.endIndex, b.lastIndex)))
+			index := id.Index(cutIndex)
 			switch {
 			case err != nil:
-			case index <= b.endIndex:
+			case !isUsable:
 				state.epoch = max(state.epoch, mark.Epoch)
 			case getState[cutOracle](w).marks[logPosition{b.record.id, index}] != mark.Epoch && b.record.forks.firstNumber == 0:
 				w.reportViolation("wrong cut: entry %d of partition %v is no committed mark of epoch %d", index, b.record.id, mark.Epoch)

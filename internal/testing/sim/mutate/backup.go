@@ -14,6 +14,9 @@ var _ = registerMutants([]mutant{
 	{name: "cut-mark-reported-before-commit", focus: "backup", edits: []edit{{
 		recordPath + "cut.go", "mark := p.Counters.CutMark", "mark := p.Counters.CutMark\ndone(mark, nil)",
 	}}},
+	{name: "cut-precedes-chunks", focus: "backup", edits: []edit{{
+		"backup/coordinator/cut.go", "index >= coveredIndex", "index+20 >= coveredIndex",
+	}}},
 	{name: "checkpoint-ignores-log-hold", focus: "backup", edits: []edit{{
 		"dataplane/replica/checkpoint.go", "r.getUnheldIndex(r.retain)", "r.retain",
 	}}},
