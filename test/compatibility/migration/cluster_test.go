@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -230,4 +231,58 @@ func TestDamagedStoreIsRepairedAfterMigration(t *testing.T) {
 	c.runCommand("partition", "move-primary", "0", node.Name, "--table", bulkTable)
 	c.requireItems(bulkTable, bulkItemCount, makeBulkItem)
 	c.requireDefaultTable(defaultTable)
+}
+
+// Release 0.1.0 left the time of a partition ahead for good once its nodes' clocks had been.
+func TestTimeOfFormat1ThatIsAheadIsCorrected(t *testing.T) {
+	t.Parallel()
+	c := extractCluster(t, format1Fixture)
+	c.migrateServers()
+	c.KillTime = c.KillTime.AddDate(-1, 0, 0)
+	c.setClocks()
+	c.StartProcesses(c.ListProcesses()...)
+	c.WaitForStatus(timeout, "the cluster has the time of the clocks", func(status *keelsonv1.GetStatusResponse) bool {
+		return time.UnixMicro(status.ClusterTime).Sub(c.KillTime).Abs() < 2*downtime
+	})
+	const shipment = "later"
+	c.callShipment(defaultTable, shipment, "invoice", lateCents, time.Hour)
+	if dueTime := c.describeShipment(defaultTable, shipment).Timers[0].Time.AsTime(); dueTime.Sub(c.KillTime).Abs() > 2*time.Hour {
+		t.Fatalf("a new timer of 1h is due at %v, expected a time shortly after %v", dueTime, c.KillTime)
+	}
+	testutil.RequireValue(t, "the repeated increment", c.incrementCounter(defaultTable).Version, c.CounterVersion)
+	for shipment := range c.Shipments {
+		c.WaitUntil(timeout, "only the late timer is pending", func() error {
+			if description := c.describeShipment(defaultTable, shipment); description.InboxCount != 0 || description.TimerCount != 1 {
+				return fmt.Errorf("%s is {%v}", shipment, description)
+			}
+			return nil
+		})
+	}
+}
+
+// Release 0.4.0 leaves such a store behind, because it never converts a quarantined one.
+func TestQuarantinedStoreIsListedUntilMigrated(t *testing.T) {
+	c := extractCluster(t, format2Fixture)
+	c.migrateServers()
+	node := c.FindProcess(quarantinedNodeName)
+	for _, path := range findStores(t, node.BackingDirectory) {
+		if len(readStore(t, path).progress) > 0 {
+			testutil.RequireNoError(t, os.RemoveAll(path))
+			format2Fixture.extractDirectory(t, node.Name+"/"+filepath.Base(path), path)
+		}
+	}
+	c.setClocks()
+	c.StartProcesses(c.listServers()...)
+	entry := c.waitForSingleEntries()[0]
+	if !strings.Contains(entry.Reason, "keelson-migrate") {
+		t.Fatalf("the entry is {%v}, expected a reason that names keelson-migrate", entry)
+	}
+	_, err := c.RunCommand(t.Context(), "partition", "force-recover", fmt.Sprint(entry.Partition), "--table", singleTable, "--source", entry.Id, "--yes")
+	if err == nil || !strings.Contains(err.Error(), "keelson-migrate") {
+		t.Fatalf("the forced recovery returned %v, expected an error that names keelson-migrate", err)
+	}
+	c.Terminate(node)
+	migrateDirectories(t, node.BackingDirectory)
+	c.StartProcesses(node)
+	c.recoverSingleTable()
 }

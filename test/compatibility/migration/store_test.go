@@ -31,6 +31,7 @@ type storeContent struct {
 	// rowHashes has the hash of each row's value.
 	rowHashes  map[string]uint64
 	lostRanges keys.RangeSet
+	hasPebble  bool
 }
 
 func readStore(t *testing.T, storePath string) storeContent {
@@ -62,6 +63,9 @@ func readStore(t *testing.T, storePath string) storeContent {
 		testutil.RequireNoError(t, err)
 	}
 	content.lostRanges, _ = damage.GetRanges(0)
+	pebblePaths, err := filepath.Glob(filepath.Join(storePath, datadir.PebbleName+"*"))
+	testutil.RequireNoError(t, err)
+	content.hasPebble = len(pebblePaths) > 0
 	return content
 }
 

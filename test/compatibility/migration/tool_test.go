@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -83,6 +84,7 @@ func sweepFaults(t *testing.T, runFaulty func(t *testing.T, disk *faultfs.Disk, 
 			disk.SetSyncDelay(0)
 			reference := filepath.Join(root, "reference")
 			prepare(t, reference)
+			original := readDirectory(t, reference)
 			migrateDirectories(t, reference)
 			expected := readDirectory(t, reference)
 			for index, isInjected := 0, true; isInjected; index++ {
@@ -90,6 +92,7 @@ func sweepFaults(t *testing.T, runFaulty func(t *testing.T, disk *faultfs.Disk, 
 				testutil.RequireNoError(t, errors.Join(disk.SyncAll(), os.RemoveAll(path)))
 				prepare(t, path)
 				isInjected = runFaulty(t, disk, filepath.Join(mountPath, "data"), index)
+				readDirectory(t, path).requireSafeForServers(t, original, expected)
 				migrateDirectories(t, filepath.Join(mountPath, "data"))
 				// What the second run has reported as ready is durable.
 				_, err := disk.LoseUnsyncedWrites(faultfs.LossTruncate, nil)
@@ -102,6 +105,19 @@ func sweepFaults(t *testing.T, runFaulty func(t *testing.T, disk *faultfs.Disk, 
 				}
 			}
 		})
+	}
+}
+
+// requireSafeForServers requires that a server of any release either refuses a store, or finds all its data.
+func (c directoryContent) requireSafeForServers(t *testing.T, original, migrated directoryContent) {
+	t.Helper()
+	if c.identity.FormatVersion < id.ClusterVersion4 && !maps.Equal(c.fileHashes, original.fileHashes) {
+		t.Fatalf("an earlier release would open %s, expected %s", c.summarize(), original.summarize())
+	}
+	for index, store := range c.stores {
+		if !store.hasPebble && !reflect.DeepEqual(store, migrated.stores[index]) {
+			t.Fatalf("this release would open store %d of %s, expected %s", index, c.summarize(), migrated.summarize())
+		}
 	}
 }
 

@@ -140,3 +140,17 @@ func TestFinalizationWaitsForRunningServersAndExcludesOthers(t *testing.T) {
 	load.WaitForProgress()
 	load.Check()
 }
+
+// The previous release gives format 1 to a directory until it joins a cluster.
+func TestDirectoriesThatHaveJoinedNoClusterNeedNoMigration(t *testing.T) {
+	t.Parallel()
+	f := &fixture{t: t, oldBinary: harness.GetReleasedBinary(t), newBinary: harness.GetBinary()}
+	f.Cluster = harness.New(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 3, NodeCount: 3, PartitionCount: 1}})
+	f.replaceBinary(f.oldBinary, f.ListProcesses()...)
+	f.WaitForStatus(timeout, "the status asks for a cluster", (*keelsonv1.GetStatusResponse).GetInitRequired)
+	f.Kill(f.ListProcesses()...)
+	f.replaceBinary(f.newBinary, f.ListProcesses()...)
+	f.runCommand(f.newBinary, "cluster", "init")
+	f.putItem("first")
+	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 5)
+}
