@@ -34,13 +34,19 @@ type storeContent struct {
 	hasPebble  bool
 }
 
+func openRuns(t *testing.T, storePath string, damage *engine.DamageLog, isReadOnly bool) *runengine.Engine {
+	t.Helper()
+	runs, err := runengine.Open(filepath.Join(storePath, datadir.RunsName), engine.Options{
+		IsReadOnly: isReadOnly, Damage: damage, Logger: slog.New(slog.DiscardHandler), OnWork: func() {}, OnDamage: func() {},
+	}, runengine.Options{})
+	testutil.RequireNoError(t, err)
+	return runs
+}
+
 func readStore(t *testing.T, storePath string) storeContent {
 	t.Helper()
 	damage := &engine.DamageLog{}
-	runs, err := runengine.Open(filepath.Join(storePath, datadir.RunsName), engine.Options{
-		IsReadOnly: true, Damage: damage, Logger: slog.New(slog.DiscardHandler), OnWork: func() {}, OnDamage: func() {},
-	}, runengine.Options{})
-	testutil.RequireNoError(t, err)
+	runs := openRuns(t, storePath, damage, true)
 	defer runs.Close()
 	content := storeContent{progress: map[id.Partition]string{}, rowHashes: map[string]uint64{}}
 	for _, partitionID := range runs.ListPartitions() {

@@ -12,8 +12,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/test/harness/faultfs"
@@ -21,6 +26,9 @@ import (
 
 // keptName is the directory in which keelson-migrate keeps the files of a store that it could not copy completely.
 const keptName = "unmigrated"
+
+// replicaCount is that of each node of a fixture: 4 of defaultTable, and one of each other table.
+const replicaCount = 6
 
 // damageLargestTable flips a bit among the rows of bulkTable.
 func damageLargestTable(t *testing.T, directory string) {
@@ -87,6 +95,7 @@ func sweepFaults(t *testing.T, runFaulty func(t *testing.T, disk *faultfs.Disk, 
 			original := readDirectory(t, reference)
 			migrateDirectories(t, reference)
 			expected := readDirectory(t, reference)
+			testutil.RequireValue(t, "the number of migrated partitions", expected.countPartitions(), replicaCount)
 			for index, isInjected := 0, true; isInjected; index++ {
 				path := filepath.Join(backingPath, "data")
 				testutil.RequireNoError(t, errors.Join(disk.SyncAll(), os.RemoveAll(path)))
@@ -106,6 +115,13 @@ func sweepFaults(t *testing.T, runFaulty func(t *testing.T, disk *faultfs.Disk, 
 			}
 		})
 	}
+}
+
+func (c directoryContent) countPartitions() (count int) {
+	for _, store := range c.stores {
+		count += len(store.progress)
+	}
+	return count
 }
 
 // requireSafeForServers requires that a server of any release either refuses a store, or finds all its data.
@@ -208,6 +224,37 @@ func TestRowsWithoutConfigurationAreKept(t *testing.T) {
 		t.Fatalf("the output is %q, expected the number of the unassigned rows", output)
 	}
 	requireSameEntries(t, hashFiles(t, filepath.Join(storePath, keptName, datadir.PebbleName+".converted")), expected)
+}
+
+// A converting node writes a converted partition only to runs, and can have dropped one whose copy it had begun.
+func TestOnlyCompletePartitionsOfRunsTakePrecedence(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir()
+	convertingFixture.extractDirectory(t, "node-1", path)
+	storePath := findStores(t, path)[0]
+	convertedID, droppedID := slices.Min(slices.Collect(maps.Keys(readStore(t, storePath).progress))), id.MakePartition(1, 0)
+	const laterProgress = "\x10\x7f"
+	var changes []engine.Change
+	for _, partitionID := range []id.Partition{convertedID, droppedID} {
+		var rows partition.Batch
+		rows.Put(keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, 4), keys.KindSessionBounds), []byte("later"))
+		changes = append(changes, engine.Change{
+			Partition: partitionID, Rows: rows.IterateMutations(), Progress: []byte(laterProgress), IsDropped: partitionID == droppedID,
+		})
+	}
+	runs := openRuns(t, storePath, &engine.DamageLog{}, false)
+	testutil.RequireNoError(t, errors.Join(runs.Commit(changes), runs.Sync(), runs.Close()))
+	migrateDirectories(t, path)
+
+	content := readStore(t, storePath)
+	testutil.RequireValue(t, "the number of partitions", len(content.progress), replicaCount)
+	testutil.RequireValue(t, "the progress of the converted partition", content.progress[convertedID], laterProgress)
+	for _, change := range changes {
+		for row := range change.Rows {
+			isKept := content.rowHashes[string(row.Key)] == xxh3.Hash(row.Value)
+			testutil.RequireValue(t, fmt.Sprint("whether the later row is in partition ", change.Partition), isKept, !change.IsDropped)
+		}
+	}
 }
 
 func TestCurrentDirectoryIsUnchanged(t *testing.T) {
