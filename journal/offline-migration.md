@@ -42,9 +42,15 @@ a server that belongs to a cluster below version 4.
 
 ## What the tests found
 
-A fault at each of the 85 to 117 modifications of a run (a crash of the process, two kinds of power loss, a full disk) found one defect. After a crash before the last
+A fault at each of the 76 to 118 modifications of a run (a crash of the process, two kinds of power loss, a full disk) found one defect. After a crash before the last
 sync of the store's directory, a second run found nothing to do and reported success, and a power loss then brought Pebble's directory back. A run now syncs every store.
 A comparison of all files found another: a refused manager member of format 1 had created `identity-copy.json`.
+
+Five defects were then planted in the tool, and the first tests missed three: a missing last sync, the second copy of a converted partition, and a kept partial copy.
+The sweep compared the tool only with itself, and the fixture had no write after a partition's conversion. Both now have a check of their own.
+
+A killed node of release 0.2.0 with 1.6 GB in Pebble (4.6 million rows, 64 partitions) took 22 s and 72 MB of memory, in one run on a machine with a load of 70 on 32 cores.
+The check of the tables took about 5 s of that.
 
 The online conversion syncs a small store only at its end, so a kill at a random time left nothing or everything converted. The generator of that fixture stops each node
 for 2 s after its first chunk, which makes the engine's timer sync.

@@ -37,8 +37,9 @@ func extractCluster(t *testing.T, f fixture) *openedCluster {
 	return c
 }
 
-// setClocks applies to the later starts of all processes.
+// setClocks applies to the later starts of all processes. The reboot makes them independent of this machine's NTP.
 func (c *openedCluster) setClocks() {
+	c.Reboot(c.listServers()...)
 	binary := c.CopyBinaryWithClockOffset(harness.GetBinary(), time.Until(c.KillTime.Add(downtime)))
 	// The result then depends neither on the boot that has made the fixture, nor on this machine's uptime or NTP.
 	c.Reboot(c.listServers()...)
