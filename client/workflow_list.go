@@ -79,11 +79,7 @@ func (c *Client) listPartition(ctx context.Context, request *keelsonv1.ListReque
 	if err := target.selectPageTokenPartition(pageToken); err != nil {
 		return nil, err
 	}
-	response, err := invokeMethod[keelsonv1.ListResponse](ctx, c, target, "List", &keelsonv1.ListRequest{
+	return invokeMethod[keelsonv1.ListResponse](ctx, c, target, "List", &keelsonv1.ListRequest{
 		Table: target.table, Type: request.Type, Status: request.Status, Stuck: request.Stuck, Limit: uint32(limit), PageToken: pageToken,
 	})
-	if request.Stuck && len(response.GetWorkflows()) > 0 && response.Workflows[0].StuckReason == 0 {
-		return nil, &Error{Code: ErrConditionFailed, Message: "a list of stuck workflows needs release 0.3.0 on every node"}
-	}
-	return response, err
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/fakecluster"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -56,7 +55,4 @@ func TestPrefetchedListHasEachWorkflowOnceAndInOrder(t *testing.T) {
 			t.Fatalf("the list with limit %d is %q, expected %q", limit, listed, expected)
 		}
 	}
-	// Like an earlier release, these nodes ignore the filter.
-	_, err := c.ListWorkflows(t.Context(), &keelsonv1.ListRequest{Stuck: true})
-	checkError(t, err, client.ErrConditionFailed, false, "needs release")
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
 
-// StoreQuarantineLogText is in the line that a node logs when it quarantines its store, also in release 0.1.0.
+// StoreQuarantineLogText is in the line that a node logs when it quarantines its store.
 const StoreQuarantineLogText = "the store and restarting with an empty one"
 
 // Process is a manager member, node or worker across its restarts. Start and stop it through its Cluster.

@@ -169,12 +169,11 @@ func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, e
 }
 
 // hasElectionQuorum reports whether a majority of the voters in candidate's membership is among peers and could vote for it.
-// That membership may be outdated, and a voter with a more advanced log refuses the vote. A member that runs 0.1.0
-// reports no LastIndex, so every voter counts for it.
+// That membership may be outdated, and a voter with a more advanced log refuses the vote.
 func hasElectionQuorum(candidate *peer, peers []*peer) bool {
 	end := logEnd{candidate.status.LastTerm, candidate.status.LastIndex}
 	eligibleVoters := slices.DeleteFunc(slices.Clone(peers), func(voter *peer) bool {
-		return end.index != 0 && end.isBefore(logEnd{voter.status.LastTerm, voter.status.LastIndex})
+		return end.isBefore(logEnd{voter.status.LastTerm, voter.status.LastIndex})
 	})
 	return hasVoterQuorum(candidate.status.Membership, eligibleVoters)
 }

@@ -397,7 +397,6 @@ func TestRebuildIgnoresMembershipOfUnelectableMember(t *testing.T) {
 		{"the most advanced member has no quorum", []*peer{newPeer(1, 55, 3), newPeer(2, 59, 4)}, false},
 		{"the most advanced member has a quorum", []*peer{newPeer(1, 55, 3), newPeer(2, 59, 3)}, true},
 		{"the logs are equal", []*peer{newPeer(1, 59, 3), newPeer(2, 59, 4)}, true},
-		{"the first member reports no last index", []*peer{newPeer(1, 0, 3), newPeer(2, 59, 4)}, true},
 	} {
 		if _, err := c.processes[0].member.checkRebuild(c.nodeGroup.ClusterId, test.peers); (err != nil) != test.isRefused {
 			t.Errorf("%s: checkRebuild returned %v, expected refusal: %t", test.name, err, test.isRefused)

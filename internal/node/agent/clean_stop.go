@@ -7,7 +7,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// cleanStopTimeout bounds the wait for the manager to commit the final position. Release 0.1.0 never does.
+// cleanStopTimeout bounds the wait for the manager to commit the final position.
 const cleanStopTimeout = 2 * time.Second
 
 type stopPhase int

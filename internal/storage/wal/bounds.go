@@ -40,8 +40,7 @@ type boundsFile struct {
 	origin       fileOrigin
 }
 
-// EnableStartCheck makes a later Open detect the loss of the oldest segment. Afterwards the log must not be opened by
-// release 0.3.0 or an earlier one, which would release segments without a record of that.
+// EnableStartCheck makes a later Open detect the loss of the oldest segment.
 func (l *Log) EnableStartCheck() { l.segments.bounds.hasFirst.Store(true) }
 
 // readBoundsPage takes the names in the directory. The checksums in the page decide whether the read has succeeded.

@@ -96,8 +96,7 @@ func (r *rebuildProgress) checkRebuilt() (waitState, error) {
 	case status.PartitionsRebuilding > 0 && r.awaitsPartitions:
 		state.blockers = []string{"Some partitions are not recovered yet. `keelson partition describe` tells what each one needs."}
 	default:
-		// A leader that runs release 0.1.0 shows no table at first.
-		state.done = status.PartitionCount > 0 || status.ClusterVersion != 0
+		state.done = status.ClusterVersion != 0
 	}
 	if time.Since(r.startTime) < rebuildNoticeDelay {
 		state.blockers = nil

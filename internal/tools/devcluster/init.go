@@ -28,7 +28,7 @@ func (c *Cluster) InitCluster(ctx context.Context, options ...client.Option) err
 	return writeJSON(filepath.Join(c.options.Directory, layoutFileName), stored)
 }
 
-// requestInit asks for the status first, because release 0.1.0 lacks InitCluster and creates its cluster unasked.
+// requestInit creates the cluster only if the status asks for that.
 func requestInit(ctx context.Context, admin client.Admin) error {
 	status, err := admin.GetStatus(ctx, &keelsonv1.GetStatusRequest{})
 	switch {

@@ -53,7 +53,6 @@ func (f *fixture) startReleasedLoad() (check func()) {
 		if err := command.Wait(); err != nil {
 			f.t.Fatalf("the load of the previous release ended with %v, expected success: %s", err, output.Bytes())
 		}
-		f.Logf("%s", output.Bytes())
 	}
 }
 

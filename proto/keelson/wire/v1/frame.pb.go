@@ -155,7 +155,7 @@ const (
 	TrafficClass_TRAFFIC_CLASS_DEFAULT TrafficClass = 0
 	// Log catch-up, large entries, requests for chunks, and chunks of rows.
 	TrafficClass_TRAFFIC_CLASS_BULK TrafficClass = 1
-	// Large extents, from cluster version 3 on. No shard writes to this connection, so none waits for their encoding.
+	// Large extents. No shard writes to this connection, so none waits for their encoding.
 	TrafficClass_TRAFFIC_CLASS_COPY TrafficClass = 2
 )
 

@@ -135,7 +135,7 @@ type Heartbeat struct {
 	Quarantined []*QuarantinedData `protobuf:"bytes,59,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// The directory may hold saved suffixes, and the node answers a SuffixRequest.
 	HasSuffixes bool `protobuf:"varint,156,opt,name=has_suffixes,json=hasSuffixes,proto3" json:"has_suffixes,omitempty"`
-	// The list in the node's directory; empty if it has none. Unset if the node runs release 0.1.0.
+	// The list in the node's directory; empty if it has none.
 	StoreListVersion *StoreListVersion `protobuf:"bytes,30,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// The nanoseconds for which this process has been in contact with any manager member.
 	ManagerContactDuration int64 `protobuf:"varint,70,opt,name=manager_contact_duration,json=managerContactDuration,proto3" json:"manager_contact_duration,omitempty"`
@@ -727,8 +727,6 @@ type HeartbeatResponse struct {
 	Incarnation uint64    `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Admission   Admission `protobuf:"varint,4,opt,name=admission,proto3,enum=keelson.wire.v1.Admission" json:"admission,omitempty"`
 	Error       string    `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	// Sent by release 0.1.0, which does not check that the data is redundant. The node ignores it.
-	DeletableStores []uint64 `protobuf:"fixed64,6,rep,packed,name=deletable_stores,json=deletableStores,proto3" json:"deletable_stores,omitempty"`
 	// A stopping node may exit: it is the primary of nothing that can move.
 	HandoverComplete bool `protobuf:"varint,7,opt,name=handover_complete,json=handoverComplete,proto3" json:"handover_complete,omitempty"`
 	// The sequence of the Heartbeat that this answers.
@@ -744,7 +742,7 @@ type HeartbeatResponse struct {
 	// The clock.monotonic_time of the Heartbeat that this answers.
 	HeartbeatTime int64        `protobuf:"varint,58,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
 	LeaderClock   *LeaderClock `protobuf:"bytes,87,opt,name=leader_clock,json=leaderClock,proto3" json:"leader_clock,omitempty"`
-	// Answers an inactive node that is admitted. Unset if the leader runs release 0.1.0.
+	// Answers an inactive node that is admitted.
 	ReplicaAdmission *ReplicaAdmission `protobuf:"bytes,59,opt,name=replica_admission,json=replicaAdmission,proto3" json:"replica_admission,omitempty"`
 	// Heartbeat.clean_stop is committed.
 	CleanStopCommitted bool `protobuf:"varint,60,opt,name=clean_stop_committed,json=cleanStopCommitted,proto3" json:"clean_stop_committed,omitempty"`
@@ -819,13 +817,6 @@ func (x *HeartbeatResponse) GetError() string {
 		return x.Error
 	}
 	return ""
-}
-
-func (x *HeartbeatResponse) GetDeletableStores() []uint64 {
-	if x != nil {
-		return x.DeletableStores
-	}
-	return nil
 }
 
 func (x *HeartbeatResponse) GetHandoverComplete() bool {
@@ -1210,7 +1201,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\vSampledRate\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xcd\x06\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xa8\x06\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1219,8 +1210,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"generation\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x128\n" +
 	"\tadmission\x18\x04 \x01(\x0e2\x1a.keelson.wire.v1.AdmissionR\tadmission\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\x12)\n" +
-	"\x10deletable_stores\x18\x06 \x03(\x06R\x0fdeletableStores\x12+\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12+\n" +
 	"\x11handover_complete\x18\a \x01(\bR\x10handoverComplete\x12\x1a\n" +
 	"\bsequence\x18( \x01(\x04R\bsequence\x12'\n" +
 	"\x0fobsolete_stores\x18) \x03(\x06R\x0eobsoleteStores\x12%\n" +
@@ -1232,7 +1222,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x11replica_admission\x18; \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x10replicaAdmission\x120\n" +
 	"\x14clean_stop_committed\x18< \x01(\bR\x12cleanStopCommitted\x12B\n" +
 	"\x0frequested_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\x0erequestedMarks\x12)\n" +
-	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumberJ\x06\b\xab\x01\x10\xac\x01\"\x87\x01\n" +
+	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumberJ\x04\b\x06\x10\aJ\x06\b\xab\x01\x10\xac\x01\"\x87\x01\n" +
 	"\tCleanStop\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12doubted_partitions\x18\x02 \x03(\x06R\x11doubtedPartitions\x12)\n" +
