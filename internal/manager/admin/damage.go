@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -24,11 +23,6 @@ const (
 		"timers, messages, effects and deduplication " +
 		"records, and so are the damaged files. A request ID or a message whose record was there can run again."
 )
-
-func hasOwnRecords(p *view.Partition, ranges keys.RangeSet) bool {
-	_, hasOverlap := ranges.FindOverlap(keys.MakeOwnRecordRange(keys.MakePartitionRange(p.ID, p.Table.Info.PartitionCount)))
-	return hasOverlap
-}
 
 func formatRanges(ranges keys.RangeSet) (formatted []string) {
 	for _, keyRange := range ranges {
@@ -143,14 +137,6 @@ func (ph *PartitionHandler) handleDiscardLostRanges(call *Call, request *keelson
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"the lost ranges of partition %s have changed since they were listed, and none was discarded; "+
 					"repeat the command", p.GetName())
-		case ph.term.State.GetClusterVersion() < id.ClusterVersion2 && hasOwnRecords(p, lost):
-			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-				"the lost ranges of partition %s hold its sessions, counters or schedule, without which release "+
-					"0.1.0 would repeat requests and "+
-					"activation numbers; run `keelson cluster finalize-upgrade` first", p.GetName())
-		case request.KeepItemsNode != "" && ph.term.State.GetClusterVersion() < id.ClusterVersion2:
-			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-				"release 0.1.0 cannot keep items; run `keelson cluster finalize-upgrade` first")
 		case !ph.canKeepItems(p, request):
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"node %q is not the primary of partition %s; run `keelson partition move-primary` first", request.KeepItemsNode, p.GetName())

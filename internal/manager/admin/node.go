@@ -40,7 +40,7 @@ func (nh *NodeHandler) ListNodes() *keelsonv1.ListNodesResponse {
 		}
 		info := &keelsonv1.NodeInfo{
 			Name: n.GetName(), Rack: n.Rack, Address: n.Record.Address, HttpAddress: n.Record.HttpAddress,
-			State:    n.DescribeState(),
+			State:    string(n.GetState()),
 			Draining: n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE, Drained: nh.isDrainComplete(n, n.Record.Drain),
 			DiskFull:     n.IsFull,
 			ReplicaCount: uint32(len(n.Partitions)), PrimaryCount: uint32(nh.nodes.CountPrimaries(n)),
@@ -151,7 +151,7 @@ func (nh *NodeHandler) handleRemoveNode(call *Call, request *keelsonv1.RemoveNod
 	}
 	if n.IsRegistered() && !n.Record.Down && !n.IsStalled && len(n.Partitions) > 0 {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q is %s and holds %d replicas; drain it first",
-			n.GetName(), n.DescribeState(), len(n.Partitions))
+			n.GetName(), n.GetState(), len(n.Partitions))
 		return
 	}
 	if nh.tables.CountRebuilding() > 0 && !request.Force {

@@ -206,7 +206,7 @@ func (qh *QuarantineHandler) requireQuarantine(call *Call, entryID string, done 
 			done(entries)
 		case len(entries) > 0 && !entries[0].holder.Condition.IsReachable:
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q, which holds %q, is %s", entries[0].Node,
-				entryID, entries[0].holder.DescribeState())
+				entryID, entries[0].holder.GetState())
 		case isIncomplete:
 			call.respondWithError(wire.Code_CODE_UNAVAILABLE,
 				"a node has not listed its quarantined data within %s; repeat the call", inspectionTimeout)

@@ -90,7 +90,7 @@ func (sh *SuffixHandler) querySuffixFile(
 			"the ID %q does not start with a node's name and a colon; see `keelson suffix list`", suffixID)
 	case !n.Condition.IsReachable:
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q, which %q names, is %s", nodeName, suffixID,
-			n.DescribeState())
+			n.GetState())
 	default:
 		sh.querySuffixes(call, n, request, done)
 	}

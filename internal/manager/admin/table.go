@@ -74,7 +74,7 @@ func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateT
 	}
 	shapeErr := ValidateTableShape(partitionCount, replicaCount)
 	nodeCount := th.nodes.CountEligibleNodes()
-	settings := makeInitialSettings(request, th.term.State.GetClusterVersion())
+	settings := makeInitialSettings(request)
 	switch {
 	case !tableNamePattern.MatchString(request.Name):
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
@@ -99,7 +99,7 @@ func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateT
 	case totalReplicaCount > nodeCount*maxNodeReplicaCount:
 		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "each node would have %d replicas; the limit is %d",
 			totalReplicaCount/nodeCount, maxNodeReplicaCount)
-	case call.acceptSettings(settings, th.term.State.GetClusterVersion()):
+	case call.acceptSettings(settings):
 		t := th.tables.CreateTable(request.Name, uint32(partitionCount), uint32(replicaCount), settings)
 		th.calls.recordCall(call, &wire.AdminCallRecord{TableId: t.Info.Id})
 		th.awaitListedTable(call, id.Table(t.Info.Id))

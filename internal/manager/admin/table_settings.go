@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -54,7 +53,7 @@ func (th *TableHandler) handleUpdateTable(call *Call, request *keelsonv1.UpdateT
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields is empty; it must name each setting to change")
 	case proto.Equal(settings, view.GetSettings(t.Info)):
 		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.DescribeTable()})
-	case call.acceptSettings(settings, th.term.State.GetClusterVersion()):
+	case call.acceptSettings(settings):
 		info := proto.CloneOf(t.Info)
 		info.Settings = settings
 		info.Revision = th.tables.MakeRevision()
@@ -77,8 +76,8 @@ func (c *Call) requireCurrentTable(name string) *view.Table {
 
 // makeInitialSettings returns the settings of a new table. A restored table keeps its original's business keys, and the
 // default table those of earlier releases.
-func makeInitialSettings(request *keelsonv1.CreateTableRequest, version id.ClusterVersion) *keelsonv1.TableSettings {
-	if version < id.ClusterVersion4 || request.Name == routing.DefaultTableName || request.Settings.GetOrigin() != nil {
+func makeInitialSettings(request *keelsonv1.CreateTableRequest) *keelsonv1.TableSettings {
+	if request.Name == routing.DefaultTableName || request.Settings.GetOrigin() != nil {
 		return request.Settings
 	}
 	settings := &keelsonv1.TableSettings{BusinessKeyScope: request.Name}
@@ -87,7 +86,7 @@ func makeInitialSettings(request *keelsonv1.CreateTableRequest, version id.Clust
 }
 
 // acceptSettings reports whether a table may have settings, which may be nil. Otherwise it responds with the reason.
-func (c *Call) acceptSettings(settings *keelsonv1.TableSettings, version id.ClusterVersion) bool {
+func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
 	// Every configuration of every partition has a copy of the settings.
 	const maxSettingsBytes = 1 << 10
 	if size := proto.Size(settings); size > maxSettingsBytes {
@@ -103,15 +102,6 @@ func (c *Call) acceptSettings(settings *keelsonv1.TableSettings, version id.Clus
 	if epoch := settings.GetOrigin().GetVersionEpoch(); epoch >= partition.VersionEpochLimit {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
 			"origin.version_epoch is %d; it must be below %d", epoch, partition.VersionEpochLimit)
-		return false
-	}
-	requiredVersion := id.ClusterVersion3
-	if settings.GetBusinessKeyScope() != "" {
-		requiredVersion = id.ClusterVersion4
-	}
-	if proto.Size(settings) > 0 && version < requiredVersion {
-		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-			"the table's settings need cluster version %d, but it is %d; run `keelson cluster finalize-upgrade`", requiredVersion, version)
 		return false
 	}
 	if err := errors.Join(

@@ -11,9 +11,9 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// saveStoreList accepts nil. A node without Heartbeat.StoreListVersion runs release 0.1.0.
+// saveStoreList accepts nil.
 func (n *fakeNode) saveStoreList(list *wire.StoreList) {
-	if n.heartbeat.StoreListVersion != nil && !n.dropsStoreLists && list.GetVersion().Compare(n.heartbeat.StoreListVersion) > 0 {
+	if !n.dropsStoreLists && list.GetVersion().Compare(n.heartbeat.StoreListVersion) > 0 {
 		n.storeList = proto.CloneOf(list)
 		n.heartbeat.StoreListVersion = n.storeList.Version
 		n.cluster.sendHeartbeat(n)
@@ -21,7 +21,7 @@ func (n *fakeNode) saveStoreList(list *wire.StoreList) {
 }
 
 func (n *fakeNode) makeMembershipReport(commands *wire.ReplicaCommands) *wire.MembershipReport {
-	if !commands.MembershipRequested || n.heartbeat.StoreListVersion == nil {
+	if !commands.MembershipRequested {
 		return nil
 	}
 	return &wire.MembershipReport{StoreList: proto.CloneOf(n.storeList), ListAbsent: n.storeList == nil && !n.hasDamagedList}

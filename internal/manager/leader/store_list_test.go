@@ -191,12 +191,12 @@ func TestRebuildKnowsForcedRecoveryTablesAndDropsOfMissingNodes(t *testing.T) {
 }
 
 // Only the survivor's inventory shows the forced recovery, and the next leader does not get it.
-func TestRebuildAtVersion1WaitsForConfiguredStoresAndRecordsRecovery(t *testing.T) {
-	c, voters, others := startSevenNodes(t, view.Options{ClusterVersion: id.ClusterVersion1})
-	for _, n := range c.nodes {
-		n.storeList, n.heartbeat.StoreListVersion = nil, nil
-	}
+func TestRebuildWithoutListWaitsForConfiguredStoresAndRecordsRecovery(t *testing.T) {
+	c, voters, others := startSevenNodes(t, view.Options{})
 	holders := c.forceRecovery(voters)
+	for _, n := range c.nodes {
+		n.storeList, n.heartbeat.StoreListVersion, n.hasDamagedList = nil, &wire.StoreListVersion{}, true
+	}
 	c.killNodes(holders...)
 	c.rebuildManager(1)
 	c.startNodes(voters[1:]...)
@@ -222,17 +222,23 @@ func TestRebuildAtVersion1WaitsForConfiguredStoresAndRecordsRecovery(t *testing.
 	c.requireWrite(0)
 }
 
-func TestLeaderWithoutLatestListAsksForRebuildOnlyAtVersion2(t *testing.T) {
-	for _, version := range []id.ClusterVersion{id.ClusterVersion1, id.ClusterVersion2} {
-		c, voters, _ := startSevenNodes(t, view.Options{ClusterVersion: version})
+func TestLeaderWithoutLatestListAsksForRebuildUnlessListIsOfVersion1(t *testing.T) {
+	for _, version := range []id.ClusterVersion{id.ClusterVersion1, id.NewestClusterVersion} {
+		c, voters, _ := startSevenNodes(t, view.Options{})
 		stale := c.state.StoreList
 		c.addNodes(1, 8)
 		c.runFor(time.Minute)
 		latest := voters[0].storeList.Version
+		if version == id.ClusterVersion1 {
+			stale = nil // As in a migrated snapshot.
+			for _, n := range c.nodes {
+				n.storeList.Version.ClusterVersion = uint32(version)
+			}
+		}
 		c.state.StoreList = stale
 		c.replaceLeader()
 		c.runFor(time.Minute)
-		testutil.RequireValue(t, "the need for a rebuild", c.getStatus().RebuildRequired, version == id.ClusterVersion2)
+		testutil.RequireValue(t, "the need for a rebuild", c.getStatus().RebuildRequired, version != id.ClusterVersion1)
 		testutil.RequireValue(t, "the replacement of the nodes' list", voters[0].storeList.Version.Compare(latest) > 0, version == id.ClusterVersion1)
 	}
 }

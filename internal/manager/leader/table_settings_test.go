@@ -33,10 +33,6 @@ func (c *fakeCluster) requireSettings(isPaused bool) {
 
 func TestSettingsReachEveryPrimary(t *testing.T) {
 	c := startCluster(t, 5, 5, reconfigure.MinWindowCapacity, view.Options{})
-	c.state.ClusterVersion = id.ClusterVersion2
-	testutil.RequireValue(t, "the code at cluster version 2", c.invokeMethod("UpdateTable", makePauseRequest(true), nil).Code,
-		wire.Code_CODE_FAILED_PRECONDITION)
-	c.state.ClusterVersion = id.ClusterVersion3
 	c.runUntilIdle()
 	var primaries []id.Node
 	for index := range reconfigure.MinWindowCapacity {
@@ -75,7 +71,6 @@ func TestCreateTableRefusesVersionEpochThatSetsTheExpiryBit(t *testing.T) {
 
 func TestChangeDuringRebuildRevertsNoSetting(t *testing.T) {
 	c := startCluster(t, 5, 5, 8, view.Options{})
-	c.state.ClusterVersion = id.ClusterVersion3
 	c.invokeMethod("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: 4}, &keelsonv1.SetReplicasResponse{})
 	c.runUntilIdle()
 	c.killNodes(c.nodes[0])

@@ -43,17 +43,11 @@ func (sc *InventoryScanner) TrackQuarantine(n *view.Node, p *view.Partition, res
 	}
 	sender := state.Member{Node: n.ID, Store: n.Condition.Store, Replica: id.Replica(response.ReplicaId)}
 	sc.tables.TrackPresence(p, sender, response)
-	if p.Task == nil || response.Type != wire.ResponseType_RESPONSE_TYPE_ABSENT &&
-		response.Type != wire.ResponseType_RESPONSE_TYPE_SEALED {
-		return
+	if p.Task != nil && response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT {
+		p.Task.AbandonedReplicas = slices.DeleteFunc(p.Task.AbandonedReplicas, func(s view.Answer) bool {
+			return view.IsReportedAbsent(s.Member, sender, response)
+		})
 	}
-	p.Task.AbandonedReplicas = slices.DeleteFunc(p.Task.AbandonedReplicas, func(s view.Answer) bool {
-		// Release 0.1.0 only seals the replica, which also ends its service.
-		isSealed := response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED && s.Member == sender &&
-			id.ConfigurationNumber(response.Number) >= p.Number
-		return isSealed || response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT &&
-			view.IsReportedAbsent(s.Member, sender, response)
-	})
 }
 
 // isBeyondFork reports whether the log of response may hold committed entries that the winning history lacks.

@@ -62,8 +62,7 @@ func (co *StoreCollector) UpdateQuarantinedStores(n *view.Node, heartbeat *wire.
 	n.QuarantinedStores = slices.DeleteFunc(n.QuarantinedStores, func(store *view.QuarantinedStore) bool {
 		return !slices.Contains(heartbeat.QuarantinedStoreIds, store.StoreId)
 	})
-	// Release 0.1.0, whose heartbeats have no sequence, never describes its stores.
-	if len(n.QuarantinedStores) < len(heartbeat.QuarantinedStoreIds) && heartbeat.Sequence != 0 {
+	if len(n.QuarantinedStores) < len(heartbeat.QuarantinedStoreIds) {
 		n.Inventory.NextTime = min(n.Inventory.NextTime, co.term.Now+InventoryTimeout)
 	}
 }

@@ -35,9 +35,8 @@ type Rebuilder struct {
 	publisher    *Publisher
 
 	nextAbandonedSeal time.Duration
-	// list and routing are the newest that any node has reported.
-	list    *wire.StoreList
-	routing *wire.RoutingUpdate
+	// list is the newest that any node has reported.
+	list *wire.StoreList
 	// answers is keyed by store, so that an emptied node does not count as its former store.
 	answers map[id.Store]storeAnswer
 	// configuredStores caches listConfiguredStores until the next answer.
@@ -55,8 +54,7 @@ func NewRebuilder(
 	}
 }
 
-// storeAnswer has neither hasList nor isListAbsent if the list is damaged, or if the node runs release 0.3.0 or
-// earlier.
+// storeAnswer has neither hasList nor isListAbsent if the list is damaged.
 type storeAnswer struct{ hasList, isListAbsent, hasReplicas bool }
 
 // expectedStore is a store for which the rebuild waits. Store 0 stands for any store of the node.
@@ -65,7 +63,7 @@ type expectedStore struct {
 	store id.Store
 }
 
-// recordRebuildAnswer takes an inventory of n. A node that runs release 0.1.0 sends no membership report.
+// recordRebuildAnswer takes an inventory of n.
 func (rb *Rebuilder) recordRebuildAnswer(n *view.Node, inventory *wire.ReplicaResponses) {
 	if !rb.lists.IsRebuildWaiting() {
 		return
@@ -86,16 +84,9 @@ func (rb *Rebuilder) recordRebuildAnswer(n *view.Node, inventory *wire.ReplicaRe
 		}
 		rb.nodes.RecordNodeNames(slices.Concat(list.Stores, list.MissingStores))
 	}
-	routing := report.GetRouting()
-	if cmp.Or(cmp.Compare(routing.GetGeneration(), rb.routing.GetGeneration()),
-		cmp.Compare(routing.GetVersion(), rb.routing.GetVersion())) > 0 {
-		rb.routing = routing
-		for _, route := range routing.Nodes {
-			rb.nodes.GetNode(id.Node(route.Id)).StoreList.NodeName = route.Name
-		}
-	}
 }
 
+// hasReliableList is false without a list, and for a migrated one of cluster version 1, which can be outdated.
 func (rb *Rebuilder) hasReliableList() bool {
 	return id.ClusterVersion(rb.list.GetVersion().GetClusterVersion()) >= id.ClusterVersion2
 }
@@ -109,9 +100,6 @@ func (rb *Rebuilder) listExpectedStores() []expectedStore {
 	}
 	if rb.hasReliableList() {
 		return expected
-	}
-	for _, route := range rb.routing.GetNodes() {
-		expected = append(expected, expectedStore{node: id.Node(route.Id)})
 	}
 	for _, n := range rb.nodes.All {
 		if n.IsRegistered() {
@@ -246,10 +234,10 @@ func (rb *Rebuilder) ListRebuildBlockers(request *keelsonv1.ContinueRebuildReque
 	return blockers
 }
 
-// listNodeCountBlockers covers a cluster whose nodes have all restarted and have no store list. Nothing in format 1
-// then names a node that shares no partition with those that answer.
+// listNodeCountBlockers covers a cluster whose store lists are all damaged, or were never written before its migration.
+// Nothing then names a node that shares no partition with those that answer.
 func (rb *Rebuilder) listNodeCountBlockers(request *keelsonv1.ContinueRebuildRequest) []string {
-	if request.NodeCount == 0 && rb.list == nil && rb.routing == nil {
+	if request.NodeCount == 0 && rb.list == nil {
 		return []string{"No node that has answered the manager rebuild has a list of the cluster's nodes. " +
 			"Start all nodes. If none has one, give the number of nodes that held replicas in `keelson manager " +
 			"rebuild --node-count`."}
@@ -289,11 +277,6 @@ func (rb *Rebuilder) EndRebuildWait() {
 	for _, info := range rb.list.GetTables() {
 		rb.DiscoverTable(info)
 	}
-	if !rb.hasReliableList() {
-		for _, info := range rb.routing.GetTables() {
-			rb.DiscoverTable(info)
-		}
-	}
 	rb.resumeTableCreations()
 	for _, p := range rb.work.Active {
 		if latest := rb.lists.FindLatestHistory(p); latest.RecoveryCount != 0 {
@@ -307,7 +290,7 @@ func (rb *Rebuilder) EndRebuildWait() {
 	}
 	rb.publisher.MissingStores = rb.listMissingStores()
 	rb.publisher.publishStoreList(rb.publisher.buildStoreList(quorumSets))
-	rb.list, rb.routing, rb.answers, rb.configuredStores = nil, nil, nil, nil
+	rb.list, rb.answers, rb.configuredStores = nil, nil, nil
 	rb.endTime = rb.term.Now
 }
 

@@ -40,8 +40,6 @@ type Publisher struct {
 	committed *wire.StoreListVersion
 	// MissingStores is as in wire.StoreList. It is replaced and never modified.
 	MissingStores []*wire.ListedStore
-	// takenSequence is the highest sequence of a node's list that this Leader's state lacks.
-	takenSequence uint64
 	// comparedInputs and compareTime describe the last comparison of published with the records.
 	comparedInputs storeListInputs
 	compareTime    time.Duration
@@ -133,8 +131,7 @@ func (pb *Publisher) maybePublishStoreList() {
 		return
 	}
 	next.Version = pb.lists.Published.GetList().GetVersion()
-	isVersionUsable := id.ClusterVersion(next.Version.GetClusterVersion()) == pb.term.ProposedClusterVersion &&
-		pb.takenSequence == 0
+	isVersionUsable := id.ClusterVersion(next.Version.GetClusterVersion()) == pb.term.ProposedClusterVersion
 	if !isVersionUsable || !proto.Equal(next, pb.lists.Published.GetList()) {
 		pb.publishStoreList(next)
 	}
@@ -178,7 +175,7 @@ func (pb *Publisher) buildStoreList(quorumSets []*wire.StoreSet) *wire.StoreList
 func (pb *Publisher) publishStoreList(list *wire.StoreList) {
 	list.Version = &wire.StoreListVersion{
 		Generation: uint64(pb.term.GetGeneration()), ClusterVersion: uint32(pb.term.ProposedClusterVersion),
-		Sequence: max(pb.lists.Published.GetList().GetVersion().GetSequence(), pb.takenSequence) + 1,
+		Sequence: pb.lists.Published.GetList().GetVersion().GetSequence() + 1,
 		LeaderId: pb.term.Commands.LeaderID,
 	}
 	if pb.lists.Published == pb.lists.Confirmed {
@@ -186,7 +183,6 @@ func (pb *Publisher) publishStoreList(list *wire.StoreList) {
 	}
 	pb.lists.Published = view.IndexList(list)
 	pb.progressTime = pb.term.Now
-	pb.takenSequence = 0
 	pb.writeStoreList()
 	pb.term.Commands.RunAfterCommit(func() {
 		pb.committed = list.Version

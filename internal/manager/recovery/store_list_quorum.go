@@ -28,15 +28,10 @@ func (pb *Publisher) RecordStoreListVersion(n *view.Node, version *wire.StoreLis
 		proto.Equal(version, published) {
 		return
 	}
-	// The node has a list of this generation that the state lacks.
-	switch {
-	case id.ClusterVersion(version.ClusterVersion) < id.ClusterVersion2:
-		// A member that runs release 0.1.0 omits the list from its snapshots.
-		pb.takenSequence = max(pb.takenSequence, version.Sequence)
-	case !pb.term.IsOutdated:
+	// The node has a list of this generation that the state lacks. Migrated snapshots of cluster version 1 omit theirs.
+	if !pb.term.IsOutdated && id.ClusterVersion(version.ClusterVersion) >= id.ClusterVersion2 {
 		pb.term.IsOutdated = true
-		pb.term.Options.Logger.Warn("a node has a store list that this leader has not issued; it stops all "+
-			"reconfigurations",
+		pb.term.Options.Logger.Warn("a node has a store list that this leader has not issued; it stops all reconfigurations",
 			"node", n.GetName(), "sequence", version.Sequence)
 	}
 }
@@ -45,11 +40,6 @@ func (pb *Publisher) hasPublishedList(n *view.Node) bool {
 	version := n.StoreList.Version
 	published := pb.lists.Published.Version
 	return version != nil && version.Compare(published) == 0 && version.LeaderId == published.LeaderId
-}
-
-// canStoreList is false for a node that runs release 0.1.0 or has no space.
-func canStoreList(n *view.Node) bool {
-	return !n.HasHeartbeat || n.StoreList.Version != nil && !n.IsFull
 }
 
 func (pb *Publisher) sendStoreList() {
@@ -108,7 +98,7 @@ func (pb *Publisher) isListOnReachableStores() bool {
 	for _, n := range pb.nodes.All {
 		switch {
 		case !n.Condition.IsReachable:
-		case canStoreList(n) && !pb.hasPublishedList(n):
+		case !n.IsFull && !pb.hasPublishedList(n):
 			return false
 		default:
 			isOnAnyStore = true
@@ -119,8 +109,7 @@ func (pb *Publisher) isListOnReachableStores() bool {
 
 // tallyQuorumSets reports whether a majority of each quorum set has the published list. blockingNodes belong to a set
 // without such a majority, and may still acknowledge the list. A store that the operator has removed or named as
-// missing, or whose node runs another store, cannot. At cluster version 1, where a rebuild does not rely on the list, a
-// node that is down does not block either.
+// missing, or whose node runs another store, cannot.
 func (pb *Publisher) tallyQuorumSets() (blockingNodes []*view.Node, hasMajorities bool) {
 	holders := make(map[uint64]*view.Node, len(pb.nodes.All))
 	for _, n := range pb.nodes.All {
@@ -128,7 +117,6 @@ func (pb *Publisher) tallyQuorumSets() (blockingNodes []*view.Node, hasMajoritie
 			holders[n.Record.StoreId] = n
 		}
 	}
-	isStrict := id.ClusterVersion(pb.lists.Published.Version.ClusterVersion) >= id.ClusterVersion2
 	hasMajorities = true
 	for _, set := range getQuorumSets(pb.lists.Published.StoreList) {
 		acknowledgedCount := 0
@@ -138,7 +126,7 @@ func (pb *Publisher) tallyQuorumSets() (blockingNodes []*view.Node, hasMajoritie
 			case n == nil:
 			case pb.hasPublishedList(n):
 				acknowledgedCount++
-			case n.Condition.IsReachable && canStoreList(n), !n.Condition.IsReachable && isStrict:
+			case !n.Condition.IsReachable || !n.IsFull:
 				lacking = append(lacking, n)
 			}
 		}

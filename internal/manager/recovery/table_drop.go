@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -100,7 +101,7 @@ func (dr *Dropper) ListDropWarnings() []string {
 	var warnings []string
 	for _, d := range dr.Drops {
 		if problem := dr.DescribeBlockedDrop(d); problem != "" {
-			warnings = append(warnings, "T"+problem[1:]+".")
+			warnings = append(warnings, strings.ToUpper(problem[:1])+problem[1:]+".")
 		}
 	}
 	return warnings
@@ -112,12 +113,9 @@ func (dr *Dropper) BeginDrop(t *view.Table) {
 	dr.tables.ForgetTable(t)
 	drop := &TableDrop{Table: t, tombstones: map[id.Partition][]id.Store{}}
 	dr.Drops = append(dr.Drops, drop)
-	// At version 1 only the tombstones tell a later Leader of the drop.
 	message := dr.term.Commands.GetOpen().Message
-	if dr.term.State.GetClusterVersion() >= id.ClusterVersion2 {
-		message.Tables = append(message.Tables,
-			&wire.TableRecord{Table: t.Info, Discovered: t.IsDiscovered, Dropping: true})
-	}
+	message.Tables = append(message.Tables,
+		&wire.TableRecord{Table: t.Info, Discovered: t.IsDiscovered, Dropping: true})
 	dr.term.Commands.RunAfterCommit(func() { drop.isCommitted = true })
 }
 

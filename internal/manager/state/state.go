@@ -54,7 +54,7 @@ type TableState struct {
 func NewState(identity Identity) *State {
 	return &State{
 		Identity: identity, Nodes: map[id.Node]*wire.NodeRecord{}, Tables: map[id.Table]*TableState{},
-		DroppedTables: map[id.Table]bool{}, Routing: routing.New(), ClusterVersion: id.ClusterVersion1,
+		DroppedTables: map[id.Table]bool{}, Routing: routing.New(), ClusterVersion: id.OldestClusterVersion,
 	}
 }
 

@@ -148,20 +148,34 @@ func (n *Node) GetName() string {
 	return fmt.Sprintf("unregistered-%016x", uint64(n.ID))
 }
 
-func (n *Node) DescribeState() string {
+// NodeState is a value of NodeInfo.State.
+type NodeState string
+
+// The node states.
+const (
+	NodeRemoved  NodeState = "removed"
+	NodeDown     NodeState = "down"
+	NodeStarting NodeState = "starting"
+	NodeStalled  NodeState = "stalled"
+	NodeStopping NodeState = "stopping"
+	NodeUp       NodeState = "up"
+)
+
+// GetState returns the first of the node states that applies.
+func (n *Node) GetState() NodeState {
 	switch {
 	case n.Record.Removed:
-		return "removed"
+		return NodeRemoved
 	case n.Record.Down || !n.IsRegistered():
-		return "down"
+		return NodeDown
 	case !n.IsActive:
-		return "starting"
+		return NodeStarting
 	case n.IsStalled:
-		return "stalled"
+		return NodeStalled
 	case n.IsStopping:
-		return "stopping"
+		return NodeStopping
 	default:
-		return "up"
+		return NodeUp
 	}
 }
 
@@ -196,7 +210,7 @@ type Inventory struct {
 
 // NodeStoreList is the Leader's view of the list on one node.
 type NodeStoreList struct {
-	// Version is that of the latest heartbeat. It is nil if the node runs release 0.1.0.
+	// Version is that of the latest heartbeat. It is nil before the first one.
 	Version *wire.StoreListVersion
 	// SentVersion was last sent at SendTime.
 	SentVersion *wire.StoreListVersion

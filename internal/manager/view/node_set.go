@@ -97,7 +97,7 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 	n.Condition = next
 	ns.work.IsRepairDue = true
 	if ns.term.Now > ns.term.LoadTime {
-		ns.term.Options.Logger.Info("node changed", "node", n.GetName(), "state", n.DescribeState(), "draining",
+		ns.term.Options.Logger.Info("node changed", "node", n.GetName(), "state", n.GetState(), "draining",
 			next.IsLeaving,
 			"expired", next.IsExpired, "slow", next.IsSlow, "partition_count", len(n.Partitions))
 	}
@@ -195,19 +195,21 @@ func (ns *NodeSet) DescribeVoters(p *Partition) string {
 
 func (ns *NodeSet) DescribeMember(p *Partition, m state.Member) string {
 	n := ns.GetNode(m.Node)
-	switch state := n.DescribeState(); {
+	switch {
 	case ns.IsLost(m):
 		return "lost"
-	case state == "up" && p.IsMissing(m) && n.HasQuarantinedReplica(p):
+	case n.GetState() != NodeUp:
+		return string(n.GetState())
+	case p.IsMissing(m) && n.HasQuarantinedReplica(p):
 		return "quarantined"
-	case state == "up" && p.IsMissing(m):
+	case p.IsMissing(m):
 		return "missing"
-	case state == "up" && p.isCopying(m):
+	case p.isCopying(m):
 		return "copying"
-	case state == "up" && n.Condition.IsLeaving:
+	case n.Condition.IsLeaving:
 		return "draining"
 	default:
-		return state
+		return string(NodeUp)
 	}
 }
 

@@ -3,7 +3,6 @@ package agent
 import (
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -66,11 +65,5 @@ func (a *Agent) makeMembershipReport(inventoryID uint64) *wire.MembershipReport 
 	}
 	report := &wire.MembershipReport{StoreList: a.storeList.savedList}
 	report.ListAbsent = report.StoreList == nil && a.identity.StoreList == nil && !a.identity.IsStoreListDamaged
-	isListReliable := id.ClusterVersion(report.StoreList.GetVersion().GetClusterVersion()) >= id.ClusterVersion2
-	if table := a.routing.table; !isListReliable && table.GetVersion() != 0 {
-		report.Routing = &wire.RoutingUpdate{
-			Generation: table.GetGeneration(), Version: table.GetVersion(), Nodes: table.ListNodes(), Tables: table.ListTables(),
-		}
-	}
 	return report
 }

@@ -120,8 +120,5 @@ func formatManagers(members []*keelsonv1.ManagerInfo) string {
 			unreachableCount++
 		}
 	}
-	if leader == "" {
-		return "see `keelson manager list`" // The leader runs an earlier release.
-	}
 	return fmt.Sprintf("%d members, %d unreachable, leader %s", len(members), unreachableCount, leader)
 }

@@ -422,8 +422,6 @@ func (x *StoreListRecord) GetConfirmed() *StoreList {
 type MembershipReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	StoreList *StoreList             `protobuf:"bytes,1,opt,name=store_list,json=storeList,proto3" json:"store_list,omitempty"`
-	// The routing table in memory, without its partitions. Unset if store_list has cluster version 2 or higher.
-	Routing *RoutingUpdate `protobuf:"bytes,2,opt,name=routing,proto3" json:"routing,omitempty"`
 	// store_list is unset because the directory has no such file, and not because that file is damaged.
 	ListAbsent    bool `protobuf:"varint,3,opt,name=list_absent,json=listAbsent,proto3" json:"list_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -463,13 +461,6 @@ func (*MembershipReport) Descriptor() ([]byte, []int) {
 func (x *MembershipReport) GetStoreList() *StoreList {
 	if x != nil {
 		return x.StoreList
-	}
-	return nil
-}
-
-func (x *MembershipReport) GetRouting() *RoutingUpdate {
-	if x != nil {
-		return x.Routing
 	}
 	return nil
 }
@@ -518,13 +509,12 @@ const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x06R\x06number\"\x85\x01\n" +
 	"\x0fStoreListRecord\x128\n" +
 	"\tpublished\x18\x01 \x01(\v2\x1a.keelson.wire.v1.StoreListR\tpublished\x128\n" +
-	"\tconfirmed\x18\x02 \x01(\v2\x1a.keelson.wire.v1.StoreListR\tconfirmed\"\xa8\x01\n" +
+	"\tconfirmed\x18\x02 \x01(\v2\x1a.keelson.wire.v1.StoreListR\tconfirmed\"t\n" +
 	"\x10MembershipReport\x129\n" +
 	"\n" +
-	"store_list\x18\x01 \x01(\v2\x1a.keelson.wire.v1.StoreListR\tstoreList\x128\n" +
-	"\arouting\x18\x02 \x01(\v2\x1e.keelson.wire.v1.RoutingUpdateR\arouting\x12\x1f\n" +
+	"store_list\x18\x01 \x01(\v2\x1a.keelson.wire.v1.StoreListR\tstoreList\x12\x1f\n" +
 	"\vlist_absent\x18\x03 \x01(\bR\n" +
-	"listAbsentB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"listAbsentJ\x04\b\x02\x10\x03B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_store_list_proto_rawDescOnce sync.Once
@@ -548,24 +538,22 @@ var file_keelson_wire_v1_store_list_proto_goTypes = []any{
 	(*StoreListRecord)(nil),  // 5: keelson.wire.v1.StoreListRecord
 	(*MembershipReport)(nil), // 6: keelson.wire.v1.MembershipReport
 	(*Table)(nil),            // 7: keelson.wire.v1.Table
-	(*RoutingUpdate)(nil),    // 8: keelson.wire.v1.RoutingUpdate
 }
 var file_keelson_wire_v1_store_list_proto_depIdxs = []int32{
-	1,  // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
-	2,  // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
-	3,  // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
-	7,  // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
-	4,  // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
-	2,  // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
-	0,  // 6: keelson.wire.v1.StoreListRecord.published:type_name -> keelson.wire.v1.StoreList
-	0,  // 7: keelson.wire.v1.StoreListRecord.confirmed:type_name -> keelson.wire.v1.StoreList
-	0,  // 8: keelson.wire.v1.MembershipReport.store_list:type_name -> keelson.wire.v1.StoreList
-	8,  // 9: keelson.wire.v1.MembershipReport.routing:type_name -> keelson.wire.v1.RoutingUpdate
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1, // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
+	2, // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
+	3, // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
+	7, // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
+	4, // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
+	2, // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
+	0, // 6: keelson.wire.v1.StoreListRecord.published:type_name -> keelson.wire.v1.StoreList
+	0, // 7: keelson.wire.v1.StoreListRecord.confirmed:type_name -> keelson.wire.v1.StoreList
+	0, // 8: keelson.wire.v1.MembershipReport.store_list:type_name -> keelson.wire.v1.StoreList
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_store_list_proto_init() }
