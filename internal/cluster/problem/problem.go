@@ -15,6 +15,7 @@ type Kind string
 
 // The kinds.
 const (
+	AuditLog      Kind = "audit_log"
 	Backup        Kind = "backup"
 	Clock         Kind = "clock"
 	Credentials   Kind = "credentials"
@@ -46,6 +47,7 @@ const (
 const critical, warning, info = "critical", "warning", "info"
 
 var descriptions = map[Kind]struct{ severity, runbook string }{
+	AuditLog:      {warning, "operations/security.md#audit-log"},
 	Backup:        {warning, "operations/runbooks.md#a-backup-is-overdue"},
 	Clock:         {warning, "operations/runbooks.md#the-clocks-differ-from-the-clusters-time"},
 	Credentials:   {warning, "operations/security.md#renewal-and-revocation"},

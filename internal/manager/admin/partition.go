@@ -101,7 +101,7 @@ func (ph *PartitionHandler) describePartition(
 		}
 		if m == p.Learner {
 			info.Role = "learner"
-		} else if m.Node == p.Primary && ph.nodes.HasPrimary(p) {
+		} else if m.Node == p.Primary && ph.nodes.HasServingPrimary(p) {
 			info.Role = "primary"
 			response.Primary = info.Node
 		}
@@ -167,6 +167,10 @@ func (ph *PartitionHandler) ExplainHealth(p *view.Partition) (problem, remedy st
 		return fmt.Sprintf("%d recent reconfigurations have failed: %s.", p.Task.FailureCount,
 				ph.nodes.DescribeVoters(p)),
 			"The manager keeps trying. Check the disks of the voters and the network between them."
+	case p.Health.IsUnavailable() && p.Task != nil && p.Task.Attempt != nil && p.Task.Attempt.SealTime != 0 &&
+		ph.term.Now >= p.Task.Attempt.SealTime+inspectionTimeout:
+		return fmt.Sprintf("A reconfiguration has sealed the partition, and waits for its replicas: %s.", ph.nodes.DescribeVoters(p)),
+			"Check the disks of the voters and the network between them."
 	case p.Health.IsUnavailable():
 		return "A reconfiguration is choosing a primary.", "It completes by itself."
 	case !p.Health.IsUnderReplicated:

@@ -145,6 +145,7 @@ func (rc *Reconfigurer) AdvanceAttempt(p *view.Partition) {
 	default:
 		if a.Answers == nil {
 			rc.term.LogStep(p, "proposal committed")
+			a.SealTime = rc.term.Now
 		}
 		rc.sealReplicas(p, a, p.Voters, p.Voters)
 		rc.sealReplicas(p, a, p.PendingVoters, nil)

@@ -151,6 +151,11 @@ func (ns *NodeSet) HasPrimary(p *Partition) bool {
 	return c.IsReachable && c.Incarnation == p.Incarnation
 }
 
+// HasServingPrimary is HasPrimary, except while a reconfiguration leaves the partition unavailable.
+func (ns *NodeSet) HasServingPrimary(p *Partition) bool {
+	return ns.HasPrimary(p) && (p.PendingNumber == 0 || !p.Health.IsUnavailable())
+}
+
 // IsComplete reports whether the replica m is reachable and has all its data.
 func (ns *NodeSet) IsComplete(p *Partition, m state.Member) bool {
 	return ns.IsReachable(m) && !p.isCopying(m)

@@ -13,6 +13,10 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+// maxPlannedPause is the time after which a sealed partition counts as having no primary, although its reconfiguration is
+// planned. Clients wait out a shorter pause, and the moves of a balancing pass should raise no alert.
+const maxPlannedPause = time.Second
+
 // RedundancyLifetime is the time for which a primary's status counts as evidence.
 const RedundancyLifetime = 3 * time.Second
 
@@ -182,7 +186,7 @@ func (ts *TableSet) UpdateHealth(p *Partition) {
 	}
 	if current != nil {
 		intended = cmp.Or(current.Primary.Node, current.Preferred)
-		isServing = current.Reason.IsPlanned() && !current.HasFailed
+		isServing = ts.isBriefPause(p, current)
 	}
 	switch {
 	case !p.HasQuorum(func(m state.Member) bool { return ts.nodes.CanVote(p, m) }):
@@ -204,6 +208,22 @@ func (ts *TableSet) UpdateHealth(p *Partition) {
 	adjustCount(&p.Table.RackDependentCount, p.isRackDependent, isRackDependent)
 	p.isRackDependent = isRackDependent
 	p.setCountedPrimary(ts.nodes.ByID[intended])
+}
+
+// isBriefPause reports whether the attempt a of p is planned, and has not kept the partition sealed for maxPlannedPause.
+// It then wakes p for the end of that time.
+func (ts *TableSet) isBriefPause(p *Partition, a *Attempt) bool {
+	switch deadline := a.SealTime + maxPlannedPause; {
+	case !a.Reason.IsPlanned() || a.HasFailed:
+		return false
+	case a.SealTime == 0 || a.IsReady:
+		return true
+	case ts.term.Now < deadline:
+		ts.work.WakeAt(p, deadline)
+		return true
+	default:
+		return false
+	}
 }
 
 func adjustCount(count *int, before, after bool) {

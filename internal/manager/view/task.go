@@ -89,6 +89,8 @@ type Attempt struct {
 
 	// Answers has an entry for each replica to seal. It is empty until the proposal is applied.
 	Answers []Answer
+	// SealTime is when the first SEAL was sent, or 0.
+	SealTime time.Duration
 	// QuorumTime is when a primary could first be chosen, or 0.
 	QuorumTime time.Duration
 	// AwaitedVoters lists the voters for which the attempt waits because other replicas are in doubt.

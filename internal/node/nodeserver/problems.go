@@ -2,6 +2,7 @@ package nodeserver
 
 import (
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -9,6 +10,7 @@ func (d coreDriver) ListProblems() (problems problem.List) {
 	problems.Add(problem.StuckHandler, d.hub.ListStuckHandlers()...)
 	d.hub.AddProblems(&problems)
 	problems.Add(problem.Credentials, d.config.Security.ListWarnings()...)
+	problems.Add(problem.AuditLog, security.ListAuditWarnings(d.logger)...)
 	problems.Add(problem.Backup, d.backups.ListWarnings()...)
 	if d.engine.IsCongested() {
 		problems.Add(problem.StorageDebt, "Merges are so far behind that writes are refused.")

@@ -30,6 +30,17 @@ var ErrAuditBacklog = errors.New("the call needs an audit record, and the node c
 type ConfirmingHandler interface {
 	// HandleConfirmed blocks, and returns nil only if the record has left the process.
 	HandleConfirmed(record slog.Record) error
+	// IsFailing reports whether the latest write has failed or stalled.
+	IsFailing() bool
+}
+
+// ListAuditWarnings returns a warning if the calls that need an audit record in logger are refused.
+func ListAuditWarnings(logger *slog.Logger) []string {
+	confirming, isQueued := logger.Handler().(ConfirmingHandler)
+	if !isQueued || !logger.Enabled(context.Background(), slog.LevelInfo) || !confirming.IsFailing() {
+		return nil
+	}
+	return []string{"The node cannot write to its standard error, so it refuses the calls that need an audit record."}
 }
 
 // NeedsAuditRecord reports whether AuditAdmin or AuditRequest can block for request.

@@ -173,6 +173,13 @@ func (h confirmingHandler) HandleConfirmed(record slog.Record) error {
 	return h.queue.confirmWrite(func() error { return h.audit.Handle(context.Background(), record) })
 }
 
+func (h confirmingHandler) IsFailing() bool {
+	q := h.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.isStalled || q.finishedCount > 0 && q.lastFailedNumber == q.finishedCount
+}
+
 func (h confirmingHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
 	return confirmingHandler{h.Handler.WithAttrs(attributes), h.audit.WithAttrs(attributes), h.queue}
 }

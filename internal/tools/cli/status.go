@@ -2,9 +2,11 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -52,8 +54,12 @@ func (s *commandSession) checkFullyReplicated() (waitState, error) {
 		return waitState{}, err
 	}
 	pendingCount := max(status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated, status.PartitionsRebuilding)
+	// The counts are 0 too while the manager has no state, or has yet to find or create the first table.
+	awaitsTable := status.PartitionCount == 0 && slices.ContainsFunc(status.Problems, func(found *keelsonv1.Problem) bool {
+		return problem.Kind(found.Kind) == problem.ManagerState || problem.Kind(found.Kind) == problem.NodesNeeded
+	})
 	return waitState{
-		done: status.PartitionCount > 0 && pendingCount == 0, description: "Healthy partitions",
+		done: !awaitsTable && pendingCount == 0, description: "Healthy partitions",
 		doneCount: int(status.PartitionCount) - int(pendingCount), totalCount: int(status.PartitionCount),
 	}, nil
 }

@@ -2,7 +2,6 @@ package isolation
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -198,11 +196,9 @@ func TestStatusReportsNodeThatCannotWriteAuditRecords(t *testing.T) {
 	cluster, reader := startShapeWithFullLog(t, singleNodeShape)
 	testutil.RequireNoError(t, reader.Close())
 	requireAdminRefusal(t, cluster, 0)
-	var violation error
-	if !strings.Contains(cluster.GetStatus().String(), "standard error") {
-		violation = errors.New("the status does not mention the node's standard error")
-	}
-	knownbug.ExpectFailure(t, violation)
+	cluster.WaitForStatus(5*time.Second, "the status names the node's standard error", func(status *keelsonv1.GetStatusResponse) bool {
+		return strings.Contains(status.String(), "standard error")
+	})
 }
 
 func TestClusterFailsOverWithFullAndClosedLogPipes(t *testing.T) {

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/testing/fakecluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestStatusWaitEndsWithoutTablesOnlyIfNoneIsExpected(t *testing.T) {
+	statuses := []*keelsonv1.GetStatusResponse{
+		{InitRequired: true, Problems: problem.List{problem.ManagerState.MakeProblem("empty members")}},
+		{Generation: "1", Problems: problem.List{problem.NodesNeeded.MakeProblem("no default table yet")}},
+		{Generation: "1", PartitionCount: 1, PartitionsWithoutPrimary: 1},
+		{Generation: "1", ClusterId: "settled", Problems: problem.List{problem.Upgrade.MakeProblem("not finalized")}},
+	}
+	var callCount atomic.Int64
+	cluster := fakecluster.Start(t, func(int, *wire.Request) *wire.Response {
+		index := int(callCount.Add(1)) - 1
+		body, err := statuses[min(index, len(statuses)-1)].MarshalVT()
+		if err != nil || index > len(statuses) {
+			return &wire.Response{Code: wire.Code_CODE_INVALID_ARGUMENT, Message: "the wait has continued after the last status"}
+		}
+		return &wire.Response{Body: body}
+	})
+	exitCode, stdout, stderr := runCommand(t, "status", "--wait", "--endpoints", strings.Join(cluster.ListEndpoints(), ","))
+	if exitCode != 0 || !strings.Contains(stdout, "settled") || int(callCount.Load()) != len(statuses)+1 {
+		t.Fatalf("exit code %d after %d calls, stdout %q, stderr %q; expected 0 after %d",
+			exitCode, callCount.Load(), stdout, stderr, len(statuses)+1)
+	}
+}
