@@ -1,16 +1,15 @@
 package leader
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // requireOnlyOperatorDeletes requires that the quarantined store of n survives full redundancy, until the operator's command.
@@ -121,16 +120,78 @@ func TestStoreOnFullDiskOutlivesRestartOfSpareNode(t *testing.T) {
 
 // The node is the only possible target of the repair, and the store leaves no space for it.
 func TestStoreThatBlocksRepairIsDeleted(t *testing.T) {
-	c := startCluster(t, 3, 3, 2, view.Options{})
+	for name, isIncomplete := range map[string]bool{"readable WAL": false, "WAL that hides a replica": true} {
+		t.Run(name, func(t *testing.T) {
+			c, holder := startBlockedRepair(t, 3, view.Options{})
+			if store := holder.quarantinedStores[0]; isIncomplete {
+				store.Incomplete, store.Replicas = true, store.Replicas[:1]
+			}
+			c.startNodes(holder)
+			c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
+			for index := range 2 {
+				testutil.RequireValue(t, "the voter count at the deletion", len(c.getPartition(index).Voters), 2)
+			}
+			holder.heartbeat.DiskFull, holder.heartbeat.QuarantinedStoreIds, holder.quarantinedStores = false, nil, nil
+			c.runUntilIdle()
+			c.requireWrite(0)
+		})
+	}
+}
+
+// startBlockedRepair returns a stopped node whose quarantined store fills its disk. Every node has both partitions.
+func startBlockedRepair(t *testing.T, nodeCount int, options view.Options) (*fakeCluster, *fakeNode) {
+	options.BootstrapReplicaCount = nodeCount
+	c := startCluster(t, nodeCount, nodeCount, 2, options)
+	c.requireWrite(0)
 	holder := c.nodes[0]
 	c.quarantineStore(holder)
 	holder.heartbeat.DiskFull = true
-	c.startNodes(holder)
-	violation := errors.New("the quarantined store still blocks the repair after 60 s")
+	return c, holder
+}
+
+func (c *fakeCluster) requireStoreKept(holder *fakeNode) {
+	c.t.Helper()
 	for range 120 {
-		if c.runFor(500 * time.Millisecond); len(holder.response.ObsoleteStores) == 1 {
-			violation = nil
-		}
+		c.runFor(500 * time.Millisecond)
+		testutil.RequireValue(c.t, "the obsolete store count", len(holder.response.ObsoleteStores), 0)
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestStoreThatBlocksRepairNeedsEveryOtherVoter(t *testing.T) {
+	for name, injectFault := range map[string]func(*fakeCluster, *fakeNode){
+		"down":    func(c *fakeCluster, n *fakeNode) { c.killNodes(n) },
+		"cut off": func(_ *fakeCluster, n *fakeNode) { n.isCutOff = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, holder := startBlockedRepair(t, 5, view.Options{})
+			injectFault(c, c.nodes[1])
+			c.runFor(20 * time.Second)
+			c.requireWrite(0)
+			c.runFor(10 * time.Second)
+			c.startNodes(holder)
+			c.requireStoreKept(holder)
+		})
+	}
+}
+
+func TestStoreIsKeptIfItsDeletionPermitsNoRepair(t *testing.T) {
+	c, holder := startBlockedRepair(t, 3, view.Options{})
+	c.drainNode(holder, false)
+	c.startNodes(holder)
+	c.requireStoreKept(holder)
+}
+
+func TestStoreIsKeptOnceItsDiskHasSpace(t *testing.T) {
+	c, holder := startBlockedRepair(t, 3, view.Options{})
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_FINALIZE) // No status arrives while the disk is full.
+	c.startNodes(holder)
+	c.runFor(10 * time.Second)
+	c.dropsCommand = nil
+	c.runUntil(time.Minute, "the store has left the voters", func() bool { return len(c.getPartition(0).Voters) == 2 })
+	holder.heartbeat.DiskFull = false
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_FINALIZE)
+	c.runFor(15 * time.Second)
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_SEAL) // No repair ends.
+	c.holdsCopies = true
+	c.requireStoreKept(holder)
 }

@@ -58,7 +58,7 @@ func NewLeader(
 	l.inventories = recovery.NewInventoryScanner(
 		l.term, l.work, l.lists, l.nodes, l.tables, l.sender, l.reconfigurer, l.rebuilder,
 	)
-	l.collector = recovery.NewStoreCollector(l.term, l.tables, redundancy)
+	l.collector = recovery.NewStoreCollector(l.term, l.tables, redundancy, l.repairer)
 	l.admitter = nodes.NewAdmitter(l.term, l.nodes, l.rebuilder.IsStoreAwaited)
 	l.calls = admin.NewCalls(l.term, l.nodes, l.tables, l.sender, l.dropper)
 	l.tableHandler = admin.NewTableHandler(l.term, l.lists, l.nodes, l.tables, l.dropper, l.publisher, l.calls)

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -13,17 +15,22 @@ import (
 // maxVerificationGap is the time for which the deletion of a store can be impossible before its verifications are void.
 const maxVerificationGap = 10 * time.Second
 
+// fullDiskMemory is the time for which a full disk counts as such for the deletion of a store. A disk that a copy has
+// filled gets that space back when the copy is cancelled, until the next one.
+const fullDiskMemory = 10 * time.Second
+
 // StoreCollector decides which quarantined stores a node may delete.
 type StoreCollector struct {
 	term       *view.Term
 	tables     *view.TableSet
 	redundancy *scheduler.RedundancyTracker
+	repairer   *scheduler.Repairer
 }
 
 func NewStoreCollector(
-	term *view.Term, tables *view.TableSet, redundancy *scheduler.RedundancyTracker,
+	term *view.Term, tables *view.TableSet, redundancy *scheduler.RedundancyTracker, repairer *scheduler.Repairer,
 ) *StoreCollector {
-	return &StoreCollector{term: term, tables: tables, redundancy: redundancy}
+	return &StoreCollector{term: term, tables: tables, redundancy: redundancy, repairer: repairer}
 }
 
 // RecordQuarantinedStores takes the stores of an inventory.
@@ -62,6 +69,11 @@ func (co *StoreCollector) UpdateQuarantinedStores(n *view.Node, heartbeat *wire.
 	n.QuarantinedStores = slices.DeleteFunc(n.QuarantinedStores, func(store *view.QuarantinedStore) bool {
 		return !slices.Contains(heartbeat.QuarantinedStoreIds, store.StoreId)
 	})
+	for _, store := range n.QuarantinedStores {
+		if n.IsFull {
+			store.FullTime = co.term.Now
+		}
+	}
 	if len(n.QuarantinedStores) < len(heartbeat.QuarantinedStoreIds) {
 		n.Inventory.NextTime = min(n.Inventory.NextTime, co.term.Now+InventoryTimeout)
 	}
@@ -101,49 +113,73 @@ func (co *StoreCollector) ExplainQuarantinedReplica(replica *wire.ReplicaRespons
 	return ""
 }
 
-// listDependentPartitions returns the partitions that must be fully redundant before store is deleted. isDeletable is
-// false if that would not suffice at present.
-func (co *StoreCollector) listDependentPartitions(
-	n *view.Node, store *view.QuarantinedStore,
-) (partitions []*view.Partition, isDeletable bool) {
+// requirement is the number of intact voters that a partition needs before a store is deleted.
+type requirement struct {
+	partition  *view.Partition
+	voterCount int
+}
+
+// makeRequirement asks for full redundancy, unless that needs the space of a store on n. All remaining voters then
+// suffice if they are a majority of the table's replicas, as for an obsolete replica that blocks a repair.
+func (co *StoreCollector) makeRequirement(p *view.Partition, n *view.Node, lacksSpace bool) requirement {
+	if lacksSpace && co.repairer.IsOnlyTarget(p, n) {
+		return requirement{p, max(len(p.Voters), quorum.CountMajority(int(p.Table.Info.ReplicaCount)))}
+	}
+	return requirement{p, scheduler.CountFullRedundancy(p)}
+}
+
+// listRequirements returns what the deletion of store needs evidence of. isDeletable is false if that would not suffice,
+// or is known to be untrue.
+func (co *StoreCollector) listRequirements(
+	n *view.Node, store *view.QuarantinedStore, lacksSpace bool,
+) (requirements []requirement, isDeletable bool) {
 	if co.term.IsRebuildStarting() || co.tables.CountRebuilding() > 0 || n.IsMember(id.Store(store.StoreId)) ||
 		len(store.Replicas) > 0 && MayHaveDiverged(n, store.QuarantinedStore) {
 		return nil, false
 	}
+	addRequirement := func(p *view.Partition) bool {
+		required := co.makeRequirement(p, n, lacksSpace)
+		requirements = append(requirements, required)
+		return co.redundancy.MayHaveIntactVoters(p, required.voterCount)
+	}
 	for _, replica := range store.Replicas {
-		if co.ExplainQuarantinedReplica(replica) != "" {
+		p := co.tables.FindPartition(id.Partition(replica.Partition))
+		if co.explainOperatorQuarantine(replica) != "" || p != nil && !addRequirement(p) {
 			return nil, false
-		}
-		if p := co.tables.FindPartition(id.Partition(replica.Partition)); p != nil {
-			partitions = append(partitions, p)
 		}
 	}
 	if !store.Incomplete {
-		return partitions, true
+		return requirements, true
 	}
 	// The unreadable part of the WAL may describe a replica of any partition, in any state.
-	if !slices.Contains(n.Record.PreviousStores, store.StoreId) ||
-		slices.ContainsFunc(co.tables.All, func(t *view.Table) bool { return t.UnderReplicatedCount > 0 }) {
+	if !slices.Contains(n.Record.PreviousStores, store.StoreId) {
 		return nil, false
+	}
+	isListed := make(map[*view.Partition]bool, len(requirements))
+	for _, required := range requirements {
+		isListed[required.partition] = true
 	}
 	for _, t := range co.tables.All {
 		for index := range t.Partitions {
-			if p := &t.Partitions[index]; p.RecoveryCount != 0 && !slices.Contains(partitions, p) {
+			p := &t.Partitions[index]
+			isAtRisk := p.RecoveryCount != 0 || p.Health.IsUnderReplicated
+			if isAtRisk && !isListed[p] && (p.RecoveryCount != 0 || !addRequirement(p)) {
 				return nil, false
 			}
 		}
 	}
-	return partitions, true
+	return requirements, true
 }
 
 // ListObsoleteStores returns the quarantined stores that n may delete now.
 func (co *StoreCollector) ListObsoleteStores(n *view.Node) (stores []uint64) {
 	for _, store := range n.QuarantinedStores {
-		partitions, isDeletable := co.listDependentPartitions(n, store)
-		lacksEvidence := func(p *view.Partition) bool {
-			return !co.redundancy.IsFullyRedundant(p) || !store.Verified[p.ID]
+		lacksSpace := store.FullTime != 0 && co.term.Now < store.FullTime+fullDiskMemory
+		requirements, isDeletable := co.listRequirements(n, store, lacksSpace)
+		lacksEvidence := func(r requirement) bool {
+			return !co.redundancy.HasIntactVoters(r.partition, r.voterCount) || !store.Verified[r.partition.ID]
 		}
-		if store.IsDeletionRequested || isDeletable && !slices.ContainsFunc(partitions, lacksEvidence) {
+		if store.IsDeletionRequested || isDeletable && !slices.ContainsFunc(requirements, lacksEvidence) {
 			stores = append(stores, store.StoreId)
 		}
 	}
@@ -152,23 +188,37 @@ func (co *StoreCollector) ListObsoleteStores(n *view.Node) (stores []uint64) {
 
 // RequestStoreEvidence asks for the statuses and verifications on which a later ListObsoleteStores rests.
 func (co *StoreCollector) RequestStoreEvidence(n *view.Node) {
+	if n.IsFull && len(n.QuarantinedStores) > 0 {
+		co.requestRemovalOfVoters(n)
+	}
 	for _, store := range n.QuarantinedStores {
-		partitions, isDeletable := co.listDependentPartitions(n, store)
+		// A verification can take longer than the copy that fills the disk again.
+		requirements, isDeletable := co.listRequirements(n, store, store.FullTime != 0)
 		if store.Verified == nil || co.term.Now > store.DeletableTime+maxVerificationGap {
 			store.Verified = map[id.Partition]bool{}
 		}
 		if isDeletable {
 			store.DeletableTime = co.term.Now
 		}
-		for _, p := range partitions {
-			co.redundancy.RequestRedundancy(p)
+		for _, required := range requirements {
+			p := required.partition
+			co.redundancy.RequestIntactVoters(p, required.voterCount)
 			switch {
-			case !co.redundancy.IsFullyRedundant(p):
+			case !co.redundancy.HasIntactVoters(p, required.voterCount):
 			case co.redundancy.IsDataVerified(p):
 				store.Verified[p.ID] = true
 			case !store.Verified[p.ID]:
 				co.redundancy.RequestVerification(p)
 			}
+		}
+	}
+}
+
+// requestRemovalOfVoters asks for the statuses on which the voters in the quarantined stores of n are removed.
+func (co *StoreCollector) requestRemovalOfVoters(n *view.Node) {
+	for _, p := range n.Partitions {
+		if slices.ContainsFunc(p.Voters, func(m state.Member) bool { return co.repairer.IsRepairBlockedByVoter(p, m) }) {
+			co.redundancy.RequestStatus(p)
 		}
 	}
 }

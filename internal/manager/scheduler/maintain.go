@@ -339,10 +339,12 @@ func (mt *Maintainer) HandlePrimaryResponse(p *view.Partition, response *wire.Re
 	}
 }
 
-// planRemovalOfMissing returns the voters without one that is missing, or nil. Such a voter never acknowledges again,
+// planRemovalOfMissing returns the voters without one that is missing or blocks its own repair, or nil. Such a voter never acknowledges again,
 // and its node can take a new replica only after it has left the configuration.
 func (mt *Maintainer) planRemovalOfMissing(p *view.Partition) []state.Member {
-	index := slices.IndexFunc(p.Voters, func(m state.Member) bool { return p.IsMissing(m) && mt.nodes.IsReachable(m) })
+	index := slices.IndexFunc(p.Voters, func(m state.Member) bool {
+		return p.IsMissing(m) && mt.nodes.IsReachable(m) || mt.repairer.IsRepairBlockedByVoter(p, m)
+	})
 	if index < 0 {
 		return nil
 	}

@@ -32,9 +32,13 @@ func (mt *Maintainer) isRepairBlockedByReplica(p *view.Partition, m state.Member
 // mayBecomeTarget reports whether n can take a replica of p without an operator, although it may be restarting or
 // unlisted.
 func mayBecomeTarget(n *view.Node, p *view.Partition) bool {
+	return !n.Condition.IsFull && mayTakeReplica(n, p)
+}
+
+// mayTakeReplica is mayBecomeTarget without regard to disk space.
+func mayTakeReplica(n *view.Node, p *view.Partition) bool {
 	c := &n.Condition
-	return n.IsRegistered() && !c.IsExpired && !c.IsDraining && !c.IsFull && !p.HasVoter(n.ID, c.Store) &&
-		!n.HasQuarantinedReplica(p)
+	return n.IsRegistered() && !c.IsExpired && !c.IsDraining && !p.HasVoter(n.ID, c.Store) && !n.HasQuarantinedReplica(p)
 }
 
 // deleteObsoleteReplicas requires a finalized primary. It forgets the replicas of unreachable nodes, which the next
@@ -53,11 +57,11 @@ func (mt *Maintainer) deleteObsoleteReplicas(p *view.Partition) {
 	mt.work.WakeAt(p, mt.term.Now+PollInterval)
 	for _, m := range t.ObsoleteReplicas {
 		switch count := mt.countRequiredVoters(p, m); {
-		case mt.redundancy.hasIntactVoters(p, count) && (m == t.CancelledLearner || mt.redundancy.IsDataVerified(p)):
+		case mt.redundancy.HasIntactVoters(p, count) && (m == t.CancelledLearner || mt.redundancy.IsDataVerified(p)):
 			t.DeleteTime = mt.term.Now
 			mt.sendDeleteCommand(p, m)
 		case mt.redundancy.MayHaveIntactVoters(p, count):
-			t.NeedsVerification = mt.redundancy.hasIntactVoters(p, count)
+			t.NeedsVerification = mt.redundancy.HasIntactVoters(p, count)
 			mt.pollPrimary(p, PollInterval)
 		}
 	}
@@ -72,4 +76,19 @@ func (mt *Maintainer) sendDeleteCommand(p *view.Partition, m state.Member) {
 			Table: p.Table.GetCommittedInfo(), RecoveryCount: p.RecoveryCount,
 		},
 	})
+}
+
+// IsOnlyTarget reports whether p needs a repair that n could take if it had space, and no other node can, now or after
+// its return.
+func (rp *Repairer) IsOnlyTarget(p *view.Partition, n *view.Node) bool {
+	_, needsCopy := rp.FindDeficit(p)
+	return needsCopy && n.Condition.IsReachable && mayTakeReplica(n, p) &&
+		!slices.ContainsFunc(rp.nodes.All, func(other *view.Node) bool { return other != n && mayBecomeTarget(other, p) })
+}
+
+// IsRepairBlockedByVoter reports whether the voter m is in a quarantined store on a full disk, whose node alone can take
+// the repair of p. m never votes again, and its store can be deleted only after it has left the configuration.
+func (rp *Repairer) IsRepairBlockedByVoter(p *view.Partition, m state.Member) bool {
+	n := rp.nodes.GetNode(m.Node)
+	return n.IsFull && rp.nodes.IsLost(m) && slices.Contains(n.QuarantinedStoreIDs, uint64(m.Store)) && rp.IsOnlyTarget(p, n)
 }

@@ -85,20 +85,16 @@ func (rd *RedundancyTracker) MayHaveIntactVoters(p *view.Partition, count int) b
 		state.CountMembers(p.Voters, func(m state.Member) bool { return rd.isIntact(p, m) }) >= count
 }
 
-// hasIntactVoters is MayHaveIntactVoters, confirmed by a recent status of the primary.
-func (rd *RedundancyTracker) hasIntactVoters(p *view.Partition, count int) bool {
+// HasIntactVoters is MayHaveIntactVoters, confirmed by a recent status of the primary. If it is false, call
+// RequestIntactVoters and ask again later.
+func (rd *RedundancyTracker) HasIntactVoters(p *view.Partition, count int) bool {
 	return rd.MayHaveIntactVoters(p, count) && rd.term.Now < p.Redundancy.Expiry &&
 		int(p.Redundancy.IntactCount) >= count && !p.Redundancy.HasDamage
 }
 
+// CountFullRedundancy returns the number of intact voters with which p is fully redundant.
 func CountFullRedundancy(p *view.Partition) int {
 	return max(int(p.Table.Info.ReplicaCount), len(p.Voters))
-}
-
-// IsFullyRedundant reports whether p has all its voters, and a recent status shows each of them intact. If it is false,
-// call RequestRedundancy and ask again later.
-func (rd *RedundancyTracker) IsFullyRedundant(p *view.Partition) bool {
-	return rd.hasIntactVoters(p, CountFullRedundancy(p))
 }
 
 // IsDataVerified reports whether all data of p has just been read without damage, by its primary or for the copy of a
@@ -115,12 +111,17 @@ func (rd *RedundancyTracker) RequestVerification(p *view.Partition) {
 	rd.work.MarkDirty(p)
 }
 
-// RequestRedundancy asks the primary for a status if that could make or keep IsFullyRedundant true. It asks before the
+// RequestIntactVoters asks the primary for a status if that could make or keep HasIntactVoters true. It asks before the
 // status expires, because the deletion of a store needs those of all its partitions at one time.
-func (rd *RedundancyTracker) RequestRedundancy(p *view.Partition) {
-	if rd.MayHaveIntactVoters(p, CountFullRedundancy(p)) &&
-		(!rd.IsFullyRedundant(p) || rd.term.Now > p.Redundancy.Expiry-view.RedundancyLifetime/2) {
-		rd.work.GetTask(p).NeedsStatus = true
-		rd.work.MarkDirty(p)
+func (rd *RedundancyTracker) RequestIntactVoters(p *view.Partition, count int) {
+	if rd.MayHaveIntactVoters(p, count) &&
+		(!rd.HasIntactVoters(p, count) || rd.term.Now > p.Redundancy.Expiry-view.RedundancyLifetime/2) {
+		rd.RequestStatus(p)
 	}
+}
+
+// RequestStatus makes the Maintainer poll the primary of p.
+func (rd *RedundancyTracker) RequestStatus(p *view.Partition) {
+	rd.work.GetTask(p).NeedsStatus = true
+	rd.work.MarkDirty(p)
 }

@@ -198,6 +198,8 @@ type QuarantinedStore struct {
 	Verified map[id.Partition]bool
 	// DeletableTime is the latest time at which the deletion lacked only evidence.
 	DeletableTime time.Duration
+	// FullTime is the latest time at which the node has reported a full disk while it kept the store, or 0.
+	FullTime time.Duration
 }
 
 // Inventory tracks the requests for a node's list of replicas. The zero value requests one at once. Inventories find

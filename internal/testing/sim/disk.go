@@ -73,6 +73,10 @@ func (d *logDevice) exitOnError(err error) {
 
 func (d *logDevice) isFull() bool { return d.machine.world.now < d.fullUntil }
 
+func (d *logDevice) wasFullSince(start time.Duration) bool {
+	return d.fullUntil != 0 && d.fullUntil >= start
+}
+
 // drawAllocationFailure is true only sometimes on a full disk, which usually has its reserve left.
 func (d *logDevice) drawAllocationFailure() bool {
 	return d.isFull() && d.machine.world.drawChance(0.5)

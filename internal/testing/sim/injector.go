@@ -250,7 +250,7 @@ func (w *world) healAll() {
 	w.hooks.onHeal.notify(w)
 	for _, device := range w.listDevices() {
 		device.stalledUntil = 0
-		device.fullUntil = 0
+		device.fullUntil = min(device.fullUntil, device.machine.world.now)
 		device.files.FailOperation(0)
 	}
 	for _, healed := range w.machines {

@@ -17,6 +17,9 @@ import (
 // successors answer after it. A successor therefore counts if it was intact at some time since that promotion.
 var _ = registerFamily(family{name: "deletion", setUp: setUpDeletionChecks})
 
+// maxFullReportAge bounds the time for which the manager can act on a disk that is no longer full.
+const maxFullReportAge = 10*time.Second + maxMessageDelay + maxFaultDuration
+
 // deletionOracle holds the facts for the deletion checks. They cover the default table.
 type deletionOracle struct {
 	world *world
@@ -212,7 +215,10 @@ func (o *deletionOracle) explainNeed(record *partitionRecord, deleted deletion, 
 		return !isIncomplete(member) && o.world.oracle.hasWrittenEntry(record, member, min(removal.committedIndex, record.lastIndex))
 	}
 	isSufficient := func(later promotion) bool {
-		return hasMajority(later.voters, isSuccessor) && (!deleted.isQuarantined() || !slices.ContainsFunc(later.voters, isIncomplete))
+		// Only a store whose disk has been full since may go before its partition has three voters again.
+		isRepaired := len(later.voters) >= 3 || deleted.node.device.wasFullSince(removal.time-maxFullReportAge)
+		return hasMajority(later.voters, isSuccessor) &&
+			(!deleted.isQuarantined() || isRepaired && !slices.ContainsFunc(later.voters, isIncomplete))
 	}
 	if slices.ContainsFunc(promotions[first:], isSufficient) {
 		return ""

@@ -185,6 +185,26 @@ func TestDelayedListOfObsoleteStoresDeletesNothing(t *testing.T) {
 	})
 }
 
+func TestStoreOnFullDiskOfOnlyTargetIsDeleted(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		n, isCopyDropped := s.secondaries[0], true
+		s.dropMessages(func(_, to *machine, message any) bool {
+			_, isPeerMessage := message.(*wire.PeerMessage)
+			return isCopyDropped && isPeerMessage && to == n.machine
+		})
+		s.quarantineStore(n)
+		s.runFor(5 * time.Second)
+		if len(n.quarantinedStoreIDs) == 0 {
+			s.reportViolation("a quarantined store was deleted before its repair, although its disk had space")
+		}
+		n.device.fullUntil = s.now + noDeadline
+		s.waitUntil("the store is deleted", func() bool { return len(n.quarantinedStoreIDs) == 0 })
+		n.device.fullUntil, isCopyDropped = s.now, false
+		s.waitUntil("the node is a voter again", func() bool { return listsStore(s.getCurrentVoters(), n.storeID) })
+		s.commitWrite()
+	})
+}
+
 func TestObsoleteReplicaWaitsForFullRedundancy(t *testing.T) {
 	runScript(t, 4, func(s *script) {
 		leaving, down := s.secondaries[0], s.secondaries[1]

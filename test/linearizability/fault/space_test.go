@@ -117,6 +117,30 @@ func fillDisk(cluster *harness.Cluster, node *harness.Process) {
 	})
 }
 
+func TestQuarantinedStoreMakesRoomForItsOwnRepair(t *testing.T) {
+	cluster := startCluster(t, harness.Options{
+		Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 4}, DiskFaults: true, NetworkFaults: true,
+	})
+	store, data, nodes := cluster.NewClient(), dataset{"quarantined", 32 << 20}, cluster.ListNodes()
+	data.writeItems(t, store)
+	holder := nodes[0]
+	cluster.Kill(holder)
+	cluster.FlipBit(holder.ListDataFiles("*.wal")[0], 20)
+	// No copy begins before the disk is full.
+	cluster.Split(nodes[:1], nodes[1:])
+	cluster.StartProcesses(holder)
+	cluster.WaitForStatus(harness.RecoveryTimeout, "the store is quarantined", func(status *keelsonv1.GetStatusResponse) bool {
+		return status.QuarantinedCount > 0
+	})
+	fillDisk(cluster, holder)
+	cluster.HealNetwork()
+	cluster.WaitForStatus(spaceTimeout, "the store is deleted and replaced", func(status *keelsonv1.GetStatusResponse) bool {
+		return status.QuarantinedCount+status.PartitionsUnderReplicated == 0
+	})
+	cluster.Kill(nodes[1])
+	data.requireItems(t, store)
+}
+
 // The full voter misses more than its reserve and its ballast can hold.
 func TestFailoverNeedsFullLaggingVoter(t *testing.T) {
 	cluster := startCluster(t, harness.Options{Shape: singlePartition, DiskFaults: true})

@@ -53,14 +53,22 @@ var _ = registerMutants([]mutant{
 		{admissionPath, "return ad.decideAddress(n, heartbeat)", "return admitted"},
 	}},
 	{name: "store-deleted-without-status", test: "TestQuarantinedStoreWaitsForFullRedundancy", edits: []edit{
-		{quarantinedStorePath, "!co.redundancy.IsFullyRedundant(p) || !store.Verified[p.ID]", "false"},
+		{quarantinedStorePath, "!co.redundancy.HasIntactVoters(r.partition, r.voterCount) || !store.Verified[r.partition.ID]", "false"},
 	}},
 	{name: "store-deleted-without-verification", test: "TestUndetectedDamageKeepsQuarantinedStore", edits: []edit{
-		{quarantinedStorePath, " || !store.Verified[p.ID]", ""},
+		{quarantinedStorePath, " || !store.Verified[r.partition.ID]", ""},
 	}},
 	{name: "replica-deleted-without-verification", test: "TestUndetectedDamageKeepsObsoleteReplica", edits: []edit{
 		{"manager/scheduler/obsolete_replica.go", "|| mt.redundancy.IsDataVerified(p)):", "|| true):"},
 	}},
+	newManagerMutant("blocking-store-ignores-spare-node", "TestStoreOnFullDiskOutlivesRestartOfSpareNode",
+		edit{"manager/scheduler/obsolete_replica.go", "return other != n && mayBecomeTarget(other, p)", "return other != n && other.Eligible && mayBecomeTarget(other, p)"}),
+	newManagerMutant("blocking-store-ignores-drain", "TestStoreIsKeptIfItsDeletionPermitsNoRepair",
+		edit{"manager/scheduler/obsolete_replica.go", "IsReachable && mayTakeReplica(n, p) &&", "IsReachable &&"}),
+	newManagerMutant("blocking-store-needs-only-majority", "TestStoreThatBlocksRepairNeedsEveryOtherVoter",
+		edit{quarantinedStorePath, "max(len(p.Voters), quorum", "max(0, quorum"}),
+	newManagerMutant("blocking-store-stays-full", "TestStoreIsKeptOnceItsDiskHasSpace",
+		edit{quarantinedStorePath, " && co.term.Now < store.FullTime+fullDiskMemory", ""}),
 	{name: "abandoned-store-deleted", test: "TestQuarantinedStoreOutlivesForcedRecovery", testPackage: "manager/leader", edits: []edit{
 		{quarantinedStorePath, "case replica.Configuration.GetRecoveryCount() != p.RecoveryCount:", "case false:"},
 	}},

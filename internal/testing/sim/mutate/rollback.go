@@ -39,7 +39,7 @@ var _ = registerMutants([]mutant{
 		{"dataplane/transfer/copy.go", "return number == d.replica", "return true || number == d.replica"},
 	}},
 	{name: "quarantined-voter-stays", test: "TestLostWriteIsNotOverwritten", edits: []edit{{
-		"manager/scheduler/maintain.go", "return p.IsMissing(m) && mt.nodes.IsReachable(m)", "return false",
+		"manager/scheduler/maintain.go", "return p.IsMissing(m) && mt.nodes.IsReachable(m) ||", "return false ||",
 	}}},
 	{name: "abandoned-quorum-serves", test: "TestAbandonedQuorumStopsServingWhenItIsReachable", edits: []edit{{
 		"manager/reconfigure/abandon.go", "view.FindAnswer(t.AbandonedReplicas, m) == nil {", "false {",
