@@ -5,7 +5,9 @@
 **Cause.** The plan listed every replica but the survivors as abandoned, also a learner without data, and the command refuses to abandon a node outside `--lost`.
 
 **Fix.** The plan omits a replica that has answered that its copy is incomplete, if its log is not ahead of the survivors, or if it is no voter and nothing survives.
-One that is ahead may hold acknowledged writes and become a survivor, so it still blocks, and the error mentions its copy.
-An independent test showed that such a copy can stall, so the error also names the remedy that works: stop that node and add it to `--lost`.
 
-**Test.** `TestRecoveryPlanOmitsRunningLearnerWithoutData` failed without the fix.
+**Second fix.** A copy that was ahead still blocked, because it might finish. It cannot: its source had those entries, and is no survivor. There are two cases.
+If its log starts within that of the best survivor, it becomes a voter. The new primary fetches its entries, as in any failover, so the recovery now keeps acknowledged
+writes that it used to quarantine. Otherwise its log is of no use without its data. The plan then lists it in `incomplete_nodes`, and the command warns instead of refusing.
+
+**Tests.** `TestRecoveryPlanOmitsRunningLearnerWithoutData`, `TestRecoveryKeepsLogOfIncompleteCopy` and `TestRecoveryPlanNamesCopyThatNoSurvivorCanContinue`.

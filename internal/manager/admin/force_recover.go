@@ -121,7 +121,31 @@ func (rh *RecoveryHandler) recoverFromSurvivors(call *Call, p *view.Partition, r
 		survivors = slices.DeleteFunc(survivors,
 			func(s view.Answer) bool { return s.Response.Configuration.GetRecoveryCount() != recoveryCount })
 	}
+	if request.Source == "" && len(survivors) > 0 {
+		survivors = prependLongestLog(survivors, call.answers)
+	}
 	rh.recoverPartition(call, p, request, survivors[:min(len(survivors), int(id.MaxInitialReplica))])
+}
+
+// prependLongestLog adds the incomplete replica with the most advanced log that continues that of survivors[0], if
+// there is one. The new primary fetches its entries, which may be acknowledged, and then completes its copy.
+func prependLongestLog(survivors, answers []view.Answer) []view.Answer {
+	first, best := survivors[0].Response, survivors[0]
+	for _, s := range answers {
+		if r := s.Response; isIncompleteCopy(r) && view.CompareLogs(r, best.Response) > 0 && r.BaseIndex <= first.LastIndex &&
+			r.Configuration.GetRecoveryCount() == first.Configuration.GetRecoveryCount() {
+			best = s
+		}
+	}
+	if best.Response == first {
+		return survivors
+	}
+	return slices.Insert(survivors, 0, best)
+}
+
+// isIncompleteCopy accepts nil.
+func isIncompleteCopy(response *wire.ReplicaResponse) bool {
+	return response.GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS && !response.Consistent && response.Quarantine == nil
 }
 
 // recoverFromObsoleteReplica recovers from a replaced voter, if the partition is unavailable or has lost a key range.
@@ -228,10 +252,12 @@ func (rh *RecoveryHandler) recoverPartition(
 	abandoned := slices.DeleteFunc(slices.Clone(listKnownReplicas(p)),
 		func(m state.Member) bool { return slices.Contains(next.Voters, m) })
 	response.SurvivingNodes = rh.nodes.ListNames(next.Voters)
-	response.AbandonedNodes = rh.nodes.ListNames(slices.DeleteFunc(slices.Clone(abandoned), func(m state.Member) bool {
-		return isDispensableCopy(p, view.FindAnswer(call.answers, m), survivors)
-	}))
+	rh.nameAbandonedNodes(p, response, abandoned, call.answers, survivors)
 	response.Warning = rh.describeLoss(p, request, response)
+	if len(response.IncompleteNodes) > 0 {
+		response.Warning += fmt.Sprintf(" These nodes have later log entries, but an incomplete copy whose source is gone: %s.",
+			view.FormatNames(response.IncompleteNodes))
+	}
 	if names := rh.listUnreportedHolders(p, response); len(names) > 0 {
 		response.AbandonedNodes = append(response.AbandonedNodes, names...)
 		response.Warning += fmt.Sprintf(" The rebuilt manager has no report from a disk of these nodes, which may "+
@@ -284,6 +310,21 @@ func (rh *RecoveryHandler) recoverPartition(
 	call.respondWithResult(response)
 }
 
+// nameAbandonedNodes lists in plan the nodes of those abandoned replicas that may hold writes which survivors lack.
+func (rh *RecoveryHandler) nameAbandonedNodes(
+	p *view.Partition, plan *keelsonv1.ForceRecoverResponse, abandoned []state.Member, answers, survivors []view.Answer,
+) {
+	for _, m := range abandoned {
+		switch answer, name := view.FindAnswer(answers, m), rh.nodes.GetNode(m.Node).GetName(); {
+		case isDispensableCopy(p, answer, survivors):
+		case isIncompleteCopy(answer.GetResponse()):
+			plan.IncompleteNodes = append(plan.IncompleteNodes, name)
+		default:
+			plan.AbandonedNodes = append(plan.AbandonedNodes, name)
+		}
+	}
+}
+
 // isDispensableCopy reports whether s, which may be nil, has answered that its copy is incomplete, and has nothing that
 // a recovery from survivors could use. Without a survivor, a learner has no source with which to finish.
 func isDispensableCopy(p *view.Partition, s *view.Answer, survivors []view.Answer) bool {
@@ -319,6 +360,7 @@ func matchesPlan(actual, expected *keelsonv1.ForceRecoverResponse) bool {
 	}
 	return actual.TableId == expected.TableId && actual.LastIndex >= expected.LastIndex &&
 		hasSameNames(actual.SurvivingNodes, expected.SurvivingNodes) &&
+		hasSameNames(actual.IncompleteNodes, expected.IncompleteNodes) &&
 		hasSameNames(actual.AbandonedNodes, expected.AbandonedNodes) &&
 		slices.Equal(actual.LostRanges, expected.LostRanges)
 }

@@ -222,3 +222,47 @@ func TestRecoveryPlanOmitsRunningLearnerWithoutData(t *testing.T) {
 		testutil.RequireValue(t, "the count of abandoned nodes", len(plan.AbandonedNodes), expectedCount)
 	}
 }
+
+// startCopyAheadOfSurvivor leaves two of five voters: a complete one that lacks the last write, and one that has that
+// write, but whose copy has lost its source.
+func startCopyAheadOfSurvivor(t *testing.T, isSurvivorBehindCopy bool) (c *fakeCluster, survivor, copying *fakeNode) {
+	c = startCluster(t, 5, 5, 1, view.Options{BootstrapReplicaCount: 5})
+	voters := c.listVoters(0)
+	survivor, copying = voters[3], voters[4]
+	survivor.isCutOff = isSurvivorBehindCopy
+	c.startCopyInPlace(0, copying)
+	survivor.isCutOff = true
+	c.requireWrite(0)
+	c.runFor(100 * time.Millisecond)
+	c.killNodes(voters[:3]...)
+	survivor.isCutOff = false
+	c.runFor(time.Second)
+	return c, survivor, copying
+}
+
+func TestRecoveryKeepsLogOfIncompleteCopy(t *testing.T) {
+	c, _, copying := startCopyAheadOfSurvivor(t, false)
+	acknowledged := c.acknowledged[c.getPartition(0).ID]
+	lastIndex := copying.getReplicaStatus(c.getPartition(0).ID).LastIndex
+	plan := &keelsonv1.ForceRecoverResponse{}
+	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, plan)
+	testutil.RequireValue(t, "the count of survivors", len(plan.SurvivingNodes), 2)
+	testutil.RequireValue(t, "the count of abandoned nodes", len(plan.AbandonedNodes), 3)
+	testutil.RequireValue(t, "the last index", plan.LastIndex, lastIndex)
+	c.holdsCopies = false
+	c.runUntilAvailable()
+	// The fake cluster checks each new primary against these writes.
+	testutil.RequireValue(t, "the count of acknowledged writes", len(c.acknowledged[c.getPartition(0).ID]), len(acknowledged))
+	c.runUntil(10*time.Second, "the copy is complete", func() bool { return copying.getReplicaStatus(c.getPartition(0).ID).Consistent })
+	c.requireWrite(0)
+}
+
+func TestRecoveryPlanNamesCopyThatNoSurvivorCanContinue(t *testing.T) {
+	c, survivor, copying := startCopyAheadOfSurvivor(t, true)
+	plan := &keelsonv1.ForceRecoverResponse{}
+	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{}, plan)
+	testutil.RequireValue(t, "the survivors", strings.Join(plan.SurvivingNodes, ","), survivor.heartbeat.Name)
+	testutil.RequireValue(t, "the incomplete nodes", strings.Join(plan.IncompleteNodes, ","), copying.heartbeat.Name)
+	testutil.RequireValue(t, "the count of abandoned nodes", len(plan.AbandonedNodes), 3)
+	requireText(t, plan.Warning, "incomplete copy")
+}

@@ -188,9 +188,10 @@ func TestDelayedListOfObsoleteStoresDeletesNothing(t *testing.T) {
 func TestStoreOnFullDiskOfOnlyTargetIsDeleted(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		n, isCopyDropped := s.secondaries[0], true
+		firstStore := n.storeID
 		s.dropMessages(func(_, to *machine, message any) bool {
 			_, isPeerMessage := message.(*wire.PeerMessage)
-			return isCopyDropped && isPeerMessage && to == n.machine
+			return isCopyDropped && isPeerMessage && to == n.machine && n.storeID != firstStore
 		})
 		s.quarantineStore(n)
 		s.runFor(5 * time.Second)

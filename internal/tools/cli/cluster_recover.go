@@ -118,10 +118,10 @@ func (r *clusterRecovery) printPlan(summary string, needsRebuild bool, plan []pa
 }
 
 // listRecoveryWarnings returns the manager's warning, which names any other usable copy, for each partition of plan that
-// loses all its items or a key range.
+// loses all its items, a key range, or the log of a running node.
 func listRecoveryWarnings(plan []partitionRecovery) (lines []string) {
 	for _, p := range plan {
-		if len(p.SurvivingNodes) == 0 || len(p.response.GetLostRanges()) > 0 {
+		if len(p.SurvivingNodes) == 0 || len(p.response.GetLostRanges())+len(p.response.GetIncompleteNodes()) > 0 {
 			lines = append(lines, fmt.Sprintf("Partition %s/%d: %s", p.Table, p.Partition, p.Warning))
 		}
 	}
@@ -174,8 +174,7 @@ func (r *clusterRecovery) planRecoveries() ([]partitionRecovery, error) {
 	for _, p := range plan {
 		for _, name := range p.AbandonedNodes {
 			if !slices.Contains(r.lostNodes, name) {
-				return nil, fmt.Errorf("a recovery of partition %s/%d would abandon node %q, which is not in --lost; "+
-					"start that node or name it. If it is running, its replica is incomplete: unless its copy finishes, stop the node and name it",
+				return nil, fmt.Errorf("a recovery of partition %s/%d would abandon node %q, which is not in --lost; start that node or name it",
 					p.Table, p.Partition, name)
 			}
 		}

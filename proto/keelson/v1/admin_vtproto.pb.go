@@ -2726,6 +2726,15 @@ func (m *ForceRecoverResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IncompleteNodes) > 0 {
+		for iNdEx := len(m.IncompleteNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IncompleteNodes[iNdEx])
+			copy(dAtA[i:], m.IncompleteNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IncompleteNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if len(m.LostRanges) > 0 {
 		for iNdEx := len(m.LostRanges) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LostRanges[iNdEx])
@@ -5152,6 +5161,12 @@ func (m *ForceRecoverResponse) SizeVT() (n int) {
 	}
 	if len(m.LostRanges) > 0 {
 		for _, s := range m.LostRanges {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.IncompleteNodes) > 0 {
+		for _, s := range m.IncompleteNodes {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -12392,6 +12407,38 @@ func (m *ForceRecoverResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LostRanges = append(m.LostRanges, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncompleteNodes = append(m.IncompleteNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -22241,6 +22288,42 @@ func (m *ForceRecoverResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.LostRanges = append(m.LostRanges, stringValue)
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncompleteNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.IncompleteNodes = append(m.IncompleteNodes, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -69,6 +69,10 @@ var _ = registerMutants([]mutant{
 		edit{quarantinedStorePath, "max(len(p.Voters), quorum", "max(0, quorum"}),
 	newManagerMutant("blocking-store-stays-full", "TestStoreIsKeptOnceItsDiskHasSpace",
 		edit{quarantinedStorePath, " && co.term.Now < store.FullTime+fullDiskMemory", ""}),
+	newManagerMutant("recovery-ignores-incomplete-log", "TestRecoveryKeepsLogOfIncompleteCopy",
+		edit{"manager/admin/force_recover.go", "survivors = prependLongestLog(survivors, call.answers)", ""}),
+	newManagerMutant("recovery-takes-disjoint-log", "TestRecoveryPlanNamesCopyThatNoSurvivorCanContinue",
+		edit{"manager/admin/force_recover.go", " && r.BaseIndex <= first.LastIndex", ""}),
 	{name: "abandoned-store-deleted", test: "TestQuarantinedStoreOutlivesForcedRecovery", testPackage: "manager/leader", edits: []edit{
 		{quarantinedStorePath, "case replica.Configuration.GetRecoveryCount() != p.RecoveryCount:", "case false:"},
 	}},
