@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -117,23 +118,24 @@ func fillDisk(cluster *harness.Cluster, node *harness.Process) {
 	})
 }
 
+// The disk has room for the data once, and not twice. Each copy that fills it is cancelled, which frees its space again.
 func TestQuarantinedStoreMakesRoomForItsOwnRepair(t *testing.T) {
+	const dataBytes, spareBytes, reserveBytes = 128 << 20, 80 << 20, 1 << 30
 	cluster := startCluster(t, harness.Options{
-		Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 4}, DiskFaults: true, NetworkFaults: true,
+		Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 4}, DiskFaults: true, NodeFlags: []string{"--log-retention", "8MiB"},
 	})
-	store, data, nodes := cluster.NewClient(), dataset{"quarantined", 32 << 20}, cluster.ListNodes()
+	store, data, nodes := cluster.NewClient(), dataset{"quarantined", dataBytes}, cluster.ListNodes()
 	data.writeItems(t, store)
 	holder := nodes[0]
 	cluster.Kill(holder)
 	cluster.FlipBit(holder.ListDataFiles("*.wal")[0], 20)
-	// No copy begins before the disk is full.
-	cluster.Split(nodes[:1], nodes[1:])
+	// The capacity becomes the usage with this file, which is sparse.
+	reservePath := filepath.Join(holder.BackingDirectory, "BALLAST-reserve")
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(reservePath, nil, 0o600), os.Truncate(reservePath, reserveBytes+spareBytes)))
+	holder.Disk.SetFull(true)
+	testutil.RequireNoError(t, os.Remove(reservePath))
 	cluster.StartProcesses(holder)
-	cluster.WaitForStatus(harness.RecoveryTimeout, "the store is quarantined", func(status *keelsonv1.GetStatusResponse) bool {
-		return status.QuarantinedCount > 0
-	})
-	fillDisk(cluster, holder)
-	cluster.HealNetwork()
+	cluster.WaitForLogText(spaceTimeout, holder, `"full":true`)
 	cluster.WaitForStatus(spaceTimeout, "the store is deleted and replaced", func(status *keelsonv1.GetStatusResponse) bool {
 		return status.QuarantinedCount+status.PartitionsUnderReplicated == 0
 	})
