@@ -106,6 +106,7 @@ func (m *memberSet) describeFollowers() []*wire.FollowerStatus {
 			Learner: f.isLearner(), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), CaughtUp: f.isCaughtUp(),
 			Damaged: f.isDamaged, Unresponsive: h.hasExceededStallTimeout(f.waitStart), Missing: f.isMissing(),
 			CopyPaused: f.isVoterWithPausedCopy() && f.isLogCaughtUp(), Idle: h.now-f.acceptTime > followerIdleTimeout,
+			AcknowledgementAge: int64(h.now - f.acceptTime),
 		}
 	}
 	return statuses

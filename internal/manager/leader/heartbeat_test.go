@@ -211,6 +211,29 @@ func TestStoppingSecondaryOfIdlePartitionWaitsForCutOffVoter(t *testing.T) {
 	c.runUntil(5*time.Second, "the handover is complete", func() bool { return n.response.HandoverComplete })
 }
 
+func TestStoppingNodeNoticesCutJustBeforeItsStop(t *testing.T) {
+	for name, hasRecentStatus := range map[string]bool{"recent acknowledgement": false, "recent status": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, 3, 1, view.Options{})
+			voters := c.listVoters(0)
+			n := voters[1]
+			c.requireWrite(0)
+			if hasRecentStatus {
+				c.leader.work.GetTask(c.getPartition(0)).NeedsStatus = true
+				c.leader.work.MarkDirty(c.getPartition(0))
+			}
+			c.runFor(10 * time.Millisecond)
+			voters[2].isCutOff = true
+			n.heartbeat.Stopping, n.heartbeat.AwaitsDownVoters = true, true
+			c.sendHeartbeat(n)
+			c.runFor(time.Minute)
+			testutil.RequireValue(t, "the permission to exit during the cut", c.leader.nodes.GetNode(n.getID()).MayExit, false)
+			voters[2].isCutOff = false
+			c.runUntil(5*time.Second, "the handover is complete", func() bool { return n.response.HandoverComplete })
+		})
+	}
+}
+
 func TestStoppingNodeOfIdleConnectedPartitionsExits(t *testing.T) {
 	c := startCluster(t, 6, 3, 64, view.Options{})
 	c.runFor(time.Minute)

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -58,7 +59,8 @@ func (ht *HandoverTracker) CompleteHandovers() {
 			func(p *view.Partition) bool { return ht.delaysHandover(p, n) }) || ht.findStopBlocker(n) != nil {
 			return false
 		}
-		if n.AwaitsDownVoters && !n.MayExit && slices.ContainsFunc(n.Partitions, ht.lacksFollowerStatus) {
+		lacksStatus := func(p *view.Partition) bool { return ht.lacksFollowerStatus(p, n) }
+		if n.AwaitsDownVoters && !n.MayExit && slices.ContainsFunc(n.Partitions, lacksStatus) {
 			return false
 		}
 		respond := n.RespondToHandover
@@ -110,17 +112,21 @@ func (ht *HandoverTracker) hasServingVoter(p *view.Partition) bool {
 		func(m state.Member) bool { return ht.nodes.IsReachable(m) && !ht.nodes.GetNode(m.Node).IsStopping })
 }
 
-// lacksFollowerStatus reports whether findStopBlocker needs a newer status from the primary of p, and can get one.
-func (ht *HandoverTracker) lacksFollowerStatus(p *view.Partition) bool {
-	return ht.term.Now >= p.Redundancy.Expiry && !ht.term.IsOutdated && p.PendingNumber == 0 &&
-		ht.nodes.HasPrimary(p) &&
+// lacksFollowerStatus reports whether findStopBlocker needs a newer status of p for the stop of n, and can get one.
+func (ht *HandoverTracker) lacksFollowerStatus(p *view.Partition, n *view.Node) bool {
+	isOutdated := ht.term.Now >= p.Redundancy.Expiry || getStatusTime(p) <= n.StoppingSince
+	return isOutdated && !ht.term.IsOutdated && p.PendingNumber == 0 && ht.nodes.HasPrimary(p) &&
 		p.HasQuorum(ht.nodes.IsReachable) && ht.hasServingVoter(p)
+}
+
+func getStatusTime(p *view.Partition) time.Duration {
+	return p.Redundancy.Expiry - view.RedundancyLifetime
 }
 
 // requestFollowerStatuses asks the primaries of the partitions of the stopping node n which voters answer them.
 func (ht *HandoverTracker) requestFollowerStatuses(n *view.Node) {
 	for _, p := range n.Partitions {
-		if statusTime := p.Redundancy.Expiry - view.RedundancyLifetime; ht.term.Now >= statusTime+PollInterval {
+		if statusTime := getStatusTime(p); ht.term.Now >= statusTime+PollInterval || statusTime <= n.StoppingSince {
 			ht.work.GetTask(p).NeedsStatus = true
 			ht.work.MarkDirty(p)
 		}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -37,15 +38,28 @@ func (rd *RedundancyTracker) recordRedundancy(p *view.Partition, status *wire.Re
 		HasDamage:      rd.hasRepairableDamage(status),
 		IsDataVerified: !status.NeedsVerification, Forks: status.Configuration.GetForks(),
 	}
+	stopTime := rd.findLatestStopTime(p)
 	for _, f := range status.Followers {
 		bit := getVoterBit(p, state.DecodeMember(f.Member))
 		if f.Unresponsive || isFirst && f.MatchIndex == 0 {
 			p.Redundancy.UnresponsiveMask |= bit
 		}
-		if f.Idle {
+		if f.Idle || rd.term.Now-time.Duration(f.AcknowledgementAge) < stopTime {
 			p.Redundancy.IdleMask |= bit
 		}
 	}
+}
+
+// findLatestStopTime returns when the last voter of p that awaits connected voters began to stop, or view.Never. An earlier
+// acknowledgement can precede a cut that was in place by then.
+func (rd *RedundancyTracker) findLatestStopTime(p *view.Partition) time.Duration {
+	latest := view.Never
+	for _, m := range p.Voters {
+		if n := rd.nodes.GetNode(m.Node); rd.nodes.AwaitsConnectedVoters(m) && !n.MayExit {
+			latest = max(latest, n.StoppingSince)
+		}
+	}
+	return latest
 }
 
 // getVoterBit returns the bit of m in the masks of redundancy, or 0 if m is no voter.

@@ -73,6 +73,10 @@ var _ = registerMutants([]mutant{
 		edit{"manager/admin/force_recover.go", "survivors = prependLongestLog(survivors, call.answers)", ""}),
 	newManagerMutant("recovery-takes-disjoint-log", "TestRecoveryPlanNamesCopyThatNoSurvivorCanContinue",
 		edit{"manager/admin/force_recover.go", " && r.BaseIndex <= first.LastIndex", ""}),
+	newManagerMutant("stop-trusts-earlier-acknowledgement", "TestStoppingNodeNoticesCutJustBeforeItsStop",
+		edit{"manager/scheduler/redundancy.go", "latest = max(latest, n.StoppingSince)", ""}),
+	newManagerMutant("stop-trusts-earlier-status", "TestStoppingNodeNoticesCutJustBeforeItsStop",
+		edit{"manager/scheduler/readiness.go", " || getStatusTime(p) <= n.StoppingSince", ""}),
 	{name: "abandoned-store-deleted", test: "TestQuarantinedStoreOutlivesForcedRecovery", testPackage: "manager/leader", edits: []edit{
 		{quarantinedStorePath, "case replica.Configuration.GetRecoveryCount() != p.RecoveryCount:", "case false:"},
 	}},

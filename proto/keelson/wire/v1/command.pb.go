@@ -721,9 +721,11 @@ type FollowerStatus struct {
 	// A voter whose log is caught up, but whose copy waits for disk space.
 	CopyPaused bool `protobuf:"varint,21,opt,name=copy_paused,json=copyPaused,proto3" json:"copy_paused,omitempty"`
 	// It has sent no recent acknowledgement, so it may be cut off although it is not unresponsive.
-	Idle          bool `protobuf:"varint,22,opt,name=idle,proto3" json:"idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Idle bool `protobuf:"varint,22,opt,name=idle,proto3" json:"idle,omitempty"`
+	// The nanoseconds since its latest acknowledgement. A primary of release 0.4.0 sends 0.
+	AcknowledgementAge int64 `protobuf:"varint,30,opt,name=acknowledgement_age,json=acknowledgementAge,proto3" json:"acknowledgement_age,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FollowerStatus) Reset() {
@@ -824,6 +826,13 @@ func (x *FollowerStatus) GetIdle() bool {
 		return x.Idle
 	}
 	return false
+}
+
+func (x *FollowerStatus) GetAcknowledgementAge() int64 {
+	if x != nil {
+		return x.AcknowledgementAge
+	}
+	return 0
 }
 
 // ReplicaCommands carries all commands of one manager step for one node.
@@ -1212,7 +1221,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x11recoverable_index\x18- \x01(\x04R\x10recoverableIndex\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18. \x01(\bR\n" +
-	"unreadable\"\xc6\x02\n" +
+	"unreadable\"\xf7\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +
@@ -1227,7 +1236,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12\x1f\n" +
 	"\vcopy_paused\x18\x15 \x01(\bR\n" +
 	"copyPaused\x12\x12\n" +
-	"\x04idle\x18\x16 \x01(\bR\x04idle\"\xb1\x03\n" +
+	"\x04idle\x18\x16 \x01(\bR\x04idle\x12/\n" +
+	"\x13acknowledgement_age\x18\x1e \x01(\x03R\x12acknowledgementAge\"\xb1\x03\n" +
 	"\x0fReplicaCommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

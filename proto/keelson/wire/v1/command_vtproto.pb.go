@@ -579,6 +579,13 @@ func (m *FollowerStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcknowledgementAge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcknowledgementAge))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Idle {
 		i--
 		if m.Idle {
@@ -1218,6 +1225,9 @@ func (m *FollowerStatus) SizeVT() (n int) {
 	}
 	if m.Idle {
 		n += 3
+	}
+	if m.AcknowledgementAge != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AcknowledgementAge))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2757,6 +2767,25 @@ func (m *FollowerStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgementAge", wireType)
+			}
+			m.AcknowledgementAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcknowledgementAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4936,6 +4965,25 @@ func (m *FollowerStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgementAge", wireType)
+			}
+			m.AcknowledgementAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcknowledgementAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
