@@ -253,27 +253,7 @@ func (rh *RecoveryHandler) recoverPartition(
 		func(m state.Member) bool { return slices.Contains(next.Voters, m) })
 	response.SurvivingNodes = rh.nodes.ListNames(next.Voters)
 	rh.nameAbandonedNodes(p, response, abandoned, call.answers, survivors)
-	response.Warning = rh.describeLoss(p, request, response)
-	if len(response.IncompleteNodes) > 0 {
-		response.Warning += fmt.Sprintf(" These nodes have later log entries, but an incomplete copy whose source is gone: %s.",
-			view.FormatNames(response.IncompleteNodes))
-	}
-	if names := rh.listUnreportedHolders(p, response); len(names) > 0 {
-		response.AbandonedNodes = append(response.AbandonedNodes, names...)
-		response.Warning += fmt.Sprintf(" The rebuilt manager has no report from a disk of these nodes, which may "+
-			"hold the latest replica: %s.",
-			view.FormatNames(names))
-	}
-	if len(p.Voters) == 0 && len(survivors) > 0 &&
-		survivors[0].Response.Configuration.GetRecoveryCount() != rh.lists.FindLatestHistory(p).RecoveryCount {
-		response.Warning = "An earlier forced recovery has abandoned these survivors, so every write since then is " +
-			"lost. " + response.Warning
-	}
-	if lost, _ := rh.partitionHandler.findLostRanges(p, survivors); len(lost) > 0 {
-		response.Warning = fmt.Sprintf("%d key ranges are damaged on every survivor, and calls for them will fail. ",
-			len(lost)) + response.Warning
-		response.LostRanges = formatRanges(lost)
-	}
+	rh.addWarnings(p, request, response, survivors)
 	if expected := request.ExpectedPlan; expected != nil && !matchesPlan(response, expected) {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 			"the recovery of partition %s has changed since it was planned, and has not started: the plan had %s, "+
@@ -308,6 +288,34 @@ func (rh *RecoveryHandler) recoverPartition(
 		return
 	}
 	call.respondWithResult(response)
+}
+
+// addWarnings says in response what the recovery from survivors can lose.
+func (rh *RecoveryHandler) addWarnings(
+	p *view.Partition, request *keelsonv1.ForceRecoverRequest, response *keelsonv1.ForceRecoverResponse,
+	survivors []view.Answer,
+) {
+	response.Warning = rh.describeLoss(p, request, response)
+	if len(response.IncompleteNodes) > 0 {
+		response.Warning += fmt.Sprintf(" These nodes have later log entries, but an incomplete copy whose source is gone: %s.",
+			view.FormatNames(response.IncompleteNodes))
+	}
+	if names := rh.listUnreportedHolders(p, response); len(names) > 0 {
+		response.AbandonedNodes = append(response.AbandonedNodes, names...)
+		response.Warning += fmt.Sprintf(" The rebuilt manager has no report from a disk of these nodes, which may "+
+			"hold the latest replica: %s.",
+			view.FormatNames(names))
+	}
+	if len(p.Voters) == 0 && len(survivors) > 0 &&
+		survivors[0].Response.Configuration.GetRecoveryCount() != rh.lists.FindLatestHistory(p).RecoveryCount {
+		response.Warning = "An earlier forced recovery has abandoned these survivors, so every write since then is " +
+			"lost. " + response.Warning
+	}
+	if lost, _ := rh.partitionHandler.findLostRanges(p, survivors); len(lost) > 0 {
+		response.Warning = fmt.Sprintf("%d key ranges are damaged on every survivor, and calls for them will fail. ",
+			len(lost)) + response.Warning
+		response.LostRanges = formatRanges(lost)
+	}
 }
 
 // nameAbandonedNodes lists in plan the nodes of those abandoned replicas that may hold writes which survivors lack.

@@ -29,7 +29,7 @@ const (
 	// Fully replicated, with a copy or a planned reconfiguration in progress.
 	PartitionHealth_PARTITION_HEALTH_MOVING           PartitionHealth = 2
 	PartitionHealth_PARTITION_HEALTH_UNDER_REPLICATED PartitionHealth = 3
-	// A quorum is reachable, and a failover is in progress.
+	// A quorum is reachable, and a failover is in progress, or a planned reconfiguration has lasted a second.
 	PartitionHealth_PARTITION_HEALTH_NO_PRIMARY PartitionHealth = 4
 	PartitionHealth_PARTITION_HEALTH_NO_QUORUM  PartitionHealth = 5
 )
@@ -3073,9 +3073,11 @@ type ForceRecoverResponse struct {
 	// TableInfo.id.
 	TableId string `protobuf:"bytes,8,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// The ranges that are damaged on every survivor, as in ReplicaInfo.damaged_ranges.
-	LostRanges    []string `protobuf:"bytes,9,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostRanges []string `protobuf:"bytes,9,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
+	// Running nodes whose log is ahead of the survivors, but whose incomplete copy is quarantined because none can continue it.
+	IncompleteNodes []string `protobuf:"bytes,10,rep,name=incomplete_nodes,json=incompleteNodes,proto3" json:"incomplete_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ForceRecoverResponse) Reset() {
@@ -3167,6 +3169,13 @@ func (x *ForceRecoverResponse) GetTableId() string {
 func (x *ForceRecoverResponse) GetLostRanges() []string {
 	if x != nil {
 		return x.LostRanges
+	}
+	return nil
+}
+
+func (x *ForceRecoverResponse) GetIncompleteNodes() []string {
+	if x != nil {
+		return x.IncompleteNodes
 	}
 	return nil
 }
@@ -4806,7 +4815,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x06source\x18\x05 \x01(\tR\x06source\x12$\n" +
 	"\x0eonly_if_needed\x18\x06 \x01(\bR\fonlyIfNeeded\x12E\n" +
 	"\rexpected_plan\x18\a \x01(\v2 .keelson.v1.ForceRecoverResponseR\fexpectedPlan\x12\x19\n" +
-	"\btable_id\x18\b \x01(\tR\atableId\"\xb1\x02\n" +
+	"\btable_id\x18\b \x01(\tR\atableId\"\xdc\x02\n" +
 	"\x14ForceRecoverResponse\x12'\n" +
 	"\x0fsurviving_nodes\x18\x01 \x03(\tR\x0esurvivingNodes\x12'\n" +
 	"\x0fabandoned_nodes\x18\x02 \x03(\tR\x0eabandonedNodes\x12\x1d\n" +
@@ -4818,7 +4827,9 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\bunneeded\x18\a \x01(\bR\bunneeded\x12\x19\n" +
 	"\btable_id\x18\b \x01(\tR\atableId\x12\x1f\n" +
 	"\vlost_ranges\x18\t \x03(\tR\n" +
-	"lostRanges\"\x14\n" +
+	"lostRanges\x12)\n" +
+	"\x10incomplete_nodes\x18\n" +
+	" \x03(\tR\x0fincompleteNodes\"\x14\n" +
 	"\x12InitClusterRequest\"4\n" +
 	"\x13InitClusterResponse\x12\x1d\n" +
 	"\n" +
