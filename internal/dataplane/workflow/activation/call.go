@@ -51,8 +51,12 @@ func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responde
 		return err
 	}
 	added := t.engine.freeCalls.takeObject()
-	*added = call{respond: respond, method: body.Method, input: body.Input, timeout: time.Duration(request.TimeoutMs) * time.Millisecond}
-	added.operation = kv.Operation{PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry}
+	*added = call{
+		respond: respond, method: body.Method, input: body.Input, timeout: time.Duration(request.TimeoutMs) * time.Millisecond,
+	}
+	added.operation = kv.Operation{
+		PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry,
+	}
 	added.isReadOnly = request.ReadOnly
 	if body.RequestId != "" {
 		if err := limits.ValidateKey("request ID", body.RequestId); err != nil {
@@ -125,7 +129,8 @@ func (q *callQueue) refuseAll(code wire.Code, message string) {
 	}
 }
 
-// refuseWithoutWorker refuses the calls that have waited for WorkerWaitTimeout, and reports whether that has emptied the queue.
+// refuseWithoutWorker refuses the calls that have waited for WorkerWaitTimeout, and reports whether that has emptied
+// the queue.
 func (q *callQueue) refuseWithoutWorker(now time.Duration) (isEmptied bool) {
 	for waiting := range q.list.IterateValues() {
 		if now-waiting.arrival < WorkerWaitTimeout {

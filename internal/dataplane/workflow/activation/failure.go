@@ -33,7 +33,8 @@ type failureTracker struct {
 	conflictCount int
 	// stuckLink is in LiveTable.stuckInstances.
 	stuckLink intrusive.Link[*Instance]
-	// awaitedAges holds the last result of getBackoffEnd that has a deferred event, for the message and for the Run function.
+	// awaitedAges holds the last result of getBackoffEnd that has a deferred event, for the message and for the Run
+	// function.
 	awaitedAges [2]id.Time
 }
 

@@ -28,7 +28,9 @@ func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responde
 	if delay < 0 || delay > record.MaxDelay {
 		return fmt.Errorf("delay is %v; it must be between 0 and %v", delay, record.MaxDelay)
 	}
-	operation := kv.Operation{PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry}
+	operation := kv.Operation{
+		PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry,
+	}
 	if body.RequestId != "" {
 		setSendHash(&operation, body)
 	}
@@ -140,7 +142,9 @@ func (i *inbox) storeDeadLetter(batch *partition.Batch, next *record.Control, me
 }
 
 // storeSentMessage is storeMessage for a client, which can name any type.
-func (i *inbox) storeSentMessage(batch *partition.Batch, next *record.Control, message *wire.StoredMessage, delay time.Duration) error {
+func (i *inbox) storeSentMessage(
+	batch *partition.Batch, next *record.Control, message *wire.StoredMessage, delay time.Duration,
+) error {
 	w := i.workflow
 	if count, isPending := w.table.schedule.CountPools(w.pool.GetKey()); count >= record.MaxPendingTypes && !isPending && w.pool.LacksWorker() {
 		w.pool.ReportWaiting()
@@ -151,12 +155,15 @@ func (i *inbox) storeSentMessage(batch *partition.Batch, next *record.Control, m
 }
 
 // storeMessage appends a message to the inbox, or stores it as a timer. index is unique in batch.
-func (i *inbox) storeMessage(batch *partition.Batch, next *record.Control, message *wire.StoredMessage, delay time.Duration, index int) error {
+func (i *inbox) storeMessage(
+	batch *partition.Batch, next *record.Control, message *wire.StoredMessage, delay time.Duration, index int,
+) error {
 	w, records := i.workflow, i.workflow.Partition
 	message.Time = int64(records.ReadClock().Time)
 	if delay > 0 {
 		if next.TimerCount >= record.MaxTimers {
-			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.TimerCount, record.MaxTimers)
+			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.TimerCount,
+				record.MaxTimers)
 		}
 		records.ReadClocks().SetDelay(records, message, clustertime.ConvertDuration(delay))
 		w.timers.storeTimer(batch, next, record.MakeDelayedMessageName(records.GetNextVersion(), index), message)

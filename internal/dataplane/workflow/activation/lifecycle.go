@@ -21,7 +21,9 @@ func (w *Instance) makeEndedError() error {
 }
 
 // endWorkflow ends all pending work except the outboxes. consumedTimer names the timer that the last step handled, if any.
-func (w *Instance) endWorkflow(batch *partition.Batch, next *record.Control, status keelsonv1.WorkflowStatus, consumedTimer string) {
+func (w *Instance) endWorkflow(
+	batch *partition.Batch, next *record.Control, status keelsonv1.WorkflowStatus, consumedTimer string,
+) {
 	w.table.engine.Stats.DiscardedMessages += w.AbandonMessages(batch, next, consumedTimer)
 	next.ClearFailures()
 	next.Status, next.Resident = status, false
@@ -58,8 +60,8 @@ func (w *Instance) Cancel(batch *partition.Batch, deletesState bool) {
 	w.SaveControl(batch, next)
 }
 
-// Retry ends the backoffs and resumes a parked workflow. The caller proposes batch, and advances the workflow. After an error
-// it has changed nothing.
+// Retry ends the backoffs and resumes a parked workflow. The caller proposes batch, and advances the workflow. After an
+// error it has changed nothing.
 func (w *Instance) Retry(batch *partition.Batch, skipsMessage bool) error {
 	next := w.Control
 	if skipsMessage {

@@ -55,8 +55,8 @@ func (r *itemRead) ResumeWork() {
 	r.engine.items.ReleasePage()
 }
 
-// loadRows resumes the read when the primary's misses are loaded. A failed load ends a client's call, and is retried for any
-// other step.
+// loadRows resumes the read when the primary's misses are loaded. A failed load ends a client's call, and is retried
+// for any other step.
 func (r *itemRead) loadRows(step *task) {
 	table := step.instance.table
 	if !step.isClientCall() {

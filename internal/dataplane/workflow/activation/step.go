@@ -62,7 +62,8 @@ func (t *task) prepareResult(result *keelsonv1.TaskResult) (isReady bool) {
 	return !t.waitForOmittedItems(result)
 }
 
-// acceptsDefaults reports whether the step of a live activation stores result.StateWithDefaults. Otherwise it remains a read.
+// acceptsDefaults reports whether the step of a live activation stores result.StateWithDefaults. Otherwise it remains a
+// read.
 func (t *task) acceptsDefaults(result *keelsonv1.TaskResult) bool {
 	size := len(result.StateWithDefaults)
 	return size > 0 && size <= limits.MaxValueBytes && !t.instance.Control.HasEnded() && (t.call == nil || !t.call.isReadOnly)
@@ -290,7 +291,9 @@ func (t *task) findCause(result *keelsonv1.TaskResult) []byte {
 }
 
 // applyChanges appends the consumption of the message, the timers and the state, and updates next.
-func (t *task) applyChanges(cause []byte, result *keelsonv1.TaskResult, batch *partition.Batch, next *record.Control) error {
+func (t *task) applyChanges(
+	cause []byte, result *keelsonv1.TaskResult, batch *partition.Batch, next *record.Control,
+) error {
 	w := t.instance
 	isResidentStep := t.call != nil && t.call.stepRequestID != 0
 	// A Run function can commit and then end its worker, so only scheduleFailureReset clears its losses.

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// MaxRunsWithoutLookahead is the number of consecutive runs that expiry may invalidate before the reads get a lookahead.
+	// MaxRunsWithoutLookahead is the number of consecutive runs that expiry may invalidate before the reads get a
+	// lookahead.
 	MaxRunsWithoutLookahead = 2
 	// lookaheadPercent scales the longest run to the lookahead. A larger margin would expose the reads to more writes.
 	lookaheadPercent = 125

@@ -125,7 +125,8 @@ func (s *timerSet) storeTimer(batch *partition.Batch, next *record.Control, name
 	w.table.schedule.AddEntry(w.pool.GetKey(), entry)
 }
 
-// moveTimer indexes a stored timer at indexTime. It proposes its own batch, because its caller may be filling the scratch batch.
+// moveTimer indexes a stored timer at indexTime. It proposes its own batch, because its caller may be filling the
+// scratch batch.
 func (s *timerSet) moveTimer(name string, timer *wire.StoredMessage, indexTime id.Time) {
 	w := s.workflow
 	previous, clocks := record.Timer{Time: id.Time(timer.Time), Name: name}, w.table.sweep.recordTimeOffset()
@@ -139,7 +140,9 @@ func (s *timerSet) moveTimer(name string, timer *wire.StoredMessage, indexTime i
 }
 
 // applyChanges removes the timer that step has consumed, if it has a name, and applies the last change of each name.
-func (s *timerSet) applyChanges(step *task, cause []byte, batch *partition.Batch, next *record.Control, changes []*keelsonv1.TimerChange) error {
+func (s *timerSet) applyChanges(
+	step *task, cause []byte, batch *partition.Batch, next *record.Control, changes []*keelsonv1.TimerChange,
+) error {
 	w := s.workflow
 	if step.timer.Name != "" {
 		w.RemoveTimer(batch, next, step.timer)
@@ -160,7 +163,8 @@ func (s *timerSet) applyChanges(step *task, cause []byte, batch *partition.Batch
 		}
 		dueTime, clocks := id.Time(change.DueTime), step.clocks
 		if dueTime > max(clocks.Time, w.Partition.GetTimerTime())+clustertime.ConvertDuration(record.MaxDelay) {
-			return fmt.Errorf("timer %q is due at %v; the limit is 100 years from now", change.Name, time.UnixMicro(change.DueTime).UTC())
+			return fmt.Errorf("timer %q is due at %v; the limit is 100 years from now", change.Name,
+				time.UnixMicro(change.DueTime).UTC())
 		}
 		timer := &wire.StoredMessage{Method: change.Method, Payload: change.Input, Cause: w.DeriveTimerCause(cause, change)}
 		if change.Relative {
@@ -171,7 +175,8 @@ func (s *timerSet) applyChanges(step *task, cause []byte, batch *partition.Batch
 		s.storeTimer(batch, next, change.Name, timer)
 	}
 	if next.TimerCount > record.MaxTimers {
-		return fmt.Errorf("the workflow would have %d timers and delayed messages; the limit is %d", next.TimerCount, record.MaxTimers)
+		return fmt.Errorf("the workflow would have %d timers and delayed messages; the limit is %d", next.TimerCount,
+			record.MaxTimers)
 	}
 	return nil
 }

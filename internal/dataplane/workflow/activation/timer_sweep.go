@@ -88,7 +88,8 @@ func (s *timerSweep) isRunning(entry record.Entry) bool {
 	return workflow != nil && workflow.step != nil && workflow.step.timer.Name == string(entry.Rest)
 }
 
-// readSlice returns the entries of timers, and names the rows of those and their workflows. next is nil after the last slice.
+// readSlice returns the entries of timers, and names the rows of those and their workflows. next is nil after the last
+// slice.
 func (s *timerSweep) readSlice() (entries []record.Entry, next []byte, isLoaded bool) {
 	records := s.table.records
 	query := partition.Query{RowLimit: SweepSliceEntries + 1}

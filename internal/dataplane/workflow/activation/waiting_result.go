@@ -51,7 +51,8 @@ func (t *task) loadForResult(result *keelsonv1.TaskResult) {
 		if err == nil {
 			table.engine.handleResult(sender, result)
 		} else if step := table.engine.findTask(sender, result.Id); step != nil && job.IsDamage(err) {
-			// A result that waited for a repair would keep the limit from the table's intact workflows, or block later calls.
+			// A result that waited for a repair would keep the limit from the table's intact workflows, or block later
+			// calls.
 			step.discardResult(err)
 		}
 	})

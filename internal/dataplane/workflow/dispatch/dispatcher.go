@@ -1,5 +1,5 @@
-// Package dispatch assigns the work of one shard to workers. It holds the workers, a pool of them for each workflow type and
-// sink, the budgets that bound their work, and the tasks in progress. It stores nothing, and is pure logic.
+// Package dispatch assigns the work of one shard to workers. It holds the workers, a pool of them for each workflow
+// type and sink, the budgets that bound their work, and the tasks in progress. It stores nothing, and is pure logic.
 package dispatch
 
 import (
@@ -47,8 +47,8 @@ type Dispatcher struct {
 	pools      map[poolID]*Pool
 	poolList   intrusive.List[*Pool]
 	tables     map[string]*tableUsage
-	// Each sweep visits all sweptPools and a few dormantPools, which have due entries and no worker. A pool without a worker
-	// and without due work is in neither.
+	// Each sweep visits all sweptPools and a few dormantPools, which have due entries and no worker. A pool without a
+	// worker and without due work is in neither.
 	sweptPools, dormantPools intrusive.List[*Pool]
 	nextSweep                time.Duration
 
@@ -72,7 +72,8 @@ func New(config Config) *Dispatcher {
 	}
 	return &Dispatcher{
 		config: config, workers: map[WorkerID]*Worker{}, pools: map[poolID]*Pool{}, tables: map[string]*tableUsage{},
-		tasks: map[uint64]*Task{}, lastTaskID: uint64(config.ShardIndex), nextSweep: job.NoDeadline, resumeDeadline: job.NoDeadline,
+		tasks: map[uint64]*Task{}, lastTaskID: uint64(config.ShardIndex), nextSweep: job.NoDeadline,
+		resumeDeadline: job.NoDeadline,
 	}
 }
 

@@ -79,9 +79,9 @@ func (m *Member) supportsMethod(method string) bool {
 
 // Requirement is what a workflow's next task needs of a worker. The zero value needs nothing.
 //
-// During a deployment, the workers of a type differ in their methods and in whether they have a Run function. A step that no
-// worker supports fails on any of them. A Run function that no worker has waits, and its workflow stays resident: the node
-// cannot tell a removed one from one whose workers are restarting.
+// During a deployment, the workers of a type differ in their methods and in whether they have a Run function. A step
+// that no worker supports fails on any of them. A Run function that no worker has waits, and its workflow stays
+// resident: the node cannot tell a removed one from one whose workers are restarting.
 type Requirement struct {
 	Method   string
 	NeedsRun bool
@@ -100,8 +100,8 @@ func (m *Member) countShortfall(required Requirement) (shortfall int) {
 	return shortfall
 }
 
-// ChooseMember returns the member with the lowest load, among those that meet required best, or nil. Every second retry of a
-// message takes the next of those instead, because only some of them may have the code that it needs.
+// ChooseMember returns the member with the lowest load, among those that meet required best, or nil. Every second retry
+// of a message takes the next of those instead, because only some of them may have the code that it needs.
 func (p *Pool) ChooseMember(workflowID string, required Requirement) *Member {
 	var best *Member
 	bestShortfall := 0

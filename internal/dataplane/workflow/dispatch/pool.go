@@ -291,7 +291,8 @@ func (d *Dispatcher) removePool(pool *Pool) {
 
 func (p *Pool) sweepWaiters(now time.Duration) {
 	if p.dueQueues.GetLength() > 0 {
-		// A stalled partition must not block the schedules of the others. It starts no more work, so its memory stays bounded.
+		// A stalled partition must not block the schedules of the others. It starts no more work, so its memory stays
+		// bounded.
 		p.permits.RemoveValues(func(holder PermitHolder) bool { return holder.IsStalled(p.key.Kind) })
 		p.resumeQueues()
 	}

@@ -67,7 +67,9 @@ func describeMessage(timerName string, message *wire.StoredMessage) *keelsonv1.P
 	if record.IsDelayedMessage(timerName) {
 		timerName = ""
 	}
-	return &keelsonv1.PendingMessage{TimerName: timerName, Method: message.Method, Time: timestamppb.New(time.UnixMicro(message.Time))}
+	return &keelsonv1.PendingMessage{
+		TimerName: timerName, Method: message.Method, Time: timestamppb.New(time.UnixMicro(message.Time)),
+	}
 }
 
 // describeMessages adds the first inbox messages and timers.
@@ -101,7 +103,9 @@ func describeOutbox(stored record.Outbox) *keelsonv1.OutboxSummary {
 }
 
 // countEffects adds the effects of page and of the later pages, and responds.
-func (i *Inspector) countEffects(sender record.Key, page record.OutboxPage, description *keelsonv1.DescribeResponse, respond partition.Responder) {
+func (i *Inspector) countEffects(
+	sender record.Key, page record.OutboxPage, description *keelsonv1.DescribeResponse, respond partition.Responder,
+) {
 	description.UndeliveredEffectCount += page.CountEffects()
 	nextKey := page.NextKey
 	if nextKey == nil {

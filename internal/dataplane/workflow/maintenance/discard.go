@@ -16,9 +16,10 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/stuck"
 )
 
-// The operator can delete any key range that all replicas have lost. It can hold a part of a workflow's records. The entry of
-// a discard therefore also makes the control records agree with the records that remain, so no request finds a message
-// without its control record. A discarded range has at most two workflow IDs with remaining records: those at its bounds.
+// The operator can delete any key range that all replicas have lost. It can hold a part of a workflow's records. The
+// entry of a discard therefore also makes the control records agree with the records that remain, so no request finds a
+// message without its control record. A discarded range has at most two workflow IDs with remaining records: those at
+// its bounds.
 
 // Repairer restores the invariants of a partition after a discard.
 type Repairer struct {
@@ -35,7 +36,8 @@ type Repairer struct {
 // NewRepairer returns the Repairer of a primary.
 func NewRepairer(p Partition) *Repairer {
 	r := &Repairer{
-		dispatcher: p.Dispatcher, records: p.Records, schedule: p.Schedule, stuck: p.Stuck, outboxes: p.Outboxes, instances: p.Instances,
+		dispatcher: p.Dispatcher, records: p.Records, schedule: p.Schedule, stuck: p.Stuck, outboxes: p.Outboxes,
+		instances: p.Instances,
 	}
 	r.reindexing, r.pruning = p.Jobs.NewScan(job.WriteSpace, r.reindexSlice), p.Jobs.NewScan(job.DeleteSpace, r.pruneSlice)
 	return r
@@ -49,7 +51,9 @@ func (r *Repairer) StartScans() {
 
 // PrepareDiscard extends batch, which deletes discarded and must be the next one that the primary proposes. It returns
 // the batch's completion. It reads no key of lost, which contains discarded. After a miss it has changed nothing.
-func (r *Repairer) PrepareDiscard(discarded, lost keys.RangeSet, batch *partition.Batch) (_ partition.Completion, isLoaded bool) {
+func (r *Repairer) PrepareDiscard(
+	discarded, lost keys.RangeSet, batch *partition.Batch,
+) (_ partition.Completion, isLoaded bool) {
 	workflows, isLoaded := r.findDiscardedWorkflows(discarded, lost)
 	if !isLoaded {
 		return nil, false
@@ -124,7 +128,8 @@ func (d *discardScan) addWorkflow(key record.Key) *discardedWorkflow {
 	return d.workflowsByKey[key]
 }
 
-// findDiscardedWorkflows returns the affected workflows that have remaining records, are in memory, or are listed residents.
+// findDiscardedWorkflows returns the affected workflows that have remaining records, are in memory, or are listed
+// residents.
 func (r *Repairer) findDiscardedWorkflows(discarded, lost keys.RangeSet) (_ []*discardedWorkflow, isLoaded bool) {
 	scan := &discardScan{records: r.records, discarded: discarded, lost: lost, workflowsByKey: map[record.Key]*discardedWorkflow{}}
 	isLoaded = true
@@ -235,9 +240,13 @@ func (w *discardedWorkflow) recountRecords(next *record.Control) {
 }
 
 // repairWorkflow appends the workflow's new control record to batch. It returns a completion for batch, or nil.
-func (r *Repairer) repairWorkflow(batch *partition.Batch, repaired *discardedWorkflow, discarded keys.RangeSet) (done partition.Completion) {
+func (r *Repairer) repairWorkflow(
+	batch *partition.Batch, repaired *discardedWorkflow, discarded keys.RangeSet,
+) (done partition.Completion) {
 	isControlDiscarded := discarded.Contains(r.records.MakeKey(repaired.key, record.KindControl))
-	stored := &record.Workflow{Partition: r.records, Key: repaired.key, Control: record.DecodeControl(repaired.storedControl)}
+	stored := &record.Workflow{
+		Partition: r.records, Key: repaired.key, Control: record.DecodeControl(repaired.storedControl),
+	}
 	next, saveControl := stored.Control, stored.SaveControl
 	if loaded := r.instances.FindInstance(repaired.key); loaded != nil {
 		repaired.hasState, done = loaded.PrepareDiscard(batch, repaired.hasState)

@@ -13,20 +13,22 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 )
 
-// A purge leaves jobs for stored replies, and for the senders of its messages. Their keys start with record.MarkerOfErasure.
+// A purge leaves jobs for stored replies, and for the senders of its messages. Their keys start with
+// record.MarkerOfErasure.
 
 // The types of jobs, in the order in which they run.
 const (
 	// jobOfSenderList + partition key holds the suffix of the first record.KindSender record that has no jobOfSender.
 	jobOfSenderList = 'p'
-	// jobOfEarlierRequests + partition key holds the version of the purge, and the first request ID whose reply is not erased.
+	// jobOfEarlierRequests + partition key holds the version of the purge, and the first request ID whose reply is not
+	// erased.
 	jobOfEarlierRequests = 'q'
 	// jobOfRequests is the same without the version. Only format 3 has it.
 	jobOfRequests = 'r'
 	// jobOfSessions + the bound of kv.EraseSessions has no value.
 	jobOfSessions = 's'
-	// jobOfSender + version + partition key + suffix of a record.KindSender record has no value. These run beside the others; see
-	// sender_erasure.go.
+	// jobOfSender + version + partition key + suffix of a record.KindSender record has no value. These run beside the
+	// others; see sender_erasure.go.
 	jobOfSender = 't'
 )
 

@@ -41,7 +41,8 @@ func makeListRange(primary partition.Primary, prefix []byte, request *keelsonv1.
 	suffix, err := base64.RawURLEncoding.DecodeString(position)
 	first := append(bytes.Clone(prefix), suffix...)
 	if !found || err != nil || index != strconv.Itoa(int(primary.GetID().GetIndex())) || len(suffix) > 0 && !bytes.HasPrefix(first, start) {
-		return keys.Range{}, fmt.Errorf("page token %.64q did not come from a list response with the same filter", request.PageToken)
+		return keys.Range{}, fmt.Errorf("page token %.64q did not come from a list response with the same filter",
+			request.PageToken)
 	}
 	if len(suffix) > 0 {
 		bounds.Start = first

@@ -99,7 +99,9 @@ func (o *Operator) HandleCancel(request *wire.Request, body *keelsonv1.CancelReq
 }
 
 // HandleDeleteDeadLetters takes the decoded body of request.
-func (o *Operator) HandleDeleteDeadLetters(request *wire.Request, body *keelsonv1.DeleteDeadLettersRequest, respond partition.Responder) error {
+func (o *Operator) HandleDeleteDeadLetters(
+	request *wire.Request, body *keelsonv1.DeleteDeadLettersRequest, respond partition.Responder,
+) error {
 	if err := record.ValidateDeadLetterIDs(body.DeadLetterIds); err != nil {
 		return err
 	}
@@ -125,7 +127,9 @@ func (o *Operator) changeWorkflow(request *wire.Request, body changeRequest, res
 	if err := errors.Join(o.records.ValidateKey(key), limits.ValidateKey("request ID", body.GetRequestId())); err != nil {
 		return err
 	}
-	operation := kv.Operation{PartitionKey: key.ID, RequestID: body.GetRequestId(), Session: request.Session, Retry: request.Retry}
+	operation := kv.Operation{
+		PartitionKey: key.ID, RequestID: body.GetRequestId(), Session: request.Session, Retry: request.Retry,
+	}
 	_, operation.IsDeleteOnly = body.(*keelsonv1.DeleteDeadLettersRequest)
 	if operation.RequestID != "" {
 		setChangeHash(&operation, o.records, request.Workflow, body)

@@ -61,8 +61,9 @@ func (p *Purger) HandlePurge(request *wire.Request, body *keelsonv1.PurgeRequest
 	}
 	started := &purge{Purger: p, scan: p.outboxes.StartPurgeScan(body.PartitionKey)}
 	started.operation = kv.Operation{
-		PartitionKey: body.PartitionKey, RequestID: body.RequestId, BodyHash: kv.HashBody(&wire.Invocation{Method: request.Workflow.Method}),
-		Session: request.Session, Retry: request.Retry, IsDeleteOnly: true,
+		PartitionKey: body.PartitionKey, RequestID: body.RequestId,
+		BodyHash: kv.HashBody(&wire.Invocation{Method: request.Workflow.Method}),
+		Session:  request.Session, Retry: request.Retry, IsDeleteOnly: true,
 	}
 	started.respond = func(response *wire.Response) {
 		started.scan.Close()
@@ -136,7 +137,9 @@ func (p *purge) findWorkflowTypes() (workflowTypes []string, isLoaded bool) {
 	return workflowTypes, isLoaded
 }
 
-func (p *purge) proposePurge(operation *kv.Operation, workflowTypes []string, lastPage record.OutboxPage, batch partition.Batch) {
+func (p *purge) proposePurge(
+	operation *kv.Operation, workflowTypes []string, lastPage record.OutboxPage, batch partition.Batch,
+) {
 	result := &keelsonv1.PurgeResponse{}
 	var deletes partition.Batch
 	var workflows []*activation.Instance

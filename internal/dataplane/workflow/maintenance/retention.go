@@ -139,7 +139,9 @@ func (r *Retention) continuePass() job.Result {
 
 // readSlice also names the rows of activation.Instance.Reset, and schedules the entries that are not due.
 func (r *Retention) readSlice() (candidates []endedWorkflow, next []byte, isLoaded bool) {
-	query := partition.Query{Range: record.MakePrefixRange(r.records.MakePrefix(record.KindListing)), RowLimit: RetentionSliceEntries}
+	query := partition.Query{
+		Range: record.MakePrefixRange(r.records.MakePrefix(record.KindListing)), RowLimit: RetentionSliceEntries,
+	}
 	query.Start = r.cursor
 	latestEndTime := r.records.ReadClock().ExpiryTime - r.getDuration()
 	entryCount := 0

@@ -13,8 +13,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 )
 
-// A purge stores a job for each record.KindSender record of its key, which asks that sender to erase the messages that it has
-// delivered. The purge does not wait for these jobs, because a sender's partition can be unavailable.
+// A purge stores a job for each record.KindSender record of its key, which asks that sender to erase the messages that
+// it has delivered. The purge does not wait for these jobs, because a sender's partition can be unavailable.
 
 const (
 	// MaxListedSenders bounds the jobs that one log entry stores, and maxErasureRequests a primary's requests in transit.
@@ -26,7 +26,9 @@ const (
 
 // makeSenderJobs returns a batch that stores the jobs for one page of the record.KindSender records of partitionKey, from
 // firstSuffix on. nextSuffix is empty after the last page.
-func makeSenderJobs(primary *record.Partition, partitionKey, firstSuffix string) (batch partition.Batch, nextSuffix string, isLoaded bool) {
+func makeSenderJobs(
+	primary *record.Partition, partitionKey, firstSuffix string,
+) (batch partition.Batch, nextSuffix string, isLoaded bool) {
 	// With the version, the success of an earlier purge's request deletes no job of a later purge.
 	jobPrefix := record.AppendID(binary.BigEndian.AppendUint64(makeJobPrefix(primary, jobOfSender), primary.GetNextVersion()), partitionKey)
 	prefix := primary.MakeIDPrefix(partitionKey, record.KindSender)

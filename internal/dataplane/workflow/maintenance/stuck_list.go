@@ -83,8 +83,8 @@ func (i *Inspector) listStuckWorkflows(request *keelsonv1.ListRequest, limit int
 	return nil
 }
 
-// collectFromListing reads the control records too, because a listing entry of format 1 or 2 does not show dead letters, and
-// looks like a later one.
+// collectFromListing reads the control records too, because a listing entry of format 1 or 2 does not show dead
+// letters, and looks like a later one.
 func (p *stuckPage) collectFromListing(query partition.Query) (isLoaded bool) {
 	var listingKeys [][]byte
 	isLoaded = p.records.TryScan(query, func(key, _ []byte) bool {

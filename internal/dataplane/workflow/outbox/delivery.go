@@ -18,7 +18,8 @@ const (
 	SinkTimeout = 30 * time.Second
 	// TransferTimeout is the time after which a transfer without a result is retried.
 	TransferTimeout = 5 * time.Second
-	// ConfirmationTimeout is the wait for a quorum after which a delivery releases its budget, which other partitions share.
+	// ConfirmationTimeout is the wait for a quorum after which a delivery releases its budget, which other partitions
+	// share.
 	ConfirmationTimeout = 500 * time.Millisecond
 )
 
@@ -59,8 +60,10 @@ func (d *delivery) sendTransfer(effects []*wire.StoredMessage) {
 	d.Timeout = TransferTimeout
 	engine.dispatcher.StartTask(&d.Task)
 	engine.transport.SendTransfer(d.ID, records.GetTable(), &wire.TransferRequest{
-		Type: key.Destination.Name, Id: key.DestinationID, SenderType: key.Sender.Type, SenderId: key.Sender.ID, Messages: effects,
-		TableId: uint64(records.GetID().GetTable()), CutEpoch: records.Counters.CutMark.Epoch, NextVersion: records.GetNextVersion(),
+		Type: key.Destination.Name, Id: key.DestinationID, SenderType: key.Sender.Type, SenderId: key.Sender.ID,
+		Messages: effects,
+		TableId:  uint64(records.GetID().GetTable()), CutEpoch: records.Counters.CutMark.Epoch,
+		NextVersion: records.GetNextVersion(),
 	})
 }
 

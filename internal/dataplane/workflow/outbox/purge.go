@@ -54,8 +54,8 @@ func (p *PurgeScan) AddPage(page record.OutboxPage) {
 	p.sender.purgeScans.PushLink(&p.link, p)
 }
 
-// RemoveOutboxes returns the undelivered effects of the key. The caller deletes the key's records in batch. It may propose the
-// deletes of schedule entries, which are in indexDeletes, later.
+// RemoveOutboxes returns the undelivered effects of the key. The caller deletes the key's records in batch. It may
+// propose the deletes of schedule entries, which are in indexDeletes, later.
 func (p *PurgeScan) RemoveOutboxes(lastPage record.OutboxPage, batch, indexDeletes *partition.Batch) (effectCount uint64) {
 	s := p.sender
 	effectCount = uint64(max(p.effectCount, 0)) + lastPage.CountEffects()
@@ -86,8 +86,8 @@ func (s *Sender) updatePurgeScans(key record.OutboxKey, delta int64) {
 	}
 }
 
-// A delivery deletes a message from its sender's outbox, but only a range deletion makes the store erase its bytes. After the
-// purge of a receiver, its partition therefore asks each sender for such a deletion.
+// A delivery deletes a message from its sender's outbox, but only a range deletion makes the store erase its bytes.
+// After the purge of a receiver, its partition therefore asks each sender for such a deletion.
 
 // erasureRequest is such a request in transit.
 type erasureRequest struct {

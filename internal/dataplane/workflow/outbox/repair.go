@@ -24,7 +24,8 @@ const (
 	auditRetryDelay    = time.Minute
 )
 
-// repairHead moves the effects below the head, from the last one on, to directly before it. The outbox's row must be loaded.
+// repairHead moves the effects below the head, from the last one on, to directly before it. The outbox's row must be
+// loaded.
 func (s *Sender) repairHead(key record.OutboxKey) (isLoaded bool) {
 	records := s.records
 	for stored := records.GetOutbox(key); stored.Control.Head > 0; {

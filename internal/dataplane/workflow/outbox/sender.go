@@ -63,7 +63,9 @@ type Sender struct {
 }
 
 // NewSender returns the sender of a primary that has started.
-func (e *Engine) NewSender(records *record.Partition, jobs *job.Scope, queues *schedule.Schedule, tracker *stuck.Tracker) *Sender {
+func (e *Engine) NewSender(
+	records *record.Partition, jobs *job.Scope, queues *schedule.Schedule, tracker *stuck.Tracker,
+) *Sender {
 	s := &Sender{engine: e, records: records, jobs: jobs, schedule: queues, stuck: tracker}
 	s.committedVersion, s.receivers.jobs, s.audit = records.GetNextVersion()-1, jobs, newAudit(s)
 	return s
@@ -240,8 +242,8 @@ func (s *Sender) retryOutboxPage(workflow record.Key, startKey []byte) {
 	}
 }
 
-// InvalidateDeliveries makes the result of a delivery from a deleted outbox remove no effect. The sequence numbers of such an
-// outbox restart at 0, so they name other effects.
+// InvalidateDeliveries makes the result of a delivery from a deleted outbox remove no effect. The sequence numbers of
+// such an outbox restart at 0, so they name other effects.
 func (s *Sender) InvalidateDeliveries(deleted keys.RangeSet) {
 	for loaded := range s.outboxList.IterateValues() {
 		if deleted.Contains(s.records.MakeOutboxKey(loaded.key, record.KindOutbox)) {

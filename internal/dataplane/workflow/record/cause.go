@@ -130,7 +130,9 @@ func (w *Workflow) MakeEffectRecords(stepCause []byte, isDrawn bool, effects []*
 	version := w.Partition.GetNextVersion()
 	for index, effect := range effects {
 		stored := &records[index]
-		*stored = wire.StoredMessage{Method: effect.Method, Payload: effect.Payload, DelayMs: effect.DelayMs, Version: version, EffectIndex: uint32(index)}
+		*stored = wire.StoredMessage{
+			Method: effect.Method, Payload: effect.Payload, DelayMs: effect.DelayMs, Version: version, EffectIndex: uint32(index),
+		}
 		if effect.Sink == "" {
 			stored.ConfigurationNumber = uint64(w.Partition.GetNumber())
 			stored.HasUniqueCause = isDrawn

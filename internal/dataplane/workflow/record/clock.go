@@ -59,9 +59,13 @@ func (r Clocks) decodeTimer(timer *wire.StoredMessage) timerCondition {
 	case !timer.Relative:
 		return timerCondition{endTime: id.Time(timer.Time)}
 	case timer.TimeWithoutSteps == 0:
-		return timerCondition{isDelay: true, endTime: id.Time(max(timer.Time, timer.LatestTime)), endAge: id.Time(timer.MinAge)}
+		return timerCondition{
+			isDelay: true, endTime: id.Time(max(timer.Time, timer.LatestTime)), endAge: id.Time(timer.MinAge),
+		}
 	default:
-		return timerCondition{isDelay: true, endTime: id.Time(timer.TimeWithoutSteps) + r.StepTotal, endAge: id.Time(timer.MinAge)}
+		return timerCondition{
+			isDelay: true, endTime: id.Time(timer.TimeWithoutSteps) + r.StepTotal, endAge: id.Time(timer.MinAge),
+		}
 	}
 }
 
@@ -125,7 +129,8 @@ func (r Clocks) SetIndex(timer *wire.StoredMessage, indexTime id.Time) {
 	r.encodeCondition(timer, r.decodeTimer(timer), indexTime)
 }
 
-// TimeOffset is the content of the KindTimeOffset record: the highest values from which a stored timer may have been computed.
+// TimeOffset is the content of the KindTimeOffset record: the highest values from which a stored timer may have been
+// computed.
 type TimeOffset struct {
 	// Offset is a date minus the age. It also shows the steps of earlier releases, and of a restore.
 	Offset id.Time

@@ -150,7 +150,8 @@ func (w *Workflow) ListDeadLetters(afterID string) (letters []*keelsonv1.DeadLet
 				letterID = formatDeadLetterTime(message) + letterID
 			}
 			letters = append(letters, &keelsonv1.DeadLetter{
-				Id: letterID, Method: message.Method, Input: message.Payload, Time: timestamppb.New(time.UnixMicro(message.Time)),
+				Id: letterID, Method: message.Method, Input: message.Payload,
+				Time: timestamppb.New(time.UnixMicro(message.Time)),
 			})
 			inputBytes += len(message.Payload)
 			return hasRoom()
@@ -165,7 +166,8 @@ func (w *Workflow) ListDeadLetters(afterID string) (letters []*keelsonv1.DeadLet
 // ValidateDeadLetterIDs checks the number and the form of letterIDs.
 func ValidateDeadLetterIDs(letterIDs []string) error {
 	if len(letterIDs) == 0 || len(letterIDs) > MaxDescribedEntries {
-		return fmt.Errorf("the request has %d dead letter IDs; it must have between 1 and %d", len(letterIDs), MaxDescribedEntries)
+		return fmt.Errorf("the request has %d dead letter IDs; it must have between 1 and %d", len(letterIDs),
+			MaxDescribedEntries)
 	}
 	for _, letterID := range letterIDs {
 		if _, _, err := decodeDeadLetterID(letterID); err != nil {

@@ -28,7 +28,8 @@ const (
 	KindOutbox keys.Kind = 'o'
 	// KindEffect + destination + sequence number holds a wire.StoredMessage.
 	KindEffect keys.Kind = 'e'
-	// KindReceipt + digest of a message holds the sender's configuration number and version epoch as varints. See transfer.go.
+	// KindReceipt + digest of a message holds the sender's configuration number and version epoch as varints. See
+	// transfer.go.
 	KindReceipt keys.Kind = 'r'
 	// KindSender + sender type + sender ID holds a senderRecord. It is never deleted.
 	KindSender keys.Kind = 's'

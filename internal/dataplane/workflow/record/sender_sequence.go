@@ -25,7 +25,9 @@ type senderSequence struct {
 
 func makeSenderSequence(message *wire.StoredMessage) senderSequence {
 	number := id.ConfigurationNumber(cmp.Or(message.RestoredNumber, message.ConfigurationNumber))
-	return senderSequence{number: number, version: message.Version, effectIndex: message.EffectIndex, isRestored: message.RestoredNumber != 0}
+	return senderSequence{
+		number: number, version: message.Version, effectIndex: message.EffectIndex, isRestored: message.RestoredNumber != 0,
+	}
 }
 
 // getEpoch rises with each forced recovery and each restore.

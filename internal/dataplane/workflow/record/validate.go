@@ -156,7 +156,8 @@ func ValidateRegistration(registration *keelsonv1.Registration) error {
 		count += len(definition.Methods) + len(definition.ResidentIds)
 	}
 	if count > maxRegistrationNames {
-		return fmt.Errorf("the registration has %d tables, types, sinks, methods and resident IDs; the limit is %d", count, maxRegistrationNames)
+		return fmt.Errorf("the registration has %d tables, types, sinks, methods and resident IDs; the limit is %d",
+			count, maxRegistrationNames)
 	}
 	problems := []error{ValidateName("worker name", registration.WorkerName)}
 	registered := map[PoolKey]bool{}

@@ -31,7 +31,8 @@ const (
 // Filter restricts a Queue to some of the due outboxes that another queue has passed.
 type Filter interface {
 	OwnsOutbox(key record.OutboxKey) bool
-	// CountRoom returns the number of outboxes that may start. At 0, the queue waits for pause, or for Queue.Wake if that is 0.
+	// CountRoom returns the number of outboxes that may start. At 0, the queue waits for pause, or for Queue.Wake if
+	// that is 0.
 	CountRoom() (count int, pause time.Duration)
 	// ForgetQueue follows the end of the queue.
 	ForgetQueue()
@@ -273,8 +274,8 @@ func (q *Queue) readDueEntries(entryLimit int) (entries [][]byte, cursor []byte,
 // seekDueEntry advances the cursor to the queue's first entry, and reports whether that is due. If not, it has removed,
 // delayed or suspended the queue.
 //
-// A cursor is only a lower bound: its entry may have been deleted. A queue that waits for a worker can wait indefinitely, and
-// meanwhile reports a lag and requests that worker, so its cursor has to be an existing entry.
+// A cursor is only a lower bound: its entry may have been deleted. A queue that waits for a worker can wait
+// indefinitely, and meanwhile reports a lag and requests that worker, so its cursor has to be an existing entry.
 func (q *Queue) seekDueEntry() (isDue bool) {
 	var cursor []byte
 	now, scannedCount := q.getTime(), 0

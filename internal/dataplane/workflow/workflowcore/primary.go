@@ -35,7 +35,8 @@ func (s *Service) newPrimaryState(primary partition.Primary) *primaryState {
 	return state
 }
 
-// StartPrimary implements partition.Observer. It costs one seek for each queue of the schedule, and an audit of the effects.
+// StartPrimary implements partition.Observer. It costs one seek for each queue of the schedule, and an audit of the
+// effects.
 func (s *Service) StartPrimary(primary partition.Primary) {
 	state := s.newPrimaryState(primary)
 	s.primaries[primary.GetID()] = state

@@ -84,7 +84,9 @@ type messagePointer[T any] interface {
 	record.Message
 }
 
-func invokeHandler[T any, P messagePointer[T]](request *wire.Request, respond partition.Responder, handle func(P, partition.Responder) error) error {
+func invokeHandler[T any, P messagePointer[T]](
+	request *wire.Request, respond partition.Responder, handle func(P, partition.Responder) error,
+) error {
 	body := P(new(T))
 	if err := body.UnmarshalVT(request.Workflow.GetBody()); err != nil {
 		return fmt.Errorf("decode %T: %w", body, err)

@@ -87,13 +87,16 @@ func NewService(config Config) *Service {
 		runner: job.NewRunner(config.Now), primaries: map[id.Partition]*primaryState{},
 	}
 	s.dispatcher = dispatch.New(dispatch.Config{
-		ShardIndex: config.ShardIndex, Output: config.Output, Now: config.Now, MeasureWorkerQueue: config.MeasureWorkerQueue,
-		DiscoverHandler: config.DiscoverHandler, Scheduler: config.Scheduler, MaxCallBytes: cmp.Or(config.MaxCallBytes, defaultMaxCallBytes),
+		ShardIndex: config.ShardIndex, Output: config.Output, Now: config.Now,
+		MeasureWorkerQueue: config.MeasureWorkerQueue,
+		DiscoverHandler:    config.DiscoverHandler, Scheduler: config.Scheduler, MaxCallBytes: cmp.Or(config.MaxCallBytes,
+			defaultMaxCallBytes),
 	})
 	s.schedules = schedule.NewEngine(s.dispatcher)
 	s.outboxes = outbox.NewEngine(s.dispatcher, s.runner, config.Output)
 	s.activations = activation.NewEngine(activation.Config{
-		Items: config.Items, Dispatcher: s.dispatcher, Runner: s.runner, IdleTimeout: cmp.Or(config.IdleTimeout, defaultIdleTimeout),
+		Items: config.Items, Dispatcher: s.dispatcher, Runner: s.runner, IdleTimeout: cmp.Or(config.IdleTimeout,
+			defaultIdleTimeout),
 		MaxIdleActivations: cmp.Or(config.MaxIdleActivations, defaultMaxIdleActivations),
 	})
 	return s
@@ -160,7 +163,9 @@ func (s *Service) MarkCut(primary partition.Primary, epoch uint64, done func(rec
 }
 
 // PrepareDiscard is maintenance.Repairer.PrepareDiscard.
-func (s *Service) PrepareDiscard(primary partition.Primary, discarded, lost keys.RangeSet, batch *partition.Batch) (_ partition.Completion, isLoaded bool) {
+func (s *Service) PrepareDiscard(
+	primary partition.Primary, discarded, lost keys.RangeSet, batch *partition.Batch,
+) (_ partition.Completion, isLoaded bool) {
 	return s.primaries[primary.GetID()].repairer.PrepareDiscard(discarded, lost, batch)
 }
 
@@ -181,7 +186,9 @@ type Stats struct {
 
 // GetStats returns the current statistics.
 func (s *Service) GetStats() Stats {
-	stats := Stats{activationStats: s.activations.Stats, dispatchStats: s.dispatcher.GetStats(), outboxStats: s.outboxes.Stats}
+	stats := Stats{
+		activationStats: s.activations.Stats, dispatchStats: s.dispatcher.GetStats(), outboxStats: s.outboxes.Stats,
+	}
 	for _, state := range s.primaries {
 		stats.UndeliveredEffects += state.Records.Counters.EffectCount
 	}
