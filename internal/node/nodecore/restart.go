@@ -40,7 +40,8 @@ func (h agentHost) SetAdmissionNumber(number uint64) {
 // admitReplicas precedes the node's first peer message and command.
 func (n *Node) admitReplicas(admission *wire.ReplicaAdmission, incarnation uint64) {
 	level := n.restart.evidence.GetDoubtLevel()
-	n.logger.Info("restart judged", "doubt", level.String(), "clean_stop", admission.GetCleanStop() != nil)
+	n.logger.Info("restart judged", "doubt", level.String(), "clean_stop", admission.GetCleanStop() != nil,
+		"mark_is_current", admission.GetMarkIsCurrent())
 	n.driver.RunOnShards(AllShards, func(s *Shard) {
 		s.AdmitReplicas(admission, level, incarnation, func(partitionID id.Partition) bool { return n.FindShard(partitionID) == s })
 	})

@@ -33,27 +33,40 @@ type markFile struct {
 
 const _ = uint(markFileSize - unsafe.Sizeof(markFile{}))
 
-// mapMark returns the Mark of the store at storePath. The file stays mapped and locked until the process ends.
-func mapMark(runtimeDirectory, storePath string) (*Mark, error) {
+// mapMark returns the Mark of the store at storePath, which is the caller's until it closes lock.
+func mapMark(runtimeDirectory, storePath string) (_ *Mark, lock *os.File, err error) {
+	storePath, err = filepath.Abs(storePath)
+	if err != nil {
+		return nil, nil, err
+	}
+	root, err := openPrivateDirectory(filepath.Join(runtimeDirectory, fmt.Sprint("keelson-", os.Geteuid())))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer root.Close()
+	removeOrphanedMarks(root)
+	name := fmt.Sprintf("%016x%s", xxh3.HashString(storePath), markSuffix)
+	if lock, err = openLocked(root, name, os.O_CREATE); err != nil {
+		return nil, nil, err
+	}
+	mark, err := mapFile(root, name, storePath)
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return mark, lock, nil
+}
+
+// mapFile opens the file a second time. A mapping would keep the lock, and the kernel can free the memory of a process after
+// its successor has started.
+func mapFile(root *os.Root, name, storePath string) (*Mark, error) {
 	bootID := monotonic.ReadBootID()
 	if bootID == 0 {
 		return nil, errors.New("the boot ID in /proc is unreadable")
 	}
-	storePath, err := filepath.Abs(storePath)
+	file, err := root.OpenFile(name, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
-	root, err := openPrivateDirectory(filepath.Join(runtimeDirectory, fmt.Sprint("keelson-", os.Geteuid())))
-	if err != nil {
-		return nil, err
-	}
-	defer root.Close()
-	removeOrphanedMarks(root)
-	file, err := openLocked(root, fmt.Sprintf("%016x%s", xxh3.HashString(storePath), markSuffix), os.O_CREATE)
-	if err != nil {
-		return nil, err
-	}
-	// The mapping keeps the open file, and with it the lock.
 	defer file.Close()
 	// This write also allocates the page, so that a full tmpfs causes an error here and no SIGBUS later.
 	if _, err := file.WriteAt([]byte(storePath), markFileSize); err != nil {

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -16,16 +14,13 @@ func getMarkFile(mark *Mark) *markFile {
 	return (*markFile)(unsafe.Add(unsafe.Pointer(mark), -int(unsafe.Offsetof(markFile{}.mark))))
 }
 
-// unmapMark has the effect of the process's exit.
-func unmapMark(t *testing.T, mark *Mark) {
-	testutil.RequireNoError(t, unix.MunmapPtr(unsafe.Pointer(getMarkFile(mark)), markFileSize))
-}
-
-func mustMapMark(t *testing.T, runtimeDirectory, storePath string) *Mark {
+// mustMapMark returns a function that has the effect of the process's exit, except that the memory stays mapped.
+func mustMapMark(t *testing.T, runtimeDirectory, storePath string) (mark *Mark, exitProcess func()) {
 	t.Helper()
-	mark, err := mapMark(runtimeDirectory, storePath)
+	mark, lock, err := mapMark(runtimeDirectory, storePath)
 	testutil.RequireNoError(t, err)
-	return mark
+	t.Cleanup(func() { _ = lock.Close() })
+	return mark, func() { testutil.RequireNoError(t, lock.Close()) }
 }
 
 func getPrivatePath(runtimeDirectory string) string {
@@ -34,23 +29,26 @@ func getPrivatePath(runtimeDirectory string) string {
 
 func TestMarkOutlivesProcessButNotBoot(t *testing.T) {
 	runtimeDirectory, storePath := t.TempDir(), t.TempDir()
-	mark := mustMapMark(t, runtimeDirectory, storePath)
+	mark, exitProcess := mustMapMark(t, runtimeDirectory, storePath)
 	mark.position.Store(4096)
-	if _, err := mapMark(runtimeDirectory, storePath); err == nil {
+	if _, _, err := mapMark(runtimeDirectory, storePath); err == nil {
 		t.Fatal("a second process has mapped the mark, expected an error for its lock")
 	}
-	unmapMark(t, mark)
-	mark = mustMapMark(t, runtimeDirectory, storePath)
+	exitProcess()
+	mark, exitProcess = mustMapMark(t, runtimeDirectory, storePath)
 	testutil.RequireValue(t, "the position after a crash", mark.position.Load(), 4096)
 	getMarkFile(mark).bootID.Add(1)
-	unmapMark(t, mark)
-	testutil.RequireValue(t, "the position after a reboot", mustMapMark(t, runtimeDirectory, storePath).position.Load(), 0)
+	exitProcess()
+	mark, _ = mustMapMark(t, runtimeDirectory, storePath)
+	testutil.RequireValue(t, "the position after a reboot", mark.position.Load(), 0)
 }
 
 func TestStartRemovesOnlyUnusedMarksOfDeletedStores(t *testing.T) {
 	runtimeDirectory, deletedPath, hiddenPath := t.TempDir(), t.TempDir(), t.TempDir()
-	unmapMark(t, mustMapMark(t, runtimeDirectory, t.TempDir()))
-	unmapMark(t, mustMapMark(t, runtimeDirectory, deletedPath))
+	for _, storePath := range []string{t.TempDir(), deletedPath} {
+		_, exitProcess := mustMapMark(t, runtimeDirectory, storePath)
+		exitProcess()
+	}
 	mustMapMark(t, runtimeDirectory, hiddenPath)
 	testutil.RequireNoError(t, os.Remove(deletedPath))
 	testutil.RequireNoError(t, os.Remove(hiddenPath))
@@ -70,7 +68,7 @@ func TestMarkNeedsPrivateDirectory(t *testing.T) {
 	} {
 		runtimeDirectory := t.TempDir()
 		testutil.RequireNoError(t, create(getPrivatePath(runtimeDirectory)))
-		if _, err := mapMark(runtimeDirectory, t.TempDir()); err == nil {
+		if _, _, err := mapMark(runtimeDirectory, t.TempDir()); err == nil {
 			t.Errorf("%s: the mark was mapped, expected an error", name)
 		}
 	}

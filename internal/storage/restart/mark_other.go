@@ -2,9 +2,12 @@
 
 package restart
 
-import "errors"
+import (
+	"errors"
+	"os"
+)
 
 // DefaultRuntimeDirectory is empty, because only Linux has a boot ID.
 const DefaultRuntimeDirectory = ""
 
-func mapMark(_, _ string) (*Mark, error) { return nil, errors.ErrUnsupported }
+func mapMark(_, _ string) (*Mark, *os.File, error) { return nil, nil, errors.ErrUnsupported }

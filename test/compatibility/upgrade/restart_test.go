@@ -23,8 +23,9 @@ func (f *fixture) requireDoubt(node *harness.Process, expected string) {
 		if !found {
 			return errors.New("it is starting")
 		}
-		level, _, _ := bytes.Cut(rest, []byte(`"`))
-		testutil.RequireValue(f.t, "the doubt of "+node.Name, string(level), expected)
+		if !bytes.HasPrefix(rest, []byte(expected)) {
+			f.t.Fatalf("%s has not logged the doubt %s:\n%s", node, expected, node.ReadLog()[logSize:])
+		}
 		return nil
 	})
 	f.WaitUntil(timeout, node.Name+" has recorded its evidence", func() error {
@@ -52,8 +53,11 @@ func TestRestartEvidenceDuringUpgrade(t *testing.T) {
 	restartNode("NONE")
 	f.Kill(node)
 	node.InstallBinary(f.oldBinary)
+	activationCount := bytes.Count(node.ReadLog(), []byte("node is active"))
 	f.StartProcesses(node)
-	f.WaitUntilHealthy()
+	testutil.WaitUntil(t, timeout, "the earlier release is active", func() bool {
+		return bytes.Count(node.ReadLog(), []byte("node is active")) > activationCount
+	})
 	restartNode("UNPROVEN")
 	restartNode("NONE")
 
