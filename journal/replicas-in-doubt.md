@@ -1,5 +1,7 @@
 # Rollbacks that no high-water mark shows
 
+The rules for the wait are superseded by [restart-evidence.md](restart-evidence.md).
+
 ## Problem
 
 A restarted node compares its WAL with the marks of the manager and its reachable peers. All of those can be stale. With C

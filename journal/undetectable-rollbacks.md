@@ -1,5 +1,8 @@
 # Rollbacks and copies that no protocol can detect
 
+Since [restart-evidence.md](restart-evidence.md), these arguments apply only below the file system, and the guarantees state them as assumptions. Admission numbers
+fence the copy at the same address. The tests below were replaced by those that the guarantees name.
+
 The guarantees list two limits. Each conflicts with the promise of a primary within 30 s, so neither can be removed. The parts outside these arguments are fixed:
 [a holder that reached the manager](bugs/marks-lost-with-holder.md), and [voters that know of the copy](bugs/original-votes-beside-its-copy.md). Take the voters A, B and C.
 

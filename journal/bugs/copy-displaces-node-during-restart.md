@@ -1,5 +1,7 @@
 # An outdated copy displaced the running node while another voter restarted
 
+Fixed for copies of files: [a suspected directory](../restart-evidence.md) displaces no process.
+
 ## Symptom
 
 A review of [the exception for a needed vote](complete-volume-refused.md) found it, and a unit test of the manager showed it. A node runs on a new store, and an outdated

@@ -10,7 +10,7 @@ said that the store ends at index 6. The import reached 4. The CLI then refused 
 `recoverable_index`, or the replica as inconsistent. Lowering `last_index` was rejected: the manager compares it with the forks, and would
 delete a store whose later entries are the only trace of lost writes.
 
-**Cost.** After each start, such a WAL is read twice and its store is opened once, in the background. If the store cannot be opened,
-the node logs a warning and lists the WAL's last index.
+**Cost.** After each start, such a WAL is read twice, and every quarantined store is opened once, in the background. If that fails,
+the last index is listed as unknown (`TestStoreThatCannotBeOpenedHasUnknownLastIndex`).
 
 **Tests.** `TestRecoveryFromStoreWithGapFollowsItsPlan`, `TestPlanFromStoreWithGapNamesRecoverableIndex` and `TestSummaryOfLogWithGapsNamesIndexThatReaderReaches`.

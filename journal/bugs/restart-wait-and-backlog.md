@@ -1,6 +1,8 @@
 # A workflow answered no call for 30 s after a long outage and a crash
 
-Open. The promise check with combined faults found it (`LifecycleWithDailyFaults`, "long outage"), at a load average near 200.
+The wait is fixed: [the memory mark](../restart-evidence.md) tells the two histories apart. `TestWaitDependsOnlyOnLocalEvidence` replaces the test below.
+
+The promise check with combined faults found it (`LifecycleWithDailyFaults`, "long outage"), at a load average near 200.
 
 ## Symptom
 
