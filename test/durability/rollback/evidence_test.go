@@ -164,3 +164,29 @@ func TestRestoredManagerDirectoryCostsNoTable(t *testing.T) {
 		return nil
 	})
 }
+
+// The two restored directories are a quorum, which waits for the lost node until the recovery removes that.
+func TestClusterRecoversFromCopiesOfQuorum(t *testing.T) {
+	for name, losesManager := range map[string]bool{"with the manager": false, "without the manager": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, harness.Options{})
+			f.Kill(f.lagging)
+			f.putItem("kept")
+			f.Kill(f.ListProcesses()...)
+			for _, node := range []*harness.Process{f.holder, f.rolledBack} {
+				f.RequireFileIdentity()
+				f.RollBackData(node, f.SnapshotData(node))
+			}
+			for _, member := range f.ListManagers() {
+				if losesManager {
+					f.WipeData(member)
+				}
+			}
+			f.StartProcesses(harness.Exclude(f.ListProcesses(), f.lagging)...)
+			f.runCommand("cluster", "recover", "--lost", f.lagging.Name, "--yes", "--timeout", "60s")
+			if count := f.countItems("kept"); count != 1 {
+				t.Fatalf("%d items are left, expected 1", count)
+			}
+		})
+	}
+}
