@@ -8,9 +8,8 @@ type ClusterVersion uint32
 const (
 	// ClusterVersion1 is that of release 0.1.0.
 	ClusterVersion1 ClusterVersion = 1
+	// ClusterVersion2 is the first with a reliable store list.
 	ClusterVersion2 ClusterVersion = 2
-	// ClusterVersion3 stores the applied data as runs instead of Pebble.
-	ClusterVersion3 ClusterVersion = 3
 	// ClusterVersion4 is that of release 0.4.0.
 	ClusterVersion4 ClusterVersion = 4
 	// ClusterVersion5 is that of release 0.5.0.
@@ -21,11 +20,6 @@ const (
 	OldestClusterVersion = ClusterVersion4
 	NewestClusterVersion = ClusterVersion5
 )
-
-// DecodeClusterVersion returns the version in a protobuf field. Release 0.1.0 sets no such field.
-func DecodeClusterVersion(field uint32) ClusterVersion {
-	return max(ClusterVersion(field), ClusterVersion1)
-}
 
 // EncodeField returns the value of a protobuf field for v. Version 1 leaves the field unset.
 func (v ClusterVersion) EncodeField() uint32 {

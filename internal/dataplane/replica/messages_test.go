@@ -27,7 +27,7 @@ func TestMessageOfNewerClusterVersionRaisesHighWaterMark(t *testing.T) {
 	host.config.StoreID = receiverStore
 	host.HandleMessage(partition.Peer{Store: senderStore}, &wire.PeerMessage{
 		Type: wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, ToStore: receiverStore,
-		ClusterVersion: id.ClusterVersion5.EncodeField(), DurablePosition: expectedPosition,
+		ClusterVersion: uint32(id.ClusterVersion5), DurablePosition: expectedPosition,
 	})
 	if position := environment.highWaterMarks[senderStore]; position != expectedPosition {
 		t.Fatalf("high-water mark of store %d is %d, expected %d", senderStore, position, expectedPosition)

@@ -183,6 +183,10 @@ func (rh *RecoveryHandler) recoverFromQuarantine(
 		return
 	}
 	entry := entries[index]
+	if entry.needsMigration {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%q has an earlier format; %s", entry.Id, migrationAdvice)
+		return
+	}
 	n := entry.holder
 	source := view.Answer{Member: state.Member{Node: n.ID, Store: n.Condition.Store, Replica: id.Replica(entry.replica.ReplicaId)}, Response: entry.replica}
 	if entry.Kind == kindStore {

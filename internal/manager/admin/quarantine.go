@@ -25,6 +25,8 @@ const (
 	deletionRetryInterval = 200 * time.Millisecond
 )
 
+const migrationAdvice = "before a recovery from it, stop its node and run `keelson-migrate` on the data directory"
+
 // The values of QuarantineInfo.Kind.
 const (
 	kindReplica = "replica"
@@ -62,6 +64,8 @@ type QuarantineEntry struct {
 	// store is set for kindStore, and fileName for kindFiles.
 	store    id.Store
 	fileName string
+	// needsMigration means that the node cannot read the data of the store.
+	needsMigration bool
 }
 
 func countQuarantined(n *view.Node) int {
@@ -110,6 +114,9 @@ func (qh *QuarantineHandler) listStoreEntries(n *view.Node, store *view.Quaranti
 		entry.SizeBytes = store.SizeBytes
 		if replica.Unreadable || store.Incomplete && replica.Consistent && replica.RecoverableIndex == 0 {
 			entry.LastIndex = 0
+		}
+		if entry.needsMigration = store.NeedsMigration; entry.needsMigration {
+			entry.Reason += "; " + migrationAdvice
 		}
 		entries = append(entries, entry)
 	}

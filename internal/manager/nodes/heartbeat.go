@@ -69,7 +69,7 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 	n.Quarantine.Files = heartbeat.Quarantined
 	n.Quarantine.HasSuffixes = heartbeat.HasSuffixes
 	n.AwaitsDownVoters = heartbeat.AwaitsDownVoters
-	n.MaxClusterVersion = id.DecodeClusterVersion(heartbeat.MaxClusterVersion)
+	n.MaxClusterVersion = id.ClusterVersion(heartbeat.MaxClusterVersion)
 	n.SoftwareVersion = heartbeat.SoftwareVersion
 	n.HeartbeatTime = rg.term.Now
 	n.HasHeartbeat = true

@@ -186,7 +186,7 @@ func (s *State) Capture() Snapshot {
 		RoutingVersion:       s.Routing.GetVersion(),
 		ReconfigurationCount: s.ReconfigurationCount, CopyCount: s.CopyCount, NodeFailureCount: s.NodeFailureCount,
 		ClusterTime:    s.Time,
-		ClusterVersion: s.ClusterVersion.EncodeField(), AdminCalls: s.AdminCalls.listRecords(), StoreList: s.StoreList,
+		ClusterVersion: uint32(s.ClusterVersion), AdminCalls: s.AdminCalls.listRecords(), StoreList: s.StoreList,
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.Nodes)) {
 		command.Nodes = append(command.Nodes, proto.CloneOf(s.Nodes[node]))

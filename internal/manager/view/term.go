@@ -55,7 +55,7 @@ func (tm *Term) IsRebuildStarting() bool { return tm.State.Identity.Rebuilt && !
 func (tm *Term) ProposeClusterVersion(version id.ClusterVersion) {
 	if version > tm.ProposedClusterVersion {
 		tm.ProposedClusterVersion = version
-		tm.Commands.GetOpen().Message.ClusterVersion = version.EncodeField()
+		tm.Commands.GetOpen().Message.ClusterVersion = uint32(version)
 	}
 }
 

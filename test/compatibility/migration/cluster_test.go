@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -257,4 +258,31 @@ func TestTimeOfFormat1ThatIsAheadIsCorrected(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// Release 0.4.0 leaves such a store behind, because it never converts a quarantined one.
+func TestQuarantinedStoreIsListedUntilMigrated(t *testing.T) {
+	c := extractCluster(t, format2Fixture)
+	c.migrateServers()
+	node := c.FindProcess(quarantinedNodeName)
+	for _, path := range findStores(t, node.BackingDirectory) {
+		if len(readStore(t, path).progress) > 0 {
+			testutil.RequireNoError(t, os.RemoveAll(path))
+			format2Fixture.extractDirectory(t, node.Name+"/"+filepath.Base(path), path)
+		}
+	}
+	c.setClocks()
+	c.StartProcesses(c.listServers()...)
+	entry := c.waitForSingleEntries()[0]
+	if !strings.Contains(entry.Reason, "keelson-migrate") {
+		t.Fatalf("the entry is {%v}, expected a reason that names keelson-migrate", entry)
+	}
+	_, err := c.RunCommand(t.Context(), "partition", "force-recover", fmt.Sprint(entry.Partition), "--table", singleTable, "--source", entry.Id, "--yes")
+	if err == nil || !strings.Contains(err.Error(), "keelson-migrate") {
+		t.Fatalf("the forced recovery returned %v, expected an error that names keelson-migrate", err)
+	}
+	c.Terminate(node)
+	migrateDirectories(t, node.BackingDirectory)
+	c.StartProcesses(node)
+	c.recoverSingleTable()
 }

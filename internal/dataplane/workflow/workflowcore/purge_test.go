@@ -3,13 +3,15 @@ package workflowcore
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -132,10 +134,20 @@ func TestPurgeKeepsReplyOfLaterRequest(t *testing.T) {
 	const requestCount = 1100
 	f := newFixture(t)
 	for index := range requestCount {
-		// A record from before cluster version 4 has no version.
-		f.primary.ClusterVersion = id.ClusterVersion3 + id.ClusterVersion(index%2)
 		f.expectCode(f.submitWrite(makeIncrementWrite("a", fmt.Sprint(index))), wire.Code_CODE_OK)
 	}
+	// A record from before cluster version 4 has no version.
+	recordCount := 0
+	f.rewriteRecords(keys.KindRequest, func(value []byte) []byte {
+		const hashBytes = 8
+		response := &wire.Response{}
+		record.DecodeRecord(value[hashBytes:], response)
+		if recordCount++; recordCount%2 == 0 {
+			response.RecordVersion = 0
+		}
+		return slices.Concat(value[:hashBytes], record.MakeBodyResponse(response).Body)
+	})
+	testutil.RequireValue(t, "the number of request records", recordCount, requestCount)
 	f.startPurge("a")
 	f.expectCode(f.submitWrite(makeIncrementWrite("a", "later")), wire.Code_CODE_OK)
 	f.failOver(false)
