@@ -43,6 +43,9 @@ does not count, or a slow manager disk would keep the time from every node.
 found a clock that stepped back by the length of the suspend, which hid it. Each hold of a shard now asks, for one system call: 370 ns on a loaded machine,
 beside 320 ns for the monotonic clock.
 
+**Waking the timers.** A queue of timers sleeps for up to 30 s, so timers were that late after a suspend or an accepted step. A test with 15 steps took 334 s.
+The node now wakes the queues when it gets the time or a step, which replaces their polling while a step is pending.
+
 ## Stored data
 
 Nothing new is stored before cluster version 5, and release 0.4.0 refuses unknown fields. So the WAL holds the time *of the last reading*, whose age then needs no field,

@@ -99,6 +99,11 @@ func (c *Clock) Read(now time.Duration, wallTime id.Time) Reading {
 	}
 }
 
+// HasJumpedSince reports whether c has the time, and deadlines that were computed from previous are outdated.
+func (c *Clock) HasJumpedSince(previous *Clock) bool {
+	return c != nil && c.isKnown && (previous == nil || !previous.isKnown || previous.steps.revision != c.steps.revision)
+}
+
 // GetStoredTime returns the message for a WAL record, or nil. It must not be modified.
 func (c *Clock) GetStoredTime() *wire.ClusterTime {
 	if c == nil {

@@ -31,7 +31,14 @@ func (n *Node) ReadClock() clustertime.Reading {
 
 func (h agentHost) GetWallTime() id.Time { return h.driver.GetWallTime() }
 
-func (h agentHost) SetClusterClock(clock *clustertime.Clock) { h.clock.current.Store(clock) }
+func (h agentHost) SetClusterClock(clock *clustertime.Clock) {
+	if previous := h.clock.current.Swap(clock); h.IsActive() && clock.HasJumpedSince(previous) {
+		h.scheduleControlTask(func() error {
+			h.driver.RunOnShards(AllShards, func(s *Shard) { s.Workflows.HandleTimeJump() })
+			return nil
+		})
+	}
+}
 
 func (e replicaEnvironment) GetClusterClock() *clustertime.Clock {
 	return e.shard.node.GetClusterClock()

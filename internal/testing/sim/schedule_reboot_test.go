@@ -16,12 +16,8 @@ func (s *script) requireCanaryCount(expected int) {
 
 func TestOutageCountsForTimersAndExpiry(t *testing.T) {
 	for name, interrupt := range map[string]func(s *script){
-		"reboot": func(s *script) { s.rebootServers(func() { s.outageDuration += longOutage }) },
-		"suspend": func(s *script) {
-			suspendAllMachinesFor(s.world, longOutage)
-			s.requireExpired("expired", true)
-			s.waitPastQueuePoll()
-		},
+		"reboot":  func(s *script) { s.rebootServers(func() { s.outageDuration += longOutage }) },
+		"suspend": func(s *script) { suspendAllMachinesFor(s.world, longOutage) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScriptWith(t, 3, addWorker, func(s *script) {

@@ -27,7 +27,7 @@ func (f *fixture) acceptStep(offset, previousOffset time.Duration) {
 	f.setClocks(offset, f.ListNodes()...)
 	f.waitForPendingStep(offset - previousOffset)
 	f.RunConfirmed("cluster", "accept-time")
-	// A new primary compares its timers with the time at once.
+	// A primary of the previous release compares its timers with the time only every 30 s, but a new one at once.
 	target := harness.Exclude(f.ListNodes(), f.FindPrimary(0))[0]
 	f.WaitUntil(account.Timeout, "the primary has moved", func() error {
 		_, err := f.RunCommand(f.t.Context(), "partition", "move-primary", "0", target.Name)

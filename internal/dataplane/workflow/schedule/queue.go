@@ -137,13 +137,11 @@ func (q *Queue) isExhausted() bool {
 
 // delayRun runs the queue when its cursor is due, but not before minDelay.
 func (q *Queue) delayRun(minDelay time.Duration) {
-	wait := job.ComputeWait(q.getDueTime(q.cursor) - q.getTime())
-	if q.kind == QueueOfTimers {
-		if clock := q.schedule.records.ReadClock(); !clock.IsKnown || clock.PendingStep != 0 {
-			wait = min(wait, TimePollInterval)
-		}
-	}
-	q.deadline = q.schedule.jobs.GetTime() + max(wait, minDelay)
+	q.runAfter(max(job.ComputeWait(q.getDueTime(q.cursor)-q.getTime()), minDelay))
+}
+
+func (q *Queue) runAfter(delay time.Duration) {
+	q.deadline = q.schedule.jobs.GetTime() + delay
 	q.dueLink.Unlink()
 	if q.heapIndex >= 0 {
 		heap.Fix(&q.schedule.engine.queues, q.heapIndex)

@@ -8,6 +8,7 @@ package schedule
 import (
 	"bytes"
 	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
@@ -22,7 +23,7 @@ import (
 const (
 	// MaxMessageBackoff bounds the time from now to the due time of a wake entry.
 	MaxMessageBackoff = time.Minute
-	// TimePollInterval separates two readings of the cluster's time while that is unknown or a step is pending.
+	// TimePollInterval separates two readings of the cluster's time while a workflow waits for it.
 	TimePollInterval = 500 * time.Millisecond
 	// maxQueuesPerSlice bounds the queues that a new primary finds in one event.
 	maxQueuesPerSlice = 64
@@ -73,6 +74,15 @@ type Engine struct {
 
 // NewEngine returns an Engine without queues.
 func NewEngine(dispatcher *dispatch.Dispatcher) *Engine { return &Engine{dispatcher: dispatcher} }
+
+// WakeTimerQueues runs every queue of timers that waits for a deadline.
+func (e *Engine) WakeTimerQueues() {
+	for _, waiting := range slices.Clone(e.queues) {
+		if waiting.kind == QueueOfTimers {
+			waiting.runAfter(0)
+		}
+	}
+}
 
 // GetDeadline returns the monotonic time at which Tick must run next, or job.NoDeadline.
 func (e *Engine) GetDeadline() time.Duration {

@@ -116,6 +116,9 @@ func (s *Service) Tick() {
 	s.dispatcher.Tick(now)
 }
 
+// HandleTimeJump must follow each step of the cluster's time, and each wait for it.
+func (s *Service) HandleTimeJump() { s.schedules.WakeTimerQueues() }
+
 // AddWorker is dispatch.Dispatcher.AddWorker.
 func (s *Service) AddWorker(workerID dispatch.WorkerID, registration *keelsonv1.Registration) {
 	s.dispatcher.AddWorker(workerID, registration)

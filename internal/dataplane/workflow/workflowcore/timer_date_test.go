@@ -19,6 +19,7 @@ func TestDateThatIsSetDuringPendingStepDoesNotMove(t *testing.T) {
 	f.setTimer("a", outage+3*time.Second, false)
 	f.stepTime(outage)
 	f.primary.PendingStep = 0
+	f.service.HandleTimeJump()
 	f.expectTaskAfter(3 * time.Second)
 }
 

@@ -82,6 +82,7 @@ func TestWorkflowsWaitForTime(t *testing.T) {
 	f.advanceTime(time.Minute)
 	testutil.RequireValue(t, "the number of tasks without the time", len(f.tasks), 0)
 	f.primary.LacksTime = false
+	f.service.HandleTimeJump()
 	f.advanceTime(schedule.TimePollInterval)
 	testutil.RequireValue(t, "the number of tasks", len(f.tasks), 2)
 }
@@ -101,6 +102,7 @@ func TestTimersOfOutageFireInOrderBeforeWaitingCall(t *testing.T) {
 		f.submitRequest(makeCall("a", "call"))
 		f.passOutage(time.Hour)
 		f.primary.LacksTime = false
+		f.service.HandleTimeJump()
 		var inputs []string
 		for f.advanceTime(schedule.TimePollInterval); len(f.tasks) > 0; {
 			sent := f.takeTask()

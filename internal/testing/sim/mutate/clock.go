@@ -111,6 +111,9 @@ var _ = registerMutants([]mutant{
 	{name: "item-is-read-without-time", test: "TestOutageCountsForTimersAndExpiry", edits: []edit{
 		{"dataplane/kv/expiry_check.go", "case !c.primary.ReadClock().IsKnown:", "case false:"},
 	}},
+	{name: "timers-miss-time-jump", test: "TestOutageCountsForTimersAndExpiry", edits: []edit{
+		{"node/nodecore/clock.go", "s.Workflows.HandleTimeJump()", ""},
+	}},
 	{name: "lifetime-starts-without-time", test: "TestOnlyExpiringItemsNeedTime", testPackage: "dataplane/kv", edits: []edit{
 		{"dataplane/kv/ttl.go", "if !clock.IsKnown {", "if false {"},
 	}},
