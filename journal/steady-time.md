@@ -44,7 +44,8 @@ found a clock that stepped back by the length of the suspend, which hid it. Each
 beside 320 ns for the monotonic clock.
 
 **Waking the timers.** A queue of timers sleeps for up to 30 s, so timers were that late after a suspend or an accepted step. A test with 15 steps took 334 s.
-The node now wakes the queues when it gets the time or a step, which replaces their polling while a step is pending.
+The node now wakes the queues when it gets the time or a step, which replaces their polling while a step is pending. A first version also started the sweep there,
+and the simulator found it moving the timers of a paused table in 7 of 4,000 seeds.
 
 ## Stored data
 
@@ -56,7 +57,7 @@ the step. From version 5 on, the same record also holds the sum of the steps.
 
 | | Before | After |
 |---|---|---|
-| First scan and overdue timer after a power loss, from the start of the processes | 70 and 10 minutes by its rules, or an operator | 1.0 s (one run, 3 nodes) |
+| First scan and overdue timer after a power loss, from the start of the processes | 70 and 10 minutes by its rules, or an operator | 0.5 and 1.0 s (two runs, 3 nodes) |
 | Timers of 500 ms that see less, after a reboot with a manager latency of 80 ms | those that span the step | 0 of 4,037 steps |
 | Lines in `clustertime` | 1,039 | 786 |
 | Lines in the manager and the backup | 283 | 216 |
@@ -71,5 +72,6 @@ The estimate for `clustertime` was 400 lines. It omitted the synchronization rul
   a copy that requires the opposite.
 - The simulator's wrong clocks report that they are not synchronized, except in 30% of the seeds. Early timers and early expiry are excused only if most clocks were wrong, had a vote, and a node
   lacked its running clock. Expiry had no such excuse before, and timers had one for every accepted step. An outage is no longer excused as a pending step.
+- A cluster's first time comes from any wall clocks, and can follow its first table by a few heartbeats. The oracle treats wrong clocks in that interval like those before the first table.
 - The promise check no longer allows handlers to see wrong clocks after a cold start. Its scenarios with reboots use only errors beyond `--max-outage`, and require progress after the correction instead of before.
   With an error of one hour, three of five nodes lost their clocks in one run, and the time followed, as the assumption says.

@@ -46,8 +46,10 @@ type clockFaults struct {
 	shortStepDelay time.Duration
 	// hasWrongClock is true once any node's clock has been wrong.
 	hasWrongClock bool
-	// hasWrongFirstClock is true if that was before the creation of the first table.
+	// hasWrongFirstClock is true if that was before the creation of the first table, or before hasHadTime.
 	hasWrongFirstClock bool
+	// hasHadTime is true once any node has had the time.
+	hasHadTime bool
 	// wrongNodes holds the nodes whose clocks have been wrong.
 	wrongNodes map[*machine]bool
 	// maxOutage is the manager's option. hidesClockErrors makes wrong clocks report that they are synchronized.
@@ -121,8 +123,9 @@ func setClocks(w *world, machines []*machine, offset time.Duration) {
 		if _, isNode := stepped.program.(*node); isNode && offset != 0 {
 			c.hasWrongClock, c.wrongNodes[stepped] = true, true
 			c.hasLackedTime = c.hasLackedTime || slices.ContainsFunc(w.nodes, (*node).lacksTime)
-			// A cluster without tables follows a step at once.
-			c.hasWrongFirstClock = c.hasWrongFirstClock || !w.oracle.isTableFinalized()
+			c.hasHadTime = c.hasHadTime || slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.lacksTime() })
+			// A new cluster takes its first time from any wall clocks, and follows a step at once while it has no table.
+			c.hasWrongFirstClock = c.hasWrongFirstClock || !w.oracle.isTableFinalized() || !c.hasHadTime
 		}
 	}
 }
@@ -250,6 +253,7 @@ func (c *clockFaults) checkNodeTime(w *world, checked *node) {
 	}
 	reading := checked.core.ReadClock()
 	offset := convertTime(reading.Time - w.getTrueTime())
+	c.hasHadTime = c.hasHadTime || reading.IsKnown
 	steadyOffset := offset - convertTime(reading.StepTotal)
 	switch {
 	case !reading.IsKnown:
