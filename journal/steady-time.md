@@ -47,6 +47,9 @@ beside 320 ns for the monotonic clock.
 The node now wakes the queues when it gets the time or a step, which replaces their polling while a step is pending. A first version also started the sweep there,
 and the simulator found it moving the timers of a paused table in 7 of 4,000 seeds.
 
+**A rebuild without any stored time** first waited for the step delay, as in release 0.4.0. Workflows now wait with it, and the simulator found that in clusters whose
+manager was lost before their first time. A rebuild already waits for the holders of replicas, so synchronized clocks start the time at once.
+
 ## Stored data
 
 Nothing new is stored before cluster version 5, and release 0.4.0 refuses unknown fields. So the WAL holds the time *of the last reading*, whose age then needs no field,

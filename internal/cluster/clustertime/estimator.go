@@ -150,7 +150,7 @@ func (e *Estimator) UpdateTime(now time.Duration, nodes []id.Node, hasTables boo
 
 func (e *Estimator) isOutagePlausible(median interval) bool {
 	outage := median.clampOffset(e.bounds.lower) - e.bounds.lower
-	return e.hasStoredTime && -stepThreshold <= outage && outage <= ConvertDuration(e.config.MaxOutage)
+	return !e.hasStoredTime || -stepThreshold <= outage && outage <= ConvertDuration(e.config.MaxOutage)
 }
 
 func (e *Estimator) startClock(median interval) {

@@ -275,12 +275,18 @@ func TestRebuiltManagerTakesStepsFromNodes(t *testing.T) {
 	c.visitReadings(func(reading Reading) { c.requireNear("the steady time", reading.Time-reading.StepTotal, 0, 0) })
 }
 
-func TestRebuiltManagerWithoutStoredTimeWaits(t *testing.T) {
+func TestRebuiltManagerWithoutStoredTimeWaitsForNTP(t *testing.T) {
 	c := newEmptyCluster(t, 3)
 	c.hasTables = true
+	for _, node := range c.nodes {
+		node.isUnsynchronized = true
+	}
 	c.startLeader(true)
-	c.runFor(StepDelay - time.Second)
+	c.runFor(time.Minute)
 	c.requireNoTime()
-	c.runFor(5 * time.Second)
+	for _, node := range c.nodes {
+		node.isUnsynchronized = false
+	}
+	c.runFor(3 * time.Second)
 	c.requireOffset(0)
 }

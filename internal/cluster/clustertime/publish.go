@@ -86,7 +86,7 @@ func (e *Estimator) GetStatus(now time.Duration, nodes []id.Node) Status {
 	}
 	if e.hasTime {
 		status.PendingStep = e.steps.pending
-	} else if found {
+	} else if found && e.hasStoredTime {
 		status.Outage = ConvertDuration(now) + median.lower + e.steps.total - status.Time
 	}
 	for _, node := range nodes {

@@ -25,7 +25,7 @@ var _ = registerMutants([]mutant{
 		{estimatorPath, " && outage <= ConvertDuration(e.config.MaxOutage)", ""},
 	}},
 	{name: "median-before-stored-time-starts-clock", test: "TestImplausibleOutageWaitsForCorrection", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, " && -stepThreshold <= outage", ""},
+		{estimatorPath, "-stepThreshold <= outage && ", ""},
 	}},
 	{name: "no-settle-delay", test: "TestStepThatIsCorrectedLateNeverSettles", testPackage: "cluster/clustertime", edits: []edit{
 		{estimatorPath, "e.getDate(now) >= e.steps.settleTime", "true"},
@@ -102,7 +102,7 @@ var _ = registerMutants([]mutant{
 	{name: "down-nodes-have-no-vote", test: "TestClockAloneWithManagerFiresNoTimer", edits: []edit{
 		{"manager/nodes/clock.go", "n.IsRegistered() || !n.Record.Removed && len(n.Partitions) > 0", "n.IsRegistered() && !n.Record.Down"},
 	}},
-	{name: "rebuild-trusts-empty-nodes", test: "TestRebuiltManagerWithoutStoredTimeWaits", testPackage: "cluster/clustertime", edits: []edit{
+	{name: "rebuild-trusts-empty-nodes", test: "TestRebuiltManagerWithoutStoredTimeWaitsForNTP", testPackage: "cluster/clustertime", edits: []edit{
 		{estimatorPath, " && !e.isRebuilt)", ")"},
 	}},
 	{name: "accept-time-skips-cut-off-primary", test: "TestAcceptTimeWaitsForCutOffPrimary", edits: []edit{
