@@ -1,4 +1,4 @@
-# A full voter's catch-up took the reserve that later failovers need (partly open)
+# A full voter's catch-up took the reserve that later failovers need
 
 **Found by** an independent test of full disks under write load. It was reproduced on three nodes, one of them full, while the other two were killed in turn
 under puts of 16 KiB at three rates. With 16 partitions, 1.3 MiB were left and 18 failovers succeeded. With 256, the fourth, fourth and eighth had not ended after 30 s.
@@ -13,5 +13,5 @@ another program can leave less than that, and [a lag that fits](full-voter-limit
 
 **Tests.** `TestMissedEntriesLeavePartOfReserve` and `TestReplicasOfShardDivideAllowanceOfFullVoter`.
 
-**Open.** A vote needs a seal, two configuration entries and the entries after the stable index on the disk. The free space still fell by 1 to 2.5 MiB for each
-failover, so enough of them use up any reserve. `TestRepeatedFailoversWithFullVoter` is expected to fail.
+**Left in 0.4.0.** A vote needs a seal, two configuration entries and the entries after the stable index on the disk. The free space still fell by 1 to 2.5 MiB for each
+failover, so enough of them use up any reserve. That was fixed later: the node [recycles its WAL](../vote-before-catch-up.md#repeated-failovers-on-a-full-disk).

@@ -16,5 +16,5 @@ entries that fit only by an outdated report.
 **Tests.** `TestFullVoterFetchesEntriesThatFit`, `TestFullLaggingVoterKeepsItsData` and `TestSecondFullVoterDoesNotExhaustDiskOfFirst` fail without the fix.
 `TestResetOfFullVoterPrecedesMissedEntries` and `TestFullVoterRejectsEntriesBeyondReportedSpace` cover the two guards.
 
-**Open.** If the lag of the only complete voter does not fit, and the other running voter is copying, neither can hold the committed data. Fetching anyway blocks
-every partition of that node and still gives no primary. The partition waits for space or for the third voter: `TestFailoverWithCopyingAndFullLaggingVoters` is expected to fail.
+**Left in 0.4.0.** If the lag of the only complete voter does not fit, and the other running voter is copying, neither can hold the committed data. Fetching anyway blocks
+every partition of that node and still gives no primary. That was wrong: the copying voter can [take the older rows](../vote-before-catch-up.md#a-copying-and-a-full-voter).

@@ -85,11 +85,11 @@ func MustDecode(entry *wire.Entry) Content {
 
 // Validate refuses an entry that this release cannot apply.
 func Validate(entry *wire.Entry) error {
-	content, err := Decode(entry)
-	if err != nil {
-		return err
+	if batch := GetBatch(entry); batch != nil {
+		return batch.ValidateMutations()
 	}
-	return content.Batch.ValidateMutations()
+	_, err := Decode(entry)
+	return err
 }
 
 // DecodeVerified is Validate and Decode, and also verifies the rows of an extent, which takes too long for a shard.

@@ -166,7 +166,9 @@ func (l *Log) MakeBase(index id.Index) *wire.LogBase {
 
 // AppendEntry adds and caches a result of cache.CopyEntry, whose WAL record starts at position.
 func (l *Log) AppendEntry(cache *Cache, entry *wire.Entry, position id.Position, now time.Duration) {
-	l.addEntry(entry, position)
+	if err := l.addEntry(entry, position); err != nil {
+		panic(err)
+	}
 	l.CacheEntry(cache, entry)
 	l.appendTime = now
 }
@@ -178,12 +180,20 @@ func (l *Log) CacheEntry(cache *Cache, entry *wire.Entry) {
 }
 
 // addEntry indexes the entry that follows the last one. It does not cache it.
-func (l *Log) addEntry(entry *wire.Entry, position id.Position) {
+func (l *Log) addEntry(entry *wire.Entry, position id.Position) error {
 	index := id.Index(entry.Index)
 	number := id.ConfigurationNumber(entry.Number)
 	lastNumber := l.GetLastNumber()
 	if index != l.GetLastIndex()+1 || number < lastNumber {
-		panic(fmt.Sprintf("entry (%v, %d) does not follow (%v, %d)", number, index, lastNumber, l.GetLastIndex()))
+		return fmt.Errorf("entry (%v, %d) does not follow (%v, %d)", number, index, lastNumber, l.GetLastIndex())
+	}
+	if IsConfiguration(entry) {
+		configuration := DecodeConfiguration(entry)
+		if configuration == nil {
+			return fmt.Errorf("the configuration entry at index %d cannot be decoded", index)
+		}
+		shareEqualParts(configuration, l.FindConfiguration(index))
+		l.configurations = append(l.configurations, configurationEntry{index, configuration})
 	}
 	l.positions = append(l.positions, position)
 	l.sizes.addEntry(entry)
@@ -191,14 +201,7 @@ func (l *Log) addEntry(entry *wire.Entry, position id.Position) {
 	if number != lastNumber {
 		l.runs = append(l.runs, numberRun{index, number})
 	}
-	if IsConfiguration(entry) {
-		configuration := DecodeConfiguration(entry)
-		if configuration == nil {
-			panic(fmt.Sprintf("the configuration entry at index %d cannot be decoded", index))
-		}
-		shareEqualParts(configuration, l.FindConfiguration(index))
-		l.configurations = append(l.configurations, configurationEntry{index, configuration})
-	}
+	return nil
 }
 
 // Reset removes all entries, and starts the log again at base.

@@ -41,20 +41,26 @@ type Replayer struct {
 // NewReplayer returns the Replayer of a replica without records.
 func NewReplayer() *Replayer { return &Replayer{Log: MakeLog(&wire.LogBase{})} }
 
-// AddRecord takes the replica's next record, which has passed ValidateRecord.
-func (r *Replayer) AddRecord(position id.Position, record *wire.LogRecord) {
+// AddRecord takes the replica's next record. After an error, the log is a prefix of the previous one.
+func (r *Replayer) AddRecord(position id.Position, record *wire.LogRecord) (err error) {
 	rewrite := r.rewrite
 	r.rewrite = nil
 	switch {
-	case record.State != nil:
+	case record.State.GetBase() != nil:
 		r.replayState(position, record)
+	case record.Entry.GetIndex() == 0:
+		err = errors.New("the record has neither a base nor an entry")
 	case record.RewriteLastIndex != 0:
-		r.replayRewrite(position, record, rewrite)
+		err = r.replayRewrite(position, record, rewrite)
 	default:
-		r.replayEntry(position, record.Entry)
+		err = r.replayEntry(position, record.Entry)
+	}
+	if err != nil {
+		return err
 	}
 	r.Commit = max(r.Commit, id.Index(record.CommitIndex))
 	r.Stable = id.Index(record.StableIndex)
+	return nil
 }
 
 // CheckComplete returns an error unless the log starts at the base of the latest state record.
@@ -85,28 +91,31 @@ func (r *Replayer) replayState(position id.Position, record *wire.LogRecord) {
 
 // replayRewrite replaces the log only with a complete rewrite. After a crash in the middle of one, the replica goes on with
 // the original entries, and the WAL can later lose the first of those while it still has the incomplete copy.
-func (r *Replayer) replayRewrite(position id.Position, record *wire.LogRecord, rewrite *Log) {
+func (r *Replayer) replayRewrite(position id.Position, record *wire.LogRecord, rewrite *Log) error {
 	if base := r.State.GetBase(); rewrite == nil {
 		if record.Entry.Index != base.GetIndex()+1 {
 			base = &wire.LogBase{Index: record.Entry.Index - 1} // The start was in a released segment.
 		}
 		rewrite = new(MakeLog(base))
 	}
-	rewrite.addEntry(record.Entry, position)
+	if err := rewrite.addEntry(record.Entry, position); err != nil {
+		return err
+	}
 	if record.Entry.Index == record.RewriteLastIndex {
 		r.Log = *rewrite
 	} else {
 		r.rewrite = rewrite
 	}
+	return nil
 }
 
-func (r *Replayer) replayEntry(position id.Position, entry *wire.Entry) {
+func (r *Replayer) replayEntry(position id.Position, entry *wire.Entry) error {
 	index := id.Index(entry.Index)
 	number := id.ConfigurationNumber(entry.Number)
 	switch base := r.State.GetBase(); {
 	case index > r.Log.GetBaseIndex() && r.Log.ContainsEntry(number, index):
 		// This is a rewrite without RewriteLastIndex, which format 1 allows. The entry's successors must survive.
-		return
+		return nil
 	case index > r.Log.GetBaseIndex() && index <= r.Log.GetLastIndex():
 		r.Log.removeUncachedFrom(index)
 	case index == r.Log.GetLastIndex()+1 && r.Log.base.Index != 0:
@@ -116,5 +125,5 @@ func (r *Replayer) replayEntry(position id.Position, entry *wire.Entry) {
 		// The predecessor was in a released segment. A later state record replaces this placeholder.
 		r.Log = MakeLog(&wire.LogBase{Index: entry.Index - 1})
 	}
-	r.Log.addEntry(entry, position)
+	return r.Log.addEntry(entry, position)
 }

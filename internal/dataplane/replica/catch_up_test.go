@@ -99,7 +99,24 @@ func TestFailoverWithSlowLaggingVoter(t *testing.T) {
 		slow.syncCount = min(slow.syncCount+recordsPerSync, len(slow.records))
 		slow.host.HandleDurable(id.Position(slow.syncCount))
 	}
-	knownbug.ExpectFailure(t, c.nodes[1].checkServing())
+	testutil.RequireNoError(t, c.nodes[1].checkServing())
+	slow.isSyncBlocked = false
+	c.advanceTime(5 * time.Second)
+	c.requireSameData(1, 2)
+	testutil.RequireValue(t, "the count of started copies", slow.host.GetStatistics().CopiesStarted, 0)
+}
+
+func TestSlowSyncOfNeededVoterIsNoStall(t *testing.T) {
+	c := newTestCluster(t)
+	slow := c.nodes[2]
+	c.nodes[1].isCutOff = true
+	slow.syncDuration, slow.isSyncBlocked = time.Second, true
+	c.putValue(0, "a", "1")
+	isStalled := func() bool { return c.nodes[0].findResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, c.number) != nil }
+	c.advanceTime(2 * slow.syncDuration)
+	testutil.RequireValue(t, "the report of a stall after two syncs", isStalled(), false)
+	c.advanceTime(stallTimeout + 2*maintenanceInterval)
+	testutil.RequireValue(t, "the report of a stall after a further stallTimeout", isStalled(), true)
 }
 
 func TestRestartedReplicaWithoutPrimaryReleasesWAL(t *testing.T) {
@@ -134,14 +151,26 @@ func TestRebuildingReplicaKeepsLogBelowRecordedStableIndex(t *testing.T) {
 	testutil.RequireNoError(t, c.nodes[2].checkServing())
 }
 
-func TestFailoverWithRebuildingAndLaggingVoters(t *testing.T) {
+// The entries between the end of one log and the start of the other are only in the rows of the voter that is down.
+// TestRebuildingReplicaKeepsLogBelowRecordedStableIndex has the other side of this boundary.
+func TestRebuildingAndLaggingVotersWaitForOnlyCurrentRows(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 4)
 	c.nodes[1].runCheckpoint(true)
 	c.nodes[1].hasLostProgress = true
 	c.nodes[1].restartHost()
-	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
+	for _, candidate := range []int{2, 1} {
+		c.reconfigurePartition(candidate, 1, initialVoters, initialVoters)
+		c.advanceTime(30 * time.Second)
+		if c.nodes[candidate].checkServing() == nil {
+			t.Fatalf("node %d serves without the acknowledged writes", candidate)
+		}
+	}
+	c.nodes[0].isCutOff = false
+	c.reconfigurePartition(0, 0, initialVoters, initialVoters)
 	c.advanceTime(30 * time.Second)
-	knownbug.ExpectFailure(t, c.nodes[2].checkServing())
+	testutil.RequireNoError(t, c.nodes[0].checkServing())
+	c.requireSameData(0, 1)
+	c.requireSameData(0, 2)
 }
 
 func TestFailoverWithCopyingAndFullLaggingVoters(t *testing.T) {
@@ -150,31 +179,116 @@ func TestFailoverWithCopyingAndFullLaggingVoters(t *testing.T) {
 	c.advanceTime(time.Second)
 	c.nodes[1].runCheckpoint(true)
 	c.nodes[2].isCutOff, c.nodes[2].diskState = true, partition.DiskFull
-	for range 4 {
-		c.requireOutcome(c.putValue(0, "a", strings.Repeat("v", maxAppendBytes)), outcomeSucceeded)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		c.requireOutcome(c.putValue(0, name, strings.Repeat("v", maxAppendBytes)), outcomeSucceeded)
 	}
 	c.nodes[0].isCutOff, c.nodes[2].isCutOff = true, false
 	c.nodes[1].hasLostProgress = true
 	c.nodes[1].restartHost()
+	// Only node 2 is consistent. It refuses, and the manager tries again.
 	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
-	c.advanceTime(30 * time.Second)
-	knownbug.ExpectFailure(t, c.nodes[2].checkServing())
+	c.advanceTime(20 * time.Second)
+	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+	c.advanceTime(10 * time.Second)
+	testutil.RequireNoError(t, c.nodes[1].checkServing())
+	c.requireSameData(0, 1)
 }
 
 func TestWriteThatOnlyResetVoterHoldsSurvives(t *testing.T) {
+	for version, expectedCopyCount := range map[id.ClusterVersion]uint64{id.ClusterVersion4: 1, id.ClusterVersion5: 0} {
+		c := newClusterWithLaggingVoter(t, 4)
+		c.version = version
+		full := c.nodes[2]
+		full.diskState = partition.DiskFull
+		c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+		c.advanceTime(time.Second)
+		c.requireOutcome(c.putValue(1, "b", "1"), outcomeSucceeded)
+		testutil.RequireValue(t, "the count of resets", full.resetCount, 1)
+		testutil.RequireValue(t, "the count of started copies", full.host.GetStatistics().CopiesStarted, expectedCopyCount)
+
+		c.nodes[0].isCutOff, c.nodes[1].isCutOff = false, true
+		c.reconfigurePartition(0, 2, initialVoters, initialVoters)
+		c.advanceTime(time.Second)
+		testutil.RequireNoError(t, c.nodes[0].checkServing())
+		c.requireSameData(0, 1)
+	}
+}
+
+func TestDamagedPrimaryRepairsFromVoterThatHasSkippedEntries(t *testing.T) {
 	c := newClusterWithLaggingVoter(t, 4)
-	full := c.nodes[2]
+	full, damage := c.nodes[2], &c.nodes[1].getReplica().data.Damage
 	full.diskState = partition.DiskFull
+	damage.AddRanges(keys.MakeKeyRange(makeKey("a")))
+	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+	c.advanceTime(5 * time.Second)
+	testutil.RequireNoError(t, c.nodes[1].checkServing())
+	c.nodes[1].runCheckpoint(true)
+	full.freeDisk()
+	c.advanceTime(30 * time.Second)
+	testutil.RequireValue(t, "the count of started copies", full.host.GetStatistics().CopiesStarted, 0)
+	testutil.RequireValue(t, "the count of damaged ranges", len(damage.GetRanges()), 0)
+}
+
+// newClusterWithGap has node 1 as its primary. Node 2 has a gap, which its full disk keeps open.
+func newClusterWithGap(t *testing.T) *testCluster {
+	t.Helper()
+	c := newClusterWithLaggingVoter(t, 4)
+	c.nodes[2].diskState = partition.DiskFull
 	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 	c.advanceTime(time.Second)
-	c.requireOutcome(c.putValue(1, "b", "1"), outcomeSucceeded)
-	testutil.RequireValue(t, "the count of started copies", full.host.GetStatistics().CopiesStarted, 1)
+	testutil.RequireValue(t, "the count of resets", c.nodes[2].resetCount, 1)
+	return c
+}
 
-	c.nodes[0].isCutOff, c.nodes[1].isCutOff = false, true
-	c.reconfigurePartition(0, 2, initialVoters, initialVoters)
-	c.advanceTime(time.Second)
-	testutil.RequireNoError(t, c.nodes[0].checkServing())
-	c.requireSameData(0, 1)
+func TestGapTakesNoEntriesOfAnotherHistory(t *testing.T) {
+	c := newClusterWithGap(t)
+	lagging := c.nodes[2]
+	applied := lagging.getReplica().getApplied()
+	// The request names another entry than the source has at that index.
+	lagging.onSend = func(message *wire.PeerMessage) {
+		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_GAP_REQUEST {
+			message.IndexNumber++
+		}
+	}
+	sentCount := 0
+	c.nodes[1].onSend = func(message *wire.PeerMessage) {
+		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_GAP_ENTRIES {
+			sentCount += len(message.Entries)
+			message.Entries = []*wire.Entry{{Number: message.IndexNumber, Index: message.Index + 1}}
+		}
+	}
+	lagging.diskState = partition.DiskReady
+	c.advanceTime(10 * time.Second)
+	testutil.RequireValue(t, "the count of sent entries", sentCount, 0)
+	testutil.RequireValue(t, "the applied index", lagging.getReplica().getApplied(), applied)
+}
+
+func TestRowsOfUnmatchedLogAreNotKept(t *testing.T) {
+	c := newClusterWithLaggingVoter(t, 4)
+	c.sealReplicas(initialVoters)
+	source, target := c.nodes[1].getReplica(), partition.GetAddress(c.nodes[2].member)
+	reset := source.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, target, c.number)
+	reset.Base, reset.KeepsRows = source.log.MakeBase(source.commit), true
+	c.nodes[2].host.HandleMessage(partition.GetAddress(c.nodes[1].member).Peer, reset)
+	testutil.RequireValue(t, "the count of resets", c.nodes[2].resetCount, 0)
+}
+
+func TestBackfillEndsUnderLoadWithBoundedCache(t *testing.T) {
+	c := newClusterWithGap(t)
+	lagging := c.nodes[2]
+	for range 3 * maxBackfillDistance {
+		c.requireOutcome(c.putValue(1, "b", ""), outcomeSucceeded)
+	}
+	log := &lagging.getReplica().log
+	if count := log.GetLastIndex() + 1 - log.GetFirstCachedIndex(); count > maxBackfillDistance {
+		t.Fatalf("the log caches %d entries, expected at most %d", count, maxBackfillDistance)
+	}
+	lagging.freeDisk()
+	for range 100 {
+		c.putValue(1, "b", "1")
+		c.advanceTime(5 * time.Millisecond)
+	}
+	testutil.RequireValue(t, "the count of inconsistent replicas", lagging.host.GetStatistics().Copying, 0)
 }
 
 func TestFullLaggingVoterKeepsItsData(t *testing.T) {
@@ -184,7 +298,8 @@ func TestFullLaggingVoterKeepsItsData(t *testing.T) {
 		"full voters commit without it": func(c *testCluster) {
 			c.nodes[0].isCutOff, c.nodes[0].diskState = false, partition.DiskFull
 		},
-		"the primary is damaged": func(c *testCluster) {
+		"the primary is damaged at version 4": func(c *testCluster) {
+			c.version = id.ClusterVersion4
 			c.nodes[1].host.replicas[testPartition].data.Damage.AddRanges(keys.MakeKeyRange(makeKey("a")))
 		},
 	} {
@@ -196,7 +311,7 @@ func TestFullLaggingVoterKeepsItsData(t *testing.T) {
 			c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 			c.advanceTime(5 * time.Second)
 			testutil.RequireNoError(t, c.nodes[1].checkServing())
-			testutil.RequireValue(t, "the count of started copies", full.host.GetStatistics().CopiesStarted, 0)
+			testutil.RequireValue(t, "the count of resets", full.resetCount, 0)
 		})
 	}
 }
@@ -261,7 +376,7 @@ func TestResetOfFullVoterPrecedesMissedEntries(t *testing.T) {
 	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 	c.advanceTime(5 * time.Second)
 	testutil.RequireNoError(t, c.nodes[1].checkServing())
-	testutil.RequireValue(t, "the count of started copies", full.host.GetStatistics().CopiesStarted, 1)
+	testutil.RequireValue(t, "the count of resets", full.resetCount, 1)
 	full.requireNoDiscardedWrite(recordCount)
 }
 
@@ -299,7 +414,7 @@ func TestLearnerReplacesVoterBesideResetFullVoter(t *testing.T) {
 	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 	c.advanceTime(time.Second)
 	c.finalizeConfiguration(1)
-	testutil.RequireValue(t, "the count of started copies", full.host.GetStatistics().CopiesStarted, 1)
+	testutil.RequireValue(t, "the count of resets", full.resetCount, 1)
 	c.sendCommand(1, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SET_LEARNERS, Learners: []*wire.Member{learner.member}})
 	c.advanceTime(5 * time.Second)
 	c.requireSameData(1, 3)
@@ -322,14 +437,14 @@ func TestSecondFullVoterDoesNotExhaustDiskOfFirst(t *testing.T) {
 	c.advanceTime(5 * time.Second)
 	c.requireOutcome(outcome, outcomeSucceeded)
 	testutil.RequireValue(t, "whether the disk is exhausted", full.isSyncBlocked, false)
-	testutil.RequireValue(t, "the count of started copies", full.host.GetStatistics().CopiesStarted, 0)
+	testutil.RequireValue(t, "the count of resets", full.resetCount, 0)
 	full.freeDisk()
 	c.advanceTime(5 * time.Second)
 	c.requireSameData(0, 2)
 }
 
 func TestReplicasOfShardDivideAllowanceOfFullVoter(t *testing.T) {
-	for replicaCount, expectedCopyCount := range map[uint32]int{1: 0, 64: 1} {
+	for replicaCount, expectedResetCount := range map[uint32]int{1: 0, 64: 1} {
 		c := newClusterWithLaggingVoter(t, 4)
 		primaryHost, full := c.nodes[1].host, c.nodes[2]
 		primaryHost.config.ChunkBytes = 32 * maxAppendBytes
@@ -340,27 +455,31 @@ func TestReplicasOfShardDivideAllowanceOfFullVoter(t *testing.T) {
 		c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 		c.advanceTime(5 * time.Second)
 		testutil.RequireNoError(t, c.nodes[1].checkServing())
-		testutil.RequireValue(t, "the count of started copies", int(full.host.GetStatistics().CopiesStarted), expectedCopyCount)
+		testutil.RequireValue(t, "the count of resets", full.resetCount, expectedResetCount)
 	}
 }
 
+// The disk holds reserveRecordCount records, and a checkpoint runs when it would copy no entry, as on a full node.
 func TestRepeatedFailoversWithFullVoter(t *testing.T) {
 	c := newTestCluster(t)
-	c.nodes[2].fillDisk()
-	var violation error
-	for count := 1; count <= reserveRecordCount && violation == nil; count++ {
+	full := c.nodes[2]
+	full.diskState = partition.DiskFull
+	for count := 1; count <= 2*reserveRecordCount; count++ {
 		survivor := count % 2
-		c.nodes[survivor].isCutOff, c.nodes[1-survivor].isCutOff = false, true
-		c.sealReplicas(initialVoters)
-		if c.nodes[2].findResponse(wire.ResponseType_RESPONSE_TYPE_SEALED, c.number) == nil {
-			violation = errors.New("the full voter cannot sync its seal")
-			break
+		for range 2 {
+			c.requireOutcome(c.putValue(1-survivor, "a", strings.Repeat("v", maxAppendBytes)), outcomeSucceeded)
 		}
-		c.promoteReplica(survivor, 2, initialVoters, initialVoters)
-		c.advanceTime(30 * time.Second)
-		if violation = c.nodes[survivor].checkServing(); count == 1 {
-			testutil.RequireNoError(t, violation)
+		c.nodes[1-survivor].isCutOff = true
+		c.reconfigurePartition(survivor, survivor, initialVoters, initialVoters)
+		c.advanceTime(2 * time.Second)
+		c.finalizeConfiguration(survivor)
+		if recordCount := len(full.records) - full.releasedCount; recordCount > reserveRecordCount {
+			t.Fatalf("after failover %d the full voter has %d records, expected at most %d", count, recordCount, reserveRecordCount)
+		}
+		c.nodes[1-survivor].isCutOff = false
+		c.advanceTime(3 * time.Second)
+		if full.host.BoundRewriteBytes() == 0 {
+			full.runCheckpoint(false)
 		}
 	}
-	knownbug.ExpectFailure(t, violation)
 }

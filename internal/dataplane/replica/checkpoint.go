@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -8,7 +10,6 @@ import (
 
 // checkpointState is what a replica had handed to the store at BeginCheckpoint.
 type checkpointState struct {
-	applied id.Index
 	// isDropped is true for a tombstone whose data was deleted before BeginCheckpoint, and isDropDurable once such a
 	// checkpoint has finished.
 	isDropped, isDropDurable bool
@@ -25,7 +26,7 @@ func (h *Host) BeginCheckpoint() {
 	h.needsCheckpoint = false
 	for _, r := range h.replicas {
 		r.checkpoint = checkpointState{
-			applied: r.getApplied(), isDropped: r.role == roleTombstone && !r.needsDrop, isDropDurable: r.checkpoint.isDropDurable,
+			isDropped: r.role == roleTombstone && !r.needsDrop, isDropDurable: r.checkpoint.isDropDurable,
 		}
 	}
 	h.transfers.BeginCheckpoint(h.listData())
@@ -58,7 +59,12 @@ func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 		r.stable = r.commit
 		r.retain = r.commit
 	}
-	index := min(r.checkpoint.applied, r.getTruncationLimit(), max(min(r.getUnheldIndex(r.retain), l.FindLastIndexBefore(oldPosition)), l.FindLastIndexBefore(limitPosition)))
+	flushed := r.data.GetCheckpointedIndex()
+	if r.backfill.getGapIndex() != 0 {
+		flushed = r.commit // A truncation only widens the gap.
+	}
+	unneeded := min(r.getUnneededIndex(), l.FindLastIndexBefore(oldPosition))
+	index := min(flushed, r.getTruncationLimit(), max(unneeded, l.FindLastIndexBefore(limitPosition)))
 	isTruncated := index > l.GetBaseIndex()
 	if isTruncated {
 		r.log.EvictThrough(&r.host.entryCache, index)
@@ -75,9 +81,10 @@ func (r *replica) requestCommit() {
 		return
 	}
 	configuration := r.getConfiguration()
-	for _, member := range configuration.NewVoters {
+	for _, member := range slices.Concat(configuration.NewVoters, configuration.OldVoters) {
 		if primary := partition.GetAddress(member); member.NodeId == configuration.PrimaryNodeId && primary.Replica != r.id {
 			r.sendMessage(primary, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST, primary, r.promised))
+			return
 		}
 	}
 }
@@ -93,4 +100,22 @@ func (r *replica) getTruncationLimit() id.Index {
 		return r.log.GetBaseIndex()
 	}
 	return r.stable
+}
+
+// getUnneededIndex returns the highest index that no other member and no backup needs.
+func (r *replica) getUnneededIndex() id.Index {
+	if r.backfill.getGapIndex() != 0 && r.host.environment.GetDiskState() >= partition.DiskFull {
+		return r.commit // The retain index follows this replica's gap, which cannot shrink without space.
+	}
+	return r.getUnheldIndex(r.retain)
+}
+
+// BoundRewriteBytes returns the highest size of the entries that a checkpoint below the retention limit would now copy.
+func (h *Host) BoundRewriteBytes() (byteCount uint64) {
+	for _, r := range h.replicas {
+		if r.log.CountEntries() > 0 && r.log.GetLastIndex() > min(r.getTruncationLimit(), r.getUnneededIndex()) {
+			byteCount += maxRewriteBytes
+		}
+	}
+	return byteCount
 }

@@ -44,6 +44,9 @@ type testNode struct {
 	onSend func(*wire.PeerMessage)
 
 	isCheckpointBlocked bool
+	syncDuration        time.Duration
+	// resetCount is the number of times that the node has restarted its log after its creation.
+	resetCount int
 	// hasLostProgress makes the next restart find damage to the progress record.
 	hasLostProgress bool
 }
@@ -67,17 +70,18 @@ type testMessage struct {
 
 // testCluster delivers messages in order and plays the manager.
 type testCluster struct {
-	t      *testing.T
-	now    time.Duration
-	nodes  []*testNode
-	queue  []testMessage
-	number id.ConfigurationNumber
+	t       *testing.T
+	now     time.Duration
+	nodes   []*testNode
+	queue   []testMessage
+	number  id.ConfigurationNumber
+	version id.ClusterVersion
 }
 
 // newTestCluster starts three initial members with node 0 as the primary, and a fourth node for a learner.
 func newTestCluster(t *testing.T) *testCluster {
 	t.Helper()
-	c := &testCluster{t: t, now: time.Second, number: id.MakeNumber(1, 0)}
+	c := &testCluster{t: t, now: time.Second, number: id.MakeNumber(1, 0), version: id.NewestClusterVersion}
 	for _, replicaID := range []uint64{1, 2, 3, 1000} {
 		nodeID := uint64(len(c.nodes) + 1)
 		node := &testNode{cluster: c, member: &wire.Member{NodeId: nodeID, StoreId: nodeID, ReplicaId: replicaID}}
@@ -104,6 +108,9 @@ func (n *testNode) SendResponse(response *wire.ReplicaResponse) {
 
 func (n *testNode) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
 	n.records = append(n.records, proto.CloneOf(record))
+	if record.ClearLog && record.State.Base.Index > 1 {
+		n.resetCount++
+	}
 	return id.Position(len(n.records) - 1), id.Position(len(n.records))
 }
 
@@ -131,8 +138,8 @@ func (n *testNode) SaveSuffix(suffix *wire.Suffix) bool {
 
 func (n *testNode) GetDiskState() partition.DiskState    { return n.diskState }
 func (n *testNode) GetSpareBytes() uint64                { return n.spareBytes }
-func (n *testNode) GetClusterVersion() id.ClusterVersion { return id.NewestClusterVersion }
-func (n *testNode) GetSyncDuration() time.Duration       { return 0 }
+func (n *testNode) GetClusterVersion() id.ClusterVersion { return n.cluster.version }
+func (n *testNode) GetSyncDuration() time.Duration       { return n.syncDuration }
 func (n *testNode) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Duration {
 	return 10 * time.Millisecond
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -52,10 +54,7 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	case command.Abandon:
 		r.handleAbandon(command)
 	case command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
-		r.handleSeal(id.ConfigurationNumber(command.Number))
-		if command.Source != nil {
-			r.startPrefetch(command)
-		}
+		r.handleSealCommand(command)
 	case command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE:
 		r.handlePromote(command)
 	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT:
@@ -93,6 +92,17 @@ func (h *Host) ListReplicas() []*wire.ReplicaResponse {
 	return replicaResponses
 }
 
+func (r *replica) handleSealCommand(command *wire.ReplicaCommand) {
+	number := id.ConfigurationNumber(command.Number)
+	r.handleSeal(number)
+	if command.Source != nil {
+		r.startPrefetch(command)
+	}
+	if command.IsSoleVoter && number == r.promised {
+		r.backfill.abandonLog()
+	}
+}
+
 func (r *replica) handleSeal(number id.ConfigurationNumber) {
 	if number < r.promised {
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
@@ -114,8 +124,9 @@ func (r *replica) handlePromote(command *wire.ReplicaCommand) {
 		}
 		return
 	}
+	voters := slices.Concat(command.Configuration.GetNewVoters(), command.Configuration.GetOldVoters())
 	// A second term under one number could write a different entry at an index that the first term has sent.
-	if number != r.promotable || r.data.IsCopying() || !partition.ListsReplica(command.Configuration.GetNewVoters(), r.id) {
+	if number != r.promotable || r.data.IsCopying() || !partition.ListsReplica(voters, r.id) {
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
 		return
 	}

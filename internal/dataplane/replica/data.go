@@ -44,7 +44,10 @@ func (o dataOwner) AnnounceStatus() {
 	}
 }
 
-func (o dataOwner) HandleCopyEnd() { o.replica.secondary.requestAcknowledgement() }
+func (o dataOwner) HandleCopyEnd() {
+	o.replica.hasGap = false
+	o.replica.secondary.requestAcknowledgement()
+}
 
 func (o dataOwner) HandleRepair(keyRange keys.Range, puts partition.Batch) {
 	if p := o.replica.primary; p != nil {

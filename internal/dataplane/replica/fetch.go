@@ -13,6 +13,9 @@ import (
 // a duplicate costs the source as many WAL reads as the original, so a fixed interval would overload a slow source.
 const minFetchTimeout = 100 * time.Millisecond
 
+// maxFetchBacklogBytes bounds the WAL records that a fetch leaves waiting for a sync. The next SEAL has to wait for them.
+const maxFetchBacklogBytes = 2 << 20
+
 // fetch is the state of a promoted or prefetching replica that lacks a suffix of the source's log.
 type fetch struct {
 	replica *replica
@@ -22,6 +25,8 @@ type fetch struct {
 	// deadline is the time at which the last FETCH is resent.
 	deadline    time.Duration
 	resendCount int
+	// isPaused is true while the next FETCH waits for a sync.
+	isPaused bool
 	// excessBytes is the size of the committed entries that have arrived beyond the spare bytes of a full disk.
 	excessBytes uint64
 }
@@ -38,6 +43,9 @@ func (f *fetch) continueFetch() {
 
 func (f *fetch) sendRequest() {
 	r := f.replica
+	if f.isPaused = r.writtenEnd > r.host.durable+maxFetchBacklogBytes; f.isPaused {
+		return
+	}
 	source := partition.GetAddress(f.command.Source)
 	last := r.log.GetLastIndex()
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH, source, r.promised)
@@ -47,6 +55,13 @@ func (f *fetch) sendRequest() {
 	r.sendMessage(source, message)
 	f.deadline = r.host.now + retry.DoubleDelay(minFetchTimeout, f.resendCount, maxProbeInterval)
 	r.scheduleTick(f.deadline)
+}
+
+// handleDurable accepts a nil f.
+func (f *fetch) handleDurable() {
+	if f != nil && f.isPaused {
+		f.sendRequest()
+	}
 }
 
 func (f *fetch) handleTick() {

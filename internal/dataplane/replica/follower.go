@@ -28,6 +28,8 @@ const (
 	// followerIdleTimeout is the age of the latest acknowledgement from which a follower is reported as idle. It spans
 	// several polls of the manager, each of which probes.
 	followerIdleTimeout = 3 * time.Second
+	// A follower whose syncs take between these durations can delay a commit beyond stallTimeout without a stall.
+	minSlowSyncDuration, maxSlowSyncDuration = stallTimeout / 4, 2 * time.Second
 	// caughtUpEntryCount is the highest lag of a follower that is caught up.
 	caughtUpEntryCount = 2000
 )
@@ -70,6 +72,10 @@ type follower struct {
 	// bulkIndex is the last index sent on the bulk traffic class. Later messages follow on that traffic class until it is acknowledged,
 	// so that they do not overtake it.
 	bulkIndex id.Index
+	// syncDuration is that of its latest sync, or 0 unless that was slow.
+	syncDuration time.Duration
+	// gapIndex is its applied index while that precedes its log, and otherwise 0.
+	gapIndex id.Index
 	// resetIndex is the base of the last RESET.
 	resetIndex id.Index
 	// The indexes that the follower was last told.
@@ -148,6 +154,8 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 		// A replica whose store has lost its data is rebuilt without a RESET.
 		f.consistentMatch = 0
 	}
+	f.syncDuration = min(time.Duration(message.SyncMicros)*time.Microsecond, maxSlowSyncDuration)
+	f.gapIndex = id.Index(message.HintIndex)
 	if f.isDamaged != message.Damaged {
 		f.isDamaged = message.Damaged
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
@@ -192,7 +200,7 @@ func (f *follower) handleRejected(message *wire.PeerMessage) {
 		return // The answer to an older message.
 	}
 	if rejected <= p.replica.log.GetBaseIndex() {
-		f.sendReset(p.replica.stable)
+		f.sendReset(p.replica.stable, false)
 		return
 	}
 	f.probeInterval = 0
@@ -210,14 +218,14 @@ func (f *follower) handleMissing() {
 		f.startProbing(f.next - 1)
 	case f.match != 0:
 	case f.isLearner() && r.stable >= p.finalIndex:
-		f.sendReset(r.stable)
+		f.sendReset(r.stable, false)
 	case f.isLearner() && slices.ContainsFunc(p.members.followers, (*follower).isVoterWithPausedCopy):
 		// The stable index may not reach ConfigFinal until the learner is a voter. hasConsistentQuorum restores its invariant.
-		f.sendReset(p.finalIndex)
+		f.sendReset(p.finalIndex, false)
 	case f.Replica.IsInitial() && r.log.GetBaseIndex() == 1:
-		f.sendReset(1)
+		f.sendReset(1, false)
 	case f.Replica.IsInitial():
-		f.sendReset(r.stable)
+		f.sendReset(r.stable, false)
 	}
 }
 
@@ -226,8 +234,8 @@ func (f *follower) isMissing() bool {
 	return f.state == followerMissing && f.primary.host.hasExceededStallTimeout(f.waitStart)
 }
 
-// sendReset makes f follow the log from index and copy the data.
-func (f *follower) sendReset(index id.Index) {
+// sendReset makes f follow the log from index. It then copies the data, or with keepsRows fills its gap.
+func (f *follower) sendReset(index id.Index, keepsRows bool) {
 	r := f.primary.replica
 	if f.resetIndex >= r.log.GetBaseIndex() && f.resetIndex > f.match {
 		// An unanswered RESET may have arrived, and a later base would restart its copy.
@@ -240,6 +248,7 @@ func (f *follower) sendReset(index id.Index) {
 	f.bulkIndex = 0
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.Address, r.promised)
 	message.Base = r.log.MakeBase(index)
+	message.KeepsRows = keepsRows
 	message.Learner = f.isLearner()
 	message.Lineage = f.getLineage()
 	r.sendMessage(f.Address, message)
@@ -301,4 +310,12 @@ func (f *follower) isLagging() bool {
 	return limit != 0 && f.match >= log.GetBaseIndex() && f.match < log.GetLastIndex() &&
 		log.GetPosition(log.GetLastIndex())-log.GetPosition(f.match+1) > limit &&
 		p.host.now-f.lastProgressTime <= stallTimeout && !f.isLearner()
+}
+
+// mayBeSyncing reports whether f answers, and its slow disk explains a wait since waitStart: for the running sync, and
+// for that of the entry. Another primary would need the same disk, and a reconfiguration would only add syncs.
+func (f *follower) mayBeSyncing(waitStart time.Duration) bool {
+	h := f.primary.host
+	return f.syncDuration != 0 && !h.hasExceededStallTimeout(waitStart+2*f.syncDuration) &&
+		!h.hasExceededStallTimeout(f.acceptTime+maxProbeInterval) && !f.isLearner()
 }

@@ -46,7 +46,9 @@ func (r *replica) findViolation() string {
 		return "a tombstone has no copy and no entries"
 	case r.role == roleTombstone:
 		return ""
-	case r.getApplied() < l.GetBaseIndex() || r.getApplied() > min(r.commit, r.durableIndex):
+	case r.backfill.isNeeded() && !r.data.IsCopying():
+		return "a consistent replica caches every entry that is not applied"
+	case r.getApplied() < l.GetBaseIndex() && !r.hasGap || r.getApplied() > min(r.commit, r.durableIndex):
 		return "base <= applied <= min(commit, durable)"
 	case max(r.commit, r.durableIndex) > last:
 		return "max(commit, durable) <= last"

@@ -69,3 +69,29 @@ func (s *logSource) loadMessageEntries(first id.Index, class partition.LoadClass
 		}
 	}})
 }
+
+// handleGapRequest sends entries only if the log has the requester's base, because equal entries have equal predecessors.
+func (s *logSource) handleGapRequest(from partition.Address, request *wire.PeerMessage) {
+	r := s.replica
+	replicaID, previous := r.id, id.Index(request.Index)
+	baseNumber, baseIndex := id.ConfigurationNumber(request.IndexNumber), id.Index(request.HintIndex)
+	sendEntries := func(entries []*wire.Entry, _ int) {
+		response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_GAP_ENTRIES, from, 0)
+		response.Index, response.HintIndex, response.IndexNumber = uint64(previous), uint64(baseIndex), uint64(baseNumber)
+		response.Entries = entries
+		r.host.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response)
+	}
+	switch {
+	case previous < r.log.GetBaseIndex() || previous >= baseIndex || !r.log.ContainsEntry(baseNumber, baseIndex):
+		sendEntries(nil, 0)
+	case previous+1 >= r.log.GetFirstCachedIndex():
+		sendEntries(r.log.GetCachedEntries(previous+1, maxAppendBytes))
+	default:
+		s.loadMessageEntries(previous+1, partition.LoadBackground, func(entries []*wire.Entry, byteCount int) {
+			// A request that gets no answer is resent.
+			if len(entries) > 0 && r.canAnswerAs(replicaID) && r.log.ContainsEntry(baseNumber, baseIndex) {
+				sendEntries(entries, byteCount)
+			}
+		})
+	}
+}

@@ -39,6 +39,10 @@ func (h *Host) HandleMessage(peer partition.Peer, message *wire.PeerMessage) {
 		r.handlePrimaryMessage(from, message)
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST:
 		r.data.Source.HandleRequest(from, message)
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_GAP_REQUEST:
+		r.logSource.handleGapRequest(from, message)
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_GAP_ENTRIES:
+		r.backfill.handleResponse(from, message)
 	default:
 		r.handleResponse(from, message)
 	}

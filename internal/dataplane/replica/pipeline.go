@@ -84,7 +84,7 @@ func (f *follower) loadEntries() {
 // sendAppend sends the entries from f.next on. It returns false if the follower's queue or disk is full.
 func (f *follower) sendAppend(entries []*wire.Entry, byteCount int) bool {
 	h := f.primary.host
-	if f.resetIfOutOfSpace(uint64(byteCount)) {
+	if f.skipMissedEntries(uint64(byteCount)) {
 		return false
 	}
 	lastIndex := f.next - 1 + id.Index(len(entries))

@@ -162,6 +162,9 @@ func (p *Primary) advanceCommit() {
 	r.retain = r.durableIndex
 	for _, f := range p.members.followers {
 		r.retain = min(r.retain, f.match)
+		if f.gapIndex != 0 {
+			r.retain = min(r.retain, f.gapIndex)
+		}
 	}
 	r.applyCommitted()
 	p.evictEntries()
@@ -316,7 +319,9 @@ func (f *follower) isIncompleteVoter() bool {
 }
 
 func (p *Primary) areWritesStalled() bool {
-	return p.host.hasExceededStallTimeout(p.writeWaitStart) && p.host.hasExceededStallTimeout(p.writeWaitStart+p.host.getSyncAllowance())
+	h, start := p.host, p.writeWaitStart
+	return h.hasExceededStallTimeout(start) && h.hasExceededStallTimeout(start+h.getSyncAllowance()) &&
+		!slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.mayBeSyncing(start) })
 }
 
 func (p *Primary) handleResponse(from partition.Address, message *wire.PeerMessage) {

@@ -29,7 +29,10 @@ func (h *Host) Replay(position id.Position, record *wire.LogRecord) {
 		replayer = entrylog.NewReplayer()
 		h.replayers[partitionID] = replayer
 	}
-	replayer.AddRecord(position, record)
+	if err := replayer.AddRecord(position, record); err != nil {
+		err = fmt.Errorf("%w: position %d, partition %v: %w", ErrInconsistent, position, partitionID, err)
+		h.replayError = cmp.Or(h.replayError, err)
+	}
 }
 
 // restoreReplica adds the replica whose complete WAL records replayed has seen.
@@ -37,7 +40,7 @@ func (h *Host) restoreReplica(partitionID id.Partition, replayed *entrylog.Repla
 	r, state := h.newReplica(partitionID, replayed.Log), replayed.State
 	r.id = id.Replica(state.ReplicaId)
 	r.promised = id.ConfigurationNumber(state.Promised)
-	r.copyEpoch = state.CopyEpoch
+	r.copyEpoch, r.hasGap = state.CopyEpoch, state.HasGap
 	r.isTableDropped = state.TableDropped
 	switch {
 	case state.Tombstone:
@@ -83,7 +86,7 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 		r.data.RecoverTombstone(lost)
 		return nil
 	}
-	isRebuilt, err := r.data.Recover(r.copyEpoch, lost)
+	isRebuilt, err := r.data.Recover(r.copyEpoch, r.hasGap, lost)
 	if err != nil {
 		return err
 	}
@@ -92,7 +95,8 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 		r.stable = r.log.GetBaseIndex()
 	}
 	r.durableIndex = r.log.GetLastIndex()
-	r.commit = min(max(r.commit, r.getApplied()), r.durableIndex)
+	r.hasGap = r.hasGap && r.data.IsCopying()
+	r.commit = min(max(r.commit, r.getApplied(), r.log.GetBaseIndex()), r.durableIndex)
 	r.stable = max(min(r.stable, r.commit), r.log.GetBaseIndex())
 	r.recoverEntries()
 	if r.role == roleQuarantined {
@@ -104,7 +108,11 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 // recoverEntries applies the committed entries that the store lacks, and caches the others.
 func (r *replica) recoverEntries() {
 	h := r.host
-	for next := r.getApplied() + 1; next <= r.log.GetLastIndex(); {
+	next := r.getApplied() + 1
+	if r.backfill.getGapIndex() != 0 {
+		next = r.commit + 1
+	}
+	for next <= r.log.GetLastIndex() {
 		read := r.log.PrepareRead(h.environment, r.partition, next, maxLoadedEntries, maxAppendBytes)
 		read.Execute()
 		r.log.AssertNotReleased(read)

@@ -15,7 +15,7 @@ import (
 // replica is a replica or a tombstone.
 //
 // Invariant: log base <= applied <= min(commit, durableIndex), and commit and durableIndex are at most the last index.
-// The log caches every entry that is not applied.
+// The log caches every entry that is not applied. During a backfill, applied may precede both the cache and the base.
 type replica struct {
 	host      *Host
 	partition id.Partition
@@ -25,8 +25,10 @@ type replica struct {
 	promised       id.ConfigurationNumber
 	copyEpoch      uint64
 	isTableDropped bool
-	log            entrylog.Log
-	data           transfer.Data
+	// hasGap is true from a skip of entries until the data is consistent again.
+	hasGap bool
+	log    entrylog.Log
+	data   transfer.Data
 
 	commit       id.Index
 	durableIndex id.Index
@@ -59,6 +61,7 @@ type replica struct {
 	prefetch *fetch
 
 	logSource logSource
+	backfill  backfill
 
 	checkpoint checkpointState
 
@@ -69,7 +72,7 @@ type replica struct {
 func (h *Host) newReplica(partitionID id.Partition, log entrylog.Log) *replica {
 	r := &replica{host: h, partition: partitionID, log: log}
 	r.secondary.replica, r.history.replica, r.logSource.replica, r.responder.replica = r, r, r, r
-	r.restart.replica = r
+	r.restart.replica, r.backfill.replica = r, r
 	r.data.Initialize(h.transfers, dataOwner{r}, partitionID, &r.log)
 	return r
 }
@@ -121,6 +124,8 @@ func (r *replica) handleTick() {
 	case r.role == roleQuarantined:
 	case r.role == rolePrimary:
 		r.primary.handleTick()
+	case r.backfill.isNeeded():
+		r.backfill.requestEntries()
 	case r.role == rolePromoted:
 		r.fetch.handleTick()
 	case r.updatePrefetch():
@@ -168,7 +173,7 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 func (r *replica) writeState(clearLog bool) {
 	r.restart.savedDoubtLevel = r.restart.getStorableDoubtLevel()
 	r.statePosition = r.writeRecord(nil, &wire.ReplicaState{
-		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.GetBase(), CopyEpoch: r.copyEpoch,
+		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.GetBase(), CopyEpoch: r.copyEpoch, HasGap: r.hasGap,
 		Tombstone: r.role == roleTombstone, TableDropped: r.isTableDropped, Quarantine: cmp.Or(r.quarantine, r.history.releasedQuarantine),
 		DoubtLevel: r.restart.savedDoubtLevel,
 	}, clearLog, 0)
@@ -201,6 +206,13 @@ func (r *replica) leaveTerm() {
 
 // replaceLog starts a new life of the replica or its tombstone at base. The caller has set the other durable fields.
 func (r *replica) replaceLog(base *wire.LogBase) {
+	r.restartLog(base, false)
+	r.data.Reset(r.copyEpoch)
+}
+
+// restartLog discards all entries. Nothing is applied or acknowledged until that is durable.
+func (r *replica) restartLog(base *wire.LogBase, hasGap bool) {
+	r.hasGap = hasGap
 	r.log.Reset(&r.host.entryCache, base)
 	index := r.log.GetBaseIndex()
 	r.commit = index
@@ -209,7 +221,6 @@ func (r *replica) replaceLog(base *wire.LogBase) {
 	r.retain = 0
 	r.checkpoint = checkpointState{}
 	r.history.releasedQuarantine = nil
-	r.data.Reset(r.copyEpoch)
 	r.writeState(true)
 	r.promiseEnd = r.writtenEnd
 	r.resetEnd = r.writtenEnd
@@ -254,6 +265,10 @@ func (r *replica) handleDurable() {
 	}
 	r.restart.resolveDoubt()
 	r.responder.sendPendingResponse()
+	r.fetch.handleDurable()
+	if r.prefetch != nil && r.updatePrefetch() {
+		r.prefetch.handleDurable()
+	}
 	if r.role == rolePrimary {
 		r.primary.advanceCommit()
 	} else {
@@ -269,6 +284,10 @@ func (r *replica) applyCommitted() {
 		return
 	}
 	limit := min(r.commit, r.durableIndex, r.data.GetApplyLimit())
+	if r.backfill.isNeeded() {
+		r.backfill.handleCommit()
+		limit = 0
+	}
 	for prefetched := id.Index(0); r.getApplied() < limit; {
 		if r.getApplied() >= prefetched {
 			prefetched = r.prefetchEntries(r.getApplied()+1, limit)
@@ -283,7 +302,10 @@ func (r *replica) applyCommitted() {
 
 func (r *replica) applyEntry(entry *wire.Entry) {
 	r.data.CheckCopiedEntry(entry)
-	content := entrylog.MustDecode(entry)
+	content := entrylog.Content{Batch: entrylog.GetBatch(entry)}
+	if content.Batch == nil {
+		content = entrylog.MustDecode(entry)
+	}
 	if content.Scrub != nil {
 		r.scrubRange(id.Index(entry.Index), content.Scrub)
 	}

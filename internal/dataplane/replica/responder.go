@@ -27,6 +27,7 @@ func (s *responder) respondWhenDurable(responseType wire.ResponseType, number id
 func (s *responder) sendPendingResponse() {
 	r := s.replica
 	if s.pending != nil && s.pendingEnd <= r.host.durable {
+		s.pending.SyncMicros = uint64(r.host.environment.GetSyncDuration().Microseconds())
 		r.host.environment.SendResponse(s.pending)
 		s.pending = nil
 	}
@@ -53,6 +54,7 @@ func (s *responder) makeResponse(responseType wire.ResponseType, number id.Confi
 		response.NeedsVerification = !r.primary.verification.IsVerified()
 	}
 	if isStatus && r.data.IsCopying() {
+		response.IntactIndex = uint64(r.backfill.getIntactIndex())
 		response.CopiedBytes, response.TotalBytes = r.data.GetCopyProgress()
 	} else if isStatus || r.role == roleQuarantined {
 		response.TotalBytes = r.data.GetEstimatedBytes()

@@ -40,7 +40,7 @@ func (s *secondary) followPrimary(from partition.Address, message *wire.PeerMess
 	isNewPrimary := s.primaryAddress.Replica == 0
 	s.primaryAddress = from
 	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET {
-		s.handleReset(message.Base)
+		s.handleReset(message)
 		return
 	}
 	s.handleAppend(message)
@@ -103,7 +103,11 @@ func (s *secondary) sendAcknowledgement() {
 	message.Index = uint64(index)
 	message.DurablePosition = uint64(h.durable)
 	message.Damaged = r.data.Damage.IsReported()
+	if duration := h.environment.GetSyncDuration(); duration > minSlowSyncDuration {
+		message.SyncMicros = uint64(duration.Microseconds())
+	}
 	message.Copying = r.data.IsCopying()
+	message.HintIndex = uint64(r.backfill.getGapIndex())
 	diskState := h.environment.GetDiskState()
 	message.DiskFull, message.AcceptsDeletes = diskState >= partition.DiskFull, diskState == partition.DiskFull
 	message.SpareBytes = h.getSpareBytes()
@@ -114,12 +118,18 @@ func (s *secondary) sendAcknowledgement() {
 	r.sendMessage(s.primaryAddress, message)
 }
 
-// handleReset restarts the log at the committed entry base and starts a copy, unless the log holds that entry.
-func (s *secondary) handleReset(base *wire.LogBase) {
-	r := s.replica
+// handleReset restarts the log at the committed entry reset.Base, unless the log holds that entry.
+func (s *secondary) handleReset(reset *wire.PeerMessage) {
+	r, base := s.replica, reset.Base
 	index := id.Index(base.Index)
-	if index > r.commit && !r.log.ContainsEntry(id.ConfigurationNumber(base.Number), index) {
+	switch {
+	case index <= r.commit || r.log.ContainsEntry(id.ConfigurationNumber(base.Number), index):
+	case !reset.KeepsRows:
 		r.restartAt(base)
+	case s.matched >= r.commit:
+		r.backfill.skipTo(base)
+	default:
+		return // Nothing shows yet that the rows belong to the primary's history. It probes again.
 	}
 	s.matched = max(s.matched, index)
 	s.requestAcknowledgement()

@@ -27,6 +27,10 @@ type copyState struct {
 	data *Data
 	// totalBytes is a source's estimate of the data, or 0.
 	totalBytes uint64
+	// sourceIndex is the applied index of the latest source. If isRewound is true, no later entry is applied before the
+	// last chunk.
+	sourceIndex id.Index
+	isRewound   bool
 	// isComplete is true once the copy waits for its flush.
 	isComplete bool
 }
@@ -42,6 +46,23 @@ func (d *Data) StartCopy() {
 func (d *Data) continueCopy() {
 	d.copy = &copyState{data: d}
 	d.startFetcher()
+}
+
+// BeginGap follows a skip of the log. The rows stay, and count as a copy that only lacks entries.
+func (d *Data) BeginGap() {
+	d.stopFetcher()
+	d.continueCopy()
+}
+
+// rewindCopy lets a copy take chunks from a source that has applied only index, which the log contains. A voter that is
+// too full to catch up can be the only one with the rows. The installed chunks stay, because they may be newer than the
+// applied index.
+func (d *Data) rewindCopy(index id.Index) {
+	applied := min(d.GetApplied(), index)
+	d.progress.CopyIndex = max(d.progress.CopyIndex, d.progress.AppliedIndex)
+	d.progress.AppliedIndex = uint64(applied)
+	d.checkpointedIndex = min(d.checkpointedIndex, applied)
+	d.copy.sourceIndex, d.copy.isRewound = index, true
 }
 
 // IsCopying is true until the data is complete and durable.
@@ -63,9 +84,14 @@ func (d *Data) ImportChunk(keyRange keys.Range, puts partition.Batch) {
 	d.host.config.Store.ReplaceRange(d.partition, keyRange, puts, d.getSavedProgress())
 }
 
-// HasAllRows reports whether the store holds the complete state at the applied index.
-func (d *Data) HasAllRows() bool {
+// IsCompleteAtAppliedIndex reports whether the store holds the complete state at the applied index.
+func (d *Data) IsCompleteAtAppliedIndex() bool {
 	return len(d.progress.CopyCursor) == 0 && d.progress.AppliedIndex >= d.progress.CopyIndex
+}
+
+// HasAllRows also requires that the log continues that state.
+func (d *Data) HasAllRows() bool {
+	return d.IsCompleteAtAppliedIndex() && d.GetApplied() >= d.log.GetBaseIndex()
 }
 
 // resizeChunk takes the time that the last chunk took.
@@ -114,7 +140,7 @@ func (d *Data) installCopy(keyRange keys.Range, response *wire.PeerMessage) {
 	if index := id.Index(response.Index); d.log.ContainsEntry(id.ConfigurationNumber(response.IndexNumber), index) {
 		d.replica.RaiseCommit(index)
 	}
-	d.copy.totalBytes = chunk.TotalBytes
+	d.copy.totalBytes, d.copy.sourceIndex = chunk.TotalBytes, id.Index(response.Index)
 	d.advanceCopyCursor(keyRange.End)
 	if response.Index > max(d.progress.CopyIndex, d.progress.AppliedIndex) {
 		d.progress.CopyNumber = response.IndexNumber

@@ -67,6 +67,8 @@ type Data struct {
 	copy      *copyState
 	// fetcher is nil if there is no missing range that it could fetch.
 	fetcher *rangeFetcher
+	// checkpointedIndex is at most the applied index at any time since Host.BeginCheckpoint.
+	checkpointedIndex id.Index
 	// estimatedBytes is the size of the data when it was last estimated.
 	estimatedBytes uint64
 }
@@ -90,6 +92,7 @@ func (d *Data) updateKeyRange() {
 func (d *Data) Reset(copyEpoch uint64) {
 	d.updateKeyRange()
 	d.progress = wire.Progress{CopyEpoch: copyEpoch, AppliedIndex: d.log.GetBase().Index}
+	d.checkpointedIndex = 0
 	d.copy = nil
 	d.stopFetcher()
 	d.Scrubber.index = 0
@@ -104,6 +107,9 @@ func (d *Data) GetRange() keys.Range { return d.keyRange }
 
 // GetApplied returns the index of the last applied entry.
 func (d *Data) GetApplied() id.Index { return id.Index(d.progress.AppliedIndex) }
+
+// GetCheckpointedIndex returns the index up to which the running checkpoint makes the applied entries durable.
+func (d *Data) GetCheckpointedIndex() id.Index { return d.checkpointedIndex }
 
 // GetHorizon returns the bounds of the applied expiry entries.
 func (d *Data) GetHorizon() partition.Horizon { return d.progress.ExpiryHorizon }
@@ -120,6 +126,9 @@ func (d *Data) ListActiveHolds(age id.Time) []*wire.LogHold {
 func (d *Data) GetApplyLimit() id.Index {
 	if attempt := d.fetcher.getAttempt(); attempt != nil && attempt.isCopy {
 		return attempt.firstIndex
+	}
+	if d.copy != nil && d.copy.isRewound && len(d.progress.CopyCursor) > 0 {
+		return d.copy.sourceIndex
 	}
 	return math.MaxUint64
 }
@@ -154,11 +163,13 @@ func (d *Data) ApplyContent(content *entrylog.Content) partition.Batch {
 // FinishApplying installs a chunk, or ends a copy, that has waited for the applied entries.
 func (d *Data) FinishApplying() {
 	d.fetcher.maybeInstallChunk()
-	if d.copy != nil && !d.copy.isComplete && d.HasAllRows() {
+	if d.copy != nil && !d.copy.isComplete && d.HasAllRows() && !d.isBehindCache() {
 		d.copy.isComplete = true
 		d.host.completeCopies = append(d.host.completeCopies, d.copy)
 	}
 }
+
+func (d *Data) isBehindCache() bool { return d.GetApplied()+1 < d.log.GetFirstCachedIndex() }
 
 // HandleTick runs the fetcher's timer.
 func (d *Data) HandleTick() {

@@ -83,6 +83,8 @@ type fetchAttempt struct {
 	// unavailableEnd is the lowest end of the reported damage.
 	unavailableEnd []byte
 	refusalCount   int
+	// olderIndex is the highest applied index of the sources that were behind firstIndex, or 0.
+	olderIndex id.Index
 	// requestID is 0 while no request is outstanding.
 	requestID   uint64
 	requestTime time.Duration
@@ -194,10 +196,14 @@ func (f *rangeFetcher) endPass() {
 
 func (f *rangeFetcher) beginAttempt(target keys.Range, isCopy bool) {
 	d := f.data
-	sources := d.listSources()
+	sources, firstIndex := d.listSources(), d.GetApplied()
+	if isCopy && d.isBehindCache() {
+		// The entries are read from the disk, which takes longer than the time between two attempts.
+		firstIndex = max(firstIndex, d.copy.sourceIndex)
+	}
 	f.attempt = &fetchAttempt{
 		target: target, isCopy: isCopy, number: d.log.GetConfiguration().Number, sources: sources, sourceCount: len(sources),
-		firstIndex: d.GetApplied(), unavailableEnd: target.End,
+		firstIndex: firstIndex, unavailableEnd: target.End,
 	}
 	f.sendRequest()
 }
@@ -283,6 +289,7 @@ func (f *rangeFetcher) requestChunk(attempt *fetchAttempt) {
 	// A TotalBytes of 1 spares the source an estimate.
 	message.Chunk = &wire.Chunk{StartKey: attempt.target.Start, EndKey: attempt.target.End, MaxBytes: uint32(f.chunkBytes), TotalBytes: 1}
 	if attempt.isCopy {
+		message.HintIndex, message.IndexNumber = d.log.GetBase().Index, d.log.GetBase().Number
 		message.Chunk.TotalBytes, message.Chunk.AcceptsExtent = d.copy.totalBytes, true
 		if h.config.ComputeReceiveRate != nil {
 			message.Chunk.BytesPerSecond = h.config.ComputeReceiveRate(attempt.sources[0].Node)
@@ -321,6 +328,9 @@ func (f *rangeFetcher) skipRange() {
 		f.endAttempt(0)
 		d.Damage.updateLoss(skipped, attempt.damagedCount == attempt.sourceCount)
 		return
+	case attempt.olderIndex >= d.log.GetBaseIndex():
+		f.endAttempt(ChunkRetryDelay)
+		d.rewindCopy(attempt.olderIndex)
 	case attempt.damagedCount > 0 || d.areAllVotersCopying(attempt):
 		f.endAttempt(0)
 		d.inheritDamage(skipped)
@@ -377,6 +387,10 @@ func (f *rangeFetcher) handleResponse(message *wire.PeerMessage) {
 		attempt.copyingCount++
 		f.skipSource()
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING || attempt.refusalCount == maxRefusalCount:
+		index := id.Index(message.Index)
+		if index < attempt.firstIndex && f.data.log.ContainsEntry(id.ConfigurationNumber(message.IndexNumber), index) {
+			attempt.olderIndex = max(attempt.olderIndex, index)
+		}
 		f.skipSource()
 	default:
 		f.delayRequest(ChunkRetryDelay << attempt.refusalCount)

@@ -176,6 +176,7 @@ func (h *Host) NeedsCheckpoint() bool { return h.needsCheckpoint }
 func (h *Host) BeginCheckpoint(all []*Data) {
 	isComplete := true
 	for _, d := range all {
+		d.checkpointedIndex = d.GetApplied()
 		isComplete = d.Damage.saveRanges() && isComplete
 	}
 	if h.needsCheckpoint = !isComplete; isComplete {

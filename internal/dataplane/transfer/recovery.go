@@ -18,8 +18,9 @@ func (d *Data) RecoverTombstone(lost keys.RangeSet) {
 	d.Damage.HandleStoreDamage(lost)
 }
 
-// Recover joins the saved progress with the replayed log of copyEpoch. isRebuilt is true if the store has lost the data.
-func (d *Data) Recover(copyEpoch uint64, lost keys.RangeSet) (isRebuilt bool, err error) {
+// Recover joins the saved progress with the replayed log of copyEpoch. With hasGap the applied index may precede
+// the log. isRebuilt is true if the store has lost the data.
+func (d *Data) Recover(copyEpoch uint64, hasGap bool, lost keys.RangeSet) (isRebuilt bool, err error) {
 	saved := d.host.config.Store.LoadProgress(d.partition)
 	base, last := d.log.GetBaseIndex(), d.log.GetLastIndex()
 	isProgressLost := lost.Contains(keys.MakeProgressKey(d.partition))
@@ -36,14 +37,14 @@ func (d *Data) Recover(copyEpoch uint64, lost keys.RangeSet) (isRebuilt bool, er
 		d.progress = wire.Progress{CopyEpoch: copyEpoch, AppliedIndex: uint64(base), CopyCursor: d.keyRange.Start}
 	}
 	// Without damage, only a defect explains that the store has lost its latest flushes.
-	areFlushesLost := d.host.damageSequence > 0 && d.GetApplied() < base
+	areFlushesLost := d.host.damageSequence > 0 && d.GetApplied() < base && !hasGap
 	if areFlushesLost {
 		d.startRebuild(copyEpoch)
 	}
 	if !isProgressLost {
 		d.Damage.HandleStoreDamage(lost)
 	}
-	if applied := d.GetApplied(); applied < base || applied > last {
+	if applied := d.GetApplied(); applied < base && !hasGap || applied > last {
 		return false, fmt.Errorf("the applied index %d is outside the log [%d, %d]", applied, base, last)
 	}
 	if !d.HasAllRows() {

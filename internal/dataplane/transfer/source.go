@@ -43,11 +43,20 @@ func (emptyPool) Put(any)  {}
 // HandleRequest answers a CHUNK_REQUEST.
 func (s *Source) HandleRequest(from partition.Address, request *wire.PeerMessage) {
 	d := s.data
+	base := id.Index(request.HintIndex)
+	if base > d.replica.GetStatus().Commit && d.log.ContainsEntry(id.ConfigurationNumber(request.IndexNumber), base) {
+		// A chunk must reach the requester's base, and there may be no primary that announces its commit.
+		d.replica.RaiseCommit(base)
+		d.replica.ApplyCommitted()
+	}
 	refusal := s.makeChunkRefusal(from, request.Round)
 	keyRange := s.clipChunk(request.Chunk, refusal)
 	if !keyRange.IsEmpty() && d.GetApplied() >= id.Index(request.Index) && s.loadCount < maxChunkLoads {
 		s.loadChunk(from, request.Round, request.Chunk, keyRange)
 		return
+	}
+	if applied := d.GetApplied(); !keyRange.IsEmpty() && applied < id.Index(request.Index) {
+		refusal.Index, refusal.IndexNumber = uint64(applied), uint64(d.log.FindNumber(applied))
 	}
 	d.host.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, refusal)
 	if d.copy == nil && d.replica.GetStatus().Commit < id.Index(request.Index) {

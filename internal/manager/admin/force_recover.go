@@ -105,10 +105,10 @@ func (rh *RecoveryHandler) recoverFromSurvivors(call *Call, p *view.Partition, r
 			"a replica of partition %s is up but did not answer within %s; repeat the call, or name a source", p.GetName(), inspectionTimeout)
 		return
 	}
-	survivors := slices.DeleteFunc(slices.Clone(call.answers), func(s view.Answer) bool {
+	survivors := selectSurvivors(slices.DeleteFunc(slices.Clone(call.answers), func(s view.Answer) bool {
 		isSelected := request.Source == "" || rh.nodes.GetNode(s.Node) == rh.nodes.FindNode(request.Source)
-		return !isSelected || s.Response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS || !s.Response.Consistent
-	})
+		return !isSelected || s.Response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS
+	}))
 	if request.Source != "" && len(survivors) == 0 {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 			"node %q has not reported a consistent replica of partition %s", request.Source, p.GetName())
@@ -146,6 +146,23 @@ func prependLongestLog(survivors, answers []view.Answer) []view.Answer {
 // isIncompleteCopy accepts nil.
 func isIncompleteCopy(response *wire.ReplicaResponse) bool {
 	return response.GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS && !response.Consistent && response.Quarantine == nil
+}
+
+// selectSurvivors returns the consistent replicas. Without one, it returns the replica with the latest rows before a gap,
+// with the log that it will have as the sole voter.
+func selectSurvivors(answers []view.Answer) []view.Answer {
+	consistent := slices.DeleteFunc(slices.Clone(answers), func(s view.Answer) bool { return !s.Response.Consistent })
+	if len(consistent) > 0 || len(answers) == 0 {
+		return consistent
+	}
+	best := slices.MaxFunc(answers,
+		func(a, b view.Answer) int { return cmp.Compare(a.Response.IntactIndex, b.Response.IntactIndex) })
+	if best.Response.IntactIndex == 0 {
+		return nil
+	}
+	best.Response = proto.CloneOf(best.Response)
+	best.Response.LastIndex = best.Response.IntactIndex
+	return []view.Answer{best}
 }
 
 // recoverFromObsoleteReplica recovers from a replaced voter, if the partition is unavailable or has lost a key range.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 )
 
@@ -57,6 +58,7 @@ type PairChoice struct {
 }
 
 func (se *Selector) ChoosePair(p *view.Partition, a *view.Attempt) (choice PairChoice) {
+	var interim Pair
 	for index := range a.Answers {
 		source := &a.Answers[index]
 		if !se.isUsableLog(p, source) || !p.HasQuorum(MatchCovered(a, source)) {
@@ -71,15 +73,29 @@ func (se *Selector) ChoosePair(p *view.Partition, a *view.Attempt) (choice PairC
 			choice.addDelayedSource(source, wait)
 			continue
 		}
-		for _, m := range p.GetNewVoters() {
-			candidate := Pair{source, view.FindAnswer(a.Answers, m), isVerified, wait}
-			if se.canContinueLog(candidate.Primary, source) &&
-				(choice.Primary == nil || se.comparePairs(p, a, candidate, choice.Pair) < 0) {
-				choice.Pair = candidate
-			}
+		choice.Pair = se.improvePair(p, a, choice.Pair, Pair{source, nil, isVerified, wait}, p.GetNewVoters())
+		if p.IsJoint {
+			interim = se.improvePair(p, a, interim, Pair{source, nil, isVerified, wait}, p.Voters)
 		}
 	}
+	// A joint change cannot fall back to the old voters, and all new ones may be behind the retained log. An outgoing voter
+	// then serves until they have their copies. Its term is never finalized.
+	if choice.Primary == nil && !choice.IsDelayed() && !se.HasUnpromotableVoter(p, a) {
+		choice.Pair = interim
+	}
 	return choice
+}
+
+// improvePair returns best, or a better pair that has the source of candidate and one of members as its primary.
+func (se *Selector) improvePair(p *view.Partition, a *view.Attempt, best, candidate Pair, members []state.Member) Pair {
+	for _, m := range members {
+		candidate.Primary = view.FindAnswer(a.Answers, m)
+		if se.canContinueLog(candidate.Primary, candidate.Source) &&
+			(best.Primary == nil || se.comparePairs(p, a, candidate, best) < 0) {
+			best = candidate
+		}
+	}
+	return best
 }
 
 // IsDelayed reports whether a source needs a longer wait.

@@ -2,6 +2,7 @@ package reconfigure
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
@@ -105,12 +106,24 @@ func (rc *Reconfigurer) promotePair(p *view.Partition, a *view.Attempt, choice p
 	// source.
 	doublingCount := min(p.Task.FailureCount, promotion.CountPairFailures(p.Task, choice.Pair)+1)
 	a.ReadyTimeout = retry.DoubleDelay(minPromoteTimeout, doublingCount, maxPromoteTimeout)
+	a.ReadyTimeout = max(a.ReadyTimeout, min(promotionSyncCount*findLongestSync(a), maxPromoteTimeout))
 	if choice.IsDelayed() {
 		a.ReadyTimeout = min(a.ReadyTimeout, max(minPromoteTimeout, choice.Delay.Deadline-rc.term.Now))
 	}
 	a.Incarnation = rc.nodes.GetNode(primary.Node).Condition.Incarnation
 	a.Answers = nil
 	rc.awaitReady(p, a)
+}
+
+// promotionSyncCount allows for a voter's syncs until the primary is ready: the running one, that of its first missed
+// entries, that of a skip of the others, that of the ConfigChange entry, and one for the waits between them.
+const promotionSyncCount = 5
+
+func findLongestSync(a *view.Attempt) (duration time.Duration) {
+	for _, s := range a.Answers {
+		duration = max(duration, time.Duration(s.Response.GetSyncMicros())*time.Microsecond)
+	}
+	return duration
 }
 
 func (rc *Reconfigurer) awaitReady(p *view.Partition, a *view.Attempt) {

@@ -134,6 +134,9 @@ func (rc *Reconfigurer) failAttempt(p *view.Partition, failedNode id.Node, cause
 func (rc *Reconfigurer) AdvanceAttempt(p *view.Partition) {
 	a := rc.work.GetTask(p).Attempt
 	switch {
+	case a != nil && a.IsReady && !slices.Contains(p.GetNewVoters(), a.Primary):
+		a.IsReady = false
+		rc.failAttempt(p, 0, "a new voter can take over from the outgoing one")
 	case a != nil && a.IsReady:
 		rc.finalizeConfiguration(p, a)
 	case a == nil || a.HasFailed:
@@ -169,6 +172,7 @@ func (rc *Reconfigurer) sealReplicas(p *view.Partition, a *view.Attempt, members
 		}
 		rc.sender.SendWithBackoff(p, m, &s.Seal, func() *wire.ReplicaCommand {
 			command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(p.PendingNumber), RecoveryCount: p.RecoveryCount}
+			command.IsSoleVoter = p.RecoveryCount > 0 && len(p.Voters) == 1 && p.PendingVoters == nil
 			if m.Replica.IsInitial() && creationVoters != nil {
 				command.ReplacesTombstone = p.IsRestartingEmpty
 				command.Configuration = &wire.Configuration{

@@ -128,6 +128,9 @@ func (n *Node) checkSpace() error {
 func (n *Node) scheduleSpaceCheck() {
 	n.driver.ScheduleTask(QueueMonitor, spaceCheckInterval, func() error {
 		defer n.scheduleSpaceCheck()
+		if n.IsDiskFull() && n.IsActive() {
+			n.driver.ScheduleTask(QueueCleanup, 0, n.reclaimLog)
+		}
 		return n.checkSpace()
 	})
 }

@@ -13,6 +13,8 @@ import (
 type checkpointer struct {
 	// position is the WAL position from which the growth towards the next checkpoint is measured.
 	position atomic.Uint64
+	// neededPosition is the position before which the latest checkpoint has released the WAL.
+	neededPosition atomic.Uint64
 	// isRequested asks for a checkpoint regardless of the WAL's growth.
 	isRequested atomic.Bool
 	// isBusy is set from the scheduling of a review until the end of that review or of its checkpoint.
@@ -129,7 +131,8 @@ func (c checkpoint) truncateLogs() error {
 	limits := c.node.config.Limits
 	// Recent entries stay for a learner whose new primary has not been told of it yet.
 	oldPosition := c.start - min(c.start, limits.CheckpointBytes/8)
-	oldPosition = max(oldPosition, min(id.Position(n.eraser.releasedPosition.Load()), c.start))
+	released := max(n.eraser.releasedPosition.Load(), n.logReclaimer.releasedPosition.Load())
+	oldPosition = max(oldPosition, min(id.Position(released), c.start))
 	limitPosition := c.start - min(c.start, limits.RetentionBytes)
 	if n.CountCheckpoints() == 0 {
 		// Below cluster version 4, the replicas of a restarted node have yet to learn their stable indexes, so the limit would
@@ -178,6 +181,7 @@ func (c checkpoint) releaseLog(needed id.Position) error {
 	if err := c.node.log.Release(needed); err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
+	c.node.checkpoints.neededPosition.Store(uint64(needed))
 	c.node.checkpoints.completedCount.Add(1)
 	c.node.leaveCheckpoint()
 	return nil

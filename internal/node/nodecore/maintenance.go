@@ -70,7 +70,11 @@ func (n *Node) freeLog() error {
 		n.space.busyPosition, n.space.quietCount = end, 0
 	}
 	isQuiet := n.space.quietCount >= quietIntervalCount
-	if isQuiet && end > id.Position(n.checkpoints.position.Load())+checkpointBytes/4 || n.IsDiskFull() && n.GetLogBytes() > uint64(checkpointBytes) {
+	hasGrown := end > id.Position(n.checkpoints.position.Load())+checkpointBytes/4
+	// The last checkpoint may have kept the log for a replica that has caught up since.
+	hasKeptLog := end > id.Position(n.checkpoints.neededPosition.Load())+checkpointBytes/4
+	if isQuiet && (hasGrown || hasKeptLog && n.boundRewriteBytes() == 0) ||
+		n.IsDiskFull() && n.GetLogBytes() > uint64(checkpointBytes) {
 		n.requestCheckpoint()
 	}
 	if isQuiet || n.IsDiskFull() {

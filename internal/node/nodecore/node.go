@@ -60,15 +60,16 @@ type Node struct {
 	// isImporting is set while a storeImport runs.
 	isImporting atomic.Bool
 	// hasSuffixes is set if the directory has had a saved suffix since the process started.
-	hasSuffixes atomic.Bool
-	commit      groupCommit
-	space       spaceState
-	checkpoints checkpointer
-	eraser      eraser
-	damage      damageTracker
-	restart     restartState
-	control     controlState
-	clock       clockState
+	hasSuffixes  atomic.Bool
+	commit       groupCommit
+	space        spaceState
+	checkpoints  checkpointer
+	eraser       eraser
+	logReclaimer logReclaimer
+	damage       damageTracker
+	restart      restartState
+	control      controlState
+	clock        clockState
 	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
 	peerHighWaterMarks   sync.Map
 	copyPacer            copyPacer

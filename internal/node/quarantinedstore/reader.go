@@ -2,10 +2,13 @@ package quarantinedstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -71,18 +74,26 @@ func NewReader(partitionID id.Partition, data Data, scan LogScanner) (*Reader, e
 // findLastEntry advances tail.base over the entries that continue the applied data, and returns it. It fails unless
 // they form a complete replica.
 func findLastEntry(tail *logTail, progress *wire.Progress) (*wire.LogBase, error) {
+	tail.joinSection(true)
+	hasGap := tail.state.GetHasGap() && uint64(tail.applied) < tail.state.Base.Index
+	if hasGap {
+		// The rows are complete at their index, whose number is unknown.
+		tail.base = proto.CloneOf(tail.state.Base)
+	}
 	switch {
 	case tail.state.GetTombstone():
 		return nil, errors.New("the replica was deleted")
 	case len(progress.GetCopyCursor()) > 0:
 		return nil, errors.New("the replica's data is incomplete or damaged")
-	case tail.state != nil && (progress.GetCopyEpoch() != tail.state.CopyEpoch || tail.applied < tail.state.Base.GetIndex()):
+	case tail.state != nil && (progress.GetCopyEpoch() != tail.state.CopyEpoch ||
+		uint64(tail.applied) < tail.state.Base.GetIndex() && !hasGap):
 		return nil, fmt.Errorf("the data at index %d does not continue the log of copy epoch %d", tail.applied, tail.state.CopyEpoch)
 	}
 	base := tail.base
-	base.Index = tail.applied
+	base.Index = uint64(tail.applied)
 	for _, entry := range tail.listEntries() {
-		advanceBase(base, entry)
+		base.Index, base.Number, base.Time = entry.Index, entry.Number, max(base.Time, entry.Time)
+		base.Configuration = cmp.Or(entrylog.DecodeConfiguration(entry), base.Configuration)
 	}
 	if base.Index < progress.GetCopyIndex() {
 		return nil, fmt.Errorf("the log ends at index %d, but a part of the data was copied at index %d", base.Index, progress.CopyIndex)

@@ -1,128 +1,127 @@
 package quarantinedstore
 
 import (
-	"maps"
-
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// logTail collects the entries of one partition that its applied data lacks.
+// logTail collects the entries of one partition that its applied data lacks. entrylog.Replayer replays each section of the
+// WAL between two gaps, and logTail joins the resulting logs.
 //
-// A gap in the WAL may hide the truncation of entries that precede it. Such an entry is used only if it had committed,
-// if a later entry of the same primary confirms it, or if nothing from after the gap is used with it. The result is
-// therefore always a prefix of a log that the replica once had.
+// A gap may hide the truncation of entries that precede it. Such an entry is used only if it had committed, if a later
+// entry of the same primary confirms it, or if nothing from after the gap is used with it. The result is therefore always
+// a prefix of a log that the replica once had.
 type logTail struct {
-	applied uint64
-	state   *wire.ReplicaState
-	// base describes the latest known entry at or before applied.
-	base    *wire.LogBase
-	entries map[uint64]*tailEntry
-	// lastIndex is at least the highest index in entries.
-	lastIndex   uint64
-	commitIndex uint64
-	gapCount    int
-	// confirmedIndexes holds, for each number, the highest index of an entry after the last gap.
-	confirmedIndexes map[uint64]uint64
-}
+	applied id.Index
+	// section has replayed the records since the last gap. Their positions are keys of sectionEntries, which omits the
+	// applied entries.
+	section        *entrylog.Replayer
+	sectionEntries map[id.Position]*wire.Entry
+	nextPosition   id.Position
 
-type tailEntry struct {
-	*wire.Entry
-	// gapNumber, if it is not 0, names the gap that followed the entry while the known commit index, commitAtGap, was
-	// below it.
-	gapNumber   int
-	commitAtGap uint64
+	// The remaining fields describe the joined sections.
+	state *wire.ReplicaState
+	// base describes the latest known entry at or before applied.
+	base   *wire.LogBase
+	commit id.Index
+	// entries start after applied. Those up to certainIndex have committed.
+	entries      []*wire.Entry
+	certainIndex id.Index
+	// continuesData is true if entries were in a log together with the last applied entry.
+	continuesData bool
 }
 
 func newLogTail(applied uint64) *logTail {
-	return &logTail{applied: applied, commitIndex: 1, base: &wire.LogBase{}, entries: map[uint64]*tailEntry{}, confirmedIndexes: map[uint64]uint64{}}
+	t := &logTail{applied: id.Index(applied), base: &wire.LogBase{}, commit: 1, certainIndex: id.Index(applied)}
+	t.startSection()
+	return t
 }
 
+func (t *logTail) startSection() {
+	t.section, t.sectionEntries = entrylog.NewReplayer(), map[id.Position]*wire.Entry{}
+}
+
+// addRecord treats a record that does not continue its section as a gap.
 func (t *logTail) addRecord(record *wire.LogRecord) {
 	if record.ClearLog {
-		*t = *newLogTail(t.applied)
+		*t = *newLogTail(uint64(t.applied))
 	}
-	t.commitIndex = max(t.commitIndex, record.CommitIndex)
-	switch {
-	case record.State != nil:
-		t.state = record.State
-		t.addBase(record.State.Base)
-	case record.Entry != nil:
-		t.addEntry(record.Entry)
+	t.nextPosition++
+	if id.Index(record.Entry.GetIndex()) > t.applied {
+		t.sectionEntries[t.nextPosition] = record.Entry
 	}
+	if t.section.AddRecord(t.nextPosition, record) != nil {
+		t.addGap()
+	}
+}
+
+func (t *logTail) addGap() { t.joinSection(false) }
+
+// joinSection ends a section. The applied data is not newer than the last one.
+func (t *logTail) joinSection(isLast bool) {
+	log := &t.section.Log
+	t.commit = max(t.commit, t.section.Commit)
+	if state := t.section.State; state != nil {
+		t.state = state
+		t.addBase(state.Base)
+	}
+	if log.GetBaseIndex() <= t.applied {
+		t.addBase(log.MakeBase(min(t.applied, log.GetLastIndex())))
+	}
+	var later []*wire.Entry
+	for index := max(log.GetBaseIndex(), t.applied) + 1; index <= log.GetLastIndex(); index++ {
+		later = append(later, t.sectionEntries[log.GetPosition(index)])
+	}
+	if confirmedIndex := t.mergeEntries(later); confirmedIndex > t.applied {
+		t.certainIndex = max(t.certainIndex, min(confirmedIndex, t.commit))
+		t.continuesData = t.continuesData || isLast || t.commit >= t.applied
+	}
+	t.startSection()
+}
+
+// mergeEntries takes consecutive entries of a later log. It returns the index up to which that log has t.entries.
+func (t *logTail) mergeEntries(later []*wire.Entry) (confirmedIndex id.Index) {
+	lastIndexes := map[uint64]uint64{}
+	for _, entry := range later {
+		lastIndexes[entry.Number] = entry.Index
+	}
+	for _, entry := range t.entries {
+		if lastIndexes[entry.Number] >= entry.Index {
+			confirmedIndex = id.Index(entry.Index)
+		}
+	}
+	if len(later) == 0 {
+		return 0
+	}
+	previous := id.Index(later[0].Index) - 1
+	last := previous + id.Index(len(later))
+	if previous > max(confirmedIndex, t.certainIndex) || last <= max(confirmedIndex, t.certainIndex) {
+		return confirmedIndex
+	}
+	t.entries = append(t.entries[:previous-t.applied], later...)
+	return last
 }
 
 func (t *logTail) addBase(base *wire.LogBase) {
-	switch {
-	case base == nil || base.Index > t.applied:
-	case base.Index >= t.base.Index:
-		t.base = &wire.LogBase{Index: base.Index, Number: base.Number, Time: base.Time, Configuration: base.Configuration}
-	case t.base.Configuration == nil || base.Configuration.GetNumber() > t.base.Configuration.Number:
-		// A checkpoint's state follows later entries, and the configuration's own entry is in a released segment.
+	if id.Index(base.Index) > t.applied {
+		return
+	}
+	isLatest := base.Number > t.base.Number || base.Number == t.base.Number && base.Index >= t.base.Index
+	if isLatest {
+		t.base.Index, t.base.Number, t.base.Time = base.Index, base.Number, max(t.base.Time, base.Time)
+	}
+	// A checkpoint's state can follow later entries, whose configuration entry is in a released segment.
+	if known := t.base.Configuration; base.Configuration != nil &&
+		(known == nil || base.Configuration.Number > known.Number || isLatest && base.Configuration.Number == known.Number) {
 		t.base.Configuration = base.Configuration
 	}
 }
 
-func (t *logTail) addEntry(entry *wire.Entry) {
-	t.confirmedIndexes[entry.Number] = max(t.confirmedIndexes[entry.Number], entry.Index)
-	if entry.Index <= t.lastIndex {
-		// Numbers never fall along a log, so these entries were truncated.
-		t.truncateEntries(entry)
+// listEntries returns the entries that follow the applied data.
+func (t *logTail) listEntries() []*wire.Entry {
+	if !t.continuesData {
+		return nil
 	}
-	switch {
-	case entry.Index > t.applied:
-		t.entries[entry.Index] = &tailEntry{Entry: entry}
-		t.lastIndex = max(t.lastIndex, entry.Index)
-	case entry.Index >= t.base.Index || entry.Number > t.base.Number:
-		advanceBase(t.base, entry)
-	}
-}
-
-// truncateEntries removes the entries that conflict with entry, unless it is a checkpoint's copy of a known one.
-func (t *logTail) truncateEntries(entry *wire.Entry) {
-	known := t.entries[entry.Index]
-	isCopy := known != nil && known.Number == entry.Number || entry.Index <= t.base.Index && entry.Number <= t.base.Number
-	if !isCopy {
-		maps.DeleteFunc(t.entries, func(index uint64, later *tailEntry) bool {
-			return index >= entry.Index && (known != nil || later.Number < entry.Number)
-		})
-	}
-}
-
-func advanceBase(base *wire.LogBase, entry *wire.Entry) {
-	base.Index = entry.Index
-	base.Number = entry.Number
-	base.Time = max(base.Time, entry.Time)
-	if configuration := entrylog.DecodeConfiguration(entry); configuration != nil {
-		base.Configuration = configuration
-	}
-}
-
-func (t *logTail) addGap() {
-	t.gapCount++
-	clear(t.confirmedIndexes)
-	for _, entry := range t.entries {
-		if entry.gapNumber == 0 && entry.Index > t.commitIndex {
-			entry.gapNumber = t.gapCount
-			entry.commitAtGap = t.commitIndex
-		}
-	}
-}
-
-// listEntries returns the entries that may follow the applied data.
-func (t *logTail) listEntries() (entries []*wire.Entry) {
-	var firstUnconfirmed *tailEntry
-	for index := t.applied + 1; t.entries[index] != nil; index++ {
-		entry := t.entries[index]
-		isUnconfirmed := entry.gapNumber != 0 && t.confirmedIndexes[entry.Number] < index
-		if firstUnconfirmed == nil && isUnconfirmed {
-			firstUnconfirmed = entry
-		}
-		followsLaterData := index-1 == t.applied && t.applied > entry.commitAtGap
-		if firstUnconfirmed != nil && (entry.gapNumber != firstUnconfirmed.gapNumber || followsLaterData) {
-			break
-		}
-		entries = append(entries, entry.Entry)
-	}
-	return entries
+	return t.entries
 }

@@ -144,6 +144,9 @@ func (d nodeDriver) Send(to id.Node, _ wire.TrafficClass, message *wire.PeerMess
 		if !receiver.isActive {
 			return
 		}
+		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_GAP_ENTRIES {
+			d.world.oracle.observeGapEntries(receiver, message)
+		}
 		if id.Store(message.ToStore) == receiver.storeID && (message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND ||
 			message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED) {
 			receiver.seenPositions[sender.Store] = max(receiver.seenPositions[sender.Store], position)

@@ -66,6 +66,8 @@ type replicaRecord struct {
 	entries map[id.Index][]writtenValue
 	// bases and promises hold the log bases and the promised numbers that were appended, oldest first.
 	bases, promises []writtenValue
+	// gapNumbers holds the numbers of the entries that it has received for a gap, which never reach its WAL.
+	gapNumbers map[id.Index]id.ConfigurationNumber
 	// importedBase is the last entry of the log from which the replica was imported. It need not have committed.
 	importedBase entryID
 }
@@ -111,7 +113,9 @@ func (o *oracle) getStore(store id.Store) *storeRecord {
 
 func (s *storeRecord) getReplica(partitionID id.Partition) *replicaRecord {
 	if s.replicas[partitionID] == nil {
-		s.replicas[partitionID] = &replicaRecord{entries: map[id.Index][]writtenValue{}}
+		s.replicas[partitionID] = &replicaRecord{
+			entries: map[id.Index][]writtenValue{}, gapNumbers: map[id.Index]id.ConfigurationNumber{},
+		}
 	}
 	return s.replicas[partitionID]
 }
@@ -138,6 +142,14 @@ func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position)
 	}
 	if entry := record.Entry; entry != nil {
 		written.entries[id.Index(entry.Index)] = append(written.entries[id.Index(entry.Index)], writtenValue{entry.Number, end})
+	}
+}
+
+// observeGapEntries precedes the delivery of message to n.
+func (o *oracle) observeGapEntries(n *node, message *wire.PeerMessage) {
+	for _, entry := range message.Entries {
+		written := o.getStore(n.storeID).getReplica(id.Partition(message.Partition))
+		written.gapNumbers[id.Index(entry.Index)] = id.ConfigurationNumber(entry.Number)
 	}
 }
 
@@ -192,6 +204,10 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 	entry, isKnown := record.entries[index]
 	store := o.getStore(n.storeID)
 	number := id.ConfigurationNumber(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
+	if written := store.getReplica(partitionID); isEntry && uint64(index) <= findDurableValue(written.bases, n.device.log.GetDurable()) {
+		number = written.gapNumbers[index]
+		o.world.counters["path: entry of a gap applied"]++
+	}
 	if isEntry {
 		getState[forkOracle](o.world).permitLateLoss(n, record, entryID{number, index}, len(batch) > 0)
 	}

@@ -308,7 +308,8 @@ func (o *forkOracle) protectCopies(record *partitionRecord, command *wire.Replic
 			isLost := uint64(entry.number) > command.LastNumber || uint64(entry.number) == command.LastNumber && uint64(index) > command.LastIndex
 			if isLost && record.entries[index].isWrite && o.holdsEntry(n, member, record, entry) {
 				protection.lost = cmp.Or(protection.lost, entry)
-				if !isRecovery {
+				// The source of a recovery has such an entry only after a gap, and must save it.
+				if !isRecovery || member.StoreId == command.Source.StoreId {
 					protection.lostWrites = append(protection.lostWrites, entry)
 				}
 			}

@@ -214,7 +214,9 @@ type ReplicaCommand struct {
 	// FINALIZE: the primary asks its followers for an acknowledgement, so that a later STATUS shows which are connected.
 	ProbeFollowers bool `protobuf:"varint,42,opt,name=probe_followers,json=probeFollowers,proto3" json:"probe_followers,omitempty"`
 	// PROMOTE: the committed admission numbers of the voters, without those that are 0.
-	Admissions    []*StoreAdmission `protobuf:"bytes,50,rep,name=admissions,proto3" json:"admissions,omitempty"`
+	Admissions []*StoreAdmission `protobuf:"bytes,50,rep,name=admissions,proto3" json:"admissions,omitempty"`
+	// SEAL: a forced recovery has left no other voter. A replica with a gap returns to its intact_index.
+	IsSoleVoter   bool `protobuf:"varint,60,opt,name=is_sole_voter,json=isSoleVoter,proto3" json:"is_sole_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,13 @@ func (x *ReplicaCommand) GetAdmissions() []*StoreAdmission {
 	return nil
 }
 
+func (x *ReplicaCommand) GetIsSoleVoter() bool {
+	if x != nil {
+		return x.IsSoleVoter
+	}
+	return false
+}
+
 type StoreAdmission struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	StoreId         uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -487,7 +496,11 @@ type ReplicaResponse struct {
 	// In an incomplete QuarantinedStore: the last index that an import reaches, or 0 if that is unknown.
 	RecoverableIndex uint64 `protobuf:"varint,45,opt,name=recoverable_index,json=recoverableIndex,proto3" json:"recoverable_index,omitempty"`
 	// In a QuarantinedStore: the applied data is unreadable, so last_index says nothing about what an import reaches.
-	Unreadable    bool `protobuf:"varint,46,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable bool `protobuf:"varint,46,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// SEALED: the duration of the node's latest sync of its WAL, in microseconds.
+	SyncMicros uint64 `protobuf:"varint,60,opt,name=sync_micros,json=syncMicros,proto3" json:"sync_micros,omitempty"`
+	// STATUS: unless it is 0, the replica has a gap, and its rows are complete at this index.
+	IntactIndex   uint64 `protobuf:"varint,61,opt,name=intact_index,json=intactIndex,proto3" json:"intact_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +715,20 @@ func (x *ReplicaResponse) GetUnreadable() bool {
 		return x.Unreadable
 	}
 	return false
+}
+
+func (x *ReplicaResponse) GetSyncMicros() uint64 {
+	if x != nil {
+		return x.SyncMicros
+	}
+	return 0
+}
+
+func (x *ReplicaResponse) GetIntactIndex() uint64 {
+	if x != nil {
+		return x.IntactIndex
+	}
+	return 0
 }
 
 type FollowerStatus struct {
@@ -1145,7 +1172,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\xc5\x06\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\xe9\x06\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -1177,10 +1204,11 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x0fprobe_followers\x18* \x01(\bR\x0eprobeFollowers\x12?\n" +
 	"\n" +
 	"admissions\x182 \x03(\v2\x1f.keelson.wire.v1.StoreAdmissionR\n" +
-	"admissionsJ\x04\b \x10!\"V\n" +
+	"admissions\x12\"\n" +
+	"\ris_sole_voter\x18< \x01(\bR\visSoleVoterJ\x04\b \x10!\"V\n" +
 	"\x0eStoreAdmission\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12)\n" +
-	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xe6\a\n" +
+	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xaa\b\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1221,7 +1249,10 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x11recoverable_index\x18- \x01(\x04R\x10recoverableIndex\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18. \x01(\bR\n" +
-	"unreadable\"\xf7\x02\n" +
+	"unreadable\x12\x1f\n" +
+	"\vsync_micros\x18< \x01(\x04R\n" +
+	"syncMicros\x12!\n" +
+	"\fintact_index\x18= \x01(\x04R\vintactIndex\"\xf7\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +

@@ -224,6 +224,10 @@ const (
 	PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED PeerMessageType = 16
 	// From cluster version 3 on: the index and the end key of a CHUNK whose transfer begins.
 	PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED PeerMessageType = 30
+	// From cluster version 5 on: asks for the entries after index, in the history of the committed entry at hint_index.
+	PeerMessageType_PEER_MESSAGE_TYPE_GAP_REQUEST PeerMessageType = 31
+	// Repeats the fields of the request. It has no entries if the sender's log lacks them.
+	PeerMessageType_PEER_MESSAGE_TYPE_GAP_ENTRIES PeerMessageType = 32
 )
 
 // Enum value maps for PeerMessageType.
@@ -247,6 +251,8 @@ var (
 		15: "PEER_MESSAGE_TYPE_DIGEST",
 		16: "PEER_MESSAGE_TYPE_DIVERGED",
 		30: "PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED",
+		31: "PEER_MESSAGE_TYPE_GAP_REQUEST",
+		32: "PEER_MESSAGE_TYPE_GAP_ENTRIES",
 	}
 	PeerMessageType_value = map[string]int32{
 		"PEER_MESSAGE_TYPE_UNSPECIFIED":     0,
@@ -267,6 +273,8 @@ var (
 		"PEER_MESSAGE_TYPE_DIGEST":          15,
 		"PEER_MESSAGE_TYPE_DIVERGED":        16,
 		"PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED": 30,
+		"PEER_MESSAGE_TYPE_GAP_REQUEST":     31,
+		"PEER_MESSAGE_TYPE_GAP_ENTRIES":     32,
 	}
 )
 
@@ -1011,6 +1019,8 @@ type ReplicaState struct {
 	Tombstone    bool        `protobuf:"varint,5,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	TableDropped bool        `protobuf:"varint,6,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"`
 	Quarantine   *Quarantine `protobuf:"bytes,7,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	// From cluster version 5 on: the log has skipped entries, so the applied index may precede base.
+	HasGap bool `protobuf:"varint,8,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
 	// From cluster version 5 on.
 	DoubtLevel    DoubtLevel `protobuf:"varint,20,opt,name=doubt_level,json=doubtLevel,proto3,enum=keelson.wire.v1.DoubtLevel" json:"doubt_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1094,6 +1104,13 @@ func (x *ReplicaState) GetQuarantine() *Quarantine {
 		return x.Quarantine
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetHasGap() bool {
+	if x != nil {
+		return x.HasGap
+	}
+	return false
 }
 
 func (x *ReplicaState) GetDoubtLevel() DoubtLevel {
@@ -1308,8 +1325,9 @@ type PeerMessage struct {
 	ToStore     uint64                 `protobuf:"fixed64,6,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
 	// APPEND, FETCHED: the index before entries. APPEND_ACCEPTED: the durable matching index. APPEND_REJECTED: the
 	// rejected index. FETCH: the index after which to send. CHUNK_REQUEST, CHUNK: the sender's applied index.
+	// CHUNK_REFUSED: the same, if it is below that of the request.
 	Index uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	// The number of the entry at index. FETCH: of the entry at hint_index.
+	// The number of the entry at index. FETCH, GAP_REQUEST, CHUNK_REQUEST: of the entry at hint_index.
 	IndexNumber uint64   `protobuf:"fixed64,8,opt,name=index_number,json=indexNumber,proto3" json:"index_number,omitempty"`
 	Entries     []*Entry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	CommitIndex uint64   `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
@@ -1323,14 +1341,19 @@ type PeerMessage struct {
 	DurablePosition uint64 `protobuf:"varint,14,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
 	// APPEND_ACCEPTED: the sender's copy is incomplete.
 	Copying bool `protobuf:"varint,16,opt,name=copying,proto3" json:"copying,omitempty"`
-	// APPEND_REJECTED: the highest index that may match. FETCH: the sender's last index.
+	// APPEND_REJECTED: the highest index that may match. FETCH: the sender's last index. GAP_REQUEST, CHUNK_REQUEST: its
+	// base. APPEND_ACCEPTED: its applied index, if that precedes its base.
 	HintIndex uint64 `protobuf:"varint,17,opt,name=hint_index,json=hintIndex,proto3" json:"hint_index,omitempty"`
 	// RESET
 	Base *LogBase `protobuf:"bytes,18,opt,name=base,proto3" json:"base,omitempty"`
 	// RESET: the receiver is a learner.
-	Learner bool   `protobuf:"varint,19,opt,name=learner,proto3" json:"learner,omitempty"`
-	Chunk   *Chunk `protobuf:"bytes,20,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Digest  uint64 `protobuf:"fixed64,21,opt,name=digest,proto3" json:"digest,omitempty"`
+	Learner bool `protobuf:"varint,19,opt,name=learner,proto3" json:"learner,omitempty"`
+	// RESET, from cluster version 5 on: the receiver keeps its rows, and applies the skipped entries later.
+	KeepsRows bool `protobuf:"varint,30,opt,name=keeps_rows,json=keepsRows,proto3" json:"keeps_rows,omitempty"`
+	// APPEND_ACCEPTED: the duration of the sender's latest sync in microseconds, if that was slow.
+	SyncMicros uint64 `protobuf:"varint,31,opt,name=sync_micros,json=syncMicros,proto3" json:"sync_micros,omitempty"`
+	Chunk      *Chunk `protobuf:"bytes,20,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Digest     uint64 `protobuf:"fixed64,21,opt,name=digest,proto3" json:"digest,omitempty"`
 	// APPEND: the receiver answers even if its matching index is unchanged.
 	Probe bool `protobuf:"varint,22,opt,name=probe,proto3" json:"probe,omitempty"`
 	// APPEND_ACCEPTED: the sender's disk is nearly full.
@@ -1509,6 +1532,20 @@ func (x *PeerMessage) GetLearner() bool {
 		return x.Learner
 	}
 	return false
+}
+
+func (x *PeerMessage) GetKeepsRows() bool {
+	if x != nil {
+		return x.KeepsRows
+	}
+	return false
+}
+
+func (x *PeerMessage) GetSyncMicros() uint64 {
+	if x != nil {
+		return x.SyncMicros
+	}
+	return 0
 }
 
 func (x *PeerMessage) GetChunk() *Chunk {
@@ -1776,7 +1813,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\tclear_log\x18\x05 \x01(\bR\bclearLog\x12,\n" +
 	"\x12rewrite_last_index\x18\x06 \x01(\x04R\x10rewriteLastIndex\x12!\n" +
 	"\fstable_index\x18\a \x01(\x04R\vstableIndex\x12?\n" +
-	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xd4\x02\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xed\x02\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +
@@ -1788,7 +1825,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\x12;\n" +
 	"\n" +
 	"quarantine\x18\a \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
-	"quarantine\x12<\n" +
+	"quarantine\x12\x17\n" +
+	"\ahas_gap\x18\b \x01(\bR\x06hasGap\x12<\n" +
 	"\vdoubt_level\x18\x14 \x01(\x0e2\x1b.keelson.wire.v1.DoubtLevelR\n" +
 	"doubtLevel\"\xe1\x03\n" +
 	"\bProgress\x12\x1d\n" +
@@ -1810,7 +1848,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xf8\a\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xb8\b\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1832,7 +1870,11 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"hint_index\x18\x11 \x01(\x04R\thintIndex\x12,\n" +
 	"\x04base\x18\x12 \x01(\v2\x18.keelson.wire.v1.LogBaseR\x04base\x12\x18\n" +
-	"\alearner\x18\x13 \x01(\bR\alearner\x12,\n" +
+	"\alearner\x18\x13 \x01(\bR\alearner\x12\x1d\n" +
+	"\n" +
+	"keeps_rows\x18\x1e \x01(\bR\tkeepsRows\x12\x1f\n" +
+	"\vsync_micros\x18\x1f \x01(\x04R\n" +
+	"syncMicros\x12,\n" +
 	"\x05chunk\x18\x14 \x01(\v2\x16.keelson.wire.v1.ChunkR\x05chunk\x12\x16\n" +
 	"\x06digest\x18\x15 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05probe\x18\x16 \x01(\bR\x05probe\x12\x1b\n" +
@@ -1875,7 +1917,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"DoubtLevel\x12\x14\n" +
 	"\x10DOUBT_LEVEL_NONE\x10\x00\x12\x18\n" +
 	"\x14DOUBT_LEVEL_UNPROVEN\x10\x01\x12\x19\n" +
-	"\x15DOUBT_LEVEL_SUSPECTED\x10\x02*\xec\x04\n" +
+	"\x15DOUBT_LEVEL_SUSPECTED\x10\x02*\xb2\x05\n" +
 	"\x0fPeerMessageType\x12!\n" +
 	"\x1dPEER_MESSAGE_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_MESSAGE_TYPE_APPEND\x10\x01\x12%\n" +
@@ -1895,7 +1937,9 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	" PEER_MESSAGE_TYPE_COMMIT_REQUEST\x10\x0e\x12\x1c\n" +
 	"\x18PEER_MESSAGE_TYPE_DIGEST\x10\x0f\x12\x1e\n" +
 	"\x1aPEER_MESSAGE_TYPE_DIVERGED\x10\x10\x12%\n" +
-	"!PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED\x10\x1eB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"!PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED\x10\x1e\x12!\n" +
+	"\x1dPEER_MESSAGE_TYPE_GAP_REQUEST\x10\x1f\x12!\n" +
+	"\x1dPEER_MESSAGE_TYPE_GAP_ENTRIES\x10 B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_replica_proto_rawDescOnce sync.Once

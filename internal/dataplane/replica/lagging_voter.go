@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
@@ -8,9 +10,16 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A full voter gets no entries while a quorum has space, so it can lag by more than its disk can take. If it is needed
-// later, it takes the missed entries if they fit. Otherwise it is treated like a voter behind the retained log: it votes
-// from the stable index on, and copies the data when it has space. journal/bugs/full-voter-blocks-failover.md has the alternatives.
+// A voter can lag by more than its disk takes in time. A full one even gets no entries while a quorum has space. If the
+// quorum needs it later, it takes the missed entries only if they are few and fit. Otherwise it votes from the stable index
+// on, and catches up afterwards: by backfill.go, or at cluster version 4 by a copy, which only a full voter is worth.
+
+// lagLimitFactor makes the missed entries of a shard's replicas 2 MiB, which even a slow disk syncs in about a second.
+const lagLimitFactor = 32
+
+// fullVoterCatchUpTimeout is the time without a commit for which a full voter takes missed entries that fit. It could not
+// fill a gap, and their deletes may free its space.
+const fullVoterCatchUpTimeout = 3 * time.Second
 
 // getSpareBytes returns the value of PeerMessage.SpareBytes, which is 0 unless the disk is full.
 func (h *Host) getSpareBytes() uint64 {
@@ -52,11 +61,12 @@ func (f *follower) exceedsSpace(last id.Index, minBytes uint64) bool {
 	return f.spareBytes != 0 && missedBytes > f.spareBytes && missedBytes-f.spareBytes+f.excessBytes > p.host.getExcessLimit()
 }
 
-// isDispensable reports whether a quorum without f is responsive and can store the entries that it has missed.
+// isDispensable reports whether a quorum without f is responsive and can take the entries that it has missed.
 func (f *follower) isDispensable() bool {
 	p := f.primary
 	return p.members.hasQuorum(func(other *follower) bool {
-		return other != f && !p.host.hasExceededStallTimeout(other.waitStart) && !other.exceedsSpace(p.replica.stable, 0)
+		return other != f && !p.host.hasExceededStallTimeout(other.waitStart) &&
+			!other.exceedsSpace(p.replica.stable, 0) && !other.exceedsLagLimit(0)
 	})
 }
 
@@ -66,19 +76,33 @@ func (f *follower) keepsLag() bool {
 	return f.isDiskFull && (p.hasQuorumWithSpace(false) || f.exceedsSpace(p.replica.stable, 0) && f.isDispensable())
 }
 
-// resetIfOutOfSpace precedes an APPEND of byteCount bytes to f. It reports whether it has sent a RESET instead.
-func (f *follower) resetIfOutOfSpace(byteCount uint64) bool {
-	// A damaged primary may need the data of f.
-	limit := f.primary.replica.getTruncationLimit()
-	if f.spareBytes == 0 || f.next > limit {
-		f.excessBytes = 0
-		return false
+// exceedsLagLimit reports whether f is a voter that would take too long for the entries through the stable index. They
+// have at least minBytes. A shard's replicas divide the limit, like getExcessLimit.
+func (f *follower) exceedsLagLimit(minBytes uint64) bool {
+	r := f.primary.replica
+	isWaiting := f.isDiskFull && r.host.now < f.primary.writeWaitStart+fullVoterCatchUpTimeout
+	return f.next <= r.stable && r.host.canSkipEntries() && !f.isLearner() && !isWaiting &&
+		max(r.log.EstimateBytes(f.next, r.stable), minBytes) > lagLimitFactor*r.host.getExcessLimit()
+}
+
+func (h *Host) canSkipEntries() bool { return h.environment.GetClusterVersion() >= id.ClusterVersion5 }
+
+// skipMissedEntries precedes an APPEND of byteCount bytes to f. It reports whether it has sent a RESET instead.
+func (f *follower) skipMissedEntries(byteCount uint64) bool {
+	r := f.primary.replica
+	limit := r.stable
+	if f.next <= limit && !r.host.canSkipEntries() {
+		limit = r.getTruncationLimit() // A damaged primary may need the rows of f.
 	}
-	if f.exceedsSpace(limit, byteCount) && !f.isDispensable() {
-		f.sendReset(limit)
+	if f.next <= limit && (f.exceedsSpace(limit, byteCount) || f.exceedsLagLimit(byteCount)) && !f.isDispensable() {
+		f.sendReset(limit, r.host.canSkipEntries())
 		return true
 	}
-	f.excessBytes += byteCount - min(byteCount, f.spareBytes)
+	if f.spareBytes == 0 || f.next > limit {
+		f.excessBytes = 0
+	} else {
+		f.excessBytes += byteCount - min(byteCount, f.spareBytes)
+	}
 	return false
 }
 
