@@ -3,6 +3,7 @@ package harness
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,7 +24,8 @@ const (
 // MainWithRelease is Main for tests that also run the previous release.
 func MainWithRelease(m *testing.M) {
 	sandbox.RunSubcommand()
-	if !sandbox.IsInside() && exec.Command("git", "cat-file", "-e", PreviousCommit).Run() == nil {
+	flag.Parse()
+	if !testing.Short() && !sandbox.IsInside() && exec.Command("git", "cat-file", "-e", PreviousCommit).Run() == nil {
 		path, err := BuildRelease(context.Background(), PreviousCommit)
 		if err := errors.Join(err, os.Setenv(previousBinaryVariable, path)); err != nil {
 			fmt.Fprintln(os.Stderr, "harness:", err)

@@ -7,15 +7,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
+// timelessEnvironment is the environment of a shard without replicas, on a node that lacks the cluster's time.
+type timelessEnvironment struct{ replica.Environment }
+
+func (timelessEnvironment) GetClusterClock() *clustertime.Clock { return nil }
+
 // newTestNode returns a node with one empty shard, and a loop that is not started.
 func newTestNode(t *testing.T) *node {
 	n := &node{startTime: time.Now().Add(-time.Second), coreCount: 1}
-	n.shards = []*shardRunner{{node: n, shard: &nodecore.Shard{Shard: shard.New(shard.Config{})}}}
+	config := shard.Config{Host: replica.Config{Environment: timelessEnvironment{}}}
+	n.shards = []*shardRunner{{node: n, shard: &nodecore.Shard{Shard: shard.New(config)}}}
 	var err error
 	n.loop, err = newEventLoop(n)
 	testutil.RequireNoError(t, err)

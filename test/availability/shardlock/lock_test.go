@@ -21,7 +21,7 @@ const failoverFrame = "nodeserver.(*node).logPrimaryStart"
 var expectedFrames = map[string]string{
 	"a read for a request":  "loading.(*load).Read",
 	"a read for a chunk":    "store.(*snapshotRead).Execute",
-	"a read for a catch-up": "replica.(*entryRead).readEntries",
+	"a read for a catch-up": "entrylog.(*Read).Execute",
 	"the log of a failover": failoverFrame,
 	"a line of the log":     "cli.(*logQueue).writeLines",
 	"a sync of the engine":  "runengine.(*Engine).Sync",
