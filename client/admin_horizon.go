@@ -48,7 +48,7 @@ func (c *Client) invokeAdmin(ctx context.Context, invocation *wire.Invocation) (
 		if err != nil {
 			return nil, err
 		}
-		invocation.Body = body
+		invocation = &wire.Invocation{Method: invocation.Method, Body: body, Session: invocation.Session}
 	}
 	if method = findRecordedMethod(invocation.Method); method == nil || invocation.Session != nil {
 		return c.invokeSerialized(ctx, destination{}, invocation)

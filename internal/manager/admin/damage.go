@@ -92,8 +92,7 @@ func (ph *PartitionHandler) explainDamage(p *view.Partition, answers []view.Answ
 		return fmt.Sprintf("The voters with the latest entries have lost their applied data, and no other has "+
 				"answered with a recent copy: %s.", ph.nodes.DescribeVoters(p)),
 			"Start the nodes that are down. If they are gone for good, `keelson partition force-recover` restarts " +
-				"the partition from an older " +
-				"copy with --source, or empty with --allow-empty."
+				"the partition from an older copy with --source, or empty with --allow-empty."
 	case len(names) == 0 || p.Health.IsUnavailable():
 		return "", ""
 	case len(lost) == 0:
@@ -129,8 +128,8 @@ func (ph *PartitionHandler) handleDiscardLostRanges(call *Call, request *keelson
 		case len(undecided) > 0 && (len(lost) > 0 || !ph.nodes.HasPrimary(p)):
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"the replicas of partition %s on %s did not answer or are still copying, and may have the ranges "+
-					"intact; "+
-					"start those nodes and wait for their copies, or remove those that are gone for good", p.GetName(), strings.Join(undecided, ", "))
+					"intact; start those nodes and wait for their copies, or remove those that are gone for good",
+				p.GetName(), strings.Join(undecided, ", "))
 		case len(lost) == 0:
 			call.respondWithResult(response)
 		case request.ExpectedPlan != nil && !slices.Equal(response.Ranges, request.ExpectedPlan.Ranges):

@@ -266,8 +266,8 @@ func (ph *PartitionHandler) describeAbsentStores(p *view.Partition) string {
 	for _, m := range p.ListMembers() {
 		if m != p.Learner && ph.nodes.IsLost(m) && ph.nodes.MayReturn(m) {
 			description += fmt.Sprintf("Node %s runs on another data directory than the one with store-%016x; if "+
-				"that still exists, "+
-				"on a volume that is not mounted or below a mount point, restart the node on it. ", ph.nodes.GetNode(m.Node).GetName(), uint64(m.Store))
+				"that still exists, on a volume that is not mounted or below a mount point, restart the node on it. ",
+				ph.nodes.GetNode(m.Node).GetName(), uint64(m.Store))
 		}
 	}
 	return description

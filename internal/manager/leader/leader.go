@@ -130,8 +130,12 @@ func (l *Leader) deferInput(input func()) bool {
 // again; that is now while work remains. Call it after every batch of inputs and of State.Apply calls.
 func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 	l.term.Now = now
-	for applied := l.term.Commands.PopApplied(now,
-		l.term.State); applied != nil; applied = l.term.Commands.PopApplied(now, l.term.State) {
+	commands := &l.term.Commands
+	for {
+		applied := commands.PopApplied(now, l.term.State)
+		if applied == nil {
+			break
+		}
 		for _, p := range applied.Partitions {
 			l.work.MarkDirty(p)
 		}
@@ -140,7 +144,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		}
 	}
 	deadline = now + view.TickInterval
-	if !l.isLoaded && l.term.Commands.AppliedSequence > 0 {
+	if !l.isLoaded && commands.AppliedSequence > 0 {
 		l.loadPartitions()
 		deadline = now
 	} else if l.isLoaded {
@@ -169,7 +173,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 			deadline = now
 		}
 	}
-	l.term.Commands.ProposeCommands(now, l.term.Output)
+	commands.ProposeCommands(now, l.term.Output)
 	l.sender.SendCommands(l.window.CountUsedSlots(), l.clock.EncodeCommittedReading)
 	if len(l.work.Timers) > 0 {
 		deadline = min(deadline, l.work.Timers[0].Time)

@@ -321,7 +321,7 @@ func (c *fakeCluster) writeUntilStalled(partitionCount int) {
 	for index := range partitionCount {
 		c.writeEntry(c.getPartition(index).ID)
 	}
-	c.runUntil(5*time.Second, "a primary reports a stall", func() bool { return len(c.leader.stalls.StalledNodes) > 0 })
+	c.runUntil(5*time.Second, "a primary reports a stall", func() bool { return c.leader.stalls.CountStalledNodes() > 0 })
 }
 
 func TestWidespreadStallsReplaceFewPrimariesAtATime(t *testing.T) {

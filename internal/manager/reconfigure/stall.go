@@ -1,9 +1,11 @@
 package reconfigure
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -30,8 +32,8 @@ type StallLimiter struct {
 	work  *view.WorkQueue
 	nodes *view.NodeSet
 
-	// StalledNodes lists the nodes with a valid STALLED response.
-	StalledNodes    []*view.Node
+	// stallTimes holds the time of the latest STALLED response of each node for which that is still valid.
+	stallTimes      map[id.Node]time.Duration
 	widespreadUntil time.Duration
 	// replacing lists the partitions whose replacement has begun and that have no primary yet.
 	replacing []replacement
@@ -40,7 +42,7 @@ type StallLimiter struct {
 }
 
 func NewStallLimiter(term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet) *StallLimiter {
-	return &StallLimiter{term: term, work: work, nodes: nodeSet}
+	return &StallLimiter{term: term, work: work, nodes: nodeSet, stallTimes: map[id.Node]time.Duration{}}
 }
 
 type replacement struct {
@@ -48,18 +50,17 @@ type replacement struct {
 	startTime time.Duration
 }
 
+// RecordStall takes a STALLED response of the primary of p.
 func (st *StallLimiter) RecordStall(p *view.Partition) {
-	n := st.nodes.GetNode(p.Primary)
-	if !n.HasStalledPrimary {
-		st.StalledNodes = append(st.StalledNodes, n)
-		n.HasStalledPrimary = true
-	}
 	st.work.GetTask(p).StallTime = st.term.Now
-	n.StallTime = st.term.Now
-	if len(st.StalledNodes) >= max(minStalledNodeCount, len(st.nodes.All)/stalledNodeDivisor) {
+	st.stallTimes[p.Primary] = st.term.Now
+	if st.CountStalledNodes() >= max(minStalledNodeCount, len(st.nodes.All)/stalledNodeDivisor) {
 		st.widespreadUntil = st.term.Now + widespreadDuration
 	}
 }
+
+// CountStalledNodes returns the number of nodes with a valid STALLED response.
+func (st *StallLimiter) CountStalledNodes() int { return len(st.stallTimes) }
 
 // IsStalled reports whether the primary makes no progress although a quorum has been reachable for a while.
 func (st *StallLimiter) IsStalled(p *view.Partition) bool {
@@ -74,28 +75,38 @@ func (st *StallLimiter) IsStalled(p *view.Partition) bool {
 
 func (st *StallLimiter) AreStallsWidespread() bool { return st.term.Now < st.widespreadUntil }
 
+// delayReplacement reports whether the replacement of the primary of p must wait. p is then reconciled again in its turn.
+func (st *StallLimiter) delayReplacement(p *view.Partition) bool {
+	mustWait := st.AreStallsWidespread() && len(st.replacing) >= MaxWidespreadStallCount
+	if mustWait && !p.IsStallWaiting {
+		st.waiting = append(st.waiting, p)
+		p.IsStallWaiting = true
+	}
+	return mustWait
+}
+
+func (st *StallLimiter) recordReplacement(p *view.Partition) {
+	st.replacing = append(st.replacing, replacement{p, st.term.Now})
+}
+
+// ReplaceStalledPrimary starts an attempt for p, unless the StallLimiter or the Window delays it.
 func (rc *Reconfigurer) ReplaceStalledPrimary(p *view.Partition) {
-	if rc.stalls.AreStallsWidespread() && len(rc.stalls.replacing) >= MaxWidespreadStallCount {
-		if !p.IsStallWaiting {
-			rc.stalls.waiting = append(rc.stalls.waiting, p)
-			p.IsStallWaiting = true
-		}
+	if rc.stalls.delayReplacement(p) {
 		return
 	}
 	if rc.window.countUsableSlots(GetFailureRank(p)) <= 0 {
 		rc.window.enqueueForSlot(p)
 		return
 	}
-	rc.stalls.replacing = append(rc.stalls.replacing, replacement{p, rc.term.Now})
+	rc.stalls.recordReplacement(p)
 	rc.RecordFailure(p, p.Primary)
 	rc.ProposeRecord(p, p.PartitionRecord, &view.Attempt{Reason: view.ReasonStall})
 }
 
 // AdvanceStalls expires STALLED responses, and passes the slots of finished replacements on.
 func (st *StallLimiter) AdvanceStalls() {
-	st.StalledNodes = slices.DeleteFunc(st.StalledNodes, func(n *view.Node) bool {
-		n.HasStalledPrimary = st.term.Now < n.StallTime+StallValidity
-		return !n.HasStalledPrimary
+	maps.DeleteFunc(st.stallTimes, func(_ id.Node, stallTime time.Duration) bool {
+		return st.term.Now >= stallTime+StallValidity
 	})
 	st.replacing = slices.DeleteFunc(st.replacing, func(r replacement) bool {
 		return r.partition.PendingNumber == 0 || r.partition.Table.IsDropped ||

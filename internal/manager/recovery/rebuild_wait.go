@@ -218,8 +218,7 @@ func (rb *Rebuilder) ListRebuildBlockers(request *keelsonv1.ContinueRebuildReque
 	if len(blockers) == 0 && rb.list != nil && !request.AllowMinority && !rb.hasAnswerMajorities() {
 		blockers = append(blockers,
 			"The manager rebuild needs answers from a majority of the stores. If that many are gone, add "+
-				"--allow-minority; "+
-				"the rebuild can then miss a table, a drop or a forced recovery.")
+				"--allow-minority; the rebuild can then miss a table, a drop or a forced recovery.")
 	}
 	blockers = append(blockers, rb.listNodeCountBlockers(request)...)
 	isRegistrationComplete := rb.term.Now >= rb.term.LoadTime+RegistrationTimeout &&

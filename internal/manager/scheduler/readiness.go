@@ -19,7 +19,14 @@ type HandoverTracker struct {
 	work  *view.WorkQueue
 	nodes *view.NodeSet
 
-	stopping []*view.Node
+	stopping []handover
+}
+
+// handover is a stopping node that waits for the permission to exit.
+type handover struct {
+	node *view.Node
+	// respond answers its latest heartbeat. It is nil if that is of a process that is not stopping.
+	respond view.HeartbeatResponder
 }
 
 func NewHandoverTracker(term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet) *HandoverTracker {
@@ -51,8 +58,9 @@ func (ht *HandoverTracker) explainUnreadiness(n *view.Node) string {
 
 // CompleteHandovers tells each stopping node that it may exit as soon as that is so.
 func (ht *HandoverTracker) CompleteHandovers() {
-	ht.stopping = slices.DeleteFunc(ht.stopping, func(n *view.Node) bool {
-		if n.RespondToHandover == nil || n.Record.Down {
+	ht.stopping = slices.DeleteFunc(ht.stopping, func(h handover) bool {
+		n := h.node
+		if h.respond == nil || n.Record.Down {
 			return true
 		}
 		if slices.ContainsFunc(n.Partitions,
@@ -63,11 +71,10 @@ func (ht *HandoverTracker) CompleteHandovers() {
 		if n.AwaitsDownVoters && !n.MayExit && slices.ContainsFunc(n.Partitions, lacksStatus) {
 			return false
 		}
-		respond := n.RespondToHandover
 		response := ht.term.MakeHeartbeatResponse(n.Record.Incarnation)
 		response.HandoverComplete = true
 		n.MayExit = true
-		ht.term.Commands.RunAfterCommit(func() { respond(response) })
+		ht.term.Commands.RunAfterCommit(func() { h.respond(response) })
 		return true
 	})
 }
@@ -161,11 +168,12 @@ func (ht *HandoverTracker) DescribeProgress(n *view.Node, heartbeat *wire.Heartb
 
 // TrackHandover keeps the responder of the latest heartbeat of n while the node is stopping.
 func (ht *HandoverTracker) TrackHandover(n *view.Node, respond view.HeartbeatResponder) {
-	n.RespondToHandover = nil
-	if n.IsStopping {
-		n.RespondToHandover = respond
-		if !slices.Contains(ht.stopping, n) {
-			ht.stopping = append(ht.stopping, n)
-		}
+	if !n.IsStopping {
+		respond = nil
+	}
+	if index := slices.IndexFunc(ht.stopping, func(h handover) bool { return h.node == n }); index >= 0 {
+		ht.stopping[index].respond = respond
+	} else if n.IsStopping {
+		ht.stopping = append(ht.stopping, handover{n, respond})
 	}
 }

@@ -12,7 +12,7 @@ const (
 	// A partition's weight is its size plus weightPerEntry for each entry of its primary's log, which holds the recent
 	// writes. Class 0 ends at minClassWeight, and each further class at four times the weight.
 	weightPerEntry, minClassWeight = 16 << 10, 1 << 20
-	// maxWeightRequestCount bounds the inspections of one pass over the repairQueue.
+	// maxWeightRequestCount bounds the inspections of one pass over the RepairQueue.
 	maxWeightRequestCount = 256
 )
 

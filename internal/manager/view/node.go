@@ -34,7 +34,7 @@ type Node struct {
 	Partitions []*Partition
 	// SourceCount is the number of its partitions that have a learner.
 	SourceCount int
-	// commands are for the store in record. hasUrgentCommand is true while commandQueue.urgent lists the node.
+	// ReplicaCommands are for the store in Record. hasUrgentCommand is true while Sender.urgent lists the node.
 	ReplicaCommands  []*wire.ReplicaCommand
 	hasUrgentCommand bool
 
@@ -57,21 +57,16 @@ type Node struct {
 	QuarantinedStores   []*QuarantinedStore
 	// AwaitsDownVoters is as in the heartbeat. MayExit is true once the stopping process has been told so.
 	AwaitsDownVoters, MayExit bool
-	// RespondToHandover answers the latest heartbeat of a stopping node.
-	RespondToHandover HeartbeatResponder
 
 	Condition        Condition
 	ReachableSince   time.Duration
 	UnreachableSince time.Duration
 	Flaps, stalls    FlapBackoff
 	// ReadyTime is the time of the node's latest READY or SEALED response.
-	ReadyTime time.Duration
-	// StallTime is the time of its latest STALLED response. HasStalledPrimary is true while stallLimiter lists it.
-	StallTime         time.Duration
-	HasStalledPrimary bool
-	Inventory         Inventory
-	StoreList         NodeStoreList
-	Quarantine        QuarantineList
+	ReadyTime  time.Duration
+	Inventory  Inventory
+	StoreList  NodeStoreList
+	Quarantine QuarantineList
 	// CommittedContactDuration is that of the record's RestartWait in State.
 	CommittedContactDuration int64
 	// ContactDuration is that of the record's RestartWait at HeartbeatTime, except that it continues after the wait.

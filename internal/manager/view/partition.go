@@ -35,11 +35,11 @@ type Partition struct {
 	Redundancy      Redundancy
 	IsDirty         bool
 	isRackDependent bool
-	// These are true while the partition is in attemptWindow.waiting and in stallLimiter.waiting.
+	// These are true while the partition is in the queue of reconfigure.Window and of its StallLimiter.
 	IsWaiting, IsStallWaiting bool
-	// RepairPriority is the partition's list in the repairQueue, or 0.
+	// RepairPriority is the partition's list in the RepairQueue, or 0.
 	RepairPriority uint8
-	// WeightClass is that of the last inspection during which the partition was in the repairQueue.
+	// WeightClass is that of the last inspection during which the partition was in the RepairQueue.
 	WeightClass uint8
 }
 

@@ -221,7 +221,7 @@ func GetSettings(info *wire.Table) *keelsonv1.TableSettings {
 	return info.Settings
 }
 
-// TableRepairs is a table's part of the repairQueue.
+// TableRepairs is a table's part of the RepairQueue.
 type TableRepairs struct {
 	// Lists is ordered by the count of live voters, and then by descending weight class. An entry of lists[i] counts
 	// only if its RepairPriority is i.

@@ -24,7 +24,7 @@ const (
 // Task is the volatile state of the work on one partition. A new Leader recovers it from the record and the
 // inventories.
 type Task struct {
-	// activeIndex is the partition's index in Leader.active.
+	// activeIndex is the partition's index in WorkQueue.Active.
 	activeIndex int
 	wakeTime    time.Duration
 	Attempt     *Attempt

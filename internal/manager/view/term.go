@@ -64,8 +64,8 @@ func (tm *Term) CheckPromise(p *Partition, promised id.ConfigurationNumber) {
 	tm.HighestGeneration = max(tm.HighestGeneration, promised.GetGeneration())
 	if promised.GetGeneration() == tm.GetGeneration() && promised.GetCounter() > p.Counter && !tm.IsOutdated {
 		tm.IsOutdated = true
-		tm.Options.Logger.Warn("a replica has promised a number that this leader has not issued; it stops all "+
-			"reconfigurations",
+		tm.Options.Logger.Warn(
+			"a replica has promised a number that this leader has not issued; it stops all reconfigurations",
 			"partition", p.GetName(), "promised", promised.String())
 	}
 }
