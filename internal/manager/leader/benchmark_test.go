@@ -62,8 +62,8 @@ func answerCommands(replicaCommands *wire.ReplicaCommands) *wire.ReplicaResponse
 	return replicaResponses
 }
 
-// runUntilIdle exchanges messages, without advancing the time, until there are none.
-func (c *benchmarkCluster) runUntilIdle() {
+// exchangeMessages runs, without advancing the time, until there is no message.
+func (c *benchmarkCluster) exchangeMessages() {
 	var deadline time.Duration
 	flush := func() { deadline = c.leader.Flush(c.now) }
 	for c.measureWork(flush); len(c.proposals)+len(c.replicaCommands) > 0 || deadline <= c.now; c.measureWork(flush) {
@@ -87,6 +87,10 @@ func (c *benchmarkCluster) runUntilIdle() {
 			}
 		})
 	}
+}
+
+func (c *benchmarkCluster) runUntilIdle() {
+	c.exchangeMessages()
 	if count := c.leader.GetStatus(c.now).PartitionsWithoutPrimary; count > 0 {
 		c.b.Fatalf("%d partitions have no primary", count)
 	}
@@ -100,17 +104,26 @@ func (c *benchmarkCluster) startLeader() {
 func startBenchmarkCluster(b *testing.B, partitionCount int) *benchmarkCluster {
 	c := &benchmarkCluster{b: b, now: time.Second, state: state.NewState(state.Identity{ClusterID: testClusterID, Generation: testGeneration})}
 	c.startLeader()
+	c.sendHeartbeats()
+	c.sendHeartbeats()
+	c.managerTime, c.longestCall = 0, 0
+	c.measureWork(func() { c.leader.tables.CreateTable("default", uint32(partitionCount), 3, nil) })
+	c.exchangeMessages()
+	c.sendHeartbeats()
+	c.runUntilIdle()
+	return c
+}
+
+// sendHeartbeats registers the nodes, or acknowledges the published store list.
+func (c *benchmarkCluster) sendHeartbeats() {
+	version := c.leader.lists.Published.GetList().GetVersion()
 	for index := range uint64(benchmarkNodeCount) {
 		c.leader.HandleHeartbeat(c.now, &wire.Heartbeat{
-			NodeId: index + 1, StoreId: index + 1, Incarnation: 1, Active: true,
+			NodeId: index + 1, StoreId: index + 1, Incarnation: 1, Active: true, StoreListVersion: version,
 			Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index%benchmarkRackCount),
 		}, func(*wire.HeartbeatResponse) {})
 	}
-	c.runUntilIdle()
-	c.managerTime, c.longestCall = 0, 0
-	c.measureWork(func() { c.leader.tables.CreateTable("default", uint32(partitionCount), 3, nil) })
-	c.runUntilIdle()
-	return c
+	c.exchangeMessages()
 }
 
 // BenchmarkScale measures each operation at several numbers of partitions. Run it with -cpu 1 -benchtime 5x.

@@ -13,6 +13,8 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+const nodeCacheSize = 8192
+
 // NodeSet holds the nodes, and answers which replicas can vote, lead or return.
 type NodeSet struct {
 	term  *Term
@@ -23,6 +25,8 @@ type NodeSet struct {
 	All  []*Node
 	// Loads[i] is &All[i].Node.
 	Loads []*placement.Node
+	// cache is a direct-mapped cache of ByID, whose lookups took 6% of a failover (journal/manager-packages.md).
+	cache [nodeCacheSize]*Node
 }
 
 func NewNodeSet(term *Term, work *WorkQueue, lists *StoreLists) *NodeSet {
@@ -31,6 +35,14 @@ func NewNodeSet(term *Term, work *WorkQueue, lists *StoreLists) *NodeSet {
 
 // GetNode returns the node with an ID, and adds an unregistered one if necessary.
 func (ns *NodeSet) GetNode(nodeID id.Node) *Node {
+	cached := &ns.cache[nodeID%nodeCacheSize]
+	if *cached == nil || (*cached).ID != nodeID {
+		*cached = ns.ensureNode(nodeID)
+	}
+	return *cached
+}
+
+func (ns *NodeSet) ensureNode(nodeID id.Node) *Node {
 	n := ns.ByID[nodeID]
 	if n == nil {
 		n = &Node{
