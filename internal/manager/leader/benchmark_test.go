@@ -17,7 +17,7 @@ import (
 // benchmarkCluster answers every command at once and keeps no replica state. It measures the manager's own time: the
 // Leader, State.Apply, the encoding of commands and the decoding of responses.
 type benchmarkCluster struct {
-	b                        *testing.B
+	b                        testing.TB
 	now                      time.Duration
 	state                    *state.State
 	leader                   *Leader
@@ -101,7 +101,7 @@ func (c *benchmarkCluster) startLeader() {
 	c.runUntilIdle()
 }
 
-func startBenchmarkCluster(b *testing.B, partitionCount int) *benchmarkCluster {
+func startBenchmarkCluster(b testing.TB, partitionCount int) *benchmarkCluster {
 	c := &benchmarkCluster{b: b, now: time.Second, state: state.NewState(state.Identity{ClusterID: testClusterID, Generation: testGeneration})}
 	c.startLeader()
 	c.sendHeartbeats()
@@ -124,6 +124,11 @@ func (c *benchmarkCluster) sendHeartbeats() {
 		}, func(*wire.HeartbeatResponse) {})
 	}
 	c.exchangeMessages()
+}
+
+func TestBenchmarkClusterStarts(t *testing.T) {
+	c := startBenchmarkCluster(t, 2000)
+	testutil.RequireValue(t, "the reconfiguration count", c.state.ReconfigurationCount, 2000)
 }
 
 // BenchmarkScale measures each operation at several numbers of partitions. Run it with -cpu 1 -benchtime 5x.
