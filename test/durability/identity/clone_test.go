@@ -103,11 +103,14 @@ func TestOriginalOfCopyAtSameAddressAcknowledgesNothing(t *testing.T) {
 	c, voters := startSplittableCluster(t)
 	original, third := voters[1], voters[2]
 	c.Split([]*harness.Process{original}, c.ListManagers())
-	started := c.startCloneAtSameAddress(original, c.copyIdleDirectory(original))
+	// The peers reach only the original, and the manager only the clone.
+	started := c.startCloneAtSameAddress(original, c.copyIdleDirectory(original), voters[0], third)
 	c.waitForCloneLog(started, "node is active")
-	// The PROMOTE lists the number of the clone, whichever process the primary reaches.
+	// The PROMOTE lists the number of the clone.
 	c.movePrimary(third)
-	started.stopProcess()
+	c.writeItems("with the former primary")
+	// A running manager would depose the primary, which is about to lose its quorum.
+	c.Pause(c.ListManagers()...)
 	c.Kill(voters[0])
 	c.Resume(original)
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
