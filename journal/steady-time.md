@@ -62,7 +62,7 @@ the step. From version 5 on, the same record also holds the sum of the steps.
 |---|---|---|
 | First scan and overdue timer after a power loss, from the start of the processes | 70 and 10 minutes by its rules, or an operator | 0.5 and 1.0 s (two runs, 3 nodes) |
 | Timers of 500 ms that see less, after a reboot with a manager latency of 80 ms | those that span the step | 0 of 4,037 steps |
-| Lines in `clustertime` | 1,039 | 786 |
+| Lines in `clustertime` | 1,039 | 791 |
 | Lines in the manager and the backup | 283 | 216 |
 | Lines in `timestep.go`, and in the clock and expiry files of `replica` and `kv` | 770 | 661 |
 
