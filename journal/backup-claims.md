@@ -35,6 +35,12 @@ stop other tables until their first claim. The alternative was the open bug.
   the check of the preceding backup is what separates the two.
 - `backup delete` first deleted the manifests together with the partitions. After one refused deletion, its repetition found no trace of the table and failed.
 
+## A reproduction that no longer applies
+
+The script for a restore that misses a rolled-back partition rolls a voter back with a file copy, and waits for a failover onto it. That voter is now suspected, so
+the failover correctly waits for the former primary, and the set-up times out. With that primary started after 25 s, the restore has all 800 items.
+`TestRestoreRefillsRolledBackPartition` still covers the refill.
+
 ## Admin calls
 
 The horizon of a backup call is the table's ID and the hash of its latest recorded call. A counter would have been a new stored field, which a coordinator of 0.4.0

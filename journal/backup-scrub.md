@@ -22,6 +22,9 @@ After an outage of 8 days, 168 jobs catch up with the share of an hour each.
 
 An age omits an outage, so the scrub shifts its ages by the difference from the cluster's time. Otherwise `verified_since` would be too late.
 
+Measured with a backup of 860 MB on three nodes, in one run on a busy machine: a backup after one put read 79 MB in 0.2 s, where it had read 861 MB. In a minute
+with a schedule of 10 s, the nodes read 686 MB in all, which includes their load of 200 operations a second.
+
 ## Listings
 
 Each job listed every partition's directory to find missing and overwritten objects, and retention listed them again. The first listing is gone, so those

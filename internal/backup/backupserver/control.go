@@ -33,6 +33,7 @@ func (t *term) updateControl(change func(control *wire.BackupControl) error) (*w
 		if len(stored) == 0 && t.primary.GetConfiguration().RecoveryCount > 0 && len(t.forks) == 0 {
 			control.IsScheduleLost = true
 		}
+		coordinator.DiscardCopiedTokens(control, t.primary.GetConfiguration().SuspectedNumber)
 		if err := change(control); err != nil {
 			return nil, err
 		}

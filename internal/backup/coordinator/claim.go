@@ -55,6 +55,17 @@ func hasToken(control *wire.BackupControl, token, sequence uint64) bool {
 	})
 }
 
+// DiscardCopiedTokens takes wire.Configuration.SuspectedNumber. A partition that has started from copied files continues no
+// chain, and takes none over by a job that it has inherited.
+func DiscardCopiedTokens(control *wire.BackupControl, suspectedNumber uint64) {
+	if control.SuspectedNumber != suspectedNumber {
+		control.SuspectedNumber, control.Tokens = suspectedNumber, nil
+		for _, record := range ListJobs(control) {
+			record.Full = false
+		}
+	}
+}
+
 // FindPredecessor returns nil unless predecessors has tableID.
 func FindPredecessor(predecessors []*wire.BackupPredecessor, tableID uint64) *wire.BackupPredecessor {
 	for _, predecessor := range predecessors {

@@ -129,6 +129,24 @@ func TestFailedClaimsAndOtherURLsEvictNoNeededToken(t *testing.T) {
 	testutil.RequireValue(t, "the token count", len(control.Tokens), 2*maxTokensPerURL+4)
 }
 
+func TestFileCopyNeitherContinuesNorTakesOverByInheritedJob(t *testing.T) {
+	control := &wire.BackupControl{}
+	running := requestBackup(control, "a", true, 0, true)
+	queued := requestBackup(control, "a", true, 0, true)
+	claim, err := makeChain(nil).MakeClaim(control, Instant{}, 0, true)
+	testutil.RequireNoError(t, err)
+	for _, suspectedNumber := range []uint64{0, 5} {
+		DiscardCopiedTokens(control, suspectedNumber)
+		isCopy := suspectedNumber != 0
+		testutil.RequireValue(t, "whether the running job fails", makeChain(claim).ConfirmClaim(control, running, claim.Sequence) != nil, isCopy)
+		testutil.RequireValue(t, "whether the queued job may take over", queued.Full, !isCopy)
+	}
+	claim, err = makeChain(claim).MakeClaim(control, Instant{}, 2, true)
+	testutil.RequireNoError(t, err)
+	DiscardCopiedTokens(control, 5)
+	testutil.RequireNoError(t, makeChain(claim).ConfirmClaim(control, running, claim.Sequence))
+}
+
 // modelWriter is one copy of partition 0.
 type modelWriter struct {
 	control *wire.BackupControl

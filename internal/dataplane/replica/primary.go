@@ -88,6 +88,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: command.OldVoters, NewVoters: command.NewVoters, PrimaryNodeId: uint64(h.config.Node),
 			Table: command.Table, RecoveryCount: command.RecoveryCount, Forks: r.history.makeForks(promotion),
+			SuspectedNumber: command.SuspectedNumber,
 		},
 	}
 	p.verification = transfer.MakeVerification(&r.data)
@@ -242,7 +243,7 @@ func (p *Primary) finalizeConfiguration() {
 		change := p.configuration
 		p.finalIndex = p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL, mustMarshal(&wire.Configuration{
 			Number: change.Number, NewVoters: change.NewVoters, PrimaryNodeId: change.PrimaryNodeId,
-			Table: change.Table, RecoveryCount: change.RecoveryCount, Forks: change.Forks,
+			Table: change.Table, RecoveryCount: change.RecoveryCount, Forks: change.Forks, SuspectedNumber: change.SuspectedNumber,
 		}))
 		p.updateMembers()
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
@@ -159,8 +160,19 @@ func (rc *Reconfigurer) makePromotion(p *view.Partition, a *view.Attempt) *wire.
 			Number: uint64(p.PendingNumber), OldVoters: state.EncodeMembers(p.Voters),
 			NewVoters:     state.EncodeMembers(p.GetNewVoters()),
 			PrimaryNodeId: uint64(a.Primary.Node), Table: a.Table, RecoveryCount: getRecoveryCount(a, p),
+			SuspectedNumber: rc.getSuspectedNumber(p, a),
 		},
 	}
+}
+
+// getSuspectedNumber returns wire.Configuration.SuspectedNumber.
+func (rc *Reconfigurer) getSuspectedNumber(p *view.Partition, a *view.Attempt) uint64 {
+	isUnsuspected := func(answer view.Answer) bool { return answer.Response.GetConfiguration() != nil && !answer.Response.Suspected }
+	if p.ID.GetIndex() == 0 && rc.term.State.GetClusterVersion() >= id.ClusterVersion5 && a.Source.Response.Suspected &&
+		!slices.ContainsFunc(a.Answers, isUnsuspected) {
+		return uint64(p.PendingNumber)
+	}
+	return a.Source.Response.Configuration.GetSuspectedNumber()
 }
 
 // listAdmissions returns the committed admission numbers of the voters. A primary would ignore the running process for a

@@ -159,7 +159,7 @@ func TestRestoreByNameFollowsRestoresBetweenClusters(t *testing.T) {
 	c.requireFailure("select one with --backup", "backup", "restore", url, "--table", "ambiguous")
 }
 
-// swapAllDisks restarts the cluster, from snapshots unless that is nil, and returns snapshots of the previous contents.
+// swapAllDisks restarts the cluster, from volume snapshots unless those are nil, and returns snapshots of the previous contents.
 func (c *cluster) swapAllDisks(snapshots map[*harness.Process]string) map[*harness.Process]string {
 	c.Kill(c.ListProcesses()...)
 	previous := map[*harness.Process]string{}
@@ -167,10 +167,48 @@ func (c *cluster) swapAllDisks(snapshots map[*harness.Process]string) map[*harne
 		previous[process] = c.SnapshotData(process)
 	}
 	for process, snapshot := range snapshots {
-		c.RollBackData(process, snapshot)
+		c.RollBackBlocks(process, snapshot)
 	}
 	c.StartProcesses(c.ListProcesses()...)
 	return previous
+}
+
+// copyDirectories restarts processes from file copies of their present directories.
+func (c *cluster) copyDirectories(processes ...*harness.Process) {
+	c.Kill(c.ListProcesses()...)
+	for _, process := range processes {
+		c.RollBackData(process, c.SnapshotData(process))
+	}
+	c.StartProcesses(c.ListProcesses()...)
+	c.WaitUntilHealthy()
+}
+
+// The copy has the token of the newest claim, like its original.
+func TestFileCopyOfAllVotersDoesNotWriteFirst(t *testing.T) {
+	t.Parallel()
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	c.createBackup(url)
+	c.copyDirectories(c.FindPrimary(0))
+	c.createBackup(url)
+	c.copyDirectories(c.ListProcesses()...)
+	// A later term, whose replicas are no longer suspected, is the first to run a job.
+	c.pinCoordinator()
+	c.requireFailure("which this table did not create", "backup", "create", url)
+	c.createBackup(url, "--full")
+	c.swapAllDisks(nil)
+	c.createBackup(url)
+}
+
+// This is the boundary of the assumption that a volume's clone gets no access to the URL.
+func TestOriginalFailsVisiblyAfterVolumeCloneHasWrittenFirst(t *testing.T) {
+	t.Parallel()
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	c.createBackup(url)
+	snapshots := c.swapAllDisks(nil)
+	c.swapAllDisks(snapshots)
+	c.createBackup(url)
+	c.swapAllDisks(snapshots)
+	c.requireFailure("which this table did not create", "backup", "create", url)
 }
 
 func TestCopyWithHigherSequenceDoesNotTakeOverURL(t *testing.T) {

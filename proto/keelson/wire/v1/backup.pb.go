@@ -1135,8 +1135,10 @@ type BackupControl struct {
 	// The backup whose summary a runner may be deleting, and its repository.
 	DeletedBackupId  string `protobuf:"bytes,16,opt,name=deleted_backup_id,json=deletedBackupId,proto3" json:"deleted_backup_id,omitempty"`
 	DeletedBackupUrl string `protobuf:"bytes,17,opt,name=deleted_backup_url,json=deletedBackupUrl,proto3" json:"deleted_backup_url,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Configuration.suspected_number when tokens were last discarded.
+	SuspectedNumber uint64 `protobuf:"fixed64,18,opt,name=suspected_number,json=suspectedNumber,proto3" json:"suspected_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupControl) Reset() {
@@ -1272,6 +1274,13 @@ func (x *BackupControl) GetDeletedBackupUrl() string {
 		return x.DeletedBackupUrl
 	}
 	return ""
+}
+
+func (x *BackupControl) GetSuspectedNumber() uint64 {
+	if x != nil {
+		return x.SuspectedNumber
+	}
+	return 0
 }
 
 type BackupCall struct {
@@ -2159,7 +2168,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x06 \x01(\rR\x0einheritedCount\x12%\n" +
 	"\x0ecompared_count\x18\a \x01(\rR\rcomparedCount\x12:\n" +
 	"\apatches\x18\b \x03(\v2 .keelson.wire.v1.ObjectReferenceR\apatches\x12;\n" +
-	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xce\x05\n" +
+	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xf9\x05\n" +
 	"\rBackupControl\x12@\n" +
 	"\bschedule\x18\x01 \x01(\v2$.keelson.v1.SetBackupScheduleRequestR\bschedule\x124\n" +
 	"\x16schedule_repository_id\x18\x02 \x01(\x06R\x14scheduleRepositoryId\x12\x17\n" +
@@ -2177,7 +2186,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"queued_job\x18\x0e \x01(\v2 .keelson.wire.v1.BackupJobRecordR\tqueuedJob\x12(\n" +
 	"\x10is_scrub_overdue\x18\x0f \x01(\bR\x0eisScrubOverdue\x12*\n" +
 	"\x11deleted_backup_id\x18\x10 \x01(\tR\x0fdeletedBackupId\x12,\n" +
-	"\x12deleted_backup_url\x18\x11 \x01(\tR\x10deletedBackupUrlJ\x04\b\t\x10\n" +
+	"\x12deleted_backup_url\x18\x11 \x01(\tR\x10deletedBackupUrl\x12)\n" +
+	"\x10suspected_number\x18\x12 \x01(\x06R\x0fsuspectedNumberJ\x04\b\t\x10\n" +
 	"J\x04\b\f\x10\r\"?\n" +
 	"\n" +
 	"BackupCall\x12\x12\n" +

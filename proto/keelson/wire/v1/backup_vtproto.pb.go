@@ -946,6 +946,14 @@ func (m *BackupControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspectedNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SuspectedNumber))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x91
+	}
 	if len(m.DeletedBackupUrl) > 0 {
 		i -= len(m.DeletedBackupUrl)
 		copy(dAtA[i:], m.DeletedBackupUrl)
@@ -2271,6 +2279,9 @@ func (m *BackupControl) SizeVT() (n int) {
 	l = len(m.DeletedBackupUrl)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SuspectedNumber != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5289,6 +5300,16 @@ func (m *BackupControl) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeletedBackupUrl = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 18:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedNumber", wireType)
+			}
+			m.SuspectedNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuspectedNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9910,6 +9931,16 @@ func (m *BackupControl) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DeletedBackupUrl = stringValue
 			iNdEx = postIndex
+		case 18:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedNumber", wireType)
+			}
+			m.SuspectedNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuspectedNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
