@@ -26,7 +26,7 @@ func (c *Client) InvokeAdminInSession(ctx context.Context, session *wire.Session
 	return c.invokeSerialized(ctx, destination{}, &wire.Invocation{Method: method, Body: body, Session: session})
 }
 
-// addBackupHorizon returns body, which encodes a request of method. If that has an empty keelsonv1.BackupHorizon, the result has one.
+// addBackupHorizon returns body, which encodes a request of method. It adds a horizon if that has none.
 func (c *Client) addBackupHorizon(ctx context.Context, method protoreflect.MethodDescriptor, body []byte) ([]byte, error) {
 	request, fields, horizon := dynamicpb.NewMessage(method.Input()), method.Input().Fields(), &keelsonv1.BackupHorizon{}
 	// The node reports a malformed request.
@@ -45,8 +45,8 @@ func (c *Client) addBackupHorizon(ctx context.Context, method protoreflect.Metho
 		}
 	} else {
 		var status *keelsonv1.GetBackupStatusResponse
-		status, err = c.GetAdmin().GetBackupStatus(ctx, &keelsonv1.GetBackupStatusRequest{Table: request.Get(fields.ByName("table")).String()})
-		if err == nil {
+		table := request.Get(fields.ByName("table")).String()
+		if status, err = c.GetAdmin().GetBackupStatus(ctx, &keelsonv1.GetBackupStatusRequest{Table: table}); err == nil {
 			horizon = status.Horizon
 		}
 	}

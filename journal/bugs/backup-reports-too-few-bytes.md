@@ -7,3 +7,5 @@
 **Fix.** The stored progress has the sum. A round can count twice if a runner crashes after its term and before its checkpoint.
 
 **Test.** `TestBackupKeepsUploadsOfEndedTerms`.
+
+**Since release 0.5.0,** the uploaded size is the sum of the manifest's new objects, so nothing counts twice.

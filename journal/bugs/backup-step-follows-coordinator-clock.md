@@ -23,3 +23,5 @@ between the backup and the restore, and the delay that remained at the cut.
 
 - The manager's step alone reaches a node up to two heartbeats after the clocks have stepped, so a delay could end early.
 - Failing the backup without a median would stop backups while most machines are down, and risk data to avoid a late timer.
+
+**Since release 0.5.0,** a backup reads no wall clock, and that test passes.

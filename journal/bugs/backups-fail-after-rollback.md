@@ -47,3 +47,5 @@ A coordinator that crashes between deleting a summary and writing it back still 
   inherited schedule would upload the whole table, keep its purged data at the URL, and block the plain restore of production.
 - An attempt continued with a full upload after any backup with the cluster's ID. `TestBackupsContinueAfterRollbackOfAllDisks` then showed no bug, but a clone took the URL over in
   `TestCopyWithHigherSequenceDoesNotTakeOverURL` and `TestRecoveredCopyDoesNotTakeOverURL`. It was withdrawn: the refusal names its remedy, and a superseded backup is silent.
+
+**Since release 0.5.0,** [claims](../backup-claims.md) replace the run ID. A rollback behind the newest claim equals a clone, and needs one `--full` (`TestOneFullBackupContinuesAfterRollbackOfAllDisks`).

@@ -9,3 +9,5 @@
 **Open.** No fix was tried. It needs a stored cleanup state that keeps the location and its key beyond the end of the job.
 
 **Test.** `TestCrashDuringCleanupOfCancelledRestoreLeavesNoPin` is expected to fail.
+
+**Since release 0.5.0,** the coordinator deletes the pin of an ended restore job whose table serves. The job's URL is enough for that, because a deletion needs no key. The test passes.

@@ -17,3 +17,5 @@ Requiring the manager would prevent a backup during its outage.
 
 **Tests.** `TestDelayedAttemptOfBackupCallHasNoSecondEffect` and `TestDelayedAttemptOfRestoreCreatesNoDroppedTable`.
 `TestDelayedBackupCallWithoutManagerSparesLaterTable` shows the limit, and is expected to fail.
+
+**Since release 0.5.0,** each call carries [a horizon](../backup-claims.md#admin-calls) from partition 0, and the test passes.

@@ -13,3 +13,5 @@
 Refusing for good would let one object of any table stop all backups at the URL.
 
 **Tests.** `TestFailedReadOfSummaryLetsNoCopyContinue`. `TestUnreadableSummaryLetsNoCopyContinue` shows the open case, and is expected to fail.
+
+**Since release 0.5.0,** [claims](../backup-claims.md) decide, and an unreadable one fails its chain alone. `TestUnreadableSummaryLetsNoCopyContinue` passes.

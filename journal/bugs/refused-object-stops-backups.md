@@ -10,3 +10,5 @@
 `backup create --full` inherits nothing.
 
 **Test.** `TestScheduledJobReplacesObjectThatStoreRefuses` is expected to fail.
+
+**Since release 0.5.0,** [the scrub](../backup-scrub.md) replaces an object that fails three reads while the header can be read, in 1% of the partitions for each job. The test passes.

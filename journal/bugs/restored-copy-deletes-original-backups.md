@@ -23,3 +23,5 @@ The backups of a lost cluster stay until an operator deletes their objects. A cl
 
 `TestRestoredCopyDeletesNoBackupOfOtherCluster` and `TestRetentionRespectsScheduleOfDroppedTable`.
 `TestRetentionDeletesBackupsOfLostOriginalCluster` shows that the backups of a lost cluster stay, and is expected to fail.
+
+**Since release 0.5.0,** `backup delete` removes them (`TestDeleteRemovesBackupsOfLostOriginalCluster`).

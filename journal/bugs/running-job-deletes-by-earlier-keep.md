@@ -12,3 +12,5 @@ has not been cancelled, before it deletes each summary.
 **Cost and limit.** One commit for each deleted backup. One deletion that is already under way can end after the command.
 
 **Test.** `TestChangeOfScheduleAppliesToRunningJob`.
+
+**Since release 0.5.0,** the runner commits the ID of the backup that it deletes, and a change of the schedule completes that deletion (`TestNoBackupDisappearsAfterUnschedule`).

@@ -28,3 +28,5 @@ withholding the intermediate one would leave no more to restore. An object can a
 
 **Tests.** `TestScheduledBackupOfLargeTableInheritsNoDamage` failed before. `TestScheduleStoresBackupsDuringLongVerification`,
 `TestRequestPreemptsLongVerification` and `TestScheduleForOtherURLEndsLongVerification` check the long pass. The test of the minimum share was deleted with the shares.
+
+**Since release 0.5.0,** [the scrub](../backup-scrub.md) replaces whole passes and intermediate backups. A request joins the next job (`TestRequestDuringRequestedJobInheritsNoDamage`), and decay after the last read is an assumption.

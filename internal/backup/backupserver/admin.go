@@ -96,7 +96,8 @@ func (s *Service) forwardTableCall(ctx context.Context, invocation *wire.Invocat
 
 func makeControlTask(invocation *wire.Invocation, request tableRequest, repositoryID uint64) *wire.BackupTask {
 	task := &wire.BackupTask{
-		Type: wire.BackupTask_TYPE_CONTROL, RepositoryId: repositoryID, AdminMethod: invocation.Method, AdminBody: mustMarshal(request),
+		Type: wire.BackupTask_TYPE_CONTROL, RepositoryId: repositoryID,
+		AdminMethod: invocation.Method, AdminBody: mustMarshal(request),
 	}
 	if session := invocation.Session; session != nil {
 		task.CallHash = xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, session.Sequence), session.Id)

@@ -61,7 +61,8 @@ func (j *job) createBackup(ctx context.Context) error {
 // writeSummary completes the backup, unless another writer has come between or has deleted the inherited objects.
 func (b *backupJob) writeSummary(ctx context.Context) error {
 	err := b.confirmClaim(ctx)
-	if parent := (repository.BackupID{Table: b.backupID.Table, Sequence: b.record.ParentSequence}); err == nil && parent.Sequence != 0 {
+	parent := repository.BackupID{Table: b.backupID.Table, Sequence: b.record.ParentSequence}
+	if err == nil && parent.Sequence != 0 {
 		// The retention of an earlier runner of this job may have deleted the parent.
 		if err = b.repository.RequireBackup(ctx, parent); err != nil && b.repository.RequireBackup(ctx, b.backupID) == nil {
 			err = nil
@@ -194,7 +195,8 @@ func (b *backupJob) startCut() (summary *wire.BackupSummary, epoch uint64, _ err
 		summary = &wire.BackupSummary{
 			Backup: &keelsonv1.Backup{
 				Id: b.backupID.String(), Table: b.table.Name, Time: timestamppb.New(time.UnixMicro(state.PresentTime)),
-				PartitionCount: b.table.PartitionCount, ReplicaCount: state.ReplicaCount, Encrypted: len(record.Location.EncryptionKey) > 0,
+				PartitionCount: b.table.PartitionCount, ReplicaCount: state.ReplicaCount,
+				Encrypted: len(record.Location.EncryptionKey) > 0,
 			},
 			ParentSequence: record.ParentSequence, ClusterId: b.service.config.GetClusterID(), Token: b.claim.Token,
 			Age: state.Age, StepTotal: state.StepTotal + state.UnacceptedStep,

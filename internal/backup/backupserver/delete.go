@@ -48,7 +48,9 @@ func (s *Service) deleteBackups(
 	response := &keelsonv1.DeleteBackupsResponse{}
 	var group errgroup.Group
 	group.SetLimit(maxDirectoryDeletions)
-	names = slices.DeleteFunc(names, func(name string) bool { return name < request.PageToken || name == repository.ManifestDirectoryName })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name < request.PageToken || name == repository.ManifestDirectoryName
+	})
 	for index, name := range names {
 		if index > 0 && time.Now().After(deadline) {
 			response.NextPageToken = name

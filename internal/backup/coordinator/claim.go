@@ -127,7 +127,8 @@ func (c *Chain) isSuperseded(other, own StoredTable) bool {
 	if listed := FindPredecessor(other.Summary.Predecessors, own.ID); listed != nil {
 		return listed.Sequence < own.NewestSequence
 	}
-	return len(own.Summary.GetPredecessors()) == maxPredecessorCount || slices.ContainsFunc(c.StoredTables, func(table StoredTable) bool {
+	isListFull := len(own.Summary.GetPredecessors()) == maxPredecessorCount
+	return isListFull || slices.ContainsFunc(c.StoredTables, func(table StoredTable) bool {
 		return FindPredecessor(table.Summary.GetPredecessors(), other.ID).GetSequence() >= other.NewestSequence
 	})
 }

@@ -97,7 +97,8 @@ func readWithRetries[Result any](
 // readBytes reads at most maxBytes+1 bytes, into the memory of buffer if they fit. An object is unreadable if
 // maxReadAttemptCount reads fail with any error, while the header can be read.
 func (r *Repository) readBytes(ctx context.Context, name string, buffer []byte, maxBytes int64) ([]byte, error) {
-	content, isExhausted, err := readWithRetries(ctx, r, max(maxBytes, int64(cap(buffer))), func(ctx context.Context) ([]byte, error) {
+	byteCount := max(maxBytes, int64(cap(buffer)))
+	content, isExhausted, err := readWithRetries(ctx, r, byteCount, func(ctx context.Context) ([]byte, error) {
 		return r.downloadBytes(ctx, name, buffer, maxBytes)
 	})
 	if isExhausted && name != headerName {

@@ -167,7 +167,9 @@ func (rc *Reconfigurer) makePromotion(p *view.Partition, a *view.Attempt) *wire.
 
 // getSuspectedNumber returns wire.Configuration.SuspectedNumber.
 func (rc *Reconfigurer) getSuspectedNumber(p *view.Partition, a *view.Attempt) uint64 {
-	isUnsuspected := func(answer view.Answer) bool { return answer.Response.GetConfiguration() != nil && !answer.Response.Suspected }
+	isUnsuspected := func(answer view.Answer) bool {
+		return answer.Response.GetConfiguration() != nil && !answer.Response.Suspected
+	}
 	if p.ID.GetIndex() == 0 && rc.term.State.GetClusterVersion() >= id.ClusterVersion5 && a.Source.Response.Suspected &&
 		!slices.ContainsFunc(a.Answers, isUnsuspected) {
 		return uint64(p.PendingNumber)

@@ -77,8 +77,10 @@ func newBackupCreateCommand(connection *connectionFlags) *cobra.Command {
 	request := &keelsonv1.CreateBackupRequest{}
 	addSecondsFlag(command, &request.KeepSeconds, "keep",
 		"afterwards, delete the table's backups at URL that are older than this `duration`")
-	command.Flags().BoolVar(&request.Full, "full", false, "upload everything again, and take URL over from an earlier table or a copy")
-	command.Flags().BoolVar(&request.Verify, "verify", false, "read every object of the new backup, instead of a share of the earlier ones")
+	command.Flags().BoolVar(&request.Full, "full", false,
+		"upload everything again, and take URL over from an earlier table or a copy")
+	command.Flags().BoolVar(&request.Verify, "verify", false,
+		"read every object of the new backup, instead of a share of the earlier ones")
 	mustWait := addWaitFlag(command)
 	return connection.withLocation(command, func(s *commandSession, location *keelsonv1.BackupLocation) error {
 		request.Table, request.Location = s.table, location

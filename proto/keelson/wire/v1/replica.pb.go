@@ -377,9 +377,12 @@ type Configuration struct {
 	// Rises with each forced recovery. It is the high part of every version and activation number.
 	RecoveryCount uint32 `protobuf:"varint,6,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	// Inherited by every later configuration, oldest first.
-	Forks         []*Fork `protobuf:"bytes,7,rep,name=forks,proto3" json:"forks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forks []*Fork `protobuf:"bytes,7,rep,name=forks,proto3" json:"forks,omitempty"`
+	// In a partition 0, from cluster version 5 on: the latest promotion at which every replica that answered was suspected. The
+	// partition may since be a copy of one that still runs.
+	SuspectedNumber uint64 `protobuf:"fixed64,8,opt,name=suspected_number,json=suspectedNumber,proto3" json:"suspected_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -459,6 +462,13 @@ func (x *Configuration) GetForks() []*Fork {
 		return x.Forks
 	}
 	return nil
+}
+
+func (x *Configuration) GetSuspectedNumber() uint64 {
+	if x != nil {
+		return x.SuspectedNumber
+	}
+	return 0
 }
 
 // Fork records a promotion whose log may lack committed entries: a forced recovery, or a failover that rested on
@@ -1759,7 +1769,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xc1\x02\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xec\x02\n" +
 	"\rConfiguration\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x126\n" +
 	"\n" +
@@ -1769,7 +1779,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x0fprimary_node_id\x18\x04 \x01(\x06R\rprimaryNodeId\x12,\n" +
 	"\x05table\x18\x05 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12%\n" +
 	"\x0erecovery_count\x18\x06 \x01(\rR\rrecoveryCount\x12+\n" +
-	"\x05forks\x18\a \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"d\n" +
+	"\x05forks\x18\a \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\x12)\n" +
+	"\x10suspected_number\x18\b \x01(\x06R\x0fsuspectedNumber\"d\n" +
 	"\x04Fork\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x06R\n" +
