@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	}
-	harness.Main(m)
+	harness.MainWithRelease(m)
 }
 
 // cluster is a harness.Cluster with a client of the table "default".
