@@ -161,8 +161,8 @@ func TestJobReadsItsShareAndListsNoPartition(t *testing.T) {
 			b.createBackup(b.url, "--table", "orders", "--keep", "1s")
 		}
 		testutil.RequireValue(t, "whether the oldest backup exists", b.server.getObject(firstSummaryKey) != nil, false)
-		// Five shares are two passes, and the table is slightly larger than largeTableBytes.
-		if count := len(b.chunkKeys); len(readKeys) > 2*count || len(readKeys) < 2*count*9/10 {
+		// Five shares are two passes. The table is slightly larger than largeTableBytes, and a task may be repeated.
+		if count := len(b.chunkKeys); len(readKeys) > 2*count*11/10 || len(readKeys) < 2*count*9/10 {
 			t.Fatalf("five jobs have read %d inherited chunks, expected two passes over %d", len(readKeys), count)
 		}
 		for _, prefix := range listedPrefixes {
