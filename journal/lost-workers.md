@@ -32,7 +32,7 @@ and a notice in the worker protocol. A `Run` function that ended its worker afte
 
 | Case | 0.4.0 | Now |
 |---|---|---|
-| Flapping link for 30 s, real processes | parked | commits 14.6 s after the link is stable (one run, before the groups) |
+| Flapping link for 30 s, real processes | parked | commits 14.6 and 16.1 s after the link is stable (two runs) |
 | A `Run` function that ends its worker after 3 s, beside 10 healthy ones, for an hour of test time | no backoff | 12 to 14 exits, and only the culprit is stuck. Without the count of late losses: 878 |
 | The last start of 1,023 isolated residents | 2,044 s (computed) | 18 s |
 

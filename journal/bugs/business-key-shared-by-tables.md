@@ -17,4 +17,5 @@ so a cluster with one table has the same keys in every release.
 **What remains.** The tables of earlier releases still share their keys. Sinks have recorded those, and Keelson keeps no list of the business keys that were used,
 so it cannot tell a repetition, which needs the old key, from a first use.
 
-**Tests.** `TestBusinessKeyAppliesWithinOneTable`. `TestBusinessKeyAppliesWithinOneTableOfVersion3` requires that an upgrade keeps the keys, and is expected to fail for what remains.
+**Tests.** `TestBusinessKeyAppliesWithinOneTable`. What remains is now an assumption. The status names such tables, and `table set` gives one a scope
+(`TestOldTablesShareBusinessKeysUntilOneGetsScope`).

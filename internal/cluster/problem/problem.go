@@ -38,6 +38,7 @@ const (
 	StuckHandler  Kind = "stuck_handler"
 	Upgrade       Kind = "upgrade"
 
+	BusinessKeys    Kind = "business_keys"
 	EffectsStuck    Kind = "effects_stuck"
 	NoWorker        Kind = "no_worker"
 	StepsStuck      Kind = "steps_stuck"
@@ -68,6 +69,7 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 	StuckHandler:  {warning, "operations/runbooks.md#a-handler-is-stuck"},
 	Upgrade:       {info, "operations/upgrade.md#upgrade"},
 
+	BusinessKeys:    {warning, "operations/runbooks.md#tables-share-their-business-keys"},
 	EffectsStuck:    {warning, "operations/runbooks.md#effects-are-not-delivered"},
 	NoWorker:        {warning, "operations/runbooks.md#work-has-no-worker"},
 	StepsStuck:      {warning, "operations/runbooks.md#a-step-keeps-repeating"},

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -55,6 +56,7 @@ func (re *Reporter) addClusterProblems(problems *problem.List, status *keelsonv1
 			"%d partitions need a copy, and none is in progress. They may lack a quorum or a node to copy to.%s",
 			status.CopiesQueued, re.nodeHandler.describeDrainedNodes())
 	}
+	re.addBusinessKeyProblem(problems)
 	var tableNames []string
 	for _, t := range re.tables.All {
 		if t.RackDependentCount > 0 {
@@ -65,6 +67,29 @@ func (re *Reporter) addClusterProblems(problems *problem.List, status *keelsonv1
 		problems.Addf(problem.RackSpread,
 			"%d partitions would lose their quorum with one rack. Tables with such partitions: %s.",
 			status.PartitionsOnTooFewRacks, formatSample(tableNames))
+	}
+}
+
+// addBusinessKeyProblem reports unrelated tables without a business_key_scope. A restored table is meant to share the keys
+// of its original.
+func (re *Reporter) addBusinessKeyProblem(problems *problem.List) {
+	var names []string
+	isOriginalID, isOriginalName := map[uint64]bool{}, map[string]bool{}
+	for _, t := range re.tables.All {
+		settings := t.Info.GetSettings()
+		originalID := cmp.Or(settings.GetOrigin().GetOriginalTableId(), t.Info.Id)
+		originalName := cmp.Or(settings.GetOrigin().GetOriginalTableName(), t.Info.Name)
+		if settings.GetBusinessKeyScope() != "" {
+			continue
+		}
+		if !isOriginalID[originalID] && !isOriginalName[originalName] {
+			names = append(names, t.Info.Name)
+		}
+		isOriginalID[originalID], isOriginalName[originalName] = true, true
+	}
+	if len(names) > 1 {
+		problems.Addf(problem.BusinessKeys, "Equal workflow IDs with equal business keys get one idempotency key in these tables: %s. "+
+			"Run `keelson table set NAME --business-key-scope NAME` for all but one of them.", formatSample(names))
 	}
 }
 

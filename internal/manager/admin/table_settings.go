@@ -38,9 +38,10 @@ func (th *TableHandler) handleUpdateTable(call *Call, request *keelsonv1.UpdateT
 		case name == "restoring" || name == "origin":
 			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields has %q, which only a restore sets", name)
 			return
-		case name == "business_key_scope":
-			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
-				"fields has %q, which is fixed at the table's creation", name)
+		case name == "business_key_scope" && settings.BusinessKeyScope != "" &&
+			settings.BusinessKeyScope != request.Settings.GetBusinessKeyScope():
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"the table has the business_key_scope %q, which cannot change", settings.BusinessKeyScope)
 			return
 		case source.Has(field):
 			target.Set(field, source.Get(field))

@@ -19,6 +19,9 @@ func addSettingFlags(flags *pflag.FlagSet) (settings *keelsonv1.TableSettings, l
 	addTTLFlag(flags, &settings.DefaultTtl, "default-ttl", "new items expire after this `duration`")
 	fieldsByFlag["workflow-retention"] = "workflow_retention"
 	addTTLFlag(flags, &settings.WorkflowRetention, "workflow-retention", "completed and cancelled workflows are deleted after this `duration`")
+	fieldsByFlag["business-key-scope"] = "business_key_scope"
+	flags.StringVar(&settings.BusinessKeyScope, "business-key-scope", "",
+		"separate the table's business keys by this `name`; it can be set once, and changes the idempotency keys of later effects")
 	fieldsByFlag["node-operations-per-second"] = "node_operations_per_second"
 	flags.Uint32Var(&settings.NodeOperationsPerSecond, "node-operations-per-second", 0,
 		"quota of requests, messages, timers and deliveries on each node; 0 removes it")

@@ -35,11 +35,11 @@ type TableSettings struct {
 	DefaultTtl *durationpb.Duration `protobuf:"bytes,2,opt,name=default_ttl,json=defaultTtl,proto3" json:"default_ttl,omitempty"`
 	// A completed or cancelled workflow is deleted with its dead letters, this long after its end and its last dead letter.
 	WorkflowRetention *durationpb.Duration `protobuf:"bytes,3,opt,name=workflow_retention,json=workflowRetention,proto3" json:"workflow_retention,omitempty"`
-	// The table serves nothing, because its restore is not complete. UpdateTable cannot change this field or the next two.
+	// The table serves nothing, because its restore is not complete. UpdateTable cannot change this field or the next.
 	Restoring bool         `protobuf:"varint,20,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	Origin    *TableOrigin `protobuf:"bytes,21,opt,name=origin,proto3" json:"origin,omitempty"`
 	// A part of the idempotency key of each effect with a business key. From cluster version 4 on, a new table other than
-	// "default" gets its name here, and a restore keeps the original's value.
+	// "default" gets its name here, and a restore keeps the original's value. UpdateTable can set it only if it is empty.
 	BusinessKeyScope string `protobuf:"bytes,22,opt,name=business_key_scope,json=businessKeyScope,proto3" json:"business_key_scope,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

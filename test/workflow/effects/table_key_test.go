@@ -1,11 +1,12 @@
 package effects_test
 
 import (
-	"fmt"
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -51,17 +52,38 @@ func TestBusinessKeyAppliesWithinOneTable(t *testing.T) {
 	testutil.RequireValue(t, "the key in a new table of that name", chargeInvoice(t, f, f.Client.SelectTable("europe"), 4), expected)
 }
 
-func TestBusinessKeyAppliesWithinOneTableOfVersion3(t *testing.T) {
+// The project assumes that tables without a scope share no workflow ID, sink and business key.
+func TestOldTablesShareBusinessKeysUntilOneGetsScope(t *testing.T) {
 	t.Parallel()
 	f := account.Start(t, harness.Options{})
+	hasWarning := func() bool {
+		return slices.ContainsFunc(f.GetStatus().Problems, func(reported *keelsonv1.Problem) bool {
+			return problem.Kind(reported.Kind) == problem.BusinessKeys
+		})
+	}
+	repository := "file://" + t.TempDir()
+	runCommand(t, f, "backup", "create", repository)
+	runCommand(t, f, "backup", "restore", repository, "--table", "restored")
+	testutil.RequireValue(t, "the warning for a table and its restore", hasWarning(), false)
+
 	// Like a table from before cluster version 4 or the restore of one, a table with this origin has no business_key_scope.
-	settings := &keelsonv1.TableSettings{Origin: &keelsonv1.TableOrigin{OriginalTableId: 1}}
+	settings := &keelsonv1.TableSettings{Origin: &keelsonv1.TableOrigin{OriginalTableId: math.MaxUint32}}
 	_, err := f.Client.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "europe", PartitionCount: 1, Settings: settings})
 	testutil.RequireNoError(t, err)
-	expected := chargeInvoice(t, f, f.Client.SelectTable("europe"), 1)
-	var violation error
-	if chargeInvoice(t, f, f.Client, 3) == expected {
-		violation = fmt.Errorf("two tables have the key %s", expected)
+	europe := f.Client.SelectTable("europe")
+	sharedKey := chargeInvoice(t, f, f.Client, 1)
+	testutil.RequireValue(t, "the key in the second old table", chargeInvoice(t, f, europe, 2), sharedKey)
+	testutil.RequireValue(t, "the warning for two old tables", hasWarning(), true)
+
+	for range 2 {
+		runCommand(t, f, "table", "set", "europe", "--business-key-scope", "europe")
 	}
-	knownbug.ExpectFailure(t, violation)
+	if chargeInvoice(t, f, europe, 3) == sharedKey {
+		t.Fatalf("a table with a scope has the key %s of the default table", sharedKey)
+	}
+	testutil.RequireValue(t, "the key in the default table", chargeInvoice(t, f, f.Client, 4), sharedKey)
+	testutil.RequireValue(t, "the warning after the change", hasWarning(), false)
+	if _, err := f.RunCommand(t.Context(), "table", "set", "europe", "--business-key-scope", "other"); err == nil {
+		t.Fatal("a second scope was accepted, expected an error")
+	}
 }
