@@ -73,7 +73,8 @@ func newConnection(conn *transport.Conn, previous *connection) *connection {
 type slotUse uint8
 
 const (
-	// slotUnneeded is for locate and routing requests, which have their own bounds.
+	// slotUnneeded is for locate and routing requests, which have their own bounds, and for admin calls, which an
+	// operator needs during an overload.
 	slotUnneeded slotUse = iota
 	slotNeeded
 	// slotGranted follows waitForWindow.

@@ -168,7 +168,11 @@ func (o *operation) isInterrupted(now time.Time) bool {
 
 // sendAttempt is the part of runAttempt that has a connection. It releases a slot of limiter, unless that is nil.
 func (o *operation) sendAttempt(target *peer, connected *connection, now time.Time, limiter *callLimiter) (finished bool, _ error) {
-	err := o.startCall(connected, now, slotNeeded)
+	slot := slotNeeded
+	if o.partition == 0 {
+		slot = slotUnneeded
+	}
+	err := o.startCall(connected, now, slot)
 	if errors.Is(err, errWindowFull) {
 		hasSlot, isRejected := o.waitForWindow(target, connected, now)
 		if !hasSlot {

@@ -46,18 +46,47 @@ func startPuts(ctx context.Context, calls *sync.WaitGroup, clients []*client.Cli
 	return result
 }
 
+func startCluster(t testing.TB, queueDelay time.Duration) (*harness.Cluster, []*client.Client) {
+	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{NodeCount: nodeCount, PartitionCount: 64}, NetworkFaults: true})
+	var clients []*client.Client
+	for range clientCount {
+		clients = append(clients, cluster.NewClient(client.WithDefaultTimeout(callTimeout)))
+	}
+	cluster.LimitBandwidth(linkBytesPerSecond, queueDelay, cluster.ListNodes()...)
+	return cluster, clients
+}
+
+// BenchmarkOverloadOfLinks reports the goodput at three times maxRate as a percentage of maxRate, which leaves out all
+// headers, and the last second after the overload in which a put that started then has failed.
+func BenchmarkOverloadOfLinks(b *testing.B) {
+	const overloadSeconds, recoverySeconds = 30, 15
+	for _, queueDelay := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+		b.Run(queueDelay.String(), func(b *testing.B) {
+			_, clients := startCluster(b, queueDelay)
+			for b.Loop() {
+				var calls sync.WaitGroup
+				startPuts(b.Context(), &calls, clients, maxRate/4, 3*time.Second)
+				overloaded := startPuts(b.Context(), &calls, clients, 3*maxRate, overloadSeconds*time.Second)
+				var seconds []*phaseResult
+				for range recoverySeconds {
+					seconds = append(seconds, startPuts(b.Context(), &calls, clients, maxRate/2, time.Second))
+				}
+				calls.Wait()
+				for len(seconds) > 0 && seconds[len(seconds)-1].failureCount.Load() == 0 {
+					seconds = seconds[:len(seconds)-1]
+				}
+				b.ReportMetric(float64(100*overloaded.successCount.Load())/(maxRate*overloadSeconds), "goodput-percent")
+				b.ReportMetric(float64(len(seconds)), "recovery-seconds")
+			}
+		})
+	}
+}
+
 func TestOverloadOfLinksEndsWithItsCause(t *testing.T) {
 	for _, queueDelay := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond} {
 		t.Run(queueDelay.String(), func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.Start(t, harness.Options{
-				Shape: devcluster.Shape{NodeCount: nodeCount, PartitionCount: 64}, NetworkFaults: true,
-			})
-			var clients []*client.Client
-			for range clientCount {
-				clients = append(clients, cluster.NewClient(client.WithDefaultTimeout(callTimeout)))
-			}
-			cluster.LimitBandwidth(linkBytesPerSecond, queueDelay, cluster.ListNodes()...)
+			cluster, clients := startCluster(t, queueDelay)
 			deathCount := cluster.GetStatus().NodeFailuresTotal
 
 			const overloadSeconds = 15

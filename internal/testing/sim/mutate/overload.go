@@ -1,0 +1,32 @@
+package main
+
+// The rules that end an overload of the network.
+var _ = registerMutants([]mutant{
+	{name: "bytes-are-no-sign-of-life", testPackage: "cluster/liveness", test: "TestNodeWhoseBytesArriveIsNotSuspected", edits: []edit{{
+		"cluster/liveness/watcher.go", "watched.contactTime = inputTime", "_ = inputTime",
+	}}},
+	{name: "early-bytes-delay-suspicion", testPackage: "cluster/liveness", test: "TestBytesBeforeFailureDoNotDelaySuspicion", edits: []edit{{
+		"cluster/liveness/watcher.go", "watched.contactTime+PeerHeartbeatInterval+toleratedLag", "watched.contactTime",
+	}}},
+	{name: "link-delay-extends-no-probe", testPackage: "cluster/liveness", test: "TestNodeBehindSaturatedLinkIsNotDeclaredDead", edits: []edit{{
+		"cluster/liveness/detector.go", " + lagMultiplier*r.linkDelay", "",
+	}}},
+	{name: "pauses-delay-verdict-on-primary", testPackage: "cluster/liveness", test: "TestVerdictAfterRepeatedPausesTakesUnderOneSecond", edits: []edit{{
+		"cluster/liveness/detector.go", "if state.probe.isUrgent {", "if false {",
+	}}},
+	{name: "base-delay-follows-queue", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
+		"cluster/retry/window.go", "w.limit == maxWindowLimit", "true",
+	}}},
+	{name: "queue-is-taken-for-path", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
+		"cluster/retry/window.go", "now >= w.saturatedUntil && w.limit >= unusedLimitFactor*used", "true",
+	}}},
+	{name: "longer-path-stays-throttled", testPackage: "cluster/retry", test: "TestLongerPathIsNoQueue", edits: []edit{{
+		"cluster/retry/window.go", "now >= w.saturatedUntil && w.limit >= unusedLimitFactor*used", "false",
+	}}},
+	{name: "first-cut-waits-for-round", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
+		"cluster/retry/window.go", " || w.streak.count == 0 && now-startTime > idleTarget", "",
+	}}},
+	{name: "cut-link-has-backlog", testPackage: "node/backlog", test: "TestBacklogIsAgeOfOldestUnsentByte", edits: []edit{{
+		"node/backlog/meter.go", "now < m.activeUntil", "true",
+	}}},
+})
