@@ -27,6 +27,8 @@ const (
 type resendState struct {
 	token   tokenState
 	account retry.Account
+	// awaitsQuota is true if the timeout does not run until the next attempt.
+	awaitsQuota bool
 	// failedTarget is the node of the latest attempt.
 	failedTarget *peer
 	allowance    retry.Allowance
@@ -49,7 +51,7 @@ func (o *operation) recordFailedAttempt(target *peer, account retry.Account) {
 		o.cluster.budget.Withdraw(r.account)
 		o.cluster.mutex.Unlock()
 	}
-	r.token, r.account, r.failedTarget = tokenDue, account, target
+	r.token, r.account, r.failedTarget, r.awaitsQuota = tokenDue, account, target, false
 }
 
 // returnToken follows an attempt that was accepted or not sent.
@@ -87,14 +89,17 @@ func (o *operation) tryAcquireToken() bool {
 func (o *operation) waitForToken(target *peer) bool {
 	c, r := o.cluster, &o.resend
 	var changed <-chan struct{}
-	if r.account == retry.AccountShed {
+	switch {
+	case r.awaitsQuota:
+		defer o.restartTimeout()
+	case r.account == retry.AccountShed:
 		defer c.throttledCount.Add(-1)
 		o.updateThrottleTime()
 		if c.throttledCount.Add(1) > maxWaitingCount || time.Since(r.throttleTime) > retry.MaxThrottleTime ||
 			time.Now().After(r.shedDeadline) {
 			return false
 		}
-	} else {
+	default:
 		var moved bool
 		if changed, moved = o.watchPrimary(target, 0); moved {
 			return true
@@ -129,7 +134,7 @@ func (o *operation) waitAfterShedding() bool {
 		// The caller cannot repeat it, because an earlier attempt could then be applied after a later operation.
 		quota.WaitForRetry(o.getBoundedContext())
 		o.restartTimeout()
-		o.resend.account = retry.AccountFailed // It must not fail for lack of a token.
+		o.resend.awaitsQuota = true
 		return true
 	}
 	c := o.cluster

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
@@ -67,7 +68,10 @@ func (s *limiterSet) finishCall(o *operation, held *callLimiter, result callResu
 func (s *limiterSet) recordShedReason(o *operation, limiter *callLimiter) *callLimiter {
 	cause := &shedCause{o.response.Message, o.response.ResolveReason()}
 	if limiter != nil {
-		limiter.shedCause.Store(cause)
+		// While the quota is exceeded, it is why calls wait, whatever else the node sheds now and then.
+		if limiter.shedCause.Load().reason != wire.Reason_REASON_QUOTA {
+			limiter.shedCause.Store(cause)
+		}
 		return limiter
 	}
 	key, isLimited := o.getLimiterKey()

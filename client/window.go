@@ -67,8 +67,8 @@ func (w *callWindow) recordResponse(now time.Duration, call *pendingCall, payloa
 		return
 	}
 	w.control.AddSample(now, retry.RoundSample{
-		StartTime: call.startTime, NetworkDelay: max(now-call.startTime-reported.nodeDuration, reported.quorumDelay),
-		Backlog: reported.backlog, InFlightCount: w.slotCount,
+		StartTime: call.startTime, NetworkDelay: max(now-call.startTime-reported.nodeDuration, 0),
+		QuorumDelay: reported.quorumDelay, Backlog: reported.backlog, InFlightCount: w.slotCount,
 		IsLarge: call.isLarge || len(payload) > maxSmallRequestBytes,
 	})
 }

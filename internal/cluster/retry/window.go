@@ -17,10 +17,12 @@ const (
 	// The limit stays between these bounds. Below 1, the connection pauses after each response.
 	minWindowLimit, maxWindowLimit = 1.0 / 32, 16384
 	maxWindowPause                 = 500 * time.Millisecond
-	// minLargeCallLimit applies after a large call, whose delay can be its own transmission.
-	minLargeCallLimit = 2
-	// minCutLimit is the lowest limit from which the first cut starts, so that one lost packet hardly limits a connection.
-	minCutLimit = 4
+	// A cut goes below minUnconfirmedLimit only within confirmationMemory after the node's kernel has measured a queue, of
+	// minConfirmingDelay or with a backlog. A process that waits for a processor delays calls too, and so does the
+	// transmission of a large call. A delayed acknowledgement adds up to 40 ms.
+	minUnconfirmedLimit = 4
+	minConfirmingDelay  = 45 * time.Millisecond
+	confirmationMemory  = 30 * time.Second
 	// reconnectLimit bounds the burst of the calls that have waited for a new connection.
 	reconnectLimit = 256
 	// A round above the target multiplies the limit by minCutFactor to maxCutFactor.
@@ -44,6 +46,8 @@ type Window struct {
 	base  baseDelay
 	// saturatedUntil is the time at which the target has returned to idleTarget.
 	saturatedUntil time.Duration
+	// confirmedUntil is confirmationMemory after the node's latest report of a queue.
+	confirmedUntil time.Duration
 	streak         cutStreak
 	roundStart     time.Duration
 	// resumeTime ends the pause of a limit below 1.
@@ -66,8 +70,10 @@ type cutStreak struct {
 // RoundSample describes a response.
 type RoundSample struct {
 	StartTime time.Duration
-	// NetworkDelay is the round-trip time minus the time in the node, or the queues on the way to a quorum if they are longer.
+	// NetworkDelay is the round-trip time minus the time in the node.
 	NetworkDelay time.Duration
+	// QuorumDelay is the time that the primary's messages to a quorum spend in the queues of the network.
+	QuorumDelay time.Duration
 	// Backlog is the time for which the primary's messages wait before they leave for a quorum.
 	Backlog time.Duration
 	// InFlightCount includes the answered call.
@@ -81,7 +87,7 @@ func MakeWindow() Window { return Window{limit: maxWindowLimit} }
 
 // MakeSuccessor returns the Window of the connection that replaces this one's.
 func (w *Window) MakeSuccessor() Window {
-	return Window{limit: min(w.limit, reconnectLimit), base: w.base, saturatedUntil: w.saturatedUntil}
+	return Window{limit: min(w.limit, reconnectLimit), base: w.base, saturatedUntil: w.saturatedUntil, confirmedUntil: w.confirmedUntil}
 }
 
 // HasRoom reports whether another call may start.
@@ -100,6 +106,10 @@ func (w *Window) NeedsSample(now, startTime time.Duration) bool {
 
 // AddSample adjusts the limit.
 func (w *Window) AddSample(now time.Duration, sample RoundSample) {
+	sample.NetworkDelay = max(sample.NetworkDelay, sample.QuorumDelay)
+	if sample.QuorumDelay >= minConfirmingDelay || sample.Backlog > saturatedTarget {
+		w.confirmedUntil = now + confirmationMemory
+	}
 	base := w.base.addSample(now, sample.NetworkDelay, w.limit == maxWindowLimit)
 	if sample.Backlog > saturatedTarget {
 		w.recordSaturation(now)
@@ -130,7 +140,7 @@ func (w *Window) raiseLimit(load float64) {
 }
 
 func (w *Window) cutLimit(now time.Duration, load float64, sample RoundSample) {
-	s, used := &w.streak, min(w.limit, float64(max(sample.InFlightCount, minCutLimit)))
+	s, used := &w.streak, min(w.limit, float64(max(sample.InFlightCount, minUnconfirmedLimit)))
 	if s.count == 0 {
 		*s = cutStreak{mayBePath: now >= w.saturatedUntil && w.limit >= unusedLimitFactor*used, limit: used}
 	}
@@ -143,8 +153,8 @@ func (w *Window) cutLimit(now time.Duration, load float64, sample RoundSample) {
 		return
 	}
 	floor := minWindowLimit
-	if sample.IsLarge {
-		floor = min(w.limit, minLargeCallLimit)
+	if sample.IsLarge || now >= w.confirmedUntil {
+		floor = min(w.limit, minUnconfirmedLimit)
 	}
 	w.limit = max(used*min(max(1/math.Sqrt(load), minCutFactor), maxCutFactor), floor)
 	if w.limit < tightLimit {

@@ -33,9 +33,9 @@ type modelClient struct {
 }
 
 type modelCall struct {
-	client               *modelClient
-	arrivalTime, endTime time.Duration
-	startTime            time.Duration
+	client                *modelClient
+	arrivalTime, endTime  time.Duration
+	startTime, queueDelay time.Duration
 }
 
 type modelResult struct {
@@ -61,7 +61,10 @@ func (m *linkModel) runPhase(load float64, duration time.Duration) (result model
 		for _, call := range m.responses[m.now] {
 			c := call.client
 			if c.window.NeedsSample(m.now, call.startTime) {
-				c.window.AddSample(m.now, RoundSample{StartTime: call.startTime, NetworkDelay: call.endTime - call.startTime, InFlightCount: c.inFlightCount})
+				c.window.AddSample(m.now, RoundSample{
+					StartTime: call.startTime, NetworkDelay: call.endTime - call.startTime, QuorumDelay: call.queueDelay,
+					InFlightCount: c.inFlightCount,
+				})
 			}
 			if c.inFlightCount--; m.now-call.arrivalTime <= modelTimeout {
 				result.goodput += 1 / duration.Seconds()
@@ -95,7 +98,7 @@ func (m *linkModel) sendCalls(c *modelClient) (failureCount int) {
 		m.idleAt = max(m.idleAt, m.now) + time.Duration(float64(time.Second)/m.capacity)
 		c.lastResponse = max(c.lastResponse, m.idleAt+m.pathDelay+time.Duration(m.random.Int64N(int64(m.jitter)+1)))
 		step := c.lastResponse.Truncate(time.Millisecond) + time.Millisecond
-		m.responses[step] = append(m.responses[step], modelCall{c, c.waiting[0], c.lastResponse, m.now})
+		m.responses[step] = append(m.responses[step], modelCall{c, c.waiting[0], c.lastResponse, m.now, m.idleAt - m.now})
 	}
 	return failureCount
 }
@@ -160,6 +163,17 @@ func TestSingleDelayHardlyLimitsConnection(t *testing.T) {
 	}
 	if !w.HasRoom(time.Second, 1) || w.IsCongested(time.Second) {
 		t.Errorf("the limit is %v", w.limit)
+	}
+}
+
+func TestLackOfProcessorTimeNeverPausesConnection(t *testing.T) {
+	w, random := MakeWindow(), rand.New(rand.NewPCG(1, 1))
+	for now := time.Duration(0); now < time.Hour; now += time.Second {
+		delay := time.Duration(random.Int64N(int64(time.Second)))
+		w.AddSample(now, RoundSample{StartTime: now, NetworkDelay: delay, QuorumDelay: 40 * time.Millisecond, InFlightCount: 1})
+		if !w.HasRoom(now, minUnconfirmedLimit-1) || w.IsCongested(now) {
+			t.Fatalf("the limit is %v at %v", w.limit, now)
+		}
 	}
 }
 
