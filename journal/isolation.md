@@ -23,8 +23,9 @@ took every descriptor. `descriptors.Budget` now derives all limits from it. Test
 A lower limit alone would make `/healthz` hang sooner, because further HTTP connections waited in the backlog. A new connection now
 replaces the one that has been idle longest, and calls can hold only 7/8 of them. A separate port for probes would have changed every deployment.
 
-Still open: a silent native connection keeps its handshake slot for 500 ms, so under a limit of 1,024 a flood of them passes at 128 a second
-and delays a peer that has to reconnect (`TestSilentConnectionsDelayPeerByOneGracePeriod`, expected to fail; no fix was tried). Idle native clients keep their slots for 2 to 4 minutes, during which new clients are refused.
+A silent native connection kept its handshake slot for 500 ms, so under a limit of 1,024 a flood of them passed at 128 a second
+and delayed a peer that had to reconnect. The 500 ms now include its time in the backlog, from `TCP_INFO` (`TestSilentConnectionsDelayPeerByOneGracePeriod`).
+A connection that sends part of a handshake still gets them in full, because in the backlog it looks like a peer's. Idle native clients keep their slots for 2 to 4 minutes, during which new clients are refused.
 
 ## Tables
 

@@ -1,7 +1,5 @@
 # After repeated pauses of its node, a primary is replaced only after seconds
 
-This bug is open.
-
 ## Symptom
 
 An independent test of the core moved a primary to one node and paused that node, seven times in a row. The failovers took 0.4 to 4.4 s, and the README says "under a second".
@@ -21,6 +19,12 @@ No timeout can satisfy both tests: on real processes, `TestFlappingDiesDown` req
 earlier verdict that moves a node's primaries and leaves its votes. That was not built, because on an overloaded cluster it would start the failovers that the
 dampings prevent. The manager already gives a flapping node a primary only if no other can take it, or on `move-primary`.
 
+## Fix
+
+That last rule makes a second verdict unnecessary. The dampings protect a node's votes, and only its primaries make calls wait. So a node's own lag and flaps add at most
+450 ms while it has primaries. It loses them at the first verdict, and is then damped as before. The bound rises with the lag of the watcher and the leader, and is off
+while other nodes flap too, because the cause is then probably overload.
+
 ## Test
 
-`TestVerdictAfterRepeatedPausesTakesUnderOneSecond` is expected to fail.
+`TestVerdictAfterRepeatedPausesTakesUnderOneSecond` now runs the watcher too, and gives the node primaries. `TestFlappingDiesDown` is unchanged.

@@ -1,7 +1,7 @@
 # Overload: three earlier observations, tried again
 
 The benchmarks had left three open observations (overload.md, overload-collapse.md, scale-rehearsal.md). Each was tried on real processes, on six cores
-of a machine that also ran other work. One showed, and **is still open**. These clusters are smaller than the original ones, so the others are not refuted.
+of a machine that also ran other work. One showed, and is fixed in [saturated links](../saturated-links.md). These clusters are smaller than the original ones, so the others are not refuted.
 
 ## Healthy nodes are declared dead
 
@@ -19,7 +19,7 @@ answered late. No answer was wrong, and every partition had a primary afterwards
 network, with or without them. The change would add 400 ms to each failover from a silent machine, of a promised second, and a longer queue would defeat it
 too. It was not kept.
 
-**Test.** `TestNodeBehindSaturatedLinkIsNotDeclaredDead` is expected to fail. With probes of 500 ms it reports that the bug is gone. For its first 400 ms the
+**Test.** `TestNodeBehindSaturatedLinkIsNotDeclaredDead` was expected to fail. For its first 400 ms the
 detector has exactly the inputs for which `TestVerdictTime` requires a verdict after 100 ms, so a fix needs other evidence than the node's silence.
 
 ## An overload outlasts its cause with little memory

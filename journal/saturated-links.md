@@ -1,0 +1,86 @@
+# An overload of the network must end with its cause
+
+All runs are of real processes on 8 cores of a 32-core VM that other jobs kept busy (load average 20 to 160). Unless a row says otherwise:
+six nodes whose links `tbf` caps at 10 Mbit/s with a queue of 200 ms, BBR, 32 clients, `keelson bench -w tracking-cold` with a timeout of 5 s,
+at half the peak, three times the peak, and half again. Each figure is one run.
+
+## Problem
+
+At 88f09be, goodput fell to 1%, 27 healthy nodes were declared dead, and most calls still failed a minute after the overload.
+
+Counters in the client showed the order of events. The queues filled in under a second, and nodes were declared dead. The messages of
+their failovers waited in the same queues, so partitions stayed without a primary. `NOT_PRIMARY` was then 86 to 100% of the failed attempts, and
+`OVERLOADED`, the only code under the retry budget, occurred 5 times. At half the peak, each call was still sent three times, beside
+one or two locate requests.
+
+## What each change gains
+
+| Servers | Clients | Goodput, of the peak | Wrong verdicts | Recovery |
+|---|---|---|---|---|
+| 88f09be | 88f09be | 1% | 27 | none in 60 s |
+| 88f09be | Budget. The window has no signal | 2% | 15 | none in 14 s |
+| Link evidence in the failure detector, and shedding by backlog | 88f09be | 2% | 0 | none in 14 s |
+| Only the time in the node | Budget, first window | 87%; 41% at 20 Mbit/s with 20 ms | 3; 1 | 2 s; none in 14 s |
+| All | Window, no budget | 96% | 0 | 2 s |
+| All | All | 96% | 0 | 2 s |
+
+**Wrong guess: the retries are the cause.** The budget alone gains nothing: first attempts at three times the peak suffice, and TCP keeps them
+all, long after their callers have given up. The window is the fix. The budget bounds what the window does not cover, which is locate requests and
+outages, and no run here shows a gain for it. Dropping expired requests and `TCP_NOTSENT_LOWAT` were not measured in a cluster. Behind a blocked socket they
+pass under 20 of 200 expired requests of 100 KiB.
+
+## The window
+
+`retry.Window` limits a connection's calls in flight. Its signal is the round trip minus the time in the node, which each response states. The
+whole latency would throttle a client for a slow disk, a handler or a quota. Six nodes and 32 clients fill these links with about one call on each
+connection, so the limit goes below 1, as a pause after each response.
+
+| Attempt | Result |
+|---|---|
+| Target of 25 ms. After 8 cuts in a row, the delay counts as the path's | At 20 Mbit/s with 20 ms: 69 and 98%, and no recovery in 13 s. The first burst takes over 8 rounds to drain, so half of the connections adopted the queue as their base, and their target then exceeded the buffer |
+| The same with 256 clients | 72%. Each retransmission timeout looked like a silent node, and the clients sent three locate requests for each call |
+| Adopt only a steady delay; search after 800 ms on a congested connection | 95 to 97%, and 88% with 256 clients. In a model, a few connections still adopted the queue, held it steady, and the others followed: 3 s of queue after 150 s |
+| A target of 20 ms at all times | On paper: any path with more jitter is throttled for good |
+| 100 ms until the link proves saturated, then 20 ms for 5 s. Only a connection that was not limited may adopt a delay, and the minimum ages only then (chosen) | The model's queue stays below 220 ms for 1 to 256 clients. Every 10 s the target returns to 100 ms, which costs a burst of losses in a small buffer |
+| Cut only at the end of a round | At ten times the peak, the model's queue was still 2 s long after 5 s: it grows tenfold in each round. The first cut now follows any late response |
+| Cut to a quarter when the primary reports a backlog | 92 and 80%, against 89 and 101% (`kv-write`, 2 KB). Not kept |
+| Pause for any delay | With a load average of 200, a rolling restart on loopback failed 3 calls with a p99 of 1.8 s. That the window caused this is an inference. It now goes below 4 calls only if the node's TCP confirms a queue |
+
+The window also ends a collapse without any cap. With 256 clients, 60,000 calls a second, and six nodes of 100 MiB on a core that they share with six busy loops,
+goodput was 0 to 1,143 calls a second with the servers of 88f09be and either client, and 3,000 to 7,000 now. The backlog is probably in the nodes' sockets.
+
+Costs: a path that suddenly becomes 200 ms longer fails calls for up to 4 s in the model, and 8 s with 100 ms of jitter. `BenchmarkRoundTrip` with 256 callers took
+2.26 to 2.61 s of CPU time, against 2.46 to 2.49.
+
+## The queue between nodes
+
+Thirty-two client connections take most of a link from five peer connections, so replication queues in the sockets while clients see little delay.
+`backlog.Monitor` samples `TCP_INFO` while requests are slow. A primary reports the age of its oldest unsent byte and TCP's queue delay, for the nearest quorum, so one slow voter
+throttles nobody. It sheds from 250 ms. A link without acknowledgements counts as cut, because a client that is shed does not look for a new primary.
+
+| Only the traffic between nodes is capped, at 5 Mbit/s | Goodput | Reconfigurations | Recovery |
+|---|---|---|---|
+| Report the backlog | 68% | 482 | 13 s |
+| And TCP's queue delay, which rises before any backlog | 101% | 2 | 2 s |
+
+The first burst still stalled primaries, and their replacements waited in the same queues. A primary now withholds its report of a stall in the first 6 s of a
+congestion. That lowered the reconfigurations of `kv-write` from between 122 and 157 to 3 and 37, and with 256 clients from about 80 to 0.
+
+## Verdicts
+
+A watcher accepts any bytes in place of an overdue heartbeat, and both timeouts grow by three times TCP's queue delay above 45 ms. Bytes from before the heartbeat was due do not
+count: they would add 17 ms to the mean failover, on paper. Longer probes for all had been [tried](bugs/saturated-network-causes-failovers.md). The two rules were measured only together.
+
+**Still open.** On the starved core above, 5 of 31 sudden overloads had one verdict, which the node's next message ended within 90 ms, and 1 of 7 with the servers of 88f09be.
+In the one that was traced, the node had reported no lag and sent nothing for 350 ms, exactly like a paused one. Extending the probe by the watcher's own lag left 2 of 8, and was not kept.
+
+## The budget
+
+Three accounts pay for shed resends, other resends and locate requests. With one account, on paper, the polling for two dead nodes starves every resend. An accepted
+resend returns its token, which replaces the exemption that a bulk loader needed. The first version let an uncertain write time out while it waited for a token behind a quota.
+
+## Other clients
+
+The HTTP port forwards through the Go client. With `bench --protocol grpc`, which limits nothing itself, goodput was 77% and recovery took 3 s: the refused calls share the link.
+The TypeScript client has its own budget, and a window driven by HTTP/2 pings, which wait behind the connection's data and for nothing in the node. It is tested in a model only.
+Workers redial at a fixed interval, and nodes bound their tasks. Probes and read rounds between nodes already backed off.
