@@ -28,14 +28,16 @@ A count above the manager's shows that all members were rolled back, and is refu
 
 The horizon is in `Session`, because a node of 0.4.0 forwards that message whole, and rebuilds `Invocation` from the fields that it knows.
 
-## Two further ways to run twice
+## Further ways to run twice
 
 Reading the handlers showed that a horizon alone is not enough, because some record their call only at its end.
 
 - **Two attempts at once.** `ForceRecover` inspects the replicas first. Two attempts both passed the lookup of the record, and the
   recovery count rose by 2. A new attempt now ends the waiting ones of its call.
 - **`DeleteQuarantine` across a leader change.** The ID of a quarantined replica names only its node and partition. The call now commits
-  its target before it deletes, and a further attempt deletes no other.
+  its target before it deletes, and a further attempt deletes no other. `DiscardLostRanges` commits its ranges likewise.
+- **`AddManager` and `RemoveManager` across a leader change.** The change and its record are separate log entries. Such a call now records its start,
+  and an attempt without a result is refused once a later call has concerned the same member.
 
 ## What remains
 
@@ -43,10 +45,9 @@ Reading the handlers showed that a horizon alone is not enough, because some rec
 - An HTTP client that sends a request again makes a new call.
 - A call that waits across a rebuild, such as a drop, now ends with an unknown outcome instead of continuing.
 - `InitCluster` and `RebuildManager` have no leader to ask. Each acts only on empty members.
-- A change of the manager's members is recorded after it is committed. If the leader fails between the two, and the client gives up,
-  a delayed attempt can repeat it. The client has then reported an unknown outcome.
+- `MovePrimary` and `DeleteSuffix` record only their result. After a leader change, a delayed attempt can move the primary to the same node again.
 
 ## Tests
 
 `TestDelayedAttemptRevertsNoLaterChange` covers both sides of the eviction, a rebuild and a leader change. The simulator repeats one
-`CreateTable` until its faults end, and requires that all answers name one table. Five mutants remove one rule each.
+`CreateTable` until its faults end, and requires that all answers name one table. Seven mutants remove one rule each.

@@ -132,7 +132,8 @@ func (ph *PartitionHandler) handleDiscardLostRanges(call *Call, request *keelson
 				p.GetName(), strings.Join(undecided, ", "))
 		case len(lost) == 0:
 			call.respondWithResult(response)
-		case request.ExpectedPlan != nil && !slices.Equal(response.Ranges, request.ExpectedPlan.Ranges):
+		case request.ExpectedPlan != nil && !slices.Equal(response.Ranges, request.ExpectedPlan.Ranges),
+			!isWithinFirstAttempt(call, lost):
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"the lost ranges of partition %s have changed since they were listed, and none was discarded; "+
 					"repeat the command", p.GetName())
@@ -163,13 +164,22 @@ func (ph *PartitionHandler) canKeepItems(p *view.Partition, request *keelsonv1.D
 		ph.nodes.HasPrimary(p) && ph.nodes.GetNode(p.Primary).GetName() == request.KeepItemsNode
 }
 
+// isWithinFirstAttempt reports whether no earlier attempt of call has begun a discard, or that discard includes lost.
+func isWithinFirstAttempt(call *Call, lost keys.RangeSet) bool {
+	record, first := call.calls.records.FindRecord(call.session), &wire.ReplicaCommand{}
+	return record == nil || first.UnmarshalVT(record.Body) == nil &&
+		slices.Equal(formatRanges(lost.Intersect(wire.DecodeKeyRanges(first.KeyRanges))), formatRanges(lost))
+}
+
 // discardRanges repeats its command until the primary has applied the deletion.
 func (ph *PartitionHandler) discardRanges(call *Call, p *view.Partition, lost keys.RangeSet, request *keelsonv1.DiscardLostRangesRequest,
 	response *keelsonv1.DiscardLostRangesResponse,
 ) {
 	ph.term.Options.Logger.Warn("discarding lost key ranges", "partition", p.GetName(), "ranges", response.Ranges)
 	deadline := ph.term.Now + discardTimeout
-	sendTime := ph.term.Now
+	ph.calls.recordCall(call, &wire.AdminCallRecord{Body: encodeResult(&wire.ReplicaCommand{KeyRanges: wire.EncodeKeyRanges(lost)})})
+	sendTime := deadline
+	ph.term.Commands.RunAfterCommit(func() { sendTime = ph.term.Now })
 	call.poll = func() {
 		isServing := !p.Table.IsDropped && p.PendingNumber == 0 && ph.nodes.HasPrimary(p) && ph.canKeepItems(p, request)
 		var status *wire.ReplicaResponse

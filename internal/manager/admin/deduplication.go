@@ -36,8 +36,8 @@ func (cs *Calls) handleGetAdminHorizon(call *Call) {
 	call.respondWithResult(&wire.AdminHorizon{Generation: uint64(cs.term.GetGeneration()), CallCount: cs.records.CountCalls()})
 }
 
-// FindRefusal returns the response to an attempt whose call may have run without leaving a record here, or nil.
-func (cs *Calls) FindRefusal(session *wire.Session) *wire.Response {
+// findRefusal returns the response to an attempt whose call may have run without leaving a record here, or nil.
+func (cs *Calls) findRefusal(session *wire.Session) *wire.Response {
 	var cause string
 	switch horizon := session.GetAdminHorizon(); {
 	case horizon == nil || cs.records.FindRecord(session) != nil:
@@ -50,6 +50,10 @@ func (cs *Calls) FindRefusal(session *wire.Session) *wire.Response {
 	default:
 		return nil
 	}
+	return makeRefusal(cause)
+}
+
+func makeRefusal(cause string) *wire.Response {
 	return &wire.Response{
 		Code:    wire.Code_CODE_OUTCOME_UNKNOWN,
 		Message: "the call may have taken effect: " + cause + "; check its result before you repeat it",
@@ -69,15 +73,28 @@ func (cs *Calls) interruptOtherAttempts(call *Call) {
 	}
 }
 
-// HasCompleteRecord reports whether an attempt of the call of session has succeeded.
-func (cs *Calls) HasCompleteRecord(session *wire.Session) bool {
-	return cs.records.FindRecord(session).GetComplete()
+// PrepareMemberChange records the start of a call that adds or removes the manager member at address. The change and its
+// record are separate log entries, so a record without a result does not tell whether it has happened. response is the
+// call's result if it must not run. Otherwise it may run once isCommitted is true.
+func (cs *Calls) PrepareMemberChange(session *wire.Session, address string) (response *wire.Response, isCommitted bool) {
+	if refusal := cs.findRefusal(session); refusal != nil {
+		return refusal, false
+	}
+	switch record := cs.records.FindRecord(session); {
+	case record == nil:
+		cs.recordCall(&Call{session: session}, &wire.AdminCallRecord{Body: []byte(address)})
+	case record.Complete:
+		return &wire.Response{}, false
+	case cs.records.HasLaterRecordWithBody(record):
+		return makeRefusal("a later call concerns manager member " + address), false
+	}
+	return nil, cs.term.State.AdminCalls.FindRecord(session) != nil
 }
 
-// CompleteExternalCall records the success of a call that the manager member has run.
-func (cs *Calls) CompleteExternalCall(session *wire.Session, respond partition.Responder) {
+// CompleteMemberChange records the success of such a call.
+func (cs *Calls) CompleteMemberChange(session *wire.Session, respond partition.Responder) {
 	call := &Call{calls: cs, session: session, respond: respond}
 	cs.pending = append(cs.pending, call)
-	cs.recordCall(call, &wire.AdminCallRecord{Complete: true})
+	cs.recordCall(call, &wire.AdminCallRecord{Complete: true, Body: cs.records.FindRecord(session).GetBody()})
 	call.finishCall(&wire.Response{})
 }

@@ -34,7 +34,7 @@ func NewDispatcher(
 // DispatchInvocation starts the handler of call, or repeats its recorded result.
 func (dp *Dispatcher) DispatchInvocation(call *Call, invocation *wire.Invocation) {
 	dp.calls.interruptOtherAttempts(call)
-	if refusal := dp.calls.FindRefusal(call.session); refusal != nil {
+	if refusal := dp.calls.findRefusal(call.session); refusal != nil {
 		call.finishCall(refusal)
 	} else if record := dp.calls.records.FindRecord(call.session); record.GetComplete() {
 		dp.repeatCall(call, invocation, record)

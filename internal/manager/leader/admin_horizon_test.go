@@ -160,3 +160,25 @@ func TestDelayedDeletionSparesLaterQuarantinedReplica(t *testing.T) {
 	c.requireAttemptCode(deletion, wire.Code_CODE_OK)
 	testutil.RequireValue(t, "the entry count after an attempt with the same target", len(listEntries()), len(entries)-1)
 }
+
+// The leader fails after the change of the members, and before the record of its result.
+func TestInterruptedMemberChangeUndoesNoLaterOne(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	startChange := func(address string) *wire.Session {
+		session := c.prepareCall("AddManager", nil).Session
+		_, mayRun := c.leader.PrepareMemberChange(session, address)
+		testutil.RequireValue(t, "the permission to run before the commit", mayRun, false)
+		c.runFor(time.Second)
+		return session
+	}
+	interrupted := startChange("a:1")
+	c.replaceLeader()
+	startChange("b:1")
+	_, mayRun := c.leader.PrepareMemberChange(interrupted, "a:1")
+	testutil.RequireValue(t, "the permission to run after a change of another member", mayRun, true)
+
+	c.leader.CompleteCall(c.now, startChange("a:1"), func(*wire.Response) {})
+	response, mayRun := c.leader.PrepareMemberChange(interrupted, "a:1")
+	testutil.RequireValue(t, "the permission to run after a change of the same member", mayRun, false)
+	testutil.RequireValue(t, "the code", response.GetCode(), wire.Code_CODE_OUTCOME_UNKNOWN)
+}

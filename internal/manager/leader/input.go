@@ -39,16 +39,19 @@ func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, res
 	}
 }
 
-// FindCallRecord reports whether an attempt of a call that the Leader does not run itself has succeeded. refusal is the
-// response if one may have. Both are unknown until isLoaded is true.
-func (l *Leader) FindCallRecord(session *wire.Session) (isComplete bool, refusal *wire.Response, isLoaded bool) {
-	return l.calls.HasCompleteRecord(session), l.calls.FindRefusal(session), l.isLoaded
+// PrepareMemberChange precedes each attempt to add or remove the manager member at address. response is the result of a
+// call that must not run, and is empty if it has succeeded. Otherwise the call may run once mayRun is true.
+func (l *Leader) PrepareMemberChange(session *wire.Session, address string) (response *wire.Response, mayRun bool) {
+	if !l.isLoaded {
+		return nil, false
+	}
+	return l.calls.PrepareMemberChange(session, address)
 }
 
 // CompleteCall records the success of such a call, whose response is empty, and answers once the record is committed.
 func (l *Leader) CompleteCall(now time.Duration, session *wire.Session, respond partition.Responder) {
 	l.term.Now = now
-	l.calls.CompleteExternalCall(session, respond)
+	l.calls.CompleteMemberChange(session, respond)
 }
 
 // GetStatus returns the cluster's status, or nil before the Leader's first command is applied.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -62,4 +63,12 @@ func (c *AdminCallLog) CountCalls() uint64 {
 // HasAllRecordsAfter reports whether the log has reached callCount, and has evicted no record with a higher index.
 func (c *AdminCallLog) HasAllRecordsAfter(callCount uint64) bool {
 	return callCount <= c.CountCalls() && (len(c.ids) == 0 || c.records[c.ids[0]].Index <= callCount+1)
+}
+
+// HasLaterRecordWithBody reports whether a call that began after that of record has the same body.
+func (c *AdminCallLog) HasLaterRecordWithBody(record *wire.AdminCallRecord) bool {
+	index := slices.Index(c.ids, adminCallID{record.SessionId, record.Sequence})
+	return slices.ContainsFunc(c.ids[index+1:], func(later adminCallID) bool {
+		return bytes.Equal(c.records[later].Body, record.Body)
+	})
 }

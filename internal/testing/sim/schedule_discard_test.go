@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,6 +59,42 @@ func (s *script) requireItemAfterDiscard(lagging *node, keyRange keys.Range, exp
 			s.reportViolation("needed copy deleted: %s has the rows %v, expected the older item of %s", voter.name, rows, lagging.name)
 		}
 	}
+}
+
+func TestDelayedAttemptOfDiscardSparesLaterLoss(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
+		s.damageRange(s.writeUnrecordedItem(), s.nodes...)
+		s.runFor(3 * time.Second)
+		discardCount, isDropping := 0, true
+		s.dropMessages(func(_, _ *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			hasDiscard := slices.ContainsFunc(control.GetReplicaCommands().GetReplicaCommands(), func(command *wire.ReplicaCommand) bool {
+				return command.Type == wire.CommandType_COMMAND_TYPE_DISCARD_RANGES
+			})
+			if hasDiscard {
+				discardCount++
+			}
+			return hasDiscard && isDropping
+		})
+		body := mustMarshal(&keelsonv1.DiscardLostRangesRequest{Confirm: true})
+		attempt := &wire.Invocation{Method: "DiscardLostRanges", Body: body, Session: &wire.Session{Id: 1, Sequence: 1}}
+		s.operator.sendAttempt(s.nodes[0], attempt, nil)
+		s.waitUntil("the discard has begun", func() bool { return discardCount > 0 })
+		s.managers[0].restartAfter(time.Second, false)
+		s.damageRange(keys.MakeOwnRecordRange(s.findKeyRange(s.getPartitionID())), s.nodes...)
+		s.runFor(5 * time.Second)
+
+		discardCount, isDropping = 0, false
+		s.operator.sendAttempt(s.nodes[0], attempt, nil)
+		s.runFor(3 * time.Second)
+		if discardCount > 0 {
+			s.reportViolation("a delayed attempt has discarded a range that was lost after its call began")
+		}
+		if !s.tryDiscard() {
+			s.reportViolation("a new call has not discarded the lost ranges")
+		}
+	})
 }
 
 func TestRetryAfterDiscardOfSessionsIsNotExecuted(t *testing.T) {

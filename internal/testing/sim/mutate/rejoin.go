@@ -22,7 +22,12 @@ var _ = registerMutants([]mutant{
 		"manager/promotion/doubt.go", "case n.HoldsStore(m.Store):", "default:",
 	}}},
 	{name: "member-change-repeated", test: "TestDelayedAttemptOfMemberChangeTakesNoEffect", edits: []edit{{
-		"manager/managercore/admin.go", "case !isComplete:", "case !isComplete || true:",
+		"manager/managercore/admin.go", "case response != nil:\n\t\treturn nil, nil", "case response != nil:\nreturn call.attempt()",
+	}}},
+	newManagerMutant("member-change-undoes-later-one", "TestInterruptedMemberChangeUndoesNoLaterOne",
+		edit{"manager/admin/deduplication.go", "case cs.records.HasLaterRecordWithBody(record):", "case false:"}),
+	{name: "discard-exceeds-first-attempt", test: "TestDelayedAttemptOfDiscardSparesLaterLoss", edits: []edit{{
+		"manager/admin/damage.go", "!isWithinFirstAttempt(call, lost):", "false:",
 	}}},
 	{name: "proxied-message-is-direct-contact", test: "TestLeaderThatHearsOnlyProxiedNodesTransfersLeadership", edits: []edit{{
 		"manager/managercore/member.go", " && now-m.directContactTime < liveness.IsolationTimeout", "",

@@ -1050,7 +1050,8 @@ type AdminCallRecord struct {
 	// The table that the call has resolved or created.
 	TableId  uint64 `protobuf:"varint,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	Complete bool   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
-	// The serialized response of a complete call. An incomplete DeleteQuarantine has its target here.
+	// The serialized response of a complete call. A call that records its start has its target here, and a change of the
+	// manager's members keeps that.
 	Body []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
 	// Counts the calls of this generation from 1. It is 0 in records from before cluster version 5.
 	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
