@@ -178,3 +178,13 @@ func TestResidentStartsInRecreatedTable(t *testing.T) {
 	createTable(t, store, "default", 2)
 	cluster.WaitUntil(timeout, "the resident exists in the new table", describeResident)
 }
+
+func TestStatusWaitReturnsWithoutTables(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	dropTable(cluster, cluster.NewClient(client.WithDefaultTimeout(timeout)), "default")
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	_, err := cluster.RunCommand(ctx, "status", "--wait")
+	testutil.RequireNoError(t, err)
+}
