@@ -9,7 +9,7 @@ at half the peak, three times the peak, and half again. Each figure is one run.
 At 88f09be, goodput fell to 1%, 27 healthy nodes were declared dead, and most calls still failed a minute after the overload.
 
 Counters in the client showed the order of events. The queues filled in under a second, and nodes were declared dead. The messages of
-their failovers waited in the same queues, so partitions stayed without a primary. `NOT_PRIMARY` was then 86 to 100% of the failed attempts, and
+their failovers waited in the same queues, so partitions stayed without a primary. `NOT_PRIMARY` was then 80 to 100% of the failed attempts, and
 `OVERLOADED`, the only code under the retry budget, occurred 5 times. At half the peak, each call was still sent three times, beside
 one or two locate requests.
 
@@ -71,8 +71,8 @@ congestion. That lowered the reconfigurations of `kv-write` from between 122 and
 A watcher accepts any bytes in place of an overdue heartbeat, and both timeouts grow by three times TCP's queue delay above 45 ms. Bytes from before the heartbeat was due do not
 count: they would add 17 ms to the mean failover, on paper. Longer probes for all had been [tried](bugs/saturated-network-causes-failovers.md). The two rules were measured only together.
 
-**Still open.** On the starved core above, 5 of 31 sudden overloads had one verdict, which the node's next message ended within 90 ms, and 1 of 7 with the servers of 88f09be.
-In the one that was traced, the node had reported no lag and sent nothing for 350 ms, exactly like a paused one. Extending the probe by the watcher's own lag left 2 of 8, and was not kept.
+**Still open.** On the starved core above, 5 of 23 sudden overloads had one verdict, and 1 of 7 with the servers of 88f09be.
+The three with a log ended within 90 ms. In the one that was traced, the node had reported no lag and sent nothing for 350 ms, exactly like a paused one. Extending the probe by the watcher's own lag left 2 of 8, and was not kept.
 
 ## The budget
 

@@ -30,8 +30,12 @@ func (d nodeDriver) GetTraffic() *wire.TrafficReport { return nil }
 // AreReadsStalled returns false, because a simulated disk stalls its syncs together with its reads.
 func (d nodeDriver) AreReadsStalled(time.Duration) bool { return false }
 
-// GetLinkState reports nothing, because the simulated network has no queues.
-func (d nodeDriver) GetLinkState(id.Node) liveness.LinkState {
+// GetLinkState reports no delay, because the simulated network has no queues.
+func (d nodeDriver) GetLinkState(node id.Node) liveness.LinkState {
+	w := d.world
+	if sender := w.nodesByID[node]; sender != nil && w.network.links[sender.index][d.index].inputTime != 0 {
+		return liveness.LinkState{Silence: w.now - w.network.links[sender.index][d.index].inputTime}
+	}
 	return liveness.LinkState{Silence: liveness.UnknownSilence}
 }
 

@@ -19,6 +19,8 @@ type link struct {
 	// lastArrival keeps the link's ordinary messages in order.
 	lastArrival time.Duration
 	nextDial    time.Duration
+	// inputTime is that of the latest delivery to a process, or 0.
+	inputTime time.Duration
 }
 
 type network struct {
@@ -89,7 +91,10 @@ func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, 
 		if err := received.UnmarshalVT(data); err != nil {
 			w.reportViolation("%s cannot parse %T: %v", to.name, message, err)
 		}
-		to.process.runAction(func() { receive(received) })
+		to.process.runAction(func() {
+			network.links[from.index][to.index].inputTime = w.now
+			receive(received)
+		})
 	}
 	if network.isUnreliable && mode != deliverInOrder && w.drawChance(w.delayRate) {
 		w.counters["fault: message delayed"]++
