@@ -28,7 +28,7 @@ with a schedule of 10 s, the nodes read 686 MB in all, which includes their load
 ## Listings
 
 Each job listed every partition's directory to find missing and overwritten objects, and retention listed them again. The first listing is gone, so those
-faults wait for the scrub like any decay. Retention lists a partition only when its base has changed. Listing by a sequence's prefix was rejected, because S3 directory
+faults wait for the scrub like any decay. Retention lists a partition only when its base has changed or a job has failed. Listing by a sequence's prefix was rejected, because S3 directory
 buckets take only prefixes that end with a slash. Retention also read every summary; it now reads the oldest few. A job still lists the names of the summaries, claims, pins and manifests.
 
 ## Erasure

@@ -125,7 +125,9 @@ func (b *backupJob) deleteOwnSummaries(ctx context.Context, s *sweep, retention 
 		return err
 	}
 	s.expiredLists = make([][]*wire.ObjectReference, b.table.PartitionCount)
-	if !hasRemains && stored[0].Summary.GetParentSequence() != 0 && count <= maxExpiredListCount {
+	// A gap in the sequences may be a failed job, whose objects only a listing finds.
+	hasGap := backups[count].Sequence-backups[0].Sequence != uint64(count)
+	if !hasRemains && !hasGap && stored[0].Summary.GetParentSequence() != 0 && count <= maxExpiredListCount {
 		b.readExpiredLists(ctx, backups[:count], s.expiredLists)
 	}
 	// CountExpired has allowed for pinnedIDs.

@@ -129,7 +129,8 @@ func (c *Chain) isSuperseded(other, own StoredTable) bool {
 	}
 	isListFull := len(own.Summary.GetPredecessors()) == maxPredecessorCount
 	return isListFull || slices.ContainsFunc(c.StoredTables, func(table StoredTable) bool {
-		return FindPredecessor(table.Summary.GetPredecessors(), other.ID).GetSequence() >= other.NewestSequence
+		listed := FindPredecessor(table.Summary.GetPredecessors(), other.ID)
+		return c.containsTable(table) && listed.GetSequence() >= other.NewestSequence
 	})
 }
 

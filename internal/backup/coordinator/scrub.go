@@ -69,7 +69,9 @@ func PlanScrub(manifest *wire.BackupManifest, record *wire.BackupJobRecord, star
 		return
 	}
 	elapsed, lag := convertSeconds(record.IntervalSeconds), int64(0)
-	if pass.JobAge == 0 { // Cluster version 4 stores only the start of the last two passes.
+	first := int(position * segmentCount)
+	// Cluster version 4 stores only the start of the last two passes, and release 0.4.0 advances a pass without its segments.
+	if len(pass.SegmentAges) < first+segmentCount {
 		pass.SegmentAges = slices.Repeat([]int64{pass.VerifiedAge}, segmentCount)
 		for _, backedUp := range manifest.Partitions {
 			stampSegments(pass, backedUp.VerifiedFraction, pass.StartAge)
@@ -86,7 +88,6 @@ func PlanScrub(manifest *wire.BackupManifest, record *wire.BackupJobRecord, star
 	pass.BackupId, pass.JobAge, pass.JobTime = record.Job.BackupId, start.Age, start.Time
 
 	var share, totalBytes float64
-	first := int(position * segmentCount)
 	for offset, age := range pass.SegmentAges[first : first+segmentCount] {
 		distance, remaining := float64(first+offset+1)/segmentCount-position, age+verifyInterval-start.Age
 		if remaining > 0 {

@@ -115,6 +115,19 @@ func TestScheduleCatchesUpGraduallyAfterOutage(t *testing.T) {
 	}
 }
 
+func TestScrubContinuesPassThatEarlierReleaseHasAdvanced(t *testing.T) {
+	m := newScrubModel(800 << 40)
+	m.advanceClocks(time.Hour)
+	m.runJob(&wire.BackupJobRecord{}, 2)
+	startAge := m.now.Age
+	for _, backedUp := range m.manifest.Partitions {
+		backedUp.VerifiedFraction = 1
+	}
+	m.advanceClocks(time.Hour)
+	m.runJob(&wire.BackupJobRecord{}, 2)
+	testutil.RequireValue(t, "the verified age", GetVerifiedAge(m.manifest), startAge)
+}
+
 // Jobs fail, ages are set back or stop, and a coordinator at cluster version 4 stores only a part of the state.
 func TestVerifiedSinceHoldsInRandomHistories(t *testing.T) {
 	for seed := range uint64(300) {
