@@ -31,7 +31,7 @@ stop other tables until their first claim. The alternative was the open bug.
 
 ## Wrong guesses
 
-- The code was expected to shrink, and grew: `internal/backup` has 5,467 lines without tests, against 5,012. The claims take about 450 lines, where the inference took 310, because a chain
+- The code was expected to shrink, and grew: `internal/backup` has 5,470 lines without tests, against 5,012. The claims take about 450 lines, where the inference took 310, because a chain
   without claims needs rules of its own while 0.4.0 is supported. `backup delete` (about 140), the queue, and retention without listings are new.
 - The random model first expected every job with the newest claim to succeed. A copy from between the commit of a token and its claim shares that token, and
   the check of the preceding backup is what separates the two.

@@ -74,14 +74,17 @@ func (b *backupJob) acquireClaim(ctx context.Context) error {
 	var claim *wire.BackupClaim
 	var refusal error
 	err = b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
-		now := coordinator.Instant{Age: state.Age, Time: state.PresentTime}
-		claim, refusal = chain.MakeClaim(state.Control, now, rand.Uint64(), record.Full)
+		if claim, refusal = nil, nil; state.PresentTime != 0 {
+			now := coordinator.Instant{Age: state.Age, Time: state.PresentTime}
+			claim, refusal = chain.MakeClaim(state.Control, now, rand.Uint64(), record.Full)
+		}
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if refusal != nil {
+	case refusal != nil:
 		return repository.NewError(client.ErrConditionFailed, "%v", refusal)
-	} else if claim.Time == 0 {
+	case claim == nil:
 		return errNoTime
 	}
 	if err := b.updatePredecessors(ctx, claim); err != nil {
