@@ -15,7 +15,7 @@ const (
 	// PeerHeartbeatInterval is also the only periodic wake-up of an idle node.
 	PeerHeartbeatInterval = 100 * time.Millisecond
 	peerHeartbeatTimeout  = 250 * time.Millisecond
-	// watcherCount watchers in distinct racks survive the loss of the node's rack and of one other.
+	// watcherCount watchers in distinct zones or racks survive the loss of the node's own and of one other.
 	watcherCount = 2
 	// A suspicion is repeated, because it can be lost, until the manager's heartbeat timeout takes over.
 	suspicionInterval = 250 * time.Millisecond
@@ -26,10 +26,15 @@ const (
 
 // Candidate is a registered node.
 type Candidate struct {
-	ID     id.Node
-	Rack   string
-	IsDead bool
+	ID         id.Node
+	Zone, Rack string
+	IsDead     bool
 }
+
+// getRack identifies the rack among all zones.
+func (c Candidate) getRack() [2]string { return [2]string{c.Zone, c.Rack} }
+
+func mayShareZone(a, b Candidate) bool { return a.Zone == b.Zone || a.Zone == "" || b.Zone == "" }
 
 // UnknownSilence is the LinkState.Silence of a node without a connection.
 const UnknownSilence time.Duration = math.MaxInt64 / 2
@@ -102,15 +107,15 @@ func orderRing(self Candidate, candidates []Candidate) []Candidate {
 		fraction float64
 	}
 	slices.SortFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.ID, b.ID) })
-	sizes := map[string]int{}
-	ranks := map[string]int{}
+	sizes := map[[2]string]int{}
+	ranks := map[[2]string]int{}
 	for _, candidate := range candidates {
-		sizes[candidate.Rack]++
+		sizes[candidate.getRack()]++
 	}
 	entries := make([]entry, len(candidates))
 	for index, candidate := range candidates {
-		entries[index] = entry{candidate, (float64(ranks[candidate.Rack]) + 0.5) / float64(sizes[candidate.Rack])}
-		ranks[candidate.Rack]++
+		entries[index] = entry{candidate, (float64(ranks[candidate.getRack()]) + 0.5) / float64(sizes[candidate.getRack()])}
+		ranks[candidate.getRack()]++
 	}
 	slices.SortFunc(entries, func(a, b entry) int {
 		if a.fraction != b.fraction {
@@ -126,23 +131,26 @@ func orderRing(self Candidate, candidates []Candidate) []Candidate {
 	return candidates
 }
 
-// chooseWatchers returns the live successors of self on the ring, from distinct other racks where possible. Dead nodes
-// keep their positions, so a failure changes only the watchers of their subjects.
+// chooseWatchers returns the live successors of self on the ring, from distinct other zones, or else racks, where
+// possible. Dead nodes keep their positions, so a failure changes only the watchers of their subjects.
 func chooseWatchers(self Candidate, candidates []Candidate) []id.Node {
 	candidates = orderRing(self, candidates)
 	var watchers []id.Node
-	racks := []string{self.Rack}
-	for _, requireNewRack := range []bool{true, false} {
+	chosen := []Candidate{self}
+	for _, conflicts := range []func(a, b Candidate) bool{
+		mayShareZone,
+		func(a, b Candidate) bool { return a.Rack == b.Rack && mayShareZone(a, b) },
+		func(Candidate, Candidate) bool { return false },
+	} {
 		for _, candidate := range candidates {
 			if len(watchers) == watcherCount {
 				return watchers
 			}
-			if candidate.IsDead || candidate.ID == self.ID || slices.Contains(watchers, candidate.ID) ||
-				requireNewRack && slices.Contains(racks, candidate.Rack) {
-				continue
+			if !candidate.IsDead &&
+				!slices.ContainsFunc(chosen, func(c Candidate) bool { return c.ID == candidate.ID || conflicts(c, candidate) }) {
+				watchers = append(watchers, candidate.ID)
+				chosen = append(chosen, candidate)
 			}
-			watchers = append(watchers, candidate.ID)
-			racks = append(racks, candidate.Rack)
 		}
 	}
 	return watchers

@@ -126,3 +126,19 @@ func TestDelayedWatcherSuspectsNoNodeAndReportsItsLag(t *testing.T) {
 		}
 	}
 }
+
+func TestWatchersAreInBothOtherZones(t *testing.T) {
+	var candidates []Candidate
+	for index := range 30 {
+		candidates = append(candidates, Candidate{ID: id.Node(index + 1), Zone: fmt.Sprint(index / 10), Rack: fmt.Sprint(index % 5)})
+	}
+	for _, self := range candidates {
+		zones := map[string]bool{self.Zone: true}
+		for _, watcher := range chooseWatchers(self, slices.Clone(candidates)) {
+			zones[candidates[watcher-1].Zone] = true
+		}
+		if len(zones) != 3 {
+			t.Errorf("node %d and its watchers are in the zones %v, expected 3 zones", self.ID, zones)
+		}
+	}
+}

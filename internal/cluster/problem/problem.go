@@ -37,6 +37,7 @@ const (
 	StoreReplaced Kind = "store_replaced"
 	StuckHandler  Kind = "stuck_handler"
 	Upgrade       Kind = "upgrade"
+	ZoneSpread    Kind = "zone_spread"
 
 	BusinessKeys    Kind = "business_keys"
 	EffectsStuck    Kind = "effects_stuck"
@@ -68,6 +69,7 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 	StoreReplaced: {warning, "operations/directories.md#a-volume-was-not-mounted"},
 	StuckHandler:  {warning, "operations/runbooks.md#a-handler-is-stuck"},
 	Upgrade:       {info, "operations/upgrade.md#upgrade"},
+	ZoneSpread:    {warning, "operations/runbooks.md#one-zone-holds-a-quorum"},
 
 	BusinessKeys:    {warning, "operations/runbooks.md#tables-share-their-business-keys"},
 	EffectsStuck:    {warning, "operations/runbooks.md#effects-are-not-delivered"},

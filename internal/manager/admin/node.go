@@ -39,7 +39,7 @@ func (nh *NodeHandler) ListNodes() *keelsonv1.ListNodesResponse {
 			continue
 		}
 		info := &keelsonv1.NodeInfo{
-			Name: n.GetName(), Rack: n.Rack, Address: n.Record.Address, HttpAddress: n.Record.HttpAddress,
+			Name: n.GetName(), Zone: n.Zone, Rack: n.Rack, Address: n.Record.Address, HttpAddress: n.Record.HttpAddress,
 			State:    string(n.GetState()),
 			Draining: n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE, Drained: nh.isDrainComplete(n, n.Record.Drain),
 			DiskFull:     n.IsFull,
@@ -188,7 +188,7 @@ func (nh *NodeHandler) handlePlanUpgrade(call *Call, request *keelsonv1.PlanUpgr
 	sizeLimit := max(1, min(len(nodes)*int(cmp.Or(request.BatchPercent, defaultBatchPercent))/100,
 		nh.nodes.CountEligibleNodes()-1))
 	slices.SortFunc(nodes, func(a, b *view.Node) int {
-		return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.GetName(), b.GetName()))
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.GetName(), b.GetName()))
 	})
 	response := &keelsonv1.PlanUpgradeResponse{}
 	batchIndexes := map[*view.Node]int{}

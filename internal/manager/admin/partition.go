@@ -96,7 +96,7 @@ func (ph *PartitionHandler) describePartition(
 	for _, m := range listKnownReplicas(p) {
 		n := ph.nodes.GetNode(m.Node)
 		info := &keelsonv1.ReplicaInfo{
-			Node: n.GetName(), Rack: n.Rack, Role: "secondary", State: ph.nodes.DescribeMember(p, m),
+			Node: n.GetName(), Zone: n.Zone, Rack: n.Rack, Role: "secondary", State: ph.nodes.DescribeMember(p, m),
 			ReplicaId: id.ConfigurationNumber(m.Replica).String(),
 		}
 		if m == p.Learner {

@@ -57,16 +57,25 @@ func (re *Reporter) addClusterProblems(problems *problem.List, status *keelsonv1
 			status.CopiesQueued, re.nodeHandler.describeDrainedNodes())
 	}
 	re.addBusinessKeyProblem(problems)
+	re.addSpreadProblem(problems, problem.RackSpread, "rack", func(t *view.Table) int { return t.RackDependentCount })
+	re.addSpreadProblem(problems, problem.ZoneSpread, "zone", func(t *view.Table) int { return t.ZoneDependentCount })
+}
+
+// addSpreadProblem reports the partitions that depend on one failure domain. getCount returns a table's number of them.
+func (re *Reporter) addSpreadProblem(
+	problems *problem.List, kind problem.Kind, domain string, getCount func(*view.Table) int,
+) {
 	var tableNames []string
+	total := 0
 	for _, t := range re.tables.All {
-		if t.RackDependentCount > 0 {
+		if count := getCount(t); count > 0 {
 			tableNames = append(tableNames, t.Info.Name)
+			total += count
 		}
 	}
-	if len(tableNames) > 0 {
-		problems.Addf(problem.RackSpread,
-			"%d partitions would lose their quorum with one rack. Tables with such partitions: %s.",
-			status.PartitionsOnTooFewRacks, formatSample(tableNames))
+	if total > 0 {
+		problems.Addf(kind, "%d partitions would lose their quorum with one %s. Tables with such partitions: %s.",
+			total, domain, formatSample(tableNames))
 	}
 }
 
@@ -145,6 +154,9 @@ func (re *Reporter) addNodeProblems(problems *problem.List) {
 		if len(names) > 0 {
 			problems.Addf(kind, "Nodes with %s: %s.", description, formatSample(names))
 		}
+	}
+	if re.nodes.HasZones() {
+		addMatchingNodes(problem.ZoneSpread, "no --zone, although others have one", func(n *view.Node) bool { return n.Zone == "" })
 	}
 	addMatchingNodes(problem.DiskFull, "a full disk", func(n *view.Node) bool { return n.IsFull })
 	addMatchingNodes(problem.Quarantine,

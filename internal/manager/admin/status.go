@@ -83,6 +83,7 @@ func (re *Reporter) MakeStatus() *keelsonv1.GetStatusResponse {
 		status.PartitionsWithoutPrimary += uint32(t.UnavailableCount)
 		status.PartitionsUnderReplicated += uint32(t.UnderReplicatedCount)
 		status.PartitionsOnTooFewRacks += uint32(t.RackDependentCount)
+		status.PartitionsOnTooFewZones += uint32(t.ZoneDependentCount)
 	}
 	re.summarizeOperations(status)
 	var problems problem.List

@@ -2,10 +2,12 @@ package admin
 
 import (
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -54,7 +56,7 @@ func (th *TableHandler) handleUpdateTable(call *Call, request *keelsonv1.UpdateT
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields is empty; it must name each setting to change")
 	case proto.Equal(settings, view.GetSettings(t.Info)):
 		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.DescribeTable()})
-	case call.acceptSettings(settings):
+	case call.acceptSettings(settings) && (settings.PrimaryZone == t.GetPrimaryZone() || call.acceptZone(settings.PrimaryZone)):
 		info := proto.CloneOf(t.Info)
 		info.Settings = settings
 		info.Revision = th.tables.MakeRevision()
@@ -63,6 +65,16 @@ func (th *TableHandler) handleUpdateTable(call *Call, request *keelsonv1.UpdateT
 		th.term.Options.Logger.Info("table settings changed", "table", info.Name, "settings", settings.String())
 		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.DescribeTable()})
 	}
+}
+
+// acceptZone reports whether zone is empty or has a node. Otherwise it responds with the reason. A new table is exempt,
+// because a restore brings the setting from another cluster.
+func (c *Call) acceptZone(zone string) bool {
+	if zone == "" || slices.ContainsFunc(c.calls.nodes.All, func(n *view.Node) bool { return n.Zone == zone && n.IsRegistered() }) {
+		return true
+	}
+	c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "primary_zone is %.80q, but no node runs with that --zone", zone)
+	return false
 }
 
 // requireCurrentTable is requireTable for a change. Early in a rebuild, the manager may know only an outdated revision,
@@ -93,6 +105,11 @@ func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
 	if size := proto.Size(settings); size > maxSettingsBytes {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "settings has %d bytes; the limit is %d bytes", size,
 			maxSettingsBytes)
+		return false
+	}
+	if version := c.calls.term.State.GetClusterVersion(); settings.GetPrimaryZone() != "" && version < id.ClusterVersion5 {
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"primary_zone needs cluster version 5, but the cluster has version %d; run `keelson cluster finalize-upgrade`", version)
 		return false
 	}
 	if rate := settings.GetNodeBytesPerSecond(); rate != 0 && rate < minNodeBytesPerSecond {

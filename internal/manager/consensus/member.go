@@ -80,6 +80,8 @@ type Config struct {
 	CreationVersion id.ClusterVersion
 	// Address is the member's own entry in Peers.
 	Address string
+	// Zone is only reported. It may be empty.
+	Zone string
 	// Peers lists the members of a new group. Later it is only a list of addresses to ask.
 	Peers []string
 	// CheckpointBytes is the least log growth between checkpoints. 0 means 16 MiB.

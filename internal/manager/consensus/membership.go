@@ -33,6 +33,8 @@ func (NoAnswerError) Unwrap() error { return ErrInProgress }
 
 // SlotStatus describes a member as the leader sees it.
 type SlotStatus struct {
+	// Zone is empty if it is unknown.
+	Zone                     string
 	Address                  string
 	MemberID                 uint64
 	Voter, Leader, Reachable bool
@@ -44,7 +46,7 @@ func (m *Member) ListSlots() []SlotStatus {
 	statuses := make([]SlotStatus, len(m.membership.Slots))
 	for index, slot := range m.membership.Slots {
 		statuses[index] = SlotStatus{
-			Address: slot.Address, MemberID: slot.MemberId, Voter: slot.Voter,
+			Address: slot.Address, Zone: m.getZone(slot), MemberID: slot.MemberId, Voter: slot.Voter,
 			Leader: slot.MemberId != 0 && slot.MemberId == lead, Reachable: m.isReachable(slot),
 		}
 	}

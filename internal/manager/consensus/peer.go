@@ -30,6 +30,7 @@ type peer struct {
 	nodesReachable bool
 	contactUntil   time.Duration
 	warnings       []string
+	zone           string
 	// maxClusterVersion is the highest version that the process at address supports.
 	maxClusterVersion id.ClusterVersion
 	// status answers a request of this incarnation that was sent after changeTime. It therefore comes from the current
@@ -101,7 +102,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	from.group = cmp.Or(message.Group, from.group)
 	from.nodesReachable = message.NodesReachable
 	from.contactUntil = now + reachableTimeout
-	from.warnings = message.Warnings
+	from.warnings, from.zone = message.Warnings, message.Zone
 	from.maxClusterVersion = id.ClusterVersion(message.MaxClusterVersion)
 	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
 	m.mergeHighWaterMarks(message.HighWaterMarks, "member "+message.Address)
@@ -173,7 +174,7 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 func (m *Member) newMessage() *wire.ConsensusMessage {
 	message := &wire.ConsensusMessage{
 		Address: m.config.Address, MemberId: m.id, Group: m.group, HighWaterMarks: m.GetHighWaterMarks(),
-		NodesReachable: m.election.nodesReachable, Warnings: m.warnings,
+		NodesReachable: m.election.nodesReachable, Warnings: m.warnings, Zone: m.config.Zone,
 		ClusterVersion: uint32(m.GetClusterVersion()), MaxClusterVersion: uint32(id.NewestClusterVersion),
 	}
 	if status := m.raft.BasicStatus(); status.RaftState == raft.StateLeader {

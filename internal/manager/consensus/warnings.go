@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/dilworth-freight/keelson/internal/cluster/problem"
+import (
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
 
 // SetWarnings sets the faults of this process's credentials that the cluster's status should show. It retains warnings.
 func (m *Member) SetWarnings(warnings []string) { m.warnings = warnings }
@@ -24,5 +28,28 @@ func (m *Member) ListProblems() (problems problem.List) {
 	if len(m.membership.Slots) == 2 {
 		problems.Add(problem.ManagerMember, "The manager has 2 members, so the failure of either stops all failovers. Add a third.")
 	}
+	if zone := m.findCriticalZone(); zone != "" {
+		problems.Addf(problem.ZoneSpread, "The manager would lose its quorum with the zone %q. Run its members in three zones.", zone)
+	}
 	return problems
+}
+
+// getZone returns the zone in the latest message of a member.
+func (m *Member) getZone(slot *wire.ManagerSlot) string {
+	if slot.Address == m.config.Address {
+		return m.config.Zone
+	}
+	return m.ensurePeer(slot.Address).zone
+}
+
+// findCriticalZone returns a zone without which several members have no quorum, or "".
+func (m *Member) findCriticalZone() string {
+	slots, counts := m.membership.Slots, map[string]int{}
+	for _, slot := range slots {
+		zone := m.getZone(slot)
+		if counts[zone]++; zone != "" && counts[zone] > 1 && len(slots)-counts[zone] < quorum.CountMajority(len(slots)) {
+			return zone
+		}
+	}
+	return ""
 }

@@ -80,7 +80,7 @@ func (l *Leader) loadState() {
 	l.term.IsBootstrapped = l.term.State.IsBootstrapped
 	l.tables.Dropped = maps.Clone(l.term.State.DroppedTables)
 	l.registry.LoadNodes()
-	l.repairer.CountRacks()
+	l.repairer.UpdateTopology()
 	l.work.BalanceTime = l.term.Now + l.term.Options.BalanceDelay
 	for _, tableID := range slices.Sorted(maps.Keys(l.term.State.Tables)) {
 		l.tables.AddTable(l.term.State.Tables[tableID].TableRecord)

@@ -78,7 +78,7 @@ func (m *Member) assignRacks() {
 	m.term.rackVersion = nodes.version
 	m.detector.SetRacks(m.now, func(yield func(id.Node, string) bool) {
 		for _, node := range nodes.sorted {
-			if !yield(id.Node(node.Id), node.Rack) {
+			if !yield(id.Node(node.Id), formatRack(node)) {
 				return
 			}
 		}
@@ -165,10 +165,10 @@ func (m *Member) makeAssignment(term *leadership, node id.Node) *wire.Assignment
 	assignment := &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses(), RoutingVersion: term.publishedVersion}
 	nodes := m.getNodes().byID
 	if route := nodes[node]; route != nil {
-		chosen := nodes[term.relays[route.Rack]]
-		if chosen == nil || chosen.Rack != route.Rack || !m.detector.IsAlive(id.Node(chosen.Id)) {
+		chosen := nodes[term.relays[formatRack(route)]]
+		if chosen == nil || formatRack(chosen) != formatRack(route) || !m.detector.IsAlive(id.Node(chosen.Id)) {
 			chosen = route
-			term.relays[route.Rack] = node
+			term.relays[formatRack(route)] = node
 		}
 		assignment.RelayId = chosen.Id
 		assignment.RelayAddress = chosen.Address
@@ -179,7 +179,7 @@ func (m *Member) makeAssignment(term *leadership, node id.Node) *wire.Assignment
 func (m *Member) replaceLostRelays(term *leadership) {
 	for _, rack := range term.lostRelayRacks {
 		for _, route := range m.getNodes().sorted {
-			if node := id.Node(route.Id); route.Rack == rack && m.detector.IsAlive(node) {
+			if node := id.Node(route.Id); formatRack(route) == rack && m.detector.IsAlive(node) {
 				m.sendToNode(node, &wire.ControlMessage{Assignment: m.makeAssignment(term, node)})
 			}
 		}
@@ -208,9 +208,17 @@ func (o detectorOutput) HasPrimaries(node id.Node) bool { return o.term.leader.H
 func (o detectorOutput) SetAlive(node id.Node, alive bool, cause liveness.Cause) {
 	if route := o.getNodes().byID[node]; route != nil {
 		o.config.Logger.Info("node liveness changed", "node", route.Name, "alive", alive, "cause", string(cause))
-		if !alive && o.term.relays[route.Rack] == node {
-			o.term.lostRelayRacks = append(o.term.lostRelayRacks, route.Rack)
+		if !alive && o.term.relays[formatRack(route)] == node {
+			o.term.lostRelayRacks = append(o.term.lostRelayRacks, formatRack(route))
 		}
 	}
 	o.term.leader.SetAlive(o.now, node, alive)
+}
+
+// formatRack returns a name for the rack of a node that is unique among all zones.
+func formatRack(route *wire.NodeRoute) string {
+	if route.Zone == "" {
+		return route.Rack
+	}
+	return route.Zone + "/" + route.Rack
 }

@@ -29,6 +29,8 @@ type Config struct {
 	ListenAddress string
 	// AdvertiseAddress identifies the member and must appear in Peers. Empty means ListenAddress.
 	AdvertiseAddress string
+	// Zone is as in consensus.Config.
+	Zone string
 	// HTTPAddress serves /metrics, /healthz and /readyz. Empty disables them.
 	HTTPAddress string
 	// Peers lists the advertised addresses of all members, including this one. Empty means a single member.

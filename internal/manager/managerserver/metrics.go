@@ -44,6 +44,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitMetric("keelson_node_failures_total", "Verdicts that a node is down in this manager generation.",
 		prometheus.CounterValue, float64(status.NodeFailuresTotal))
 	emitGauge("keelson_partitions_on_too_few_racks", "Partitions that would lose their quorum with one rack.", status.PartitionsOnTooFewRacks)
+	emitGauge("keelson_partitions_on_too_few_zones", "Partitions that would lose their quorum with one zone.", status.PartitionsOnTooFewZones)
 	counts := map[string]float64{}
 	for _, listed := range status.Problems {
 		counts[listed.Kind]++

@@ -163,7 +163,7 @@ func (s *server) runMember(ctx context.Context) error {
 	}
 	member, err := managercore.New(s.getTime(), managercore.Config{
 		Address: s.config.AdvertiseAddress, Peers: s.config.Peers, Options: s.config.getOptions(s.clock), Disk: disk, Network: s.network,
-		Restart: evidence, ClusterID: s.config.ClusterID,
+		Restart: evidence, ClusterID: s.config.ClusterID, Zone: s.config.Zone,
 		Versions: s, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: s.config.Logger,
 	}, &recovery, log.GetEnd())
 	if err != nil {

@@ -73,11 +73,15 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 	n.SoftwareVersion = heartbeat.SoftwareVersion
 	n.HeartbeatTime = rg.term.Now
 	n.HasHeartbeat = true
+	isZoneChanged := rg.term.State.GetClusterVersion() >= id.ClusterVersion5 && r.Zone != heartbeat.Zone
+	if isZoneChanged {
+		r.Zone = heartbeat.Zone
+	}
 	if !isNewProcess {
 		for _, c := range n.Claims {
 			c.RegisteredHeartbeatCount++
 		}
-		if isHistoryChanged {
+		if isHistoryChanged || isZoneChanged {
 			rg.nodes.WriteNode(n)
 		}
 		rg.nodes.RefreshNode(n)
@@ -129,7 +133,6 @@ func (rg *Registry) LoadNodes() {
 		n := rg.nodes.GetNode(nodeID)
 		n.Record = proto.CloneOf(rg.term.State.Nodes[nodeID])
 		n.IsActive = true
-		n.Rack = n.Record.Rack
 		n.CommittedHighWaterMark = n.Record.HighWaterMark
 		loadRestartWait(n)
 		rg.nodes.RefreshNode(n)

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// toleranceDivisor sets the difference between two nodes that is left alone: the mean divided by it, or 1.
 	toleranceDivisor = 25
+	// roundingMargin keeps a rounding error from permitting a move and its reversal.
+	roundingMargin = 1e-6
 	// maxScanCount bounds the partitions that one call examines.
 	maxScanCount = 50_000
 	// maxSourceCount bounds the nodes in other racks that one move considers as its source.
@@ -27,36 +30,53 @@ type Mover interface {
 	// ListMovable yields each such partition on a node, from a random start, with its nodes, the primary first. The
 	// slice is valid until the next iteration.
 	ListMovable(node *Node) iter.Seq2[id.Partition, []*Node]
+	// GetPrimaryZone returns the primary zone of the partition's table, or "".
+	GetPrimaryZone(partition id.Partition) string
 	// MoveReplica starts a move and updates the loads of the nodes.
 	MoveReplica(partition id.Partition, from, to *Node)
 	// MovePrimary starts a move and updates the loads of the nodes.
 	MovePrimary(partition id.Partition, to *Node)
 }
 
-// bounds selects the moves of one pass.
-type bounds struct {
-	// A source has a load above sourceFloor, and a target has a load below targetCeiling.
-	sourceFloor, targetCeiling int
-	// The loads of a source and a target differ by more than tolerance.
-	tolerance int
+// load is a node's number of replicas or primaries, and the weight that the number should follow.
+type load struct {
+	count  int
+	weight float64
 }
 
-func (b bounds) permitsMove(sourceLoad, targetLoad int) bool {
-	return sourceLoad > b.sourceFloor && targetLoad < b.targetCeiling && sourceLoad-targetLoad > b.tolerance
+func (l load) getLevel() float64 { return float64(l.count) / l.weight }
+
+// compareTo orders by the level halfway to one more, so that an empty node with a small weight does not come first.
+func (l load) compareTo(other load) int {
+	return cmp.Compare((float64(l.count)+0.5)*other.weight, (float64(other.count)+0.5)*l.weight)
+}
+
+// bounds selects the moves of one pass.
+type bounds struct {
+	meanLevel float64
+	// crossesMean requires a source that stays at or above the mean level, and a target that stays at or below it.
+	crossesMean bool
+}
+
+// permitsMove is true only if the move lowers the sum of count²/weight over all nodes, so a sequence of moves ends.
+func (b bounds) permitsMove(source, target load) bool {
+	tolerance := max((1/source.weight+1/target.weight)/2, math.Floor(b.meanLevel/toleranceDivisor))
+	return source.getLevel()-target.getLevel() > tolerance+roundingMargin && (!b.crossesMean ||
+		float64(source.count-1) >= b.meanLevel*source.weight && float64(target.count+1) <= b.meanLevel*target.weight)
 }
 
 type balancer struct {
 	nodes     []*Node
 	mover     Mover
-	getLoad   func(*Node) int
+	getLoad   func(*Node) load
 	scanCount int
 	moveLimit int
 }
 
-// BalanceReplicas starts up to moveLimit moves that even out the replica counts of nodes, with at most copyLimit copies
-// to each. No move reduces a partition's rack spread. It returns the number of moves.
+// BalanceReplicas starts up to moveLimit moves that make the replica counts of nodes follow their weights, with at most
+// copyLimit copies to each. No move reduces a partition's spread. It returns the number of moves.
 func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, random *rand.Rand) int {
-	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).CountReplicas, moveLimit: moveLimit}
+	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).getReplicaLoad, moveLimit: moveLimit}
 	return b.runPasses(random, copyLimit, func(target *Node, limits bounds) bool {
 		return target.CopyCount < copyLimit && !target.IsUninspected && b.moveReplicaTo(target, limits)
 	})
@@ -65,11 +85,13 @@ func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, rando
 // BalancePrimaries starts up to moveLimit moves that even out the primary counts of nodes, and returns their number. A
 // node that is receiving replicas is not a target, because its share of primaries arrives with them.
 func BalancePrimaries(nodes []*Node, mover Mover, moveLimit int, random *rand.Rand) int {
-	b := balancer{nodes: nodes, mover: mover, getLoad: func(n *Node) int { return n.PrimaryCount }, moveLimit: moveLimit}
+	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).getPrimaryLoad, moveLimit: moveLimit}
 	return b.runPasses(random, maxPrimaryMoveCount, func(target *Node, limits bounds) bool {
 		return target.CopyCount == 0 && b.movePrimaryTo(target, limits)
 	})
 }
+
+func (n *Node) getPrimaryLoad() load { return load{n.PrimaryCount, 1} }
 
 // runPasses first allows only moves from above the mean to below it, none of which a later move has to undo. Racks
 // of unequal size can put the mean out of reach, so when no such move exists and no copy is in progress, it allows any
@@ -78,16 +100,18 @@ func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Nod
 	if len(b.nodes) < 2 {
 		return 0
 	}
-	total := 0
-	highest := 0
+	var total load
+	highest := b.getLoad(b.nodes[0])
 	copyCount := 0
 	for _, n := range b.nodes {
-		total += b.getLoad(n)
-		highest = max(highest, b.getLoad(n))
+		current := b.getLoad(n)
+		total = load{total.count + current.count, total.weight + current.weight}
+		// The level halfway to one less tells which node gains the most from a move.
+		if (load{current.count - 1, current.weight}).compareTo(load{highest.count - 1, highest.weight}) > 0 {
+			highest = current
+		}
 		copyCount += n.CopyCount
 	}
-	mean := total / len(b.nodes)
-	tolerance := max(1, mean/toleranceDivisor)
 	runPass := func(limits bounds) (moveCount int) {
 		targets := slices.DeleteFunc(slices.Clone(b.nodes), func(n *Node) bool {
 			return !limits.permitsMove(highest, b.getLoad(n))
@@ -105,9 +129,9 @@ func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Nod
 		}
 		return moveCount
 	}
-	moveCount := runPass(bounds{(total + len(b.nodes) - 1) / len(b.nodes), mean, tolerance})
+	moveCount := runPass(bounds{total.getLevel(), true})
 	if moveCount == 0 && copyCount == 0 {
-		moveCount = runPass(bounds{0, highest, tolerance})
+		moveCount = runPass(bounds{total.getLevel(), false})
 	}
 	return moveCount
 }
@@ -117,7 +141,7 @@ func (b *balancer) moveReplicaTo(target *Node, limits bounds) bool {
 	var peers, others []*Node
 	for _, n := range b.nodes {
 		switch {
-		case !limits.permitsMove(n.replicaCount, target.replicaCount):
+		case !limits.permitsMove(n.getReplicaLoad(), target.getReplicaLoad()):
 		case target.findPeer(n) >= 0 || len(b.nodes) <= PeerLimit:
 			peers = append(peers, n)
 		default:
@@ -126,9 +150,12 @@ func (b *balancer) moveReplicaTo(target *Node, limits bounds) bool {
 	}
 	b.scanCount += len(b.nodes) / 8
 	for _, sources := range [][]*Node{peers, others} {
-		slices.SortStableFunc(sources, func(x, y *Node) int { return y.replicaCount - x.replicaCount })
+		slices.SortStableFunc(sources, func(x, y *Node) int {
+			// With as many zones as replicas, only a source in the target's zone has a replica that can move.
+			return cmp.Or(orderZoneFirst(target.Zone, x, y), compareReplicaLoads(y, x))
+		})
 		for rank, source := range sources {
-			if rank >= maxSourceCount && source.Rack != target.Rack {
+			if rank >= maxSourceCount && !sharesRack(source, target) {
 				continue
 			}
 			if partition, found := b.choosePartition(source, target); found {
@@ -144,19 +171,20 @@ func (b *balancer) moveReplicaTo(target *Node, limits bounds) bool {
 func (b *balancer) choosePartition(source, target *Node) (best id.Partition, found bool) {
 	candidateCount := 0
 	bestPeerCount := 0
-	bestSurplus := 0
+	bestSurplus := 0.0
 	for partition, replicas := range b.mover.ListMovable(source) {
 		b.scanCount++
 		if slices.Contains(replicas, target) ||
-			CountInRack(replicas, target.Rack, source) > CountInRack(replicas, source.Rack, source) {
+			MeasureCrowding(replicas, target, source) > MeasureCrowding(replicas, source, source) {
 			continue
 		}
 		peerCount := 0
 		if len(b.nodes) > PeerLimit {
 			peerCount = target.countNewPeers(replicas, source)
 		}
-		surplus := source.tableCounts[partition.GetTable()] - target.tableCounts[partition.GetTable()]
-		if !found || cmp.Or(peerCount-bestPeerCount, bestSurplus-surplus) < 0 {
+		table := partition.GetTable()
+		surplus := float64(source.tableCounts[table])/source.getWeight() - float64(target.tableCounts[table])/target.getWeight()
+		if !found || cmp.Or(peerCount-bestPeerCount, cmp.Compare(bestSurplus, surplus)) < 0 {
 			best = partition
 			found = true
 			bestPeerCount = peerCount
@@ -178,7 +206,8 @@ func (b *balancer) movePrimaryTo(target *Node, limits bounds) bool {
 	for partition, replicas := range b.mover.ListMovable(target) {
 		b.scanCount++
 		load := replicas[0].PrimaryCount
-		if !limits.permitsMove(load, target.PrimaryCount) {
+		if !limits.permitsMove(replicas[0].getPrimaryLoad(), target.getPrimaryLoad()) ||
+			OrderByPrimaryZone(b.mover.GetPrimaryZone(partition), target, replicas[0]) > 0 {
 			continue
 		}
 		surplus := replicas[0].tablePrimaryCounts[partition.GetTable()] - target.tablePrimaryCounts[partition.GetTable()]

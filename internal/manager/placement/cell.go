@@ -10,39 +10,31 @@ const (
 	maxCellSize = 24
 	// maxUndividedSize is the size up to which a cluster has few enough peers as one cell.
 	maxUndividedSize = 12
-	// rackShareTolerance is the factor by which a rack's share of a cell may exceed its share of the cluster.
-	rackShareTolerance = 1.05
+	// shareTolerance is the factor by which a zone's or a rack's share of a cell may exceed its share of the cluster.
+	shareTolerance = 1.05
 )
 
 // cell is a group of nodes within which partitions of a new table stay.
 type cell struct {
-	candidates   []*candidate
-	replicaCount int
+	candidates []*candidate
+	// load is the sum over the candidates, for the new table.
+	load
 }
 
-// divideIntoCells cuts candidates, whose racks are interleaved, into the smallest cells that allow the same rack spread and
+// divideIntoCells cuts candidates, whose domains are interleaved, into the smallest cells that allow the same spread and
 // balance as the whole cluster does.
-func divideIntoCells(candidates []*candidate, rackCount int) []cell {
+func divideIntoCells(candidates []*candidate, zoneCount, rackCount int) []cell {
 	if len(candidates) <= maxUndividedSize {
 		return []cell{{candidates: candidates}}
 	}
-	rackSizes := countByRack(candidates, rackCount)
-	isBalanced := func(members []*candidate) bool {
-		usedCount := 0
-		for rack, count := range countByRack(members, rackCount) {
-			usedCount += min(count, 1)
-			share := float64(count) / float64(len(members))
-			if share > rackShareTolerance*max(1.0/minCellSize, float64(rackSizes[rack])/float64(len(candidates))) {
-				return false
-			}
-		}
-		return usedCount >= min(rackCount, minCellSize)
-	}
+	hasBalancedZones := matchBalanced(candidates, zoneCount, getZone)
+	hasBalancedRacks := matchBalanced(candidates, rackCount, getRack)
 	targetSize := min(max(rackCount, minCellSize), preferredCellSize)
 	var cells []cell
 	start, lastStart := 0, 0
 	for end := range len(candidates) + 1 {
-		if members := candidates[start:end]; len(members) == maxCellSize || len(members) >= targetSize && isBalanced(members) {
+		if members := candidates[start:end]; len(members) == maxCellSize ||
+			len(members) >= targetSize && hasBalancedZones(members) && hasBalancedRacks(members) {
 			cells = append(cells, cell{candidates: members})
 			start, lastStart = end, start
 		}
@@ -50,10 +42,26 @@ func divideIntoCells(candidates []*candidate, rackCount int) []cell {
 	return append(cells[:max(len(cells)-1, 0)], cell{candidates: candidates[lastStart:]})
 }
 
-func countByRack(candidates []*candidate, rackCount int) []int {
-	counts := make([]int, rackCount)
+// matchBalanced returns a predicate for the subsets of candidates that hold the groups in about their proportions.
+func matchBalanced(candidates []*candidate, groupCount int, getGroup func(*candidate) int) func([]*candidate) bool {
+	sizes := countByGroup(candidates, groupCount, getGroup)
+	return func(members []*candidate) bool {
+		usedCount := 0
+		for group, count := range countByGroup(members, groupCount, getGroup) {
+			usedCount += min(count, 1)
+			share := float64(count) / float64(len(members))
+			if share > shareTolerance*max(1.0/minCellSize, float64(sizes[group])/float64(len(candidates))) {
+				return false
+			}
+		}
+		return usedCount >= min(groupCount, minCellSize)
+	}
+}
+
+func countByGroup(candidates []*candidate, groupCount int, getGroup func(*candidate) int) []int {
+	counts := make([]int, groupCount)
 	for _, s := range candidates {
-		counts[s.rack]++
+		counts[getGroup(s)]++
 	}
 	return counts
 }

@@ -1,18 +1,19 @@
 // Package placement decides which nodes hold a partition's replicas and its primary.
 //
-// Its goals, in order: replicas in different racks, equal numbers of replicas and of primaries on each node, and few
-// peers for each node. The partitions of a table are equal hash ranges, so equal counts for each table also give
-// equal bytes. The package is pure; randomness is passed in.
+// Its goals, in order: replicas in different zones, in different racks, in numbers that follow the nodes' weights, and
+// few peers for each node. The partitions of a table are equal hash ranges, so the counts for each table also give the
+// bytes. The package is pure; randomness is passed in.
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// PeerLimit is the number of nodes with which a node should share partitions. Rack spread and balance take
+// PeerLimit is the number of nodes with which a node should share partitions. Spread and balance take
 // precedence over it.
 const PeerLimit = 64
 
@@ -20,6 +21,10 @@ const PeerLimit = 64
 type Node struct {
 	ID   id.Node
 	Rack string
+	// Zone is empty if it is unknown.
+	Zone string
+	// Weight is the node's share of replicas, relative to the mean node. 0 means 1.
+	Weight float64
 	// Eligible is true if the node may receive replicas.
 	Eligible bool
 	// IsUninspected is true until the node has listed its replicas. A new replica could overwrite an obsolete one.
@@ -112,59 +117,24 @@ func (n *Node) countNewPeers(nodes []*Node, except *Node) int {
 	return count
 }
 
-// CountInRack returns the number of nodes, other than except, in rack.
-func CountInRack(nodes []*Node, rack string, except *Node) int {
-	count := 0
-	for _, n := range nodes {
-		if n != except && n.Rack == rack {
-			count++
-		}
-	}
-	return count
-}
+func (n *Node) getWeight() float64 { return cmp.Or(n.Weight, 1) }
 
-// CountEligibleRacks returns the number of racks that have an eligible node.
-func CountEligibleRacks(nodes []*Node) int {
-	racks := map[string]bool{}
-	for _, n := range nodes {
-		if n.Eligible {
-			racks[n.Rack] = true
-		}
-	}
-	return len(racks)
-}
+func (n *Node) getReplicaLoad() load { return load{n.replicaCount, n.getWeight()} }
 
-// FindCrowded returns the index of the most loaded replica that shares its rack with another, if the replicas use
-// fewer than rackCount racks. Otherwise it returns -1.
-func FindCrowded(replicas []*Node, rackCount int) int {
-	crowded := -1
-	usedCount := 0
-	for index, n := range replicas {
-		if CountInRack(replicas[:index], n.Rack, nil) == 0 {
-			usedCount++
-		}
-		if CountInRack(replicas, n.Rack, n) > 0 && (crowded < 0 || n.replicaCount > replicas[crowded].replicaCount) {
-			crowded = index
-		}
-	}
-	if usedCount >= rackCount {
-		return -1
-	}
-	return crowded
-}
+func compareReplicaLoads(a, b *Node) int { return a.getReplicaLoad().compareTo(b.getReplicaLoad()) }
 
 // ChooseTarget returns the node for a new replica of a partition that keeps its replicas on kept, or nil if there is
-// none now. It never trades rack spread for an inspected node with fewer than copyLimit copies. With math.MaxInt it
+// none now. It never trades spread for an inspected node with fewer than copyLimit copies. With math.MaxInt it
 // returns a node that can take the replica now or later.
 func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 	var best *Node
-	bestCrowding := len(kept) + 1
+	bestCrowding := math.MaxInt
 	bestExcess := 0
 	for _, n := range nodes {
 		if !n.Eligible || slices.Contains(kept, n) || slices.Contains(excluded, n) {
 			continue
 		}
-		crowding := CountInRack(kept, n.Rack, nil)
+		crowding := MeasureCrowding(kept, n, nil)
 		if crowding < bestCrowding {
 			best = nil
 			bestCrowding = crowding
@@ -172,11 +142,11 @@ func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 		if crowding > bestCrowding || n.CopyCount >= copyLimit || n.IsUninspected && copyLimit != math.MaxInt {
 			continue
 		}
-		if best != nil && bestExcess == 0 && n.replicaCount >= best.replicaCount {
+		if best != nil && bestExcess == 0 && compareReplicaLoads(n, best) >= 0 {
 			continue
 		}
 		excess := countExcessPeers(n, kept)
-		if best == nil || excess < bestExcess || excess == bestExcess && n.replicaCount < best.replicaCount {
+		if best == nil || excess < bestExcess || excess == bestExcess && compareReplicaLoads(n, best) < 0 {
 			best = n
 			bestExcess = excess
 		}

@@ -55,6 +55,8 @@ func (l *layout) ListMovable(node *Node) iter.Seq2[id.Partition, []*Node] {
 	}
 }
 
+func (l *layout) GetPrimaryZone(id.Partition) string { return "" }
+
 func (l *layout) MoveReplica(partition id.Partition, from, to *Node) {
 	index := int(partition.GetIndex())
 	replicas := l.partitions[index]
@@ -116,13 +118,14 @@ func (l *layout) requireEven(t *testing.T) {
 // requireSpread requires distinct nodes in as many racks as possible.
 func (l *layout) requireSpread(t *testing.T) {
 	t.Helper()
-	rackCount := CountEligibleRacks(l.nodes)
+	topology := MeasureTopology(l.nodes, false)
+	rackCount := topology[0].rackCount
 	for index, replicas := range l.partitions {
 		racks, nodes := map[string]bool{}, map[*Node]bool{}
 		for _, n := range replicas {
 			racks[n.Rack], nodes[n] = true, true
 		}
-		if len(nodes) != len(replicas) || len(racks) != min(len(replicas), rackCount) || FindCrowded(replicas, rackCount) >= 0 {
+		if len(nodes) != len(replicas) || len(racks) != min(len(replicas), rackCount) || topology.FindCrowded(replicas) >= 0 {
 			t.Fatalf("partition %d has %d replicas on %d nodes in %d of %d racks", index, len(replicas), len(nodes), len(racks), rackCount)
 		}
 	}

@@ -11,30 +11,34 @@ import (
 // candidate counts a node's replicas of the new table, and its primaries of all tables.
 type candidate struct {
 	node         *Node
-	rack         int
+	zone, rack   int
 	replicaCount int
 	primaryCount int
+	// fraction is the sort key of interleaveGroups.
+	fraction float64
 }
+
+func (s *candidate) getTableLoad() load { return load{s.replicaCount, s.node.getWeight()} }
 
 // PlaceTable returns the nodes of partitionCount further partitions of a new table, with the primary first. It returns
 // nil if fewer than replicaCount nodes are eligible. The caller records the partitions before it places more.
 func PlaceTable(nodes []*Node, table id.Table, partitionCount, replicaCount int, random *rand.Rand) [][]*Node {
-	candidates, rackCount := interleaveRacks(nodes)
+	candidates, zoneCount, rackCount := interleaveDomains(nodes)
 	if len(candidates) < replicaCount {
 		return nil
 	}
-	cells := divideIntoCells(candidates, rackCount)
+	cells := divideIntoCells(candidates, zoneCount, rackCount)
 	for index := range cells {
 		for _, s := range cells[index].candidates {
 			s.replicaCount = s.node.tableCounts[table]
 			s.primaryCount = s.node.PrimaryCount
-			cells[index].replicaCount += s.replicaCount
+			cells[index].count += s.replicaCount
+			cells[index].weight += s.node.getWeight()
 		}
 	}
 	chosen := make([]*candidate, 0, partitionCount*replicaCount)
-	rackUse := make([]int, rackCount)
 	for range partitionCount {
-		chosen = findEmptiestCell(cells, random).appendReplicas(chosen, replicaCount, rackUse, random)
+		chosen = findEmptiestCell(cells, random).appendReplicas(chosen, replicaCount, random)
 	}
 	assignPrimaries(chosen, replicaCount)
 	flat := make([]*Node, len(chosen))
@@ -44,56 +48,75 @@ func PlaceTable(nodes []*Node, table id.Table, partitionCount, replicaCount int,
 	return slices.Collect(slices.Chunk(flat, replicaCount))
 }
 
-// interleaveRacks orders the eligible nodes so that every run of them holds the racks in proportion to their sizes.
-// The order depends only on the set of nodes, so all tables created on one set have the same cells.
-func interleaveRacks(nodes []*Node) (candidates []*candidate, rackCount int) {
+// interleaveDomains orders the eligible nodes so that every run of them holds the zones, and the racks of each zone, in
+// proportion to their sizes. The order depends only on the set of nodes, so all tables created on one set have the same
+// cells.
+func interleaveDomains(nodes []*Node) (candidates []*candidate, zoneCount, rackCount int) {
 	for _, n := range nodes {
 		if n.Eligible {
 			candidates = append(candidates, &candidate{node: n})
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(a.node.Rack, b.node.Rack), cmp.Compare(a.node.ID, b.node.ID))
+		return cmp.Or(cmp.Compare(a.node.Zone, b.node.Zone), cmp.Compare(a.node.Rack, b.node.Rack),
+			cmp.Compare(a.node.ID, b.node.ID))
 	})
-	fractions := make(map[*candidate]float64, len(candidates))
-	for start := 0; start < len(candidates); rackCount++ {
-		end := start
-		for end < len(candidates) && candidates[end].node.Rack == candidates[start].node.Rack {
-			end++
+	for index, s := range candidates {
+		if index == 0 || s.node.Zone != candidates[index-1].node.Zone {
+			zoneCount++
+			rackCount++
+		} else if s.node.Rack != candidates[index-1].node.Rack {
+			rackCount++
 		}
-		for rank, s := range candidates[start:end] {
-			s.rack = rackCount
-			fractions[s] = (float64(rank) + 0.5) / float64(end-start)
-		}
-		start = end
+		s.zone, s.rack = zoneCount-1, rackCount-1
 	}
-	slices.SortStableFunc(candidates, func(a, b *candidate) int { return cmp.Compare(fractions[a], fractions[b]) })
-	return candidates, rackCount
+	interleaveGroups(candidates, rackCount, getRack)
+	interleaveGroups(candidates, zoneCount, getZone)
+	return candidates, zoneCount, rackCount
+}
+
+func getZone(s *candidate) int { return s.zone }
+
+func getRack(s *candidate) int { return s.rack }
+
+// interleaveGroups spaces the candidates of each group evenly, and keeps their order.
+func interleaveGroups(candidates []*candidate, groupCount int, getGroup func(*candidate) int) {
+	sizes := countByGroup(candidates, groupCount, getGroup)
+	ranks := make([]int, groupCount)
+	for _, s := range candidates {
+		group := getGroup(s)
+		s.fraction = (float64(ranks[group]) + 0.5) / float64(sizes[group])
+		ranks[group]++
+	}
+	slices.SortFunc(candidates, func(a, b *candidate) int {
+		return cmp.Or(cmp.Compare(a.fraction, b.fraction), getGroup(a)-getGroup(b))
+	})
 }
 
 func findEmptiestCell(cells []cell, random *rand.Rand) *cell {
 	best := &cells[random.IntN(len(cells))]
 	for index := range cells {
-		if c := &cells[index]; c.replicaCount*len(best.candidates) < best.replicaCount*len(c.candidates) {
+		if c := &cells[index]; c.getLevel() < best.getLevel() {
 			best = c
 		}
 	}
 	return best
 }
 
-// appendReplicas appends the candidates of one partition. rackUse is all zero before and after the call.
-func (c *cell) appendReplicas(chosen []*candidate, replicaCount int, rackUse []int, random *rand.Rand) []*candidate {
-	start := len(chosen)
+// appendReplicas appends the candidates of one partition.
+func (c *cell) appendReplicas(chosen []*candidate, replicaCount int, random *rand.Rand) []*candidate {
+	var buffer [minCellSize]*Node
+	nodes := buffer[:0]
 	for range replicaCount {
 		var best *candidate
-		tieCount := 0
+		tieCount, bestCrowding := 0, 0
 		for _, s := range c.candidates {
-			order := -1
+			order, crowding := -1, MeasureCrowding(nodes, s.node, nil)
 			if best != nil {
-				order = cmp.Or(rackUse[s.rack]-rackUse[best.rack], s.replicaCount-best.replicaCount,
-					s.node.replicaCount-best.node.replicaCount)
+				order = cmp.Or(crowding-bestCrowding, s.getTableLoad().compareTo(best.getTableLoad()),
+					compareReplicaLoads(s.node, best.node))
 			}
-			if order > 0 || rackUse[s.rack] > 0 && slices.Contains(chosen[start:], s) {
+			if order > 0 || slices.Contains(nodes, s.node) {
 				continue
 			}
 			if order < 0 {
@@ -101,17 +124,14 @@ func (c *cell) appendReplicas(chosen []*candidate, replicaCount int, rackUse []i
 			}
 			tieCount++
 			if tieCount == 1 || random.IntN(tieCount) == 0 {
-				best = s
+				best, bestCrowding = s, crowding
 			}
 		}
 		best.replicaCount++
-		rackUse[best.rack]++
+		nodes = append(nodes, best.node)
 		chosen = append(chosen, best)
 	}
-	for _, s := range chosen[start:] {
-		rackUse[s.rack] = 0
-	}
-	c.replicaCount += replicaCount
+	c.count += replicaCount
 	return chosen
 }
 

@@ -193,6 +193,7 @@ func (se *Selector) compareCandidates(p *view.Partition, a *view.Attempt, x, y *
 		view.OrderTrueFirst(x.Node == a.Preferred, y.Node == a.Preferred),
 		view.OrderTrueFirst(!nodeX.IsFull, !nodeY.IsFull),
 		view.OrderTrueFirst(!nodeX.IsUnreliable(se.term.Now), !nodeY.IsUnreliable(se.term.Now)),
+		p.OrderByPrimaryZone(nodeX, nodeY),
 		view.CompareLogs(y.Response, x.Response),
 		nodeX.PrimaryCount-nodeY.PrimaryCount,
 	)

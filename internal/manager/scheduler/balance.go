@@ -47,7 +47,7 @@ func (bl *Balancer) BalanceCluster() {
 		bl.repairQueue.rateController.credit < bl.repairQueue.rateController.getBurstCredit()/2 {
 		return
 	}
-	bl.repairer.updateRackCount()
+	bl.repairer.UpdateTopology()
 	var nodes []*placement.Node
 	isCopying := false
 	for _, n := range bl.nodes.All {
@@ -58,6 +58,7 @@ func (bl *Balancer) BalanceCluster() {
 	}
 	moveCount := placement.BalanceReplicas(nodes, mover{bl}, (bl.term.Options.CopiesPerNode+1)/2,
 		int(bl.repairQueue.rateController.credit), bl.term.Random)
+	moveCount += bl.movePrimariesToZones()
 	moveCount += placement.BalancePrimaries(nodes, mover{bl},
 		int(bl.repairQueue.rateController.credit*primaryMovesPerCredit), bl.term.Random)
 	if moveCount == 0 && !isCopying {
@@ -88,6 +89,10 @@ func (m mover) ListMovable(load *placement.Node) iter.Seq2[id.Partition, []*plac
 			}
 		}
 	}
+}
+
+func (m mover) GetPrimaryZone(partition id.Partition) string {
+	return m.balancer.tables.ByID[partition.GetTable()].GetPrimaryZone()
 }
 
 func (m mover) MoveReplica(partition id.Partition, from, to *placement.Node) {

@@ -211,7 +211,7 @@ func (mt *Maintainer) startPlannedChange(p *view.Partition, status *wire.Replica
 	if voters != nil && state.HasMajority(voters, isCaughtUp) && keepsUndamagedVoter(p, voters, status) {
 		preferred := p.Primary
 		if !slices.Contains(voters, p.GetPrimaryMember()) || isLeaving {
-			preferred = mt.chooseSuccessor(voters, p.Primary, isCaughtUp)
+			preferred = mt.chooseSuccessor(p, voters, isCaughtUp)
 		}
 		next := p.PartitionRecord
 		next.EditChange().PendingVoters = voters
@@ -228,10 +228,10 @@ func (mt *Maintainer) startPlannedChange(p *view.Partition, status *wire.Replica
 	if slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m.Node == t.MoveTarget && isCaughtUp(m) }) {
 		target = t.MoveTarget
 	} else if isLeaving && !isCatchingUp {
-		target = mt.chooseSuccessor(p.Voters, p.Primary, isCaughtUp)
+		target = mt.chooseSuccessor(p, p.Voters, isCaughtUp)
 	} else if len(status.DamagedRanges) > 0 {
 		// The repair of a large range takes minutes, during which this primary refuses the calls for it.
-		target = mt.chooseSuccessor(p.Voters, p.Primary,
+		target = mt.chooseSuccessor(p, p.Voters,
 			func(m state.Member) bool { return isCaughtUp(m) && mt.nodes.IsComplete(p, m) })
 	}
 	why := view.ReasonMove
@@ -245,21 +245,21 @@ func (mt *Maintainer) startPlannedChange(p *view.Partition, status *wire.Replica
 	return target != 0
 }
 
-// chooseSuccessor returns the caught up voter on another node than primary that has the fewest primaries, or 0.
+// chooseSuccessor returns the best caught up one of voters on another node than the primary of p, or 0.
 func (mt *Maintainer) chooseSuccessor(
-	voters []state.Member, primary id.Node, isCaughtUp func(state.Member) bool,
+	p *view.Partition, voters []state.Member, isCaughtUp func(state.Member) bool,
 ) id.Node {
 	var best *view.Node
 	for _, m := range voters {
 		n := mt.nodes.GetNode(m.Node)
-		if m.Node == primary || !isCaughtUp(m) || !n.CanLead() ||
-			n.IsFull && !mt.nodes.GetNode(primary).Condition.IsLeaving {
+		if m.Node == p.Primary || !isCaughtUp(m) || !n.CanLead() ||
+			n.IsFull && !mt.nodes.GetNode(p.Primary).Condition.IsLeaving {
 			continue
 		}
 		if best == nil || cmp.Or(view.OrderTrueFirst(!n.IsFull, !best.IsFull),
 			view.OrderTrueFirst(!n.IsSlow, !best.IsSlow),
 			view.OrderTrueFirst(!n.IsUnreliable(mt.term.Now),
-				!best.IsUnreliable(mt.term.Now)), n.PrimaryCount-best.PrimaryCount) < 0 {
+				!best.IsUnreliable(mt.term.Now)), p.OrderByPrimaryZone(n, best), n.PrimaryCount-best.PrimaryCount) < 0 {
 			best = n
 		}
 	}
@@ -298,7 +298,7 @@ func (mt *Maintainer) planVoters(p *view.Partition, isCaughtUp func(state.Member
 				view.OrderTrueFirst(nodeA.Condition.EvacuatesReplica(p), nodeB.Condition.EvacuatesReplica(p)),
 				view.OrderTrueFirst(a.Replica == p.Replaced, b.Replica == p.Replaced),
 				view.OrderTrueFirst(!isCaughtUp(a), !isCaughtUp(b)),
-				placement.CountInRack(nodes, nodeB.Rack, nil)-placement.CountInRack(nodes, nodeA.Rack, nil),
+				placement.MeasureCrowding(nodes, &nodeB.Node, nil)-placement.MeasureCrowding(nodes, &nodeA.Node, nil),
 				nodeB.CountReplicas()-nodeA.CountReplicas(),
 			)
 		})

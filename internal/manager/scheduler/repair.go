@@ -25,8 +25,8 @@ type Repairer struct {
 	repairQueue  *RepairQueue
 	reconfigurer *reconfigure.Reconfigurer
 
-	// rackCount is the number of racks over which partitions should spread.
-	rackCount int
+	// topology has the zones and racks over which partitions should spread.
+	topology placement.Topology
 }
 
 func NewRepairer(
@@ -61,7 +61,7 @@ func (rp *Repairer) FindDeficit(p *view.Partition) (replaced state.Member, needs
 		}
 		nodes = append(nodes, &n.Node)
 	}
-	if index := placement.FindCrowded(nodes, rp.rackCount); index >= 0 {
+	if index := rp.topology.FindCrowded(nodes); index >= 0 {
 		return p.Voters[index], true
 	}
 	return state.Member{}, false
@@ -117,11 +117,16 @@ func (rp *Repairer) startRepair(p *view.Partition, copyLimit int) bool {
 		replaced = p.Voters[index]
 	} else if replaced.Replica != 0 && !rp.nodes.IsAbandoned(replaced) &&
 		!rp.nodes.GetNode(replaced.Node).Condition.EvacuatesReplica(p) &&
-		placement.CountInRack(rp.nodes.ListLoads(nil, p.Voters), target.Rack, nil) > 0 {
-		return false // The move is for rack spread, and the unused rack has no eligible node now.
+		!rp.improvesSpread(p, replaced, target) {
+		return false // The move is for spread, and the better zone or rack has no eligible node now.
 	}
 	rp.addLearner(p, target.ID, replaced.Replica, false)
 	return true
+}
+
+func (rp *Repairer) improvesSpread(p *view.Partition, replaced state.Member, target *placement.Node) bool {
+	nodes, source := rp.nodes.ListLoads(nil, p.Voters), &rp.nodes.GetNode(replaced.Node).Node
+	return placement.MeasureCrowding(nodes, target, source) < placement.MeasureCrowding(nodes, source, source)
 }
 
 func (rp *Repairer) addLearner(p *view.Partition, target id.Node, replaced id.Replica, isBalancing bool) {
@@ -178,15 +183,18 @@ func (rp *Repairer) cancelLearner(p *view.Partition) {
 	rp.tables.WriteRecord(p, next)
 }
 
-// CountRacks sets the number of racks over which partitions should spread.
-func (rp *Repairer) CountRacks() { rp.rackCount = placement.CountEligibleRacks(rp.nodes.Loads) }
-
-// updateRackCount finds the partitions that a new or returned rack can spread further.
-func (rp *Repairer) updateRackCount() {
-	previous := rp.rackCount
-	rp.CountRacks()
+// UpdateTopology finds the partitions that a new or returned zone or rack can spread further. No replica moves for the
+// sake of zones until all nodes that hold replicas have one: the first node of a zone would get a copy of everything.
+func (rp *Repairer) UpdateTopology() {
+	// A new leader has not loaded the nodes' partitions yet.
+	isLoading := rp.term.Now == rp.term.LoadTime
+	usesZones := rp.nodes.HasZones() && !slices.ContainsFunc(rp.nodes.All, func(n *view.Node) bool {
+		return n.Zone == "" && n.IsRegistered() && !n.Condition.IsExpired && (isLoading || len(n.Partitions) > 0)
+	})
+	previous := rp.topology
+	rp.topology = placement.MeasureTopology(rp.nodes.Loads, usesZones)
 	for _, t := range rp.tables.All {
-		if replicaCount := int(t.Info.ReplicaCount); min(previous, replicaCount) != min(rp.rackCount, replicaCount) {
+		if !previous.IsEquivalent(rp.topology, int(t.Info.ReplicaCount)) {
 			rp.work.MarkTableDirty(t)
 		}
 	}

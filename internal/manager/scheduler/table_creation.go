@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
@@ -29,11 +31,13 @@ func (bl *Balancer) PlacePartitions(t *view.Table) {
 	}
 }
 
-// createPartition makes nodes the initial members of p, with the first one as the preferred primary.
+// createPartition makes nodes the initial members of p, with the first one in the primary zone, or else the first one,
+// as the preferred primary.
 func (bl *Balancer) createPartition(p *view.Partition, nodes []*placement.Node) {
 	r := p.PartitionRecord
 	r.Number = id.InitialNumber
-	r.Primary = nodes[0].ID
+	r.Primary = slices.MinFunc(nodes,
+		func(a, b *placement.Node) int { return placement.OrderByPrimaryZone(p.Table.GetPrimaryZone(), a, b) }).ID
 	r.Incarnation = 0
 	r.Voters = make([]state.Member, len(nodes))
 	for index, n := range nodes {

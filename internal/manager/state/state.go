@@ -132,7 +132,7 @@ func (s *State) applyNodes(command *wire.ManagerCommand, update *wire.RoutingUpd
 	}
 	for _, node := range command.Nodes {
 		route := &wire.NodeRoute{
-			Id: node.Id, Name: node.Name, Rack: node.Rack, Address: node.Address, HttpAddress: node.HttpAddress,
+			Id: node.Id, Name: node.Name, Zone: node.Zone, Rack: node.Rack, Address: node.Address, HttpAddress: node.HttpAddress,
 			Alive: !node.Down,
 		}
 		switch {

@@ -90,6 +90,7 @@ type Condition struct {
 	IsFull    bool
 	IsSlow    bool
 	IsRemoved bool
+	zone      string
 }
 
 // EvacuatesReplica reports whether the node hands over its replica of p. The primary of a partition with one replica

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -66,16 +65,16 @@ func (ns *NodeSet) PenalizeNode(n *Node) {
 func (ns *NodeSet) WriteNode(n *Node) {
 	message := ns.term.Commands.GetOpen().Message
 	message.Nodes = append(message.Nodes, proto.CloneOf(n.Record))
-	n.Rack = n.Record.Rack
 	n.CommittedHighWaterMark = n.Record.HighWaterMark
 	ns.RefreshNode(n)
 }
 
 // RefreshNode recomputes the node's condition, and marks its partitions if that has changed.
 func (ns *NodeSet) RefreshNode(n *Node) {
+	n.Zone, n.Rack = n.Record.Zone, n.Record.Rack
 	next := Condition{
 		Store: id.Store(n.Record.StoreId), Incarnation: n.Record.Incarnation, IsRemoved: n.Record.Removed,
-		IsFull: n.IsFull, IsSlow: n.IsSlow,
+		IsFull: n.IsFull, IsSlow: n.IsSlow, zone: n.Zone,
 		IsReachable:  n.IsRegistered() && !n.Record.Down && n.IsActive && !n.IsStalled && !n.HasStopped(),
 		IsLeaving:    n.IsStopping || n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
 		IsDraining:   n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
@@ -253,26 +252,6 @@ func (ns *NodeSet) MayReturn(m state.Member) bool {
 	n := ns.GetNode(m.Node)
 	isPrevious := slices.Contains(n.Record.PreviousStores, uint64(m.Store))
 	return !n.Record.Removed && (!isPrevious || n.FindHistory(uint64(m.Store)).GetFormer())
-}
-
-// dependsOnOneRack reports whether a replicated partition has so many voters in one rack that the others are no quorum.
-func (ns *NodeSet) dependsOnOneRack(p *Partition) bool {
-	if len(p.Voters) < DefaultReplicaCount {
-		return false
-	}
-	racks := make([]string, 0, 2*id.MaxInitialReplica)
-	for _, m := range p.Voters {
-		racks = append(racks, ns.GetNode(m.Node).Record.Rack)
-	}
-	slices.Sort(racks)
-	spareCount := len(racks) - quorum.CountMajority(len(racks))
-	for index, rack := range racks[spareCount:] {
-		// After a manager rebuild, the rack of a silent node is unknown.
-		if rack == racks[index] && rack != "" {
-			return true
-		}
-	}
-	return false
 }
 
 // ListQuarantineNodes appends the nodes that cannot take a replica of p because they hold a quarantined one.

@@ -35,6 +35,9 @@ type Partition struct {
 	Redundancy      Redundancy
 	IsDirty         bool
 	isRackDependent bool
+	isZoneDependent bool
+	// HasRemotePrimary is true if CountedPrimary is outside the primary zone, and a reachable voter is inside it.
+	HasRemotePrimary bool
 	// These are true while the partition is in the queue of reconfigure.Window and of its StallLimiter.
 	IsWaiting, IsStallWaiting bool
 	// RepairPriority is the partition's list in the RepairQueue, or 0.
@@ -204,10 +207,8 @@ func (ts *TableSet) UpdateHealth(p *Partition) {
 		ts.FailoverTime = ts.term.Now
 	}
 	p.setHealth(next)
-	isRackDependent := ts.nodes.dependsOnOneRack(p)
-	adjustCount(&p.Table.RackDependentCount, p.isRackDependent, isRackDependent)
-	p.isRackDependent = isRackDependent
 	p.setCountedPrimary(ts.nodes.ByID[intended])
+	ts.updateSpread(p)
 }
 
 // isBriefPause reports whether the attempt a of p is planned, and has not kept the partition sealed for maxPlannedPause.

@@ -60,6 +60,9 @@ type Table struct {
 	resizingCount        int
 	updatingCount        int
 	RackDependentCount   int
+	ZoneDependentCount   int
+	// RemotePrimaryCount is the number of partitions with HasRemotePrimary.
+	RemotePrimaryCount int
 	// LoadedCount is the number of records that a new Leader has copied from State.
 	LoadedCount int
 	// No partition before PlacementIndex is unplaced.
@@ -148,6 +151,9 @@ func (ts *TableSet) ReplaceTableInfo(t *Table, info *wire.Table) {
 		ts.work.MarkTableDirty(t)
 	})
 }
+
+// GetPrimaryZone returns the zone that the primaries prefer, or "".
+func (t *Table) GetPrimaryZone() string { return t.Info.Settings.GetPrimaryZone() }
 
 // GetCommittedInfo returns the revision for replica commands.
 func (t *Table) GetCommittedInfo() *wire.Table { return cmp.Or(t.earlierInfo, t.Info) }

@@ -21,7 +21,7 @@ import (
 
 // Identity describes the node and its disk when the process starts.
 type Identity struct {
-	Name, Rack           string
+	Name, Zone, Rack     string
 	Address, HTTPAddress string
 	SoftwareVersion      string
 	// ManagerAddresses lists addresses of manager members. The node learns the current list from any of them.
@@ -163,7 +163,7 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 		admin:     adminState{lastID: random.Uint64()},
 	}
 	host.SetClusterClock(a.clock.GetClock())
-	a.watcher = liveness.NewWatcher(now, liveness.Candidate{ID: a.node, Rack: identity.Rack}, watcherOutput{a})
+	a.watcher = liveness.NewWatcher(now, liveness.Candidate{ID: a.node, Zone: identity.Zone, Rack: identity.Rack}, watcherOutput{a})
 	return a
 }
 

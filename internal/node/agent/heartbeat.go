@@ -170,7 +170,7 @@ func (a *Agent) sendHeartbeat() {
 	health, diagnostics := a.host.GetHealth(), a.host.GetDiagnostics()
 	heartbeat := &wire.Heartbeat{
 		ClusterId: a.identity.ClusterID, NodeId: uint64(a.node), StoreId: uint64(a.identity.Store), Incarnation: a.incarnation,
-		Name: a.identity.Name, Rack: a.identity.Rack, Address: a.identity.Address, HttpAddress: a.identity.HTTPAddress,
+		Name: a.identity.Name, Zone: a.identity.Zone, Rack: a.identity.Rack, Address: a.identity.Address, HttpAddress: a.identity.HTTPAddress,
 		Generation: uint64(a.identity.Generation), SoftwareVersion: a.identity.SoftwareVersion,
 		MaxClusterVersion: uint32(id.NewestClusterVersion), StoreListVersion: a.storeList.saved,
 		RecoveredPosition: uint64(a.identity.RecoveredPosition), DurablePosition: uint64(health.DurablePosition),

@@ -115,7 +115,7 @@ func (a *Agent) chooseWatchers() {
 	nodes := a.routing.table.ListNodes()
 	candidates := make([]liveness.Candidate, 0, len(nodes))
 	for _, node := range nodes {
-		candidates = append(candidates, liveness.Candidate{ID: id.Node(node.Id), Rack: node.Rack, IsDead: !node.Alive})
+		candidates = append(candidates, liveness.Candidate{ID: id.Node(node.Id), Zone: node.Zone, Rack: node.Rack, IsDead: !node.Alive})
 	}
 	a.watcher.SetCandidates(a.now, candidates)
 }

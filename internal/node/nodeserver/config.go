@@ -50,8 +50,8 @@ const baseMemoryBytes = 48 << 20
 // Config configures a node.
 type Config struct {
 	// Name identifies the node across restarts and disk replacements.
-	Name, Rack    string
-	DataDirectory string
+	Name, Zone, Rack string
+	DataDirectory    string
 	// ClusterID, if not 0, is the only cluster that the node joins.
 	ClusterID uint64
 	Restart   restart.Config

@@ -160,7 +160,7 @@ func (n *node) recoverCore() error {
 	limits.ErasureDelay = n.config.ErasureDelay
 	n.core = nodecore.New(nodecore.Config{
 		Identity: agent.Identity{
-			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
+			Name: n.config.Name, Zone: n.config.Zone, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
 			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses, AwaitsDownVoters: n.config.QuorumWait > 0,
 			Boot:              clustertime.Boot(n.coreClock.DescribeBoot()),
 			ExpectedClusterID: n.config.ClusterID,

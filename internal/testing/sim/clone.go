@@ -25,7 +25,7 @@ func newClone(original *node) *cloneProcess {
 	w := original.world
 	heartbeat := &wire.Heartbeat{
 		ClusterId: original.clusterID, NodeId: uint64(original.id), StoreId: uint64(original.storeID), Incarnation: w.random.Uint64() | 1,
-		Name: original.name, Rack: original.rack, Address: "clone-of-" + original.getAddress(), Generation: uint64(original.generation),
+		Name: original.name, Zone: original.zone, Rack: original.rack, Address: "clone-of-" + original.getAddress(), Generation: uint64(original.generation),
 		Moved: true, ActivatedIncarnations: slices.Clone(original.incarnations), MaxClusterVersion: uint32(original.clusterVersion),
 		RecoveredPosition: uint64(original.device.log.GetDurable()), DurablePosition: uint64(original.device.log.GetDurable()),
 	}

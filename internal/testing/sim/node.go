@@ -20,9 +20,9 @@ import (
 type node struct {
 	*machine
 	nodeDisk
-	id     id.Node
-	rack   string
-	device logDevice
+	id         id.Node
+	zone, rack string
+	device     logDevice
 	// mayBeRemoved means that the operator has asked for the removal of the node. A delayed request removes its new store.
 	mayBeRemoved bool
 	// provenFiles is the disk on which a crash has left no reason for a doubt, or nil.
@@ -38,6 +38,8 @@ type nodeProcess struct {
 	shards   []*nodecore.Shard
 	agent    *agent.Agent
 	isActive bool
+	// startedZone is the zone that the process reports.
+	startedZone string
 	// hasPassedPeerCheck is true once a suspected process has asked for its activation.
 	hasPassedPeerCheck bool
 	// stopCause is the error with which the process is stopping.
@@ -53,7 +55,7 @@ type nodeProcess struct {
 }
 
 func newNode(w *world, index int) *node {
-	n := &node{rack: fmt.Sprint("rack-", index%w.rackCount)}
+	n := &node{zone: getInitialZone(w, index), rack: fmt.Sprint("rack-", index%w.rackCount)}
 	n.machine = w.addMachine(fmt.Sprint("node-", index), n)
 	n.id = id.HashNodeName(n.name)
 	n.device = logDevice{machine: n.machine}
@@ -77,10 +79,10 @@ func (n *node) setTime(target *nodecore.Shard) *nodecore.Shard {
 func (n *node) startProcess(*process) {
 	const maxBacklogBytes = 16 << 10
 	w := n.world
-	n.nodeProcess = nodeProcess{seenPositions: map[id.Store]id.Position{}}
+	n.nodeProcess = nodeProcess{startedZone: n.zone, seenPositions: map[id.Store]id.Position{}}
 	n.core = nodecore.New(nodecore.Config{
 		Identity: agent.Identity{
-			Name: n.name, Rack: n.rack, Address: n.getAddress(), HTTPAddress: n.name + ":2", ManagerAddresses: w.listManagerAddresses(),
+			Name: n.name, Zone: n.zone, Rack: n.rack, Address: n.getAddress(), HTTPAddress: n.name + ":2", ManagerAddresses: w.listManagerAddresses(),
 			Boot: n.getBoot(),
 		},
 		Limits: nodecore.Limits{

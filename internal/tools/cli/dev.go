@@ -40,6 +40,7 @@ not restarted: run its argv from that file. An existing DIR is reopened with its
 	}{
 		{"nodes", func(s *devcluster.Shape) *int { return &s.NodeCount }, 5, "number of nodes"},
 		{"racks", func(s *devcluster.Shape) *int { return &s.RackCount }, 5, "number of racks"},
+		{"zones", func(s *devcluster.Shape) *int { return &s.ZoneCount }, 0, "number of zones (0: none)"},
 		{"managers", func(s *devcluster.Shape) *int { return &s.ManagerCount }, 3, "number of manager members"},
 		{"workers", func(s *devcluster.Shape) *int { return &s.WorkerCount }, 2, "number of example workers"},
 		{"partitions", func(s *devcluster.Shape) *int { return &s.PartitionCount }, 64, `partition count of the table "default"`},

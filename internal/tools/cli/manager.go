@@ -25,7 +25,7 @@ func newManagerListCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rows := [][]any{{"ADDRESS", "MEMBER ID", "ROLE", "REACHABLE"}}
+			rows := [][]any{{"ADDRESS", "MEMBER ID", "ROLE", "REACHABLE", "ZONE"}}
 			for _, member := range response.Managers {
 				role := "follower"
 				if member.Leader {
@@ -33,7 +33,7 @@ func newManagerListCommand(connection *connectionFlags) *cobra.Command {
 				} else if !member.Voter {
 					role = "learner"
 				}
-				rows = append(rows, []any{member.Address, member.MemberId, role, member.Reachable})
+				rows = append(rows, []any{member.Address, member.MemberId, role, member.Reachable, member.Zone})
 			}
 			return s.printTable(response, rows)
 		}),

@@ -27,12 +27,20 @@ func newNodeListCommand(connection *connectionFlags) *cobra.Command {
 			}
 			rows := [][]any{{"NAME", "RACK", "ADDRESS", "STATE", "REPLICAS", "PRIMARIES", "USED", "VERSION"}}
 			for _, node := range response.Nodes {
-				rows = append(rows, []any{node.Name, node.Rack, node.Address, formatNodeState(node), node.ReplicaCount,
+				rows = append(rows, []any{node.Name, formatRack(node.Zone, node.Rack), node.Address, formatNodeState(node), node.ReplicaCount,
 					node.PrimaryCount, humanize.IBytes(node.UsedBytes), node.SoftwareVersion})
 			}
 			return s.printTable(response, rows)
 		}),
 	}
+}
+
+// formatRack puts the zone, if there is one, before the rack.
+func formatRack(zone, rack string) string {
+	if zone == "" {
+		return rack
+	}
+	return zone + "/" + rack
 }
 
 func formatNodeState(node *keelsonv1.NodeInfo) string {

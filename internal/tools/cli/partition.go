@@ -103,7 +103,7 @@ func formatPartition(partition *keelsonv1.DescribePartitionResponse) [][]any {
 		if replica.Answered {
 			report = []any{replica.Consistent, replica.LastIndex, humanize.IBytes(replica.TotalBytes)}
 		}
-		rows = append(rows, append([]any{replica.Node, replica.Rack, replica.Role, replica.State}, report...))
+		rows = append(rows, append([]any{replica.Node, formatRack(replica.Zone, replica.Rack), replica.Role, replica.State}, report...))
 	}
 	return rows
 }

@@ -155,6 +155,7 @@ func newNodeServerCommand(connection *connectionFlags) *cobra.Command {
 	var config nodeserver.Config
 	flags.registerFlags(command, defaultNodePort, "identity of the node across restarts and disk replacements (required)")
 	command.Flags().StringVar(&config.Rack, "rack", "", "failure domain; a partition's replicas are spread across racks (required)")
+	command.Flags().StringVar(&config.Zone, "zone", "", "failure domain above racks; a partition's replicas are spread across zones first")
 	command.Flags().StringVar(&config.HTTPAddress, "http-advertise", "", "HTTP address that gRPC workers dial (default: the host of --advertise with the port of --http-listen)")
 	command.Flags().StringSliceVar(&config.AllowedHosts, "allowed-hosts", nil, "further host names under which the HTTP port is called, such as a load balancer's")
 	addSizeFlag(command, &config.MemoryBytes, "memory", nodeserver.ComputeDefaultMemoryBytes(),
@@ -199,6 +200,7 @@ func newManagerServerCommand(connection *connectionFlags) *cobra.Command {
 	var flags serverFlags
 	var config managerserver.Config
 	flags.registerFlags(command, defaultBasePort, "name in the log")
+	command.Flags().StringVar(&config.Zone, "zone", "", "failure domain; the status warns if one zone holds a quorum of the members")
 	command.Flags().IntVar(&config.DefaultPartitionCount, "partitions", 64, `partition count of a new cluster's table "default" (0: no table)`)
 	command.Flags().IntVar(&config.DefaultReplicaCount, "replicas", 3, `replica count of a new cluster's table "default"`)
 	command.Flags().IntVar(&config.InitialNodeCount, "initial-nodes", 0, `create the table "default" once this many nodes are up (default: --replicas)`)

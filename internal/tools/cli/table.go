@@ -104,6 +104,9 @@ func newTableListCommand(connection *connectionFlags) *cobra.Command {
 				case table.Settings.GetWorkflowsPaused():
 					name += " (workflows paused)"
 				}
+				if zone := table.Settings.GetPrimaryZone(); zone != "" {
+					name += " (primaries in " + zone + ")"
+				}
 				rows = append(rows, []any{name, table.PartitionCount, table.ReplicaCount, table.PartitionsWithoutPrimary,
 					table.PartitionsUnderReplicated, table.PartitionsResizing})
 			}

@@ -22,6 +22,8 @@ func addSettingFlags(flags *pflag.FlagSet) (settings *keelsonv1.TableSettings, l
 	fieldsByFlag["business-key-scope"] = "business_key_scope"
 	flags.StringVar(&settings.BusinessKeyScope, "business-key-scope", "",
 		"separate the table's business keys by this `name`; it can be set once, and changes the idempotency keys of later effects")
+	fieldsByFlag["primary-zone"] = "primary_zone"
+	flags.StringVar(&settings.PrimaryZone, "primary-zone", "", "keep the primaries in this `zone` while it has healthy replicas; \"\" removes the preference")
 	fieldsByFlag["node-operations-per-second"] = "node_operations_per_second"
 	flags.Uint32Var(&settings.NodeOperationsPerSecond, "node-operations-per-second", 0,
 		"quota of requests, messages, timers and deliveries on each node; 0 removes it")

@@ -42,7 +42,7 @@ func newNodeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 
 For each batch it moves the primaries away, runs the restart command with "sh -c" for each node, waits until each node is
 up in a new process, and undrains it. It plans again before each batch, and stops at the first failure. It skips
-nodes that are down or removed. The restart command gets the variables NODE_NAME, NODE_RACK and NODE_ADDRESS.`,
+nodes that are down or removed. The restart command gets the variables NODE_NAME, NODE_ZONE, NODE_RACK and NODE_ADDRESS.`,
 		Example: `  keelson node upgrade
   keelson node upgrade --target-version v1.1.0 --restart-command 'ssh "$NODE_NAME" sudo systemctl restart keelson-node'`,
 		Args: requireArguments,
@@ -202,7 +202,7 @@ func (u rollingUpgrade) runRestartCommand(node *keelsonv1.NodeInfo) error {
 	ctx, cancel := context.WithTimeout(u.command.Context(), u.restartTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "sh", "-c", u.restartCommand)
-	command.Env = append(os.Environ(), "NODE_NAME="+node.GetName(), "NODE_RACK="+node.GetRack(), "NODE_ADDRESS="+node.GetAddress())
+	command.Env = append(os.Environ(), "NODE_NAME="+node.GetName(), "NODE_ZONE="+node.GetZone(), "NODE_RACK="+node.GetRack(), "NODE_ADDRESS="+node.GetAddress())
 	command.WaitDelay = restartOutputTimeout
 	if output, err := command.CombinedOutput(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
 		return fmt.Errorf("--restart-command for %s: %w\n%s", node.GetName(), err, strings.TrimSpace(string(output)))

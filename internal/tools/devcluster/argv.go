@@ -19,6 +19,9 @@ func (c *Cluster) newSpec(role Role) (Spec, error) {
 	if role != RoleWorker {
 		spec.Host = loopbackHost
 		spec.Rack = fmt.Sprintf("rack-%d", index%c.options.RackCount)
+		if c.options.ZoneCount > 0 {
+			spec.Zone = fmt.Sprintf("zone-%d", index%c.options.ZoneCount)
+		}
 		spec.DataDirectory = filepath.Join(c.options.Directory, name)
 		if err := c.assignPorts(&spec); err != nil {
 			return Spec{}, err
@@ -59,7 +62,7 @@ func (c *Cluster) assignPorts(spec *Spec) error {
 
 func (c *Cluster) newProcess(spec Spec) *Process {
 	process := &Process{
-		Name: spec.Name, Role: spec.Role, Rack: spec.Rack, DataDirectory: spec.DataDirectory,
+		Name: spec.Name, Role: spec.Role, Zone: spec.Zone, Rack: spec.Rack, DataDirectory: spec.DataDirectory,
 		LogPath: filepath.Join(c.options.Directory, spec.Name+".log"), Environment: spec.Environment, onExit: c.options.OnExit,
 	}
 	if spec.Role != RoleWorker {
@@ -85,6 +88,9 @@ func (c *Cluster) buildArguments(spec Spec, process *Process) []string {
 	arguments := []string{
 		string(spec.Role), "--name", spec.Name, "--data-dir", spec.DataDirectory,
 		"--listen", process.Address, "--http-listen", process.HTTPAddress, "--managers", joinAddresses(c.specs[RoleManager]),
+	}
+	if spec.Zone != "" {
+		arguments = append(arguments, "--zone", spec.Zone)
 	}
 	if spec.Role == RoleNode {
 		// The nodes share one cgroup, so none may take the default part of its limit.

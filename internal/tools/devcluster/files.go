@@ -86,11 +86,11 @@ func (c *Cluster) loadLayout() (isInitPending bool, err error) {
 		return true, err
 	}
 	expected := stored.Shape
-	expected.WorkerCount = c.options.WorkerCount
+	expected.WorkerCount, expected.ZoneCount = c.options.WorkerCount, c.options.ZoneCount
 	expected.NodeCount = max(stored.NodeCount, c.options.NodeCount)
 	if c.options.Shape != expected {
 		return false, fmt.Errorf("%s holds a cluster with %d managers, %d nodes, %d racks, %d partitions, %d replicas and base "+
-			"port %d; only the worker count can change and the node count can rise", c.options.Directory, stored.ManagerCount,
+			"port %d; only the worker and zone counts can change and the node count can rise", c.options.Directory, stored.ManagerCount,
 			stored.NodeCount, stored.RackCount, stored.PartitionCount, stored.ReplicaCount, stored.BasePort)
 	}
 	maps.Copy(c.reservedPorts, stored.ReservedPorts)

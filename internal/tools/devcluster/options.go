@@ -31,6 +31,8 @@ type Shape struct {
 	NodeCount int `json:"nodes"`
 	// RackCount defaults to 5. Node i is in rack i % RackCount.
 	RackCount int `json:"racks"`
+	// ZoneCount may be 0. Otherwise node i and manager i are in zone i % ZoneCount.
+	ZoneCount int `json:"zones,omitempty"`
 	// WorkerCount is the number of example workers. 0 starts none.
 	WorkerCount int `json:"workers"`
 	// PartitionCount of the table "default" defaults to 64.
@@ -64,6 +66,8 @@ type Spec struct {
 	// Index counts the processes of one role from 0.
 	Index int
 	Rack  string
+	// Zone may be empty.
+	Zone string
 	// Host is the IP address on which the process listens. Beyond loopback, a server needs TLS flags or --insecure.
 	Host           string
 	Port, HTTPPort int
@@ -97,6 +101,8 @@ func (s Shape) Validate() error {
 		return fmt.Errorf("replica count %d is not 1, 3, 4 or 5", s.ReplicaCount)
 	case s.NodeCount < s.ReplicaCount:
 		return fmt.Errorf("node count %d is below the replica count %d", s.NodeCount, s.ReplicaCount)
+	case s.ZoneCount < 0:
+		return fmt.Errorf("zone count %d is below 0", s.ZoneCount)
 	case s.RackCount < 1:
 		return fmt.Errorf("rack count %d is below 1", s.RackCount)
 	case s.WorkerCount < 0:

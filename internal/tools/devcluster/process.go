@@ -21,6 +21,7 @@ type Description struct {
 	Name          string   `json:"name"`
 	Role          Role     `json:"role"`
 	Rack          string   `json:"rack"`
+	Zone          string   `json:"zone,omitempty"`
 	PID           int      `json:"pid"`
 	Address       string   `json:"address"`
 	HTTPAddress   string   `json:"http_address"`
@@ -34,7 +35,7 @@ type Description struct {
 type Process struct {
 	Name          string
 	Role          Role
-	Rack          string
+	Zone, Rack    string
 	Address       string
 	HTTPAddress   string
 	DataDirectory string
@@ -211,7 +212,7 @@ func (p *Process) ReadLogTail(lineCount int) string {
 // Describe returns the process's entry in cluster.json.
 func (p *Process) Describe() Description {
 	return Description{
-		Name: p.Name, Role: p.Role, Rack: p.Rack, PID: p.GetPID(), Address: p.Address, HTTPAddress: p.HTTPAddress,
+		Name: p.Name, Role: p.Role, Zone: p.Zone, Rack: p.Rack, PID: p.GetPID(), Address: p.Address, HTTPAddress: p.HTTPAddress,
 		DataDirectory: p.DataDirectory, Argv: p.Argv, LogPath: p.LogPath,
 	}
 }

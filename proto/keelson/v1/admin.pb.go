@@ -173,6 +173,8 @@ type GetStatusResponse struct {
 	Problems         []*Problem `protobuf:"bytes,50,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Replicated partitions that would lose their quorum with one rack.
 	PartitionsOnTooFewRacks uint32 `protobuf:"varint,51,opt,name=partitions_on_too_few_racks,json=partitionsOnTooFewRacks,proto3" json:"partitions_on_too_few_racks,omitempty"`
+	// Likewise with one zone.
+	PartitionsOnTooFewZones uint32 `protobuf:"varint,110,opt,name=partitions_on_too_few_zones,json=partitionsOnTooFewZones,proto3" json:"partitions_on_too_few_zones,omitempty"`
 	// The manager's members, as their leader sees them.
 	Managers []*ManagerInfo `protobuf:"bytes,52,rep,name=managers,proto3" json:"managers,omitempty"`
 	// Those of nodes_draining whose drain is complete.
@@ -431,6 +433,13 @@ func (x *GetStatusResponse) GetProblems() []*Problem {
 func (x *GetStatusResponse) GetPartitionsOnTooFewRacks() uint32 {
 	if x != nil {
 		return x.PartitionsOnTooFewRacks
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetPartitionsOnTooFewZones() uint32 {
+	if x != nil {
+		return x.PartitionsOnTooFewZones
 	}
 	return 0
 }
@@ -1489,11 +1498,13 @@ func (*DropTableResponse) Descriptor() ([]byte, []int) {
 }
 
 type NodeInfo struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Rack        string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address     string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	HttpAddress string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Rack  string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	// Empty for a node without --zone, and below cluster version 5.
+	Zone        string `protobuf:"bytes,110,opt,name=zone,proto3" json:"zone,omitempty"`
+	Address     string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	HttpAddress string `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// "up", "starting", "stopping", "stalled", "down" or "removed".
 	State    string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	Draining bool   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -1555,6 +1566,13 @@ func (x *NodeInfo) GetName() string {
 func (x *NodeInfo) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *NodeInfo) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -2426,6 +2444,7 @@ type ReplicaInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Rack  string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	Zone  string                 `protobuf:"bytes,110,opt,name=zone,proto3" json:"zone,omitempty"`
 	// "primary", "secondary" or "learner".
 	Role string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
 	// The node's state, or "draining", or "copying" for a voter that is rebuilt in place, or "lost" if its store is
@@ -2485,6 +2504,13 @@ func (x *ReplicaInfo) GetNode() string {
 func (x *ReplicaInfo) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *ReplicaInfo) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -4055,12 +4081,14 @@ func (*DeleteSuffixResponse) Descriptor() ([]byte, []int) {
 }
 
 type ManagerInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	MemberId      string                 `protobuf:"bytes,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	Voter         bool                   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
-	Leader        bool                   `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	Reachable     bool                   `protobuf:"varint,5,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Address   string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	MemberId  string                 `protobuf:"bytes,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Voter     bool                   `protobuf:"varint,3,opt,name=voter,proto3" json:"voter,omitempty"`
+	Leader    bool                   `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	Reachable bool                   `protobuf:"varint,5,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	// Empty if it is unknown.
+	Zone          string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4128,6 +4156,13 @@ func (x *ManagerInfo) GetReachable() bool {
 		return x.Reachable
 	}
 	return false
+}
+
+func (x *ManagerInfo) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type ListManagersRequest struct {
@@ -4583,7 +4618,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1bkeelson/v1/monitoring.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xf9\v\n" +
+	"\x10GetStatusRequest\"\xb7\f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -4623,7 +4658,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x1cunsettled_clock_step_seconds\x181 \x01(\x01R\x19unsettledClockStepSeconds\x12+\n" +
 	"\x11quarantined_count\x18* \x01(\rR\x10quarantinedCount\x12/\n" +
 	"\bproblems\x182 \x03(\v2\x13.keelson.v1.ProblemR\bproblems\x12<\n" +
-	"\x1bpartitions_on_too_few_racks\x183 \x01(\rR\x17partitionsOnTooFewRacks\x123\n" +
+	"\x1bpartitions_on_too_few_racks\x183 \x01(\rR\x17partitionsOnTooFewRacks\x12<\n" +
+	"\x1bpartitions_on_too_few_zones\x18n \x01(\rR\x17partitionsOnTooFewZones\x123\n" +
 	"\bmanagers\x184 \x03(\v2\x17.keelson.v1.ManagerInfoR\bmanagers\x12#\n" +
 	"\rnodes_drained\x185 \x01(\rR\fnodesDrained\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
@@ -4697,10 +4733,11 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\tR\atableId\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x13\n" +
-	"\x11DropTableResponse\"\xeb\x03\n" +
+	"\x11DropTableResponse\"\xff\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
+	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04zone\x18n \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x1a\n" +
@@ -4755,10 +4792,11 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x18DescribePartitionRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12#\n" +
-	"\rpartition_key\x18\x03 \x01(\tR\fpartitionKey\"\xe0\x02\n" +
+	"\rpartition_key\x18\x03 \x01(\tR\fpartitionKey\"\xf4\x02\n" +
 	"\vReplicaInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04zone\x18n \x01(\tR\x04zone\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
@@ -4897,13 +4935,14 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"next_index\x18\x02 \x01(\x04R\tnextIndex\"%\n" +
 	"\x13DeleteSuffixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x16\n" +
-	"\x14DeleteSuffixResponse\"\x90\x01\n" +
+	"\x14DeleteSuffixResponse\"\xa4\x01\n" +
 	"\vManagerInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\tR\bmemberId\x12\x14\n" +
 	"\x05voter\x18\x03 \x01(\bR\x05voter\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\bR\x06leader\x12\x1c\n" +
-	"\treachable\x18\x05 \x01(\bR\treachable\"\x15\n" +
+	"\treachable\x18\x05 \x01(\bR\treachable\x12\x12\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\"\x15\n" +
 	"\x13ListManagersRequest\"K\n" +
 	"\x14ListManagersResponse\x123\n" +
 	"\bmanagers\x18\x01 \x03(\v2\x17.keelson.v1.ManagerInfoR\bmanagers\"-\n" +

@@ -35,6 +35,8 @@ type TableSettings struct {
 	DefaultTtl *durationpb.Duration `protobuf:"bytes,2,opt,name=default_ttl,json=defaultTtl,proto3" json:"default_ttl,omitempty"`
 	// A completed or cancelled workflow is deleted with its dead letters, this long after its end and its last dead letter.
 	WorkflowRetention *durationpb.Duration `protobuf:"bytes,3,opt,name=workflow_retention,json=workflowRetention,proto3" json:"workflow_retention,omitempty"`
+	// A partition with a healthy replica in this zone has its primary there. It needs cluster version 5.
+	PrimaryZone string `protobuf:"bytes,30,opt,name=primary_zone,json=primaryZone,proto3" json:"primary_zone,omitempty"`
 	// The table serves nothing, because its restore is not complete. UpdateTable cannot change this field or the next.
 	Restoring bool         `protobuf:"varint,20,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	Origin    *TableOrigin `protobuf:"bytes,21,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -108,6 +110,13 @@ func (x *TableSettings) GetWorkflowRetention() *durationpb.Duration {
 		return x.WorkflowRetention
 	}
 	return nil
+}
+
+func (x *TableSettings) GetPrimaryZone() string {
+	if x != nil {
+		return x.PrimaryZone
+	}
+	return ""
 }
 
 func (x *TableSettings) GetRestoring() bool {
@@ -217,7 +226,7 @@ var File_keelson_v1_table_settings_proto protoreflect.FileDescriptor
 const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\n" +
 	"\x1fkeelson/v1/table_settings.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xad\x03\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xd0\x03\n" +
 	"\rTableSettings\x12)\n" +
 	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPaused\x12;\n" +
 	"\x1anode_operations_per_second\x18\n" +
@@ -225,7 +234,8 @@ const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\x15node_bytes_per_second\x18\v \x01(\x03R\x12nodeBytesPerSecond\x12:\n" +
 	"\vdefault_ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"defaultTtl\x12H\n" +
-	"\x12workflow_retention\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x11workflowRetention\x12\x1c\n" +
+	"\x12workflow_retention\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x11workflowRetention\x12!\n" +
+	"\fprimary_zone\x18\x1e \x01(\tR\vprimaryZone\x12\x1c\n" +
 	"\trestoring\x18\x14 \x01(\bR\trestoring\x12/\n" +
 	"\x06origin\x18\x15 \x01(\v2\x17.keelson.v1.TableOriginR\x06origin\x12,\n" +
 	"\x12business_key_scope\x18\x16 \x01(\tR\x10businessKeyScope\"\xd7\x01\n" +

@@ -753,13 +753,16 @@ function getNodeSeverity(node) {
   if (node.state === "up" && node.draining) return node.drained ? "absent" : "moving";
   return NODE_SEVERITIES[node.state ?? ""] ?? "absent";
 }
+function formatRack({ zone, rack = "" }) {
+  return zone ? `${zone}/${rack}` : rack;
+}
 function renderRacks({ nodes = [] }) {
   const compareNames = new Intl.Collator("en", { numeric: true }).compare;
   const racks = /* @__PURE__ */ new Map();
   for (const node of nodes.toSorted(
-    (a, b) => compareNames(a.rack ?? "", b.rack ?? "") || compareNames(a.name ?? "", b.name ?? "")
+    (a, b) => compareNames(formatRack(a), formatRack(b)) || compareNames(a.name ?? "", b.name ?? "")
   )) {
-    racks.set(node.rack ?? "", [...racks.get(node.rack ?? "") ?? [], node]);
+    racks.set(formatRack(node), [...racks.get(formatRack(node)) ?? [], node]);
   }
   const createNodeButton = (node) => {
     const state = formatNodeState(node);
@@ -857,7 +860,7 @@ async function describePartition(request) {
   const change = partition.reconfiguration;
   const replicaRows = (partition.replicas ?? []).map((replica) => [
     replica.node,
-    replica.rack,
+    formatRack(replica),
     replica.role,
     replica.state,
     ...replica.answered ? [formatCount(replica.lastIndex), formatBytes(replica.totalBytes)] : ["no answer", ""]
@@ -927,7 +930,7 @@ async function describeNode(name) {
     createElement("h3", "", `Node ${node.name}`),
     createPropertyList({
       State: formatNodeState(node) + (node.downSeconds ? ` for ${formatSeconds(node.downSeconds)}` : ""),
-      Rack: node.rack,
+      Rack: formatRack(node),
       Address: node.address,
       "HTTP address": node.httpAddress,
       Replicas: formatCount(node.replicaCount),

@@ -489,6 +489,7 @@ type ConsensusMessage struct {
 	// Conditions on the sender that the status should show, one sentence each.
 	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Address  string   `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Zone     string   `protobuf:"bytes,110,opt,name=zone,proto3" json:"zone,omitempty"`
 	MemberId uint64   `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// Unset if the sender's disk holds no snapshot.
 	Group *Group `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
@@ -552,6 +553,13 @@ func (x *ConsensusMessage) GetWarnings() []string {
 func (x *ConsensusMessage) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *ConsensusMessage) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -895,10 +903,11 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xa3\x05\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xb7\x05\n" +
 	"\x10ConsensusMessage\x12\x1a\n" +
 	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18n \x01(\tR\x04zone\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12,\n" +
 	"\x05group\x18\x04 \x01(\v2\x16.keelson.wire.v1.GroupR\x05group\x12H\n" +
 	"\x10high_water_marks\x18\x05 \x03(\v2\x1e.keelson.wire.v1.HighWaterMarkR\x0ehighWaterMarks\x12\x1f\n" +

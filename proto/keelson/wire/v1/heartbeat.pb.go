@@ -92,6 +92,7 @@ type Heartbeat struct {
 	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Name        string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	Rack        string `protobuf:"bytes,6,opt,name=rack,proto3" json:"rack,omitempty"`
+	Zone        string `protobuf:"bytes,110,opt,name=zone,proto3" json:"zone,omitempty"`
 	Address     string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
 	HttpAddress string `protobuf:"bytes,8,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// The highest manager generation that the node has seen.
@@ -223,6 +224,13 @@ func (x *Heartbeat) GetName() string {
 func (x *Heartbeat) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *Heartbeat) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -1133,7 +1141,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xd2\f\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xe6\f\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1141,7 +1149,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x18\n" +
+	"\x04rack\x18\x06 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04zone\x18n \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\a \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\x12\x1e\n" +
 	"\n" +

@@ -244,14 +244,16 @@ func (x *ManagerCommand) GetStoreList() *StoreListRecord {
 }
 
 type NodeRecord struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Id          uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Rack        string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address     string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	HttpAddress string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	StoreId     uint64                 `protobuf:"fixed64,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Incarnation uint64                 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Rack  string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	// Empty below cluster version 5.
+	Zone        string `protobuf:"bytes,110,opt,name=zone,proto3" json:"zone,omitempty"`
+	Address     string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	HttpAddress string `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	StoreId     uint64 `protobuf:"fixed64,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The highest durable WAL position that the store has reported.
 	HighWaterMark  uint64    `protobuf:"varint,8,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
 	PreviousStores []uint64  `protobuf:"fixed64,9,rep,packed,name=previous_stores,json=previousStores,proto3" json:"previous_stores,omitempty"`
@@ -321,6 +323,13 @@ func (x *NodeRecord) GetName() string {
 func (x *NodeRecord) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *NodeRecord) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -1158,12 +1167,13 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
 	"adminCalls\x12?\n" +
 	"\n" +
-	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xb6\x05\n" +
+	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xca\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x18\n" +
+	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04zone\x18n \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x19\n" +
 	"\bstore_id\x18\x06 \x01(\x06R\astoreId\x12 \n" +

@@ -359,6 +359,7 @@ type NodeRoute struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Rack          string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	Zone          string                 `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
 	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	HttpAddress   string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Alive         bool                   `protobuf:"varint,6,opt,name=alive,proto3" json:"alive,omitempty"`
@@ -413,6 +414,13 @@ func (x *NodeRoute) GetName() string {
 func (x *NodeRoute) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *NodeRoute) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -545,11 +553,12 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\fR\x06routes\x12\x1f\n" +
 	"\vblock_sizes\x18\x03 \x03(\rR\n" +
-	"blockSizes\"\xa6\x01\n" +
+	"blockSizes\"\xba\x01\n" +
 	"\tNodeRoute\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x18\n" +
+	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04zone\x18\b \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x14\n" +
 	"\x05alive\x18\x06 \x01(\bR\x05aliveJ\x04\b\a\x10\bR\bdraining\"x\n" +

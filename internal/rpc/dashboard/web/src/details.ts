@@ -3,7 +3,7 @@
 import { type admin, callMethod, decodeBase64 } from "./api.js";
 import { type Content, createElement, createPropertyList, createTable, createTruncationNote } from "./dom.js";
 import { formatBytes, formatCount, formatEnum, formatError, formatSeconds } from "./format.js";
-import { createCopyProgress, formatNodeState, formatVoterChange } from "./overview.js";
+import { createCopyProgress, formatNodeState, formatRack, formatVoterChange } from "./overview.js";
 import type { View } from "./view.js";
 
 const MAX_SHOWN_STATE_BYTES = 2000;
@@ -34,7 +34,7 @@ async function describePartition(request: admin.DescribePartitionRequestJson): P
   const change = partition.reconfiguration;
   const replicaRows = (partition.replicas ?? []).map((replica) => [
     replica.node,
-    replica.rack,
+    formatRack(replica),
     replica.role,
     replica.state,
     ...(replica.answered ? [formatCount(replica.lastIndex), formatBytes(replica.totalBytes)] : ["no answer", ""]),
@@ -108,7 +108,7 @@ async function describeNode(name: string): Promise<Content[]> {
     createElement("h3", "", `Node ${node.name}`),
     createPropertyList({
       State: formatNodeState(node) + (node.downSeconds ? ` for ${formatSeconds(node.downSeconds)}` : ""),
-      Rack: node.rack,
+      Rack: formatRack(node),
       Address: node.address,
       "HTTP address": node.httpAddress,
       Replicas: formatCount(node.replicaCount),

@@ -134,13 +134,18 @@ function getNodeSeverity(node: admin.NodeInfoJson): Severity {
   return NODE_SEVERITIES[node.state ?? ""] ?? "absent";
 }
 
+/** Puts the zone, if there is one, before the rack. */
+export function formatRack({ zone, rack = "" }: { zone?: string; rack?: string }): string {
+  return zone ? `${zone}/${rack}` : rack;
+}
+
 export function renderRacks({ nodes = [] }: admin.ListNodesResponseJson): void {
   const compareNames = new Intl.Collator("en", { numeric: true }).compare;
   const racks = new Map<string, admin.NodeInfoJson[]>();
   for (const node of nodes.toSorted(
-    (a, b) => compareNames(a.rack ?? "", b.rack ?? "") || compareNames(a.name ?? "", b.name ?? ""),
+    (a, b) => compareNames(formatRack(a), formatRack(b)) || compareNames(a.name ?? "", b.name ?? ""),
   )) {
-    racks.set(node.rack ?? "", [...(racks.get(node.rack ?? "") ?? []), node]);
+    racks.set(formatRack(node), [...(racks.get(formatRack(node)) ?? []), node]);
   }
   const createNodeButton = (node: admin.NodeInfoJson) => {
     const state = formatNodeState(node);

@@ -1,0 +1,78 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+)
+
+// addZonedNodes gives all zones the same rack names.
+func (l *layout) addZonedNodes(count, zoneCount, racksPerZone int) {
+	start := len(l.nodes)
+	l.addNodes(count, func(index int) int { return index / zoneCount % racksPerZone })
+	for index := start; index < len(l.nodes); index++ {
+		l.nodes[index].Zone = fmt.Sprint("zone-", index%zoneCount)
+	}
+}
+
+func (l *layout) requireZoneSpread(t *testing.T, zoneCount int) {
+	t.Helper()
+	for index, replicas := range l.partitions {
+		counts := map[string]int{}
+		for _, n := range replicas {
+			if counts[n.Zone]++; counts[n.Zone] > (len(replicas)+zoneCount-1)/zoneCount {
+				t.Fatalf("partition %d has %d of %d replicas in one of %d zones", index, counts[n.Zone], len(replicas), zoneCount)
+			}
+		}
+	}
+}
+
+func TestPlacementAndGrowthInZonesAreSpreadAndEven(t *testing.T) {
+	for seed := range uint64(60) {
+		l := newLayout(seed)
+		zoneCount, racksPerZone, replicaCount := 2+l.random.IntN(4), 1+l.random.IntN(5), 3+l.random.IntN(3)
+		l.addZonedNodes(zoneCount*racksPerZone*(3+l.random.IntN(5)), zoneCount, racksPerZone)
+		l.placeTable(1500, replicaCount)
+		l.requireZoneSpread(t, zoneCount)
+		l.requireEven(t)
+		if _, peerCount := measureRange(l.nodes, (*Node).CountPeers); peerCount > 2*preferredCellSize+zoneCount {
+			t.Errorf("seed %d: a node has %d peers", seed, peerCount)
+		}
+		l.addZonedNodes(zoneCount*racksPerZone, zoneCount, racksPerZone)
+		l.balanceTable(t)
+		l.requireZoneSpread(t, zoneCount)
+		l.requireEven(t)
+	}
+}
+
+// A crowded replica without a better target would stay in the repair queue for good.
+func TestCrowdedReplicaHasBetterTarget(t *testing.T) {
+	for seed := range uint64(5000) {
+		l := newLayout(seed)
+		l.addNodes(5+l.random.IntN(6), func(int) int { return l.random.IntN(3) })
+		usesZones := seed%2 == 0
+		for _, n := range l.nodes {
+			if usesZones {
+				n.Zone = fmt.Sprint(l.random.IntN(3))
+			}
+		}
+		replicas := l.nodes[:3+l.random.IntN(3)]
+		index := MeasureTopology(l.nodes, usesZones).FindCrowded(replicas)
+		if index < 0 {
+			for _, moved := range replicas {
+				if slices.ContainsFunc(l.nodes[len(replicas):], func(n *Node) bool {
+					return MeasureCrowding(replicas, n, moved)/zoneCrowding < MeasureCrowding(replicas, moved, moved)/zoneCrowding
+				}) {
+					t.Fatalf("seed %d: no replica is crowded, although a zone with fewer replicas has a free node", seed)
+				}
+			}
+			continue
+		}
+		moved, kept := replicas[index], slices.Delete(slices.Clone(replicas), index, index+1)
+		target := ChooseTarget(l.nodes, kept, []*Node{moved}, math.MaxInt)
+		if target == nil || MeasureCrowding(kept, target, nil) >= MeasureCrowding(kept, moved, nil) {
+			t.Fatalf("seed %d: replica %d is crowded, but the target %+v is no better", seed, index, target)
+		}
+	}
+}

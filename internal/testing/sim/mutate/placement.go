@@ -1,0 +1,26 @@
+package main
+
+// These mutants remove the rules of placement.
+var _ = registerMutants([]mutant{
+	{name: "zones-never-spread", focus: "placement", edits: []edit{{
+		"manager/scheduler/repair.go", "rp.nodes.Loads, usesZones)", "rp.nodes.Loads, usesZones && false)",
+	}}},
+	{name: "balancing-ignores-spread", focus: "placement", edits: []edit{{
+		"manager/placement/balance.go", "MeasureCrowding(replicas, target, source) > MeasureCrowding(replicas, source, source)", "false",
+	}}},
+	{name: "balancing-ignores-primary-zone", focus: "placement", edits: []edit{{
+		"manager/placement/balance.go", "OrderByPrimaryZone(b.mover.GetPrimaryZone(partition), target, replicas[0]) > 0", "false",
+	}}},
+	{name: "zones-spread-before-last-node", test: "TestClusterSpreadsAfterLastNodeHasZone", testPackage: "manager/leader", edits: []edit{{
+		"manager/scheduler/repair.go", `return n.Zone == "" &&`, "return false &&",
+	}}},
+	{name: "zone-stored-before-finalization", test: "TestZonesWaitForClusterVersion5", testPackage: "manager/leader", edits: []edit{{
+		"manager/nodes/heartbeat.go", "rg.term.State.GetClusterVersion() >= id.ClusterVersion5 && r.Zone", "r.Zone",
+	}}},
+	{name: "failover-ignores-primary-zone", test: "TestFailoverAndDrainPreferPrimaryZone", testPackage: "manager/leader", edits: []edit{{
+		"manager/promotion/pair.go", "p.OrderByPrimaryZone(nodeX, nodeY),", "",
+	}}},
+	{name: "drain-ignores-primary-zone", test: "TestFailoverAndDrainPreferPrimaryZone", testPackage: "manager/leader", edits: []edit{{
+		"manager/scheduler/maintain.go", "p.OrderByPrimaryZone(n, best),", "",
+	}}},
+})
