@@ -17,7 +17,8 @@ func DescribeMutation(index uint64, mutation partition.Mutation) *keelsonv1.Suff
 	partitionKey, sortKey, isItem := keys.SplitItemKey(mutation.Key)
 	if !isItem || mutation.Operation == partition.OperationDeleteRange {
 		change.StorageKey = mutation.Key
-		if length := keys.MeasurePrefix(mutation.Key); length > 0 && keys.Kind(mutation.Key[length-1]) == keys.KindBackupControl {
+		if length := keys.MeasurePrefix(mutation.Key); length > 0 &&
+			keys.Kind(mutation.Key[length-1]) == keys.KindBackupControl {
 			change.Value = nil // It has the encryption keys of the jobs and the schedule.
 		}
 		return change

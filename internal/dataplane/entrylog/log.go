@@ -141,7 +141,8 @@ func (l *Log) ContainsEntries(entries []*wire.Entry) bool {
 		return false
 	}
 	last := entries[len(entries)-1]
-	return id.Index(entries[0].Index) > l.GetBaseIndex() && l.ContainsEntry(id.ConfigurationNumber(last.Number), id.Index(last.Index))
+	return id.Index(entries[0].Index) > l.GetBaseIndex() &&
+		l.ContainsEntry(id.ConfigurationNumber(last.Number), id.Index(last.Index))
 }
 
 // GetConfiguration returns the latest configuration entry.
@@ -160,7 +161,8 @@ func (l *Log) FindConfiguration(index id.Index) *wire.Configuration {
 // MakeBase describes the entry at index as the base of a log.
 func (l *Log) MakeBase(index id.Index) *wire.LogBase {
 	return &wire.LogBase{
-		Index: uint64(index), Number: uint64(l.findRun(index).number), Time: int64(l.age), Configuration: l.FindConfiguration(index),
+		Index: uint64(index), Number: uint64(l.findRun(index).number), Time: int64(l.age),
+		Configuration: l.FindConfiguration(index),
 	}
 }
 

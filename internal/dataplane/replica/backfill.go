@@ -22,9 +22,11 @@ import (
 
 const (
 	gapRequestTimeout = 3 * time.Second
+	// maxBackfillEntries bounds one read of the replica's own log. The reads must outpace the writes of a busy partition.
+	maxBackfillEntries = 1024
 	// maxBackfillDistance is the number of entries from which a backfill lets committed entries leave the cache. Below it
 	// they stay, or the backfill would never reach the cache under load.
-	maxBackfillDistance = 16 * maxLoadedEntries
+	maxBackfillDistance = 4 * maxBackfillEntries
 )
 
 // backfill applies the committed entries that precede the cache.
@@ -88,7 +90,8 @@ func (b *backfill) abandonLog() {
 		},
 		OnFinish: func() {
 			b.isLoading = false
-			if isSaved && r.canAnswerAs(replicaID) && log.GetBase() == base && log.GetLastIndex() == last && b.getIntactIndex() != 0 {
+			if isSaved && r.canAnswerAs(replicaID) && log.GetBase() == base && log.GetLastIndex() == last &&
+				b.getIntactIndex() != 0 {
 				// The number of the applied entry is unknown. That of the base is not lower, so no log of another history
 				// has the resulting entry.
 				older := log.MakeBase(log.GetBaseIndex())
@@ -130,10 +133,11 @@ func (b *backfill) requestEntries() {
 		r.scheduleMaintenance()
 	case b.getGapIndex() == 0:
 		b.isLoading = true
-		r.logSource.loadMessageEntries(r.getApplied()+1, partition.LoadBackground, func(entries []*wire.Entry, _ int) {
+		applyLoaded := func(entries []*wire.Entry, _ int) {
 			b.isLoading = false
 			b.applyEntries(entries, r.log.GetFirstCachedIndex()-1)
-		})
+		}
+		r.logSource.loadEntries(r.getApplied()+1, maxBackfillEntries, partition.LoadBackground, applyLoaded)
 	case now < b.deadline:
 		r.scheduleTick(b.deadline)
 	default:

@@ -27,7 +27,8 @@ func (p *Primary) HoldLog(holderID uint64, firstIndex id.Index, done func(*wire.
 		firstIndex = p.replica.log.GetLastIndex() + 1
 	}
 	hold := &wire.LogHold{
-		ReaderKind: entrylog.ReaderBackup, HolderId: holderID, FirstIndex: uint64(firstIndex), EndAge: int64(p.GetAge() + LogHoldDuration),
+		ReaderKind: entrylog.ReaderBackup, HolderId: holderID, FirstIndex: uint64(firstIndex),
+		EndAge: int64(p.GetAge() + LogHoldDuration),
 	}
 	index := p.appendEntry(wire.EntryKind_ENTRY_KIND_HOLD, mustMarshal(hold))
 	identity := &wire.EntryIdentity{Index: uint64(index), Number: p.configuration.Number, Age: int64(p.GetAge())}
@@ -61,7 +62,9 @@ func (p *Primary) ReadLog(first, last id.Index, done func([]*wire.Entry)) (isRet
 	}
 	count := int(min(last+1-first, maxLogReadEntries))
 	read := r.log.PrepareRead(p.host.environment, r.partition, first, count, maxLogReadBytes)
-	p.host.environment.StartLoad(partition.FunctionLoad{Class: partition.LoadSnapshot, OnRead: read.Execute, OnFinish: func() { done(read.Entries) }})
+	p.host.environment.StartLoad(partition.FunctionLoad{
+		Class: partition.LoadSnapshot, OnRead: read.Execute, OnFinish: func() { done(read.Entries) },
+	})
 	return true
 }
 

@@ -401,7 +401,8 @@ func TestFullVoterRejectsEntriesBeyondReportedSpace(t *testing.T) {
 func (n *testNode) requireNoDiscardedWrite(firstRecord int) {
 	n.cluster.t.Helper()
 	for _, record := range n.records[firstRecord:] {
-		if record.Entry != nil && record.Entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE && record.Entry.Index <= n.host.replicas[testPartition].log.GetBase().Index {
+		if record.Entry != nil && record.Entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE &&
+			record.Entry.Index <= n.host.replicas[testPartition].log.GetBase().Index {
 			n.cluster.t.Fatalf("the node stored entry %d, which a reset then discarded", record.Entry.Index)
 		}
 	}

@@ -160,7 +160,8 @@ func (n *testNode) restartHost() {
 	n.store = n.flushedStore.Clone()
 	n.loads = nil
 	config := Config{
-		Node: id.Node(n.member.NodeId), StoreID: id.Store(n.member.StoreId), Environment: n, Store: n.store, Observer: n, ChunkBytes: 100,
+		Node: id.Node(n.member.NodeId), StoreID: id.Store(n.member.StoreId), Environment: n, Store: n.store,
+		Observer: n, ChunkBytes: 100,
 	}
 	if n.hasLostProgress {
 		config.DamageLog = lostProgressLog{n.store}
@@ -285,7 +286,8 @@ func (c *testCluster) sealReplicas(indexes []int) {
 func (c *testCluster) promoteReplica(primary, source int, oldVoters, newVoters []int) {
 	response := c.nodes[source].findResponse(wire.ResponseType_RESPONSE_TYPE_SEALED, c.number)
 	c.sendCommand(primary, &wire.ReplicaCommand{
-		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Source: c.nodes[source].member, LastNumber: response.LastNumber, LastIndex: response.LastIndex,
+		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Source: c.nodes[source].member, LastNumber: response.LastNumber,
+		LastIndex:     response.LastIndex,
 		Configuration: &wire.Configuration{OldVoters: c.listMembers(oldVoters), NewVoters: c.listMembers(newVoters), Table: testTable},
 	})
 }

@@ -152,7 +152,8 @@ func (r *replica) handleDelete(command *wire.ReplicaCommand) {
 	case command.Type == wire.CommandType_COMMAND_TYPE_DROP:
 		r.isTableDropped = true
 		r.becomeTombstone(r.getConfiguration())
-	case isVacant && replicaID > r.id, !isVacant && replicaID == r.id && r.promised <= id.ConfigurationNumber(configuration.GetNumber()):
+	case isVacant && replicaID > r.id, !isVacant && replicaID == r.id &&
+		r.promised <= id.ConfigurationNumber(configuration.GetNumber()):
 		reason := r.history.findReasonToKeep(configuration, command.Lineage)
 		if reason == wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED && r.history.deferCommand(command) {
 			return

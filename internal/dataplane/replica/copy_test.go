@@ -56,7 +56,8 @@ func TestCopyKeepsNoChunkOfDiscardedHistory(t *testing.T) {
 
 			// The copy gets chunks with a write that its log lacks.
 			c.nodes[0].onSend = func(message *wire.PeerMessage) {
-				if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND && message.ToReplica == copying.member.ReplicaId {
+				if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND &&
+					message.ToReplica == copying.member.ReplicaId {
 					message.Partition = 0
 				}
 			}

@@ -13,7 +13,8 @@ import (
 func (n *testNode) dropPartitions(partitionCount uint32) (seal *wire.ReplicaCommand) {
 	for index := range partitionCount {
 		seal = &wire.ReplicaCommand{
-			Type: wire.CommandType_COMMAND_TYPE_SEAL, Partition: uint64(id.MakePartition(2, index)), ReplicaId: 1, Number: uint64(n.cluster.number),
+			Type: wire.CommandType_COMMAND_TYPE_SEAL, Partition: uint64(id.MakePartition(2, index)), ReplicaId: 1,
+			Number: uint64(n.cluster.number),
 			Configuration: &wire.Configuration{
 				Table:     &wire.Table{Id: 2, Name: "dropped", PartitionCount: partitionCount, ReplicaCount: 3},
 				NewVoters: []*wire.Member{{NodeId: 1, ReplicaId: 1}, {NodeId: 2, ReplicaId: 2}, {NodeId: 3, ReplicaId: 3}},

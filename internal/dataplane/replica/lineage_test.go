@@ -23,7 +23,8 @@ func (c *testCluster) promoteInDoubt(recoveryCount uint32) {
 		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Unverified: true,
 		Source: c.nodes[1].member, LastNumber: response.LastNumber, LastIndex: response.LastIndex,
 		Configuration: &wire.Configuration{
-			OldVoters: c.listMembers(voters), NewVoters: c.listMembers(voters), Table: testTable, RecoveryCount: recoveryCount,
+			OldVoters: c.listMembers(voters), NewVoters: c.listMembers(voters), Table: testTable,
+			RecoveryCount: recoveryCount,
 		},
 	})
 	c.finalizeConfiguration(1)

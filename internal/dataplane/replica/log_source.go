@@ -22,7 +22,8 @@ func (s *logSource) handleFetch(from partition.Address, request *wire.PeerMessag
 	}
 	previous := min(max(id.Index(request.Index), r.log.GetBaseIndex()), r.log.GetLastIndex())
 	// Logs that share an entry are equal up to it. This keeps the progress of an earlier attempt that timed out.
-	if last := id.Index(request.HintIndex); last > previous && r.log.ContainsEntry(id.ConfigurationNumber(request.IndexNumber), last) {
+	if last := id.Index(request.HintIndex); last > previous &&
+		r.log.ContainsEntry(id.ConfigurationNumber(request.IndexNumber), last) {
 		previous = last
 	}
 	if previous+1 >= r.log.GetFirstCachedIndex() {
@@ -37,7 +38,7 @@ func (s *logSource) handleFetch(from partition.Address, request *wire.PeerMessag
 	s.isLoading = true
 	replicaID := r.id
 	number := r.promised
-	s.loadMessageEntries(previous+1, partition.LoadForeground, func(entries []*wire.Entry, byteCount int) {
+	s.loadEntries(previous+1, maxLoadedEntries, partition.LoadForeground, func(entries []*wire.Entry, byteCount int) {
 		s.isLoading = false
 		if len(entries) > 0 && r.canAnswerAs(replicaID) && r.promised == number {
 			s.sendFetched(from, previous, entries, byteCount)
@@ -55,10 +56,12 @@ func (s *logSource) sendFetched(from partition.Address, previous id.Index, entri
 	r.host.environment.Send(from.Node, selectTrafficClass(byteCount), message)
 }
 
-// loadMessageEntries reads the entries of one message from the WAL. done receives none if the log no longer has them.
-func (s *logSource) loadMessageEntries(first id.Index, class partition.LoadClass, done func(entries []*wire.Entry, byteCount int)) {
+// loadEntries reads at most maxCount entries from the WAL. done receives none if the log no longer has them.
+func (s *logSource) loadEntries(
+	first id.Index, maxCount int, class partition.LoadClass, done func(entries []*wire.Entry, byteCount int),
+) {
 	r := s.replica
-	count := min(int(r.log.GetFirstCachedIndex()-first), maxLoadedEntries)
+	count := min(int(r.log.GetFirstCachedIndex()-first), maxCount)
 	read := r.log.PrepareRead(r.host.environment, r.partition, first, count, maxAppendBytes)
 	r.host.environment.StartLoad(partition.FunctionLoad{Class: class, OnRead: read.Execute, OnFinish: func() {
 		r.log.AssertNotReleased(read)
@@ -87,7 +90,7 @@ func (s *logSource) handleGapRequest(from partition.Address, request *wire.PeerM
 	case previous+1 >= r.log.GetFirstCachedIndex():
 		sendEntries(r.log.GetCachedEntries(previous+1, maxAppendBytes))
 	default:
-		s.loadMessageEntries(previous+1, partition.LoadBackground, func(entries []*wire.Entry, byteCount int) {
+		s.loadEntries(previous+1, maxLoadedEntries, partition.LoadBackground, func(entries []*wire.Entry, byteCount int) {
 			// A request that gets no answer is resent.
 			if len(entries) > 0 && r.canAnswerAs(replicaID) && r.log.ContainsEntry(baseNumber, baseIndex) {
 				sendEntries(entries, byteCount)

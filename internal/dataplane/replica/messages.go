@@ -93,7 +93,8 @@ func (h *Host) handleMisaddressed(existing *replica, from partition.Address, mes
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH,
 		wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST:
 		h.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, &wire.PeerMessage{
-			Type: wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING, Partition: message.Partition, Number: message.Number, Round: message.Round,
+			Type: wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING, Partition: message.Partition, Number: message.Number,
+			Round:       message.Round,
 			FromReplica: message.ToReplica, ToReplica: message.FromReplica, ToStore: uint64(from.Store),
 		})
 	default:

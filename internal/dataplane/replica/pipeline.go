@@ -69,7 +69,8 @@ func (f *follower) loadEntries() {
 	}
 	first := f.next
 	f.isLoading = true
-	p.replica.logSource.loadMessageEntries(first, p.members.selectLoadClass(&p.replica.log), func(entries []*wire.Entry, byteCount int) {
+	class := p.members.selectLoadClass(&p.replica.log)
+	p.replica.logSource.loadEntries(first, maxLoadedEntries, class, func(entries []*wire.Entry, byteCount int) {
 		f.isLoading = false
 		if p.state == primaryStopped || !slices.Contains(p.members.followers, f) {
 			return

@@ -215,7 +215,8 @@ func TestCopyResumesUnderWritesAfterRestartAndSourceFailure(t *testing.T) {
 		case 20:
 			c.nodes[3].runCheckpoint(false)
 			c.nodes[3].restartHost()
-			if c.nodes[3].host.ListReplicas()[0].Consistent || c.nodes[3].store.LoadProgress(testPartition).GetCopiedBytes() == 0 {
+			if c.nodes[3].host.ListReplicas()[0].Consistent ||
+				c.nodes[3].store.LoadProgress(testPartition).GetCopiedBytes() == 0 {
 				t.Fatal("the restart is not in the middle of the copy")
 			}
 		case 25:
@@ -224,7 +225,8 @@ func TestCopyResumesUnderWritesAfterRestartAndSourceFailure(t *testing.T) {
 	}
 	c.advanceTime(2 * time.Second)
 	c.requireSameData(0, 3)
-	if status := c.nodes[0].host.ListReplicas()[0].Followers[2]; !status.CaughtUp || c.nodes[3].host.GetStatistics().CopiesStarted != 0 {
+	if status := c.nodes[0].host.ListReplicas()[0].Followers[2]; !status.CaughtUp ||
+		c.nodes[3].host.GetStatistics().CopiesStarted != 0 {
 		t.Fatalf("learner status %v, statistics %+v", status, c.nodes[3].host.GetStatistics())
 	}
 }
@@ -391,7 +393,8 @@ func TestFollowerWithoutEntriesOfEarlierTermIsNotCaughtUp(t *testing.T) {
 	// The follower accepts the probe at the end of its log, and syncs nothing after it.
 	c.nodes[2].isCutOff = false
 	c.nodes[2].onSend = func(message *wire.PeerMessage) {
-		c.nodes[2].isSyncBlocked = c.nodes[2].isSyncBlocked || message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED
+		c.nodes[2].isSyncBlocked = c.nodes[2].isSyncBlocked ||
+			message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED
 	}
 	c.promoteReplica(0, 0, voters, voters)
 	c.finalizeConfiguration(0)

@@ -45,7 +45,8 @@ func (r *replica) isQuarantinedWithoutEvidence() bool {
 func (r *replica) handleQuarantinedCommand(command *wire.ReplicaCommand) {
 	number := id.ConfigurationNumber(command.Number)
 	isAddressed := id.Replica(command.ReplicaId) == r.id
-	isRelease := command.Type == wire.CommandType_COMMAND_TYPE_SEAL && !command.Abandon && command.RecoveryCount > r.quarantine.RecoveryCount
+	isRelease := command.Type == wire.CommandType_COMMAND_TYPE_SEAL && !command.Abandon &&
+		command.RecoveryCount > r.quarantine.RecoveryCount
 	switch {
 	case isAddressed && isRelease && number > r.promised && !r.data.IsCopying():
 		r.setRole(roleSecondary)
@@ -118,7 +119,8 @@ func (r *replica) isImporting() bool {
 }
 
 func (r *replica) canRestartImport() bool {
-	return r.role == roleTombstone && !r.isTableDropped || r.isImporting() && !bytes.Equal(r.data.GetCopyCursor(), r.data.GetRange().Start)
+	return r.role == roleTombstone && !r.isTableDropped ||
+		r.isImporting() && !bytes.Equal(r.data.GetCopyCursor(), r.data.GetRange().Start)
 }
 
 // startImport replaces r, which may be nil, by an empty quarantined replica.

@@ -21,7 +21,8 @@ func TestRepairRestartsAfterReconfiguration(t *testing.T) {
 	// Node 1 returns just after a request to node 2, whose timeout has reached transfer.MaxRepairTimeout.
 	isRequestSent := false
 	c.nodes[0].onSend = func(message *wire.PeerMessage) {
-		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST && message.ToReplica == c.nodes[2].member.ReplicaId {
+		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST &&
+			message.ToReplica == c.nodes[2].member.ReplicaId {
 			isRequestSent = true
 		}
 	}

@@ -134,7 +134,9 @@ func (r *replica) handleTick() {
 }
 
 // makeMessage returns the Host's scratch message, addressed to another replica.
-func (r *replica) makeMessage(messageType wire.PeerMessageType, to partition.Address, number id.ConfigurationNumber) *wire.PeerMessage {
+func (r *replica) makeMessage(
+	messageType wire.PeerMessageType, to partition.Address, number id.ConfigurationNumber,
+) *wire.PeerMessage {
 	r.host.message = wire.PeerMessage{
 		Type: messageType, Partition: uint64(r.partition), Number: uint64(number),
 		FromReplica: uint64(r.id), ToReplica: uint64(to.Replica), ToStore: uint64(to.Store),
@@ -173,8 +175,10 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 func (r *replica) writeState(clearLog bool) {
 	r.restart.savedDoubtLevel = r.restart.getStorableDoubtLevel()
 	r.statePosition = r.writeRecord(nil, &wire.ReplicaState{
-		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.GetBase(), CopyEpoch: r.copyEpoch, HasGap: r.hasGap,
-		Tombstone: r.role == roleTombstone, TableDropped: r.isTableDropped, Quarantine: cmp.Or(r.quarantine, r.history.releasedQuarantine),
+		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.GetBase(), CopyEpoch: r.copyEpoch,
+		HasGap:    r.hasGap,
+		Tombstone: r.role == roleTombstone, TableDropped: r.isTableDropped,
+		Quarantine: cmp.Or(r.quarantine, r.history.releasedQuarantine),
 		DoubtLevel: r.restart.savedDoubtLevel,
 	}, clearLog, 0)
 }

@@ -37,16 +37,19 @@ func (s *responder) makeResponse(responseType wire.ResponseType, number id.Confi
 	r := s.replica
 	last := r.log.GetLastIndex()
 	response := &wire.ReplicaResponse{
-		Type: responseType, Partition: uint64(r.partition), Number: uint64(number), ReplicaId: uint64(r.id), Promised: uint64(r.promised),
+		Type: responseType, Partition: uint64(r.partition), Number: uint64(number), ReplicaId: uint64(r.id),
+		Promised:   uint64(r.promised),
 		LastNumber: uint64(r.log.GetLastNumber()), LastIndex: uint64(last), BaseIndex: r.log.GetBase().Index,
 		Consistent: !r.data.IsCopying() && r.role != roleTombstone, Promotable: number != 0 && r.promotable == number,
-		Tombstone: r.role == roleTombstone, TableDropped: r.isTableDropped, InDoubt: r.restart.doubt != nil, Quarantine: r.quarantine,
-		Damaged: r.data.Damage.IsReported(), DamagedRanges: wire.EncodeKeyRanges(r.data.Damage.GetRanges()),
+		Tombstone: r.role == roleTombstone, TableDropped: r.isTableDropped, InDoubt: r.restart.doubt != nil,
+		Quarantine: r.quarantine,
+		Damaged:    r.data.Damage.IsReported(), DamagedRanges: wire.EncodeKeyRanges(r.data.Damage.GetRanges()),
 		Suspected: r.restart.getDoubtLevel() == wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED,
 		Primary:   r.role == rolePrimary, Finalized: r.role == rolePrimary && r.primary.isFinalized(),
 	}
 	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS
-	if isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_SEALED || responseType == wire.ResponseType_RESPONSE_TYPE_ABSENT {
+	if isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_SEALED ||
+		responseType == wire.ResponseType_RESPONSE_TYPE_ABSENT {
 		response.Configuration = r.getConfiguration()
 	}
 	if r.role == rolePrimary && (isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_STALLED) {

@@ -63,7 +63,8 @@ func (w *LogRewriter) ReadEntries() {
 func (w *LogRewriter) continueLog(r *replica) (needsRead bool) {
 	l := &r.log
 	// A new primary may have replaced the entries, or the whole log, during the read.
-	if l.CountEntries() == 0 || w.roundCount > 0 && (!l.ContainsEntries(w.entries) || id.Index(w.entries[0].Index) != l.GetBaseIndex()+1) {
+	if l.CountEntries() == 0 || w.roundCount > 0 &&
+		(!l.ContainsEntries(w.entries) || id.Index(w.entries[0].Index) != l.GetBaseIndex()+1) {
 		return false
 	}
 	isForced := l.StartsBefore(w.limitPosition)

@@ -48,7 +48,8 @@ func (h *Host) StartScrub() (hasPrimary bool) {
 		return false
 	}
 	h.lastScrubbed = next.partition
-	if vote := next.primary.scrubVote; vote != nil && len(vote.ballots) <= len(next.primary.members.followers) && h.now < vote.deadline {
+	if vote := next.primary.scrubVote; vote != nil && len(vote.ballots) <= len(next.primary.members.followers) &&
+		h.now < vote.deadline {
 		return true
 	}
 	if code, _ := next.primary.CheckCapacity(); code == wire.Code_CODE_OK {

@@ -138,7 +138,8 @@ func (s *secondary) handleReset(reset *wire.PeerMessage) {
 func (h *Host) createFollower(r *replica, from partition.Address, reset *wire.PeerMessage) {
 	if r == nil {
 		r = h.addReplica(id.Partition(reset.Partition))
-	} else if reason := r.history.findReasonToKeep(reset.Base.Configuration, reset.Lineage); reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
+	} else if reason := r.history.findReasonToKeep(reset.Base.Configuration, reset.Lineage); reason !=
+		wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
 		r.enterQuarantine(reason, reset.Base.Configuration.RecoveryCount)
 		return
 	} else if r.history.deferMessage(from.Peer, reset) {

@@ -98,17 +98,20 @@ func (p *Primary) CheckDeleteCapacity() (wire.Code, string) { return p.checkWrit
 func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 	h := p.host
 	diskState := h.environment.GetDiskState()
-	if isDeleteOnly && diskState == partition.DiskFull || diskState == partition.DiskCongested && h.writeShares.IsLight(p.GetID().GetTable()) {
+	if isDeleteOnly && diskState == partition.DiskFull ||
+		diskState == partition.DiskCongested && h.writeShares.IsLight(p.GetID().GetTable()) {
 		diskState = partition.DiskReady
 	}
 	switch {
 	case diskState >= partition.DiskFull:
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disk of the partition's primary is full"
-	case slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.isDiskFull }) && !p.hasQuorumWithSpace(isDeleteOnly):
+	case slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.isDiskFull }) &&
+		!p.hasQuorumWithSpace(isDeleteOnly):
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
 	case p.areWritesStalled():
 		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
-	case diskState != partition.DiskReady || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
+	case diskState != partition.DiskReady || h.unappliedBytes > maxHostUnappliedBytes ||
+		p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
 		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
 	case slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.credit == 0 && f.isLagging() }):
 		return wire.Code_CODE_OVERLOADED, "a replica cannot keep up with the writes"

@@ -174,7 +174,8 @@ func (d *Data) inheritDamage(skipped keys.Range) {
 // copy would ever end.
 func (d *Data) areAllVotersCopying(attempt *fetchAttempt) bool {
 	configuration := d.log.GetConfiguration()
-	return attempt.copyingCount == attempt.sourceCount && attempt.number == configuration.Number && partition.ListsReplica(configuration.NewVoters, d.replica.GetStatus().ID)
+	return attempt.copyingCount == attempt.sourceCount && attempt.number == configuration.Number &&
+		partition.ListsReplica(configuration.NewVoters, d.replica.GetStatus().ID)
 }
 
 func (d *Data) finishCopy() {

@@ -231,7 +231,8 @@ func (d *Data) listSources() (sources []partition.Address) {
 	// The rotation spreads the copies of many partitions over their secondaries.
 	firstIndex := int(d.partition.GetIndex()) % max(len(voters), 1)
 	for _, member := range slices.Concat(voters[firstIndex:], voters[:firstIndex], configuration.OldVoters) {
-		if source := partition.GetAddress(member); source.Replica != d.replica.GetStatus().ID && !slices.Contains(sources, source) {
+		if source := partition.GetAddress(member); source.Replica != d.replica.GetStatus().ID &&
+			!slices.Contains(sources, source) {
 			sources = append(sources, source)
 		}
 	}
@@ -358,8 +359,10 @@ func (f *rangeFetcher) isResponse(from partition.Address, message *wire.PeerMess
 	if attempt := f.findAttempt(message.Round); attempt == nil || from != attempt.sources[0] {
 		return false
 	}
-	return message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK || message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED ||
-		message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING || message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED
+	return message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK ||
+		message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED ||
+		message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING ||
+		message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED
 }
 
 func (f *rangeFetcher) handleResponse(message *wire.PeerMessage) {
@@ -371,9 +374,11 @@ func (f *rangeFetcher) handleResponse(message *wire.PeerMessage) {
 	attempt.requestID = 0
 	chunk := message.Chunk
 	// Request IDs restart with the process, so a response can belong to a request of an earlier one.
-	isAtTarget := bytes.Equal(chunk.GetStartKey(), attempt.target.Start) && bytes.Compare(chunk.GetEndKey(), attempt.target.Start) > 0
+	isAtTarget := bytes.Equal(chunk.GetStartKey(), attempt.target.Start) &&
+		bytes.Compare(chunk.GetEndKey(), attempt.target.Start) > 0
 	switch {
-	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK && isAtTarget && id.Index(message.Index) >= attempt.firstIndex &&
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK && isAtTarget &&
+		id.Index(message.Index) >= attempt.firstIndex &&
 		(attempt.isCopy || len(chunk.Extent) == 0):
 		f.handleChunk(attempt, &wire.PeerMessage{Index: message.Index, IndexNumber: message.IndexNumber, Chunk: chunk})
 	case f.discardReadAhead(attempt):
@@ -447,7 +452,8 @@ func (f *rangeFetcher) maybeInstallChunk() {
 	switch {
 	case !attempt.isCopy && d.GetApplied() < id.Index(attempt.response.Index):
 		return
-	case attempt.isCopy && !d.isFromOwnHistory(attempt.response), attempt.isCopy && !d.continuesInstalledChunks(attempt.response),
+	case attempt.isCopy && !d.isFromOwnHistory(attempt.response), attempt.isCopy &&
+		!d.continuesInstalledChunks(attempt.response),
 		!attempt.isCopy && !d.sharesHistory(attempt):
 		f.skipSource()
 		return

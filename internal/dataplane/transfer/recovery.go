@@ -61,7 +61,8 @@ func (d *Data) RecoverSizeEstimate() {
 // restoreProgress reverses getSavedProgress.
 func (d *Data) restoreProgress(saved *wire.Progress) {
 	d.progress = wire.Progress{
-		CopyEpoch: saved.CopyEpoch, AppliedIndex: saved.AppliedIndex, CopyCursor: saved.CopyCursor, CopyIndex: saved.CopyIndex,
+		CopyEpoch: saved.CopyEpoch, AppliedIndex: saved.AppliedIndex, CopyCursor: saved.CopyCursor,
+		CopyIndex:   saved.CopyIndex,
 		CopiedBytes: saved.CopiedBytes, ScrubCursor: saved.ScrubCursor, ExpiryHorizon: saved.ExpiryHorizon,
 		LogHolds: saved.LogHolds, CopyNumber: saved.CopyNumber,
 	}

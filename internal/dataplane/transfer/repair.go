@@ -62,7 +62,10 @@ func replayMutations(keyRange keys.Range, puts, mutations partition.Batch) (rows
 		for mutation := range batch.IterateMutations() {
 			switch {
 			case mutation.Operation == partition.OperationDeleteRange:
-				maps.DeleteFunc(values, func(key string, _ []byte) bool { return key >= string(mutation.Key) && key < string(mutation.Value) })
+				maps.DeleteFunc(values, func(key string, _ []byte) bool {
+					return key >= string(mutation.Key) &&
+						key < string(mutation.Value)
+				})
 			case mutation.Operation == partition.OperationDelete:
 				delete(values, string(mutation.Key))
 			case keyRange.Contains(mutation.Key):

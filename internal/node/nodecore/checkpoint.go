@@ -135,8 +135,7 @@ func (c checkpoint) truncateLogs() error {
 	oldPosition = max(oldPosition, min(id.Position(released), c.start))
 	limitPosition := c.start - min(c.start, limits.RetentionBytes)
 	if n.CountCheckpoints() == 0 {
-		// Below cluster version 4, the replicas of a restarted node have yet to learn their stable indexes, so the limit would
-		// rewrite the whole WAL.
+		// The WAL of a migrated directory has no stable indexes, so the limit would rewrite all of it.
 		limitPosition = 0
 	}
 	flushEnd := n.log.GetEnd()

@@ -18,7 +18,7 @@ var _ = registerMutants([]mutant{
 		{"dataplane/replica/backfill.go", "environment.SaveSuffix(suffix)", "true"},
 	}},
 	{name: "gap-lost-at-restart", test: "TestGapSurvivesPowerLossAndCheckpoints", edits: []edit{
-		{"dataplane/replica/replica.go", " HasGap: r.hasGap,", ""},
+		{"dataplane/replica/replica.go", "r.hasGap,", "false,"},
 	}},
 	{name: "gap-not-retained", test: "TestGapSurvivesPowerLossAndCheckpoints", edits: []edit{
 		{"dataplane/replica/follower.go", "f.gapIndex = id.Index(message.HintIndex)", ""},

@@ -49,6 +49,7 @@ var damageMutants = []mutant{
 		"dataplane/replica/follower.go", "f.consistentMatch = 0", "",
 	}}},
 	{name: "last-intact-voter-dropped", test: "TestLastIntactVoterIsNotDrained", edits: []edit{
+		{"manager/scheduler/maintain.go", " && keepsUndamagedVoter(p, voters, status)", ""},
 		{"dataplane/replica/follower.go", "if f.isDamaged && f.isLearner() {", "if false {"},
 	}},
 	{name: "discard-despite-silent-voter", test: "TestRangeOfSilentVoterIsNotDiscarded", edits: []edit{{
