@@ -29,6 +29,10 @@ answers only if its log has that base.
 rows. A sole survivor therefore returns to its applied index (`TestForcedRecoveryKeepsRowsOfVoterWithGap`). A first version dropped its log, and the simulator's fork oracle
 reported the acknowledged write in it. The log is now saved as a suffix first.
 
+**Simulator.** Only 4% of the seeds reach a gap, even with the family `backfill`. A build in which every lagging voter skips at once reached one in two thirds of 2,000 seeds. It found that a
+checkpoint could widen a gap beyond a hold entry that was not applied yet. It also found that a skip drops the entries of rows that are not flushed, so that a crash widened the gap
+beyond the others' logs. The partition is now flushed directly after the skip. The vote does not wait for that.
+
 ## The slow voter, on real processes
 
 `TestFailoverNeedsSlowLaggingVoter`: 200 MiB of missed writes, 700 ms for each sync (1.4 s for a group commit), and the primary killed. The voter's start takes 8.5 s

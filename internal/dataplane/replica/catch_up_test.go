@@ -240,6 +240,14 @@ func newClusterWithGap(t *testing.T) *testCluster {
 	return c
 }
 
+func TestRestartDoesNotWidenGap(t *testing.T) {
+	c := newClusterWithGap(t)
+	lagging := c.nodes[2]
+	applied := lagging.getReplica().getApplied()
+	lagging.restartHost()
+	testutil.RequireValue(t, "the applied index", lagging.getReplica().getApplied(), applied)
+}
+
 func TestGapTakesNoEntriesOfAnotherHistory(t *testing.T) {
 	c := newClusterWithGap(t)
 	lagging := c.nodes[2]

@@ -104,10 +104,14 @@ func (r *replica) getTruncationLimit() id.Index {
 
 // getUnneededIndex returns the highest index that no other member and no backup needs.
 func (r *replica) getUnneededIndex() id.Index {
-	if r.backfill.getGapIndex() != 0 && r.host.environment.GetDiskState() >= partition.DiskFull {
-		return r.commit // The retain index follows this replica's gap, which cannot shrink without space.
+	switch {
+	case r.backfill.getGapIndex() == 0:
+		return r.getUnheldIndex(r.retain)
+	case r.host.environment.GetDiskState() >= partition.DiskFull:
+		return r.commit // The gap cannot shrink without space, and the log would fill the disk.
+	default:
+		return r.log.GetBaseIndex() // The entries are not applied, and may have holds.
 	}
-	return r.getUnheldIndex(r.retain)
 }
 
 // BoundRewriteBytes returns the highest size of the entries that a checkpoint below the retention limit would now copy.

@@ -48,10 +48,12 @@ func (d *Data) continueCopy() {
 	d.startFetcher()
 }
 
-// BeginGap follows a skip of the log. The rows stay, and count as a copy that only lacks entries.
+// BeginGap follows a skip of the log. The rows stay, and count as a copy that only lacks entries. They are flushed at once:
+// the log no longer has their entries, so a crash would widen the gap beyond what the other voters retain.
 func (d *Data) BeginGap() {
 	d.stopFetcher()
 	d.continueCopy()
+	d.host.unflushedCopies = append(d.host.unflushedCopies, d.copy)
 }
 
 // rewindCopy lets a copy take chunks from a source that has applied only index, which the log contains. A voter that is

@@ -165,7 +165,7 @@ func (d *Data) FinishApplying() {
 	d.fetcher.maybeInstallChunk()
 	if d.copy != nil && !d.copy.isComplete && d.HasAllRows() && !d.isBehindCache() {
 		d.copy.isComplete = true
-		d.host.completeCopies = append(d.host.completeCopies, d.copy)
+		d.host.unflushedCopies = append(d.host.unflushedCopies, d.copy)
 	}
 }
 

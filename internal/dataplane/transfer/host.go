@@ -75,8 +75,8 @@ type Host struct {
 	// largeQueue holds the fetchers that need a large chunk. The first maxLargeChunks may have an attempt.
 	largeQueue    []*rangeFetcher
 	nextRequestID uint64
-	// completeCopies wait for BeginCopyFlush.
-	completeCopies []*copyState
+	// unflushedCopies are complete or have begun a gap, and wait for BeginCopyFlush.
+	unflushedCopies []*copyState
 	// chunkLoadCount is the number of chunks that the replicas read for others.
 	chunkLoadCount int
 	// verifying lists the replicas that are to read all their data. Only the first one reads.
@@ -133,15 +133,17 @@ func (h *Host) selectSnapshotClass(byteCount int) partition.LoadClass {
 	return partition.LoadSnapshot
 }
 
-// NeedsCopyFlush reports whether a complete copy waits for BeginCopyFlush to become consistent.
-func (h *Host) NeedsCopyFlush() bool { return len(h.completeCopies) > 0 }
+// NeedsCopyFlush reports whether a copy waits for BeginCopyFlush.
+func (h *Host) NeedsCopyFlush() bool { return len(h.unflushedCopies) > 0 }
 
-// BeginCopyFlush writes the complete copies back. The driver then flushes the store, and calls finish in the shard. A
+// BeginCopyFlush writes those copies back. The driver then flushes the store, and calls finish in the shard. A
 // checkpoint would cost time for every replica of the node, and cut all their write buffers short.
 func (h *Host) BeginCopyFlush() (finish func()) {
-	copies := h.completeCopies
-	h.completeCopies = nil
-	for _, flushed := range copies {
+	var completeCopies []*copyState
+	for _, flushed := range h.unflushedCopies {
+		if flushed.isComplete {
+			completeCopies = append(completeCopies, flushed)
+		}
 		if d := flushed.data; d.copy == flushed {
 			if d.Damage.needsSave {
 				h.config.DamageLog.SaveProgress(d.partition, d.getSavedProgress())
@@ -149,8 +151,9 @@ func (h *Host) BeginCopyFlush() (finish func()) {
 			h.config.Store.WriteBackPartition(d.partition)
 		}
 	}
+	h.unflushedCopies = nil
 	return func() {
-		for _, flushed := range copies {
+		for _, flushed := range completeCopies {
 			if flushed.data.copy == flushed {
 				flushed.data.finishCopy()
 			}

@@ -24,11 +24,19 @@ func (w *world) omitUnreachableLogs(query livenessQuery) []*machine {
 	machines := slices.Clone(query.majority)
 	for _, voter := range voters {
 		n := w.nodesByID[id.Node(voter.NodeId)]
-		if _, isKnown := record.entries[lowestBase]; isKnown && n.storeID == id.Store(voter.StoreId) && !w.oracle.hasWrittenEntry(record, voter, lowestBase) {
+		if _, isKnown := record.entries[lowestBase]; isKnown && n.storeID == id.Store(voter.StoreId) &&
+			(!w.oracle.hasWrittenEntry(record, voter, lowestBase) || w.hasGapBefore(n, record.id, lowestBase)) {
 			machines = slices.DeleteFunc(machines, func(m *machine) bool { return m == n.machine })
 		}
 	}
 	return machines
+}
+
+// hasGapBefore reports whether the rows of n precede both its own log and index, so that no log continues them.
+func (w *world) hasGapBefore(n *node, partitionID id.Partition, index id.Index) bool {
+	store := w.oracle.getStore(n.storeID)
+	base := findDurableValue(store.getReplica(partitionID).bases, store.durable)
+	return max(n.data.partitions[partitionID].progress.GetAppliedIndex(), 1) < min(base, uint64(index))
 }
 
 // hasLostLastCurrentCopy reports whether one fault has taken a voter's disk and another a voter's applied data, while every

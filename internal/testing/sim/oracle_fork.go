@@ -303,13 +303,19 @@ func (o *forkOracle) protectCopies(record *partitionRecord, command *wire.Replic
 			continue
 		}
 		protection := protectedCopy{replica: id.Replica(member.ReplicaId)}
-		for index := record.lastIndex; record.entries[index].number != 0; index-- {
+		// The source of a recovery has a lost entry only after a gap. It must save those that it had not skipped before.
+		isSource, skippedIndex := isRecovery && member.StoreId == command.Source.StoreId, id.Index(0)
+		if isSource {
+			for _, base := range o.world.oracle.getStore(key.store).getReplica(record.id).bases {
+				skippedIndex = max(skippedIndex, id.Index(base.value))
+			}
+		}
+		for index := record.lastIndex; record.entries[index].number != 0 && index > skippedIndex; index-- {
 			entry := entryID{record.entries[index].number, index}
 			isLost := uint64(entry.number) > command.LastNumber || uint64(entry.number) == command.LastNumber && uint64(index) > command.LastIndex
 			if isLost && record.entries[index].isWrite && o.holdsEntry(n, member, record, entry) {
 				protection.lost = cmp.Or(protection.lost, entry)
-				// The source of a recovery has such an entry only after a gap, and must save it.
-				if !isRecovery || member.StoreId == command.Source.StoreId {
+				if !isRecovery || isSource {
 					protection.lostWrites = append(protection.lostWrites, entry)
 				}
 			}

@@ -9,13 +9,16 @@ var _ = registerMutants([]mutant{
 		{"dataplane/replica/follower.go", "return f.syncDuration != 0 &&", "return false &&"},
 	}},
 	{name: "full-voter-keeps-log-after-gap", test: "TestRepeatedFailoversWithFullVoter", testPackage: "dataplane/replica", edits: []edit{
-		{"dataplane/replica/checkpoint.go", "if r.backfill.getGapIndex() != 0 && ", "if false && "},
+		{"dataplane/replica/checkpoint.go", "return r.commit // The gap", "return r.retain // The gap"},
 	}},
 	{name: "sole-survivor-keeps-gap", test: "TestForcedRecoveryKeepsRowsOfVoterWithGap", edits: []edit{
 		{"dataplane/replica/commands.go", "r.backfill.abandonLog()", ""},
 	}},
 	{name: "log-after-gap-not-saved", test: "TestForcedRecoveryKeepsRowsOfVoterWithGap", edits: []edit{
 		{"dataplane/replica/backfill.go", "environment.SaveSuffix(suffix)", "true"},
+	}},
+	{name: "rows-before-gap-not-flushed", test: "TestRestartDoesNotWidenGap", testPackage: "dataplane/replica", edits: []edit{
+		{"dataplane/transfer/copy.go", "d.host.unflushedCopies = append(d.host.unflushedCopies, d.copy)", ""},
 	}},
 	{name: "gap-lost-at-restart", test: "TestGapSurvivesPowerLossAndCheckpoints", edits: []edit{
 		{"dataplane/replica/replica.go", "r.hasGap,", "false,"},
