@@ -1,8 +1,8 @@
 # An overload of the network must end with its cause
 
-All runs are of real processes on 8 cores of a 32-core VM that other jobs kept busy (load average 20 to 160). Unless a row says otherwise:
+All runs are of real processes on 8 cores of a 32-core VM that other jobs kept busy (load average 20 to 570). Unless a row says otherwise:
 six nodes whose links `tbf` caps at 10 Mbit/s with a queue of 200 ms, BBR, 32 clients, `keelson bench -w tracking-cold` with a timeout of 5 s,
-at half the peak, three times the peak, and half again. Each figure is one run.
+at half the peak, three times the peak, and half again. Each figure is one run, with an overload of 14 or 30 s.
 
 ## Problem
 
@@ -28,6 +28,36 @@ one or two locate requests.
 all, long after their callers have given up. The window is the fix. The budget bounds what the window does not cover, which is locate requests and
 outages, and no run here shows a gain for it. Dropping expired requests and `TCP_NOTSENT_LOWAT` were not measured in a cluster. Behind a blocked socket they
 pass under 20 of 200 expired requests of 100 KiB.
+
+## Results
+
+No run had a wrong verdict. Attempts are requests and locate requests during the overload, for each successful call; for each offered call they are at most 0.7.
+
+| Link; queue | Overload | Goodput | Attempts | Recovery, s |
+|---|---|---|---|---|
+| 10 Mbit/s; 200 ms | 3×, 30 s | 96, 96, 97% | 1.03 to 1.06 | 3, 2, 3 |
+| The same with CUBIC | 3×, 30 s | 100% | 1.09 | 2 |
+| 20 Mbit/s; 20 ms | 3×, 30 s | 91, 89, 89% | 1.14 to 1.18 | 3, 3, 3 |
+| 10 Mbit/s; 50 ms | 1.5×, 10 s | 97% | 1.01 | 2 |
+| 40 Mbit/s; 5 ms | 3×, 14 s | 84% | 1.17 | 4 |
+| 2 Mbit/s; 500 ms | 3×, 14 s | 89% | **1.6**, mostly locate requests | 2 |
+| No cap, all nodes on one core | 3×, 14 s | 110, 114%; 88f09be: 95, 86% | | 3, 3; 88f09be: 2, 2 |
+
+**Not established.** With 30 s of CPU overload and a minute of observation, all five runs had failed calls after 28 to 57 s, between seconds without any. The load average
+was 150 to 570. Two runs of 88f09be beside the last two failed after 9 and 50 s. That row needs a quiet machine.
+
+A closed loop of `kv` on three one-core nodes, alternating, in thousands of calls a second: with 1,024 callers 200 to 292, against 216 to 224 at 88f09be, and with 8,192 callers
+233 to 350, against 256 to 332.
+
+The slowest call across a failover, in ms, of five alternating runs with 32 nodes in four racks:
+
+| Fault | 88f09be | Now |
+|---|---|---|
+| Silent rack | 315, 348, 283, 342, 348 | 365, 311, 317, 303, 410 |
+| Pause | 336, 228, 299, 330, 338 | 264, 342, 326, 279, 430 |
+| SIGKILL | 101, 73, 75, 13, 18 | 12, 27, 23, 87, 164 |
+
+The last run of this build was the slowest for each fault, also for SIGKILL, which waits for no timeout.
 
 ## The window
 
