@@ -85,18 +85,46 @@ type Clock struct {
 
 // Read returns the reading at the monotonic time now. A nil Clock estimates the date by wallTime.
 func (c *Clock) Read(now time.Duration, wallTime id.Time) Reading {
+	return c.makeReading(now, wallTime, c.checkKnown())
+}
+
+// checkKnown takes a system call, because a request can precede the first heartbeat after a suspend.
+func (c *Clock) checkKnown() bool { return c != nil && c.isKnown && !c.suspends.hasSuspended() }
+
+func (c *Clock) makeReading(now time.Duration, wallTime id.Time, isKnown bool) Reading {
 	if c == nil {
 		return Reading{Time: wallTime}
 	}
 	date := ConvertDuration(now) + c.offset + c.steps.total
-	// A request can precede the first heartbeat after a suspend.
-	if !c.isKnown || c.suspends.hasSuspended() {
+	if !isKnown {
 		return Reading{Time: date}
 	}
 	return Reading{
 		IsKnown: true, Time: date, StepTotal: c.steps.total, PendingStep: c.steps.pending,
 		ExpiryTime: date - max(c.steps.unsettled, 0), LifetimeStart: date + max(c.steps.pending, -c.steps.unsettled, 0),
 	}
+}
+
+// suspendCheckInterval is the time for which a Reader reuses the result of a check for a suspend.
+const suspendCheckInterval = time.Millisecond
+
+// Reader is Clock.Read for a request path. It repeats the check for a suspend only if the monotonic or the wall clock
+// has advanced by suspendCheckInterval. A suspend advances the wall clock, so it stays hidden only if a step back
+// cancels it, and all of that happens within that interval.
+type Reader struct {
+	clock         *Clock
+	checkTime     time.Duration
+	checkWallTime id.Time
+	isKnown       bool
+}
+
+// Read is current.Read.
+func (r *Reader) Read(current *Clock, now time.Duration, wallTime id.Time) Reading {
+	wallElapsed := max(wallTime-r.checkWallTime, r.checkWallTime-wallTime)
+	if current != r.clock || max(ConvertDuration(now-r.checkTime), wallElapsed) >= ConvertDuration(suspendCheckInterval) {
+		*r = Reader{clock: current, checkTime: now, checkWallTime: wallTime, isKnown: current.checkKnown()}
+	}
+	return current.makeReading(now, wallTime, r.isKnown)
 }
 
 // HasJumpedSince reports whether c has the time, and deadlines that were computed from previous are outdated.

@@ -19,13 +19,14 @@ type primaryClock struct {
 // hostClock is the cluster's time during a Host's events.
 type hostClock struct {
 	current *clustertime.Clock
+	reader  clustertime.Reader
 	reading clustertime.Reading
 	// recorded is the latest clock whose time a WAL record has carried.
 	recorded *clustertime.Clock
 }
 
 func (c *hostClock) setTime(current *clustertime.Clock, now time.Duration, wallTime id.Time) {
-	c.current, c.reading = current, current.Read(now, wallTime)
+	c.current, c.reading = current, c.reader.Read(current, now, wallTime)
 }
 
 // stampRecord sets record.ClusterTime. Checkpoints rewrite state records, so the WAL always retains a time.

@@ -43,7 +43,13 @@ var _ = registerMutants([]mutant{
 		{followerPath, "if f.suspends.hasSuspended() {", "if false {"},
 	}},
 	{name: "request-precedes-suspend-check", test: "TestOutageCountsAsElapsed", testPackage: "cluster/clustertime", edits: []edit{
-		{clockPath, " || c.suspends.hasSuspended()", ""},
+		{clockPath, " && !c.suspends.hasSuspended()", ""},
+	}},
+	{name: "reader-ignores-wall-clock", test: "TestReaderDetectsSuspend", testPackage: "cluster/clustertime", edits: []edit{
+		{clockPath, "r.checkTime), wallElapsed)", "r.checkTime), 0*wallElapsed)"},
+	}},
+	{name: "reader-ignores-monotonic-clock", test: "TestReaderDetectsSuspend", testPackage: "cluster/clustertime", edits: []edit{
+		{clockPath, "ConvertDuration(now-r.checkTime), ", "0, "},
 	}},
 	{name: "response-spans-suspend", test: "TestResponseFromBeforeSuspendStartsNoClock", testPackage: "cluster/clustertime", edits: []edit{
 		{followerPath, ", false, now", ", false, min(f.minSendTime, now)"},
