@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/monotonic"
+	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
 
 // getRuntimeDirectory returns the --runtime-dir of a server. Each has its own, as each machine does.
@@ -27,7 +28,8 @@ func (c *Cluster) Reboot(processes ...*Process) {
 	c.RebootWithUptime(time.Hour, processes...)
 }
 
-// RebootWithUptime is Reboot for machines that seem to have booted uptime ago.
+// RebootWithUptime is Reboot for machines that seem to have booted uptime ago. Their wall clocks are not synchronized,
+// whatever the host's is.
 func (c *Cluster) RebootWithUptime(uptime time.Duration, processes ...*Process) {
 	c.t.Helper()
 	RequireFeature(c.t, "time namespaces", probeTimeNamespace())
@@ -54,7 +56,8 @@ func (c *Cluster) RebootWithUptime(uptime time.Duration, processes ...*Process) 
 }
 
 func makeBootPrefix(offsetSeconds int) []string {
-	return []string{"unshare", "--time", fmt.Sprint("--monotonic=", offsetSeconds), fmt.Sprint("--boottime=", offsetSeconds)}
+	return append(sandbox.GetUnsynchronizedPrefix(),
+		"unshare", "--time", fmt.Sprint("--monotonic=", offsetSeconds), fmt.Sprint("--boottime=", offsetSeconds))
 }
 
 var probeTimeNamespace = sync.OnceValue(func() error {

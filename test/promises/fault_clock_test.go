@@ -15,6 +15,7 @@ var clockScenarios = []scenario{
 	// Without a reboot, an error that could be an outage changes nothing either.
 	{"step of most clocks and restart", func(f *fixture) { f.stepMostClocks(time.Hour, func() { f.Restart(f.listServers()...) }) }},
 	{"cold start with wrong clocks", (*fixture).startWithWrongClocks},
+	{"cold start with unsynchronized clocks", (*fixture).startWithUnsynchronizedClocks},
 }
 
 // chooseClockOffset returns an error that no outage within --max-outage explains.
@@ -57,6 +58,25 @@ func (f *fixture) startWithWrongClocks() {
 	f.waitUnderLoad()
 	f.interruptRecovery()
 	f.correctClocks()
+}
+
+// startWithUnsynchronizedClocks gives most clocks an error that could be an outage. The harness has no NTP, so the
+// operator ends the wait after the correction.
+func (f *fixture) startWithUnsynchronizedClocks() {
+	// reportDelay exceeds the life of a sample of the wrong clocks.
+	const reportDelay = 6 * time.Second
+	f.faults.CutPowerWithRandomLoss(f.listServers()...)
+	f.RebootWithUptime(2*time.Second, f.listServers()...)
+	f.StartWithClockOffset(time.Hour, f.chooseMostServers()...)
+	f.StartProcesses(f.listServers()...)
+	f.WaitUntilHealthy()
+	f.waitUnderLoad()
+	for _, server := range f.listServers() {
+		f.SetClockOffset(server, 0)
+	}
+	time.Sleep(reportDelay)
+	f.runCommand("cluster", "accept-time", "--yes")
+	f.requireProgress()
 }
 
 // correctClocks lets the load run on the wrong clocks, and then corrects them. No operator is needed afterwards.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"runtime"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +17,8 @@ import (
 const (
 	probeSubcommand = "sandbox-probe"
 	enterSubcommand = "sandbox-enter"
+	// unsynchronizedSubcommand needs no namespace.
+	unsynchronizedSubcommand = "sandbox-unsynchronized"
 )
 
 // RunSubcommand does not return if this package started the process as a subcommand. TestMain calls it first.
@@ -28,6 +31,8 @@ func RunSubcommand() {
 		}
 	case len(os.Args) > 3 && os.Args[1] == enterSubcommand:
 		err = executeInNamespace(os.Args[2], os.Args[3:])
+	case len(os.Args) > 2 && os.Args[1] == unsynchronizedSubcommand:
+		err = executeWithoutAdjtimex(os.Args[2:])
 	default:
 		return
 	}
@@ -47,6 +52,40 @@ func executeInNamespace(namespacePath string, argv []string) error {
 	if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err != nil {
 		return fmt.Errorf("enter network namespace %s: %w", namespacePath, err)
 	}
+	return replaceProcess(argv)
+}
+
+// GetUnsynchronizedPrefix returns the start of a command line whose program does not learn that the kernel's wall clock
+// is synchronized.
+func GetUnsynchronizedPrefix() []string {
+	return []string{fmt.Sprintf("/proc/%d/exe", os.Getpid()), unsynchronizedSubcommand}
+}
+
+func executeWithoutAdjtimex(argv []string) error {
+	runtime.LockOSThread()
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // Offset 0 has the number of the system call.
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_ADJTIMEX, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return fmt.Errorf("set no_new_privs: %w", err)
+	}
+	//nolint:gosec // The kernel reads one SockFprog.
+	_, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(program)))
+	if errno != 0 {
+		return fmt.Errorf("install a seccomp filter: %w", errno)
+	}
+	if _, err := unix.Adjtimex(&unix.Timex{}); !errors.Is(err, unix.EPERM) {
+		return errors.Join(errors.New("the seccomp filter does not refuse adjtimex"), err)
+	}
+	return replaceProcess(argv)
+}
+
+// replaceProcess requires a locked thread.
+func replaceProcess(argv []string) error {
 	// The parent-death signal belongs to a thread, and exec keeps only this one.
 	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
 		return fmt.Errorf("set the parent-death signal: %w", err)

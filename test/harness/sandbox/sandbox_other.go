@@ -15,6 +15,9 @@ var errUnsupported = errors.New("namespaces require Linux")
 // RunSubcommand does nothing.
 func RunSubcommand() {}
 
+// GetUnsynchronizedPrefix returns nil.
+func GetUnsynchronizedPrefix() []string { return nil }
+
 // Reexecute always fails.
 func Reexecute(...string) (int, error) { return 0, errUnsupported }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/base/monotonic"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -125,9 +124,6 @@ func TestClocksBeyondOutageLimitDeleteNothing(t *testing.T) {
 }
 
 func TestUnsynchronizedClocksAtRebootDeleteNothing(t *testing.T) {
-	if isSynchronized, _ := monotonic.ReadWallClockState(); isSynchronized {
-		t.Skip("this test requires a kernel that reports its clock as not synchronized")
-	}
 	f := startFixture(t, harness.Options{})
 	f.requireIntactAfterWrongReboot(2*time.Second, 20*time.Hour, `not synchronized since their boot: 3, including ["node-0"`, true)
 }
