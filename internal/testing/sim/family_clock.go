@@ -57,8 +57,10 @@ type clockFaults struct {
 	hidesClockErrors bool
 	// hasSuspended is true once the machines have been suspended.
 	hasSuspended bool
-	// hasLackedTime is true once a node has started without the time, or lacked it when a clock became wrong.
-	hasLackedTime bool
+	// lackingNodes holds the nodes that have started without the time, or lacked it when a clock became wrong.
+	lackingNodes map[*node]bool
+	// errorSum adds up the largest change of a node's clock in each fault. No wrong outage is longer.
+	errorSum time.Duration
 	// canaryTimes holds the true time at which each canary was requested.
 	canaryTimes []id.Time
 	// requestTimes holds the true time at which each request ID was first appended to a log.
@@ -81,13 +83,15 @@ func (w *world) getClockStepDelay() time.Duration { return getState[clockFaults]
 func setUpClock(w *world) {
 	c := getState[clockFaults](w)
 	c.maxOutage = plausibleOutage
-	c.wrongNodes = map[*machine]bool{}
+	c.wrongNodes, c.lackingNodes = map[*machine]bool{}, map[*node]bool{}
 	c.requestTimes = map[string]id.Time{}
 	c.entries = map[entryName]entryTimes{}
 	w.hooks.onRecord.subscribe(func(event recordEvent) { c.checkRecord(w, event) })
 	w.hooks.onRecord.subscribe(func(event recordEvent) { c.checkNodeTime(w, event.node) })
 	w.hooks.onNodeStart.subscribe(func(n *node) {
-		c.hasLackedTime = c.hasLackedTime || (c.hasWrongClock || w.oracle.isTableFinalized()) && n.lacksTime()
+		if c.hasWrongClock || w.oracle.isTableFinalized() {
+			c.recordMissingTime(n)
+		}
 	})
 	w.hooks.onTask.subscribe(func(task *keelsonv1.Task) { c.checkTask(w, task) })
 	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) { c.checkStatus(w, status) })
@@ -101,7 +105,8 @@ func setUpClock(w *world) {
 		if w.getClockStepDelay() != 0 || !c.hasCorrectMajority() {
 			setClocks(w, w.machines, 0)
 		}
-		if c.mayTakeWrongOutage() || c.hasWrongFirstClock {
+		if c.shortStepDelay == 0 && (c.mayTakeWrongOutage() || c.hasWrongFirstClock) {
+			w.counters["path: time accepted at the final heal"]++
 			c.repeatAcceptTime(w)
 		}
 	})
@@ -115,19 +120,33 @@ func (c *clockFaults) repeatAcceptTime(w *world) {
 
 func (n *node) lacksTime() bool { return n.core == nil || !n.core.ReadClock().IsKnown }
 
+func (c *clockFaults) recordMissingTime(nodes ...*node) {
+	for _, n := range nodes {
+		if n.lacksTime() {
+			c.lackingNodes[n] = true
+		}
+	}
+}
+
 func setClocks(w *world, machines []*machine, offset time.Duration) {
 	c := getState[clockFaults](w)
+	var largestChange time.Duration
 	for _, stepped := range machines {
 		w.writeTrace("the clock of %s is off by %v", stepped.name, offset)
+		_, isNode := stepped.program.(*node)
+		if isNode {
+			largestChange = max(largestChange, (offset - convertTime(stepped.wallOffset)).Abs())
+		}
 		stepped.wallOffset, stepped.hidesClockError = clustertime.ConvertDuration(offset), c.hidesClockErrors
-		if _, isNode := stepped.program.(*node); isNode && offset != 0 {
+		if isNode && offset != 0 {
 			c.hasWrongClock, c.wrongNodes[stepped] = true, true
-			c.hasLackedTime = c.hasLackedTime || slices.ContainsFunc(w.nodes, (*node).lacksTime)
+			c.recordMissingTime(w.nodes...)
 			c.hasHadTime = c.hasHadTime || slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.lacksTime() })
 			// A new cluster takes its first time from any wall clocks, and follows a step at once while it has no table.
 			c.hasWrongFirstClock = c.hasWrongFirstClock || !w.oracle.isTableFinalized() || !c.hasHadTime
 		}
 	}
+	c.errorSum += largestChange
 }
 
 // hasCorrectMajority reports whether wrong clocks cannot have been a majority, whichever nodes were registered.
@@ -139,7 +158,15 @@ func (c *clockFaults) hasCorrectMajority() bool {
 // they had a vote, and nodes were without a running clock.
 func (c *clockFaults) mayTakeWrongOutage() bool {
 	haveVotes := c.hidesClockErrors || c.shortStepDelay != 0 || c.hasSuspended || c.hasWrongFirstClock
-	return !c.hasCorrectMajority() && haveVotes && (c.hasSuspended || c.hasLackedTime)
+	return !c.hasCorrectMajority() && haveVotes && (c.hasSuspended || len(c.lackingNodes) > 1)
+}
+
+// getTolerance returns by how much wrong clocks may have moved the steady time.
+func (c *clockFaults) getTolerance() time.Duration {
+	if c.mayTakeWrongOutage() {
+		return canaryTolerance + c.errorSum
+	}
+	return canaryTolerance
 }
 
 func drawClockOffset(w *world) time.Duration {
@@ -240,7 +267,7 @@ func (c *clockFaults) checkTask(w *world, task *keelsonv1.Task) {
 	}
 	w.counters["path: timer fired after a long outage"]++
 	elapsed := convertTime(w.getTrueTime() - c.canaryTimes[binary.BigEndian.Uint64(task.Input)])
-	if elapsed < canaryDelay-canaryTolerance && !c.mayTakeWrongOutage() {
+	if elapsed < canaryDelay-c.getTolerance() {
 		w.reportViolation("early timer: workflow %q ran a delay of %v after %v", task.WorkflowId, canaryDelay, elapsed)
 	}
 }
@@ -260,7 +287,7 @@ func (c *clockFaults) checkNodeTime(w *world, checked *node) {
 		w.counters["path: record without the time"]++
 	case !c.hasWrongClock && offset.Abs() > expiryTolerance, c.hasCorrectMajority() && offset.Abs() > canaryTolerance:
 		w.reportViolation("wrong time: %s has the true time plus %v", checked.name, offset)
-	case steadyOffset.Abs() > canaryTolerance && !c.hasWrongFirstClock && !c.mayTakeWrongOutage():
+	case steadyOffset.Abs() > c.getTolerance() && !c.hasWrongFirstClock:
 		w.reportViolation("steady time stepped: %s has the true time plus %v", checked.name, steadyOffset)
 	}
 }

@@ -168,10 +168,10 @@ func checkExpiringRead(w *world, read itemAccess, accesses []itemAccess) {
 	}
 	w.counters["path: read of an expired item"]++
 	latestTime := read.trueTime + clustertime.ConvertDuration(expiryTolerance)
-	if getState[clockFaults](w).hasWrongClock {
-		latestTime += clustertime.ConvertDuration(canaryTolerance)
+	if clocks := getState[clockFaults](w); clocks.hasWrongClock {
+		latestTime += clustertime.ConvertDuration(clocks.getTolerance())
 	}
-	if !getState[clockFaults](w).mayTakeWrongOutage() && !slices.ContainsFunc(accesses, func(put itemAccess) bool {
+	if !slices.ContainsFunc(accesses, func(put itemAccess) bool {
 		return put.isPut && (put.version == 0 || put.version >= knownVersion) && put.trueTime <= latestTime
 	}) {
 		w.reportViolation("item expired early: %+v has missed version %d", read, knownVersion)

@@ -1,11 +1,19 @@
 package main
 
+// unloggedExpiryEdits also removes the waits for the entry, without which a read would repeat forever.
+var unloggedExpiryEdits = []edit{
+	{"dataplane/kv/expiry_check.go", "c.primary.ProposeExpiry(expiryTime)", ""},
+	{
+		"dataplane/kv/read.go", "if r.expiry.expireItem(header) {",
+		"if r.expiry.expireItem(header) {\nfound = false\n}\nif r.expiry.refusal != nil {",
+	},
+	{"dataplane/kv/read.go", "if r.expiry.hasExpiredItem {", "if r.expiry.refusal != nil {"},
+}
+
 // These mutants remove the rules of expiry and erasure.
 var _ = registerMutants([]mutant{
-	{name: "expiry-not-logged", test: "TestExpiredItemStaysAbsentAfterStepBack", edits: []edit{
-		{"dataplane/kv/expiry_check.go", "c.primary.ProposeExpiry(expiryTime)", ""},
-		{"dataplane/kv/read.go", "r.awaitExpiry()\n\t\treturn true\n\t}\n\tr.hasResult = true", "found = false\n\t}\n\tr.hasResult = true"},
-	}},
+	{name: "expiry-not-logged", test: "TestExpiredItemStaysAbsentAfterStepBack", edits: unloggedExpiryEdits},
+	{name: "expiry-not-logged-under-faults", focus: "expiry,clock", edits: unloggedExpiryEdits},
 	{
 		name: "step-commits-before-omitted-items-expire", testPackage: workflowTests, test: "TestStepCommitsAlthoughItemsExpireDuringEveryRun",
 		edits: []edit{{"dataplane/kv/lookahead.go", "if remaining > 0 {", "if false {"}},
