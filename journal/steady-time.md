@@ -40,8 +40,9 @@ without a report: `TestPauseOfLeaderMovesNoTime` lost 0.9 s. A round trip above 
 does not count, or a slow manager disk would keep the time from every node.
 
 **Suspends.** A request can precede the first heartbeat after a suspend. Release 0.4.0 asked the kernel only when the wall clock had jumped. The new oracle
-found a clock that stepped back by the length of the suspend, which hid it. Each hold of a shard now asks, for one system call: 370 ns on a loaded machine,
-beside 320 ns for the monotonic clock.
+found a clock that stepped back by the length of the suspend, which hid it. Asking in each hold of a shard took 380 to 420 ns. Asking only when a reading is used
+gains nothing, because every read and write uses one. A hold now asks if the monotonic or the wall clock has moved by 1 ms since the last answer. A whole reading then takes 31 to 35 ns
+at 100,000 holds a second (`BenchmarkRead`, three runs on a loaded machine). To hide, a suspend and a step back that cancels it must both fall into that millisecond, and they hide for no longer.
 
 **Waking the timers.** A queue of timers sleeps for up to 30 s, so timers were that late after a suspend or an accepted step. A test with 15 steps took 334 s.
 The node now wakes the queues when it gets the time or a step, which replaces their polling while a step is pending. A first version also started the sweep there,

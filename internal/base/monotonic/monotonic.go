@@ -22,9 +22,13 @@ type Boot struct {
 	Offset             time.Duration
 	ReadSuspendedTime  func() time.Duration
 	ReadWallClockState func() (isSynchronized bool, uptime time.Duration)
+	ReadWallTime       func() time.Time
 }
 
 // DescribeBoot relates c to the machine's monotonic clock, which processes with equal ReadBootID share.
 func (c Clock) DescribeBoot() Boot {
-	return Boot{ID: ReadBootID(), Offset: c.origin, ReadSuspendedTime: ReadSuspendedTime, ReadWallClockState: ReadWallClockState}
+	return Boot{
+		ID: ReadBootID(), Offset: c.origin, ReadSuspendedTime: ReadSuspendedTime, ReadWallClockState: ReadWallClockState,
+		ReadWallTime: time.Now,
+	}
 }

@@ -21,6 +21,17 @@ type Boot struct {
 	ReadSuspendedTime func() time.Duration
 	// ReadWallClockState tells whether the kernel reports the wall clock as synchronized, and the time since the boot.
 	ReadWallClockState func() (isSynchronized bool, uptime time.Duration)
+	// ReadWallTime lets a leader confirm the wall clocks of nodes of release 0.4.0.
+	ReadWallTime func() time.Time
+}
+
+// isWallClockSettled is sample.isSettled for this machine.
+func (b Boot) isWallClockSettled(stepDelay time.Duration) bool {
+	if b.ReadWallClockState == nil {
+		return false
+	}
+	isSynchronized, uptime := b.ReadWallClockState()
+	return isSynchronized || uptime >= stepDelay
 }
 
 // suspendDetector names the period for which a machine's monotonic clock has run without interruption.

@@ -37,9 +37,9 @@ type Reading struct {
 	ExpiryTime, LifetimeStart id.Time
 }
 
-// GetBackupStepTotal returns the StepTotal that a backup stores. It includes a pending step forward, which the cluster
-// of a restore may have followed: a sum that is too low ends a delay early.
-func (r Reading) GetBackupStepTotal() id.Time { return r.StepTotal + max(r.PendingStep, 0) }
+// GetBackupStepTotal returns the StepTotal that a backup stores. It belongs to the latest date that may be right,
+// which the cluster of a restore may have: a sum that is too low ends a delay early.
+func (r Reading) GetBackupStepTotal() id.Time { return r.StepTotal + max(r.LifetimeStart-r.Time, 0) }
 
 // stepState is the part of the time that only the leader changes. wire.ClusterTime describes its fields.
 type stepState struct {

@@ -27,6 +27,8 @@ type testMachine struct {
 	isFrozen bool
 	delay    time.Duration
 	follower *Follower
+	// hasOldRelease omits what release 0.4.0 does not report.
+	hasOldRelease bool
 }
 
 type testMessage struct {
@@ -49,6 +51,8 @@ type testCluster struct {
 	committed *wire.ClusterTime
 	messages  []testMessage
 	bootCount uint64
+	// holdDuration is the time for which each response waits for a commit.
+	holdDuration time.Duration
 	// checkReading, unless it is nil, gets each known reading at each tick.
 	checkReading func(reading Reading)
 }
@@ -81,6 +85,7 @@ func (m *testMachine) getBoot() Boot {
 	return Boot{
 		ID: m.bootID, ReadSuspendedTime: func() time.Duration { return m.suspendedTime },
 		ReadWallClockState: func() (bool, time.Duration) { return !m.isUnsynchronized, m.monotonicTime + m.suspendedTime },
+		ReadWallTime:       func() time.Time { return time.UnixMicro(int64(m.getWallTime())) },
 	}
 }
 
@@ -138,12 +143,21 @@ func (c *testCluster) sendHeartbeat(index int) {
 	node := c.nodes[index]
 	follower := node.follower
 	report := follower.MakeSample(node.monotonicTime, node.getWallTime())
+	if node.hasOldRelease {
+		report.IsSynchronized, report.Uptime = false, 0
+	}
 	c.messages = append(c.messages, testMessage{c.now + node.delay, c.manager, func() {
 		response := &wire.HeartbeatResponse{}
-		c.leader.AddSample(c.manager.monotonicTime, c.nodeIDs[index], report)
-		c.leader.DescribeTime(c.manager.monotonicTime, c.committed, c.nodeIDs[index], report, response)
-		c.messages = append(c.messages, testMessage{c.now + node.delay, node, func() {
-			follower.HandleResponse(node.monotonicTime, node.getWallTime(), response)
+		leader, receiveTime := c.leader, c.manager.monotonicTime
+		leader.AddSample(receiveTime, c.nodeIDs[index], report)
+		c.messages = append(c.messages, testMessage{c.now + c.holdDuration, c.manager, func() {
+			if leader != c.leader {
+				return
+			}
+			leader.DescribeTime(c.manager.monotonicTime, receiveTime, c.committed, report, response)
+			c.messages = append(c.messages, testMessage{c.now + node.delay, node, func() {
+				follower.HandleResponse(node.monotonicTime, node.getWallTime(), response)
+			}})
 		}})
 	}})
 }

@@ -110,6 +110,9 @@ func (e *Estimator) AddStoredTime(now time.Duration, reported *wire.ClusterTime)
 	switch offset, steps, _ := decodeTime(now, reported); {
 	case e.hasTime:
 		if steps.revision > e.steps.revision {
+			// A rebuild has missed a step. The date stays, and the higher sum shortens the delays of neither history.
+			missedStep := max(steps.total-e.steps.total, 0)
+			e.bounds, e.steps.total = e.bounds.addOffset(-missedStep), e.steps.total+missedStep
 			e.steps.revision = steps.revision + 1
 		}
 	case !e.hasStoredTime || steps.revision > e.steps.revision:

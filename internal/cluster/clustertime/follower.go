@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxRoundTrip is the longest round trip of a heartbeat whose response is a reading.
-	maxRoundTrip = StepThreshold / 2
+	// MaxRoundTrip is the longest round trip of a heartbeat whose response is a reading.
+	MaxRoundTrip = StepThreshold / 2
 	// runningLifetime is the time after a reading for which a running clock votes and survives a restart. An oscillator
 	// that is off by 500 ppm drifts by half of StepThreshold in it.
 	runningLifetime = 1000 * time.Second
@@ -113,14 +113,21 @@ func (f *Follower) HandleResponse(now time.Duration, wallTime id.Time, response 
 func (f *Follower) takeReading(now time.Duration, wallTime id.Time, response *wire.HeartbeatResponse) {
 	offset, steps, isCurrent := decodeTime(now, response.ClusterTime)
 	roundTrip := max(now-time.Duration(response.HeartbeatTime+response.LeaderClock.HoldDuration), 0)
-	if !isCurrent || steps.revision < f.steps.revision || roundTrip > maxRoundTrip {
+	uncertainty, wallOffset := id.Time(response.LeaderClock.TimeUncertainty), wallTime-steps.total-ConvertDuration(now)
+	if outage := id.Time(response.ClusterTime.PendingStep); response.ClusterTime.IsGapMeasured && !isCurrent && !f.isRunning {
+		// A leader of release 0.4.0 has measured an outage, and takes it for a step unless a node's clock covers it.
+		offset, uncertainty = offset+outage, stepThreshold
+		isCurrent = 0 < outage && outage <= ConvertDuration(MaxOutage) && f.suspends.boot.isWallClockSettled(StepDelay) &&
+			interval{offset, offset}.isNear(wallOffset)
+	}
+	if !isCurrent || steps.revision < f.steps.revision || roundTrip > MaxRoundTrip {
 		return
 	}
 	if !f.isRunning {
 		// The wall clock only chooses within the interval. If it is right, the delay of the response costs no precision.
-		f.offset = wallTime - steps.total - ConvertDuration(now)
+		f.offset = wallOffset
 	}
-	allowed := interval{offset, offset + id.Time(response.LeaderClock.TimeUncertainty) + ConvertDuration(roundTrip)}
+	allowed := interval{offset, offset + uncertainty + ConvertDuration(roundTrip)}
 	f.offset, f.steps, f.readingTime = allowed.clampOffset(f.offset), steps, now
 	f.isRunning, f.isOutdated = true, false
 }

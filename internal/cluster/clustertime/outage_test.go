@@ -185,8 +185,9 @@ func TestSlowRoundTripStartsNoClock(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.nodes[0].wallError, c.nodes[0].delay = year, 4*time.Second
 	c.nodes[0].rebootMachine()
-	c.forbidWrongTime(maxRoundTrip)
+	c.forbidWrongTime(MaxRoundTrip)
 	c.runFor(time.Minute)
+	testutil.RequireValue(t, "the slow nodes", fmt.Sprint(c.getStatus().SlowNodes), fmt.Sprint(c.nodeIDs[:1]))
 	c.nodes[0].delay = 0
 	c.runFor(2 * time.Second)
 	c.requireOffset(0)
@@ -251,6 +252,18 @@ func TestUnreportedPauseOfAllMachinesIsStep(t *testing.T) {
 	c.visitReadings(func(reading Reading) { c.requireNear("the expiry time", reading.ExpiryTime, 0, 0) })
 }
 
+// The node's clocks have stood still, so only a message can tell it.
+func TestUnreportedPauseOfOneNodeLastsUntilNextResponse(t *testing.T) {
+	c := newTestCluster(t, 3)
+	paused := c.nodes[0]
+	paused.isFrozen, paused.wallError = true, -5*time.Second
+	c.runFor(5 * time.Second)
+	c.requireNear("the expiry time", paused.readClock().ExpiryTime, -5*time.Second, 0)
+	paused.isFrozen = false
+	c.runFor(time.Second)
+	c.requireOffset(0)
+}
+
 // The running clocks drift apart, so they would tie for good.
 func TestWallClocksVoteAfterLongManagerOutage(t *testing.T) {
 	c := newTestCluster(t, 3)
@@ -289,4 +302,47 @@ func TestRebuiltManagerWithoutStoredTimeWaitsForNTP(t *testing.T) {
 	}
 	c.runFor(3 * time.Second)
 	c.requireOffset(0)
+}
+
+// The only nodes that have stored a step return after the rebuild.
+func TestStepThatRebuildHasMissedShortensNoDelay(t *testing.T) {
+	c := newTestCluster(t, 5)
+	c.nodes[0].isDown, c.nodes[1].isDown = true, true
+	setWallErrors(time.Hour, c.nodes...)
+	c.runFor(2 * time.Second)
+	c.acceptTime()
+	c.nodes[2].follower = nil
+	c.rebootAll(time.Minute)
+	for index, node := range c.nodes {
+		node.isDown = index > 2
+	}
+	c.startLeader(true)
+	c.runFor(3 * time.Second)
+	c.requireOffset(time.Hour)
+	c.nodes[3].isDown = false
+	c.runFor(3 * time.Second)
+	c.requireOffset(time.Hour)
+	c.visitReadings(func(reading Reading) { c.requireNear("the steady time", reading.Time-reading.StepTotal, 0, 0) })
+}
+
+// Later heartbeats of a node arrive while a response waits.
+func TestSlowCommitsKeepTimeFromNoNode(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.forbidWrongTime(0)
+	c.holdDuration = 1500 * time.Millisecond
+	c.rebootAll(time.Minute)
+	c.runFor(10 * time.Second)
+	c.requireOffset(0)
+}
+
+// The other boundary of the assumption: the clocks must also have been right before the outage.
+func TestClocksThatWereBehindUntilRebootLengthenOutage(t *testing.T) {
+	c := newTestCluster(t, 3)
+	setWallErrors(-time.Hour, c.nodes...)
+	c.runFor(StepDelay + 5*time.Second)
+	setWallErrors(0, c.nodes...)
+	c.rebootAll(time.Minute)
+	c.runFor(3 * time.Second)
+	c.requireOffset(0)
+	c.visitReadings(func(reading Reading) { c.requireNear("the steady time", reading.Time-reading.StepTotal, time.Hour, 0) })
 }

@@ -31,19 +31,17 @@ func (e *Estimator) EncodeTime(now time.Duration, committed *wire.ClusterTime) *
 	return encodeTime(now, e.bounds.lower, e.steps, true)
 }
 
-// DescribeTime adds the time to the response to the heartbeat of node that carried report.
-func (e *Estimator) DescribeTime(now time.Duration, committed *wire.ClusterTime, node id.Node, report *wire.ClockSample,
+// DescribeTime adds the time to the response to the heartbeat that carried report, and has arrived at receiveTime.
+func (e *Estimator) DescribeTime(now, receiveTime time.Duration, committed *wire.ClusterTime, report *wire.ClockSample,
 	response *wire.HeartbeatResponse,
 ) {
 	response.HeartbeatTime, response.ClusterTime = report.GetMonotonicTime(), e.EncodeTime(now, committed)
 	response.LeaderClock = &wire.LeaderClock{
 		LeaderId: e.leaderID, MonotonicTime: int64(ConvertDuration(now)), Revision: committed.GetRevision(),
+		HoldDuration: int64(now - receiveTime),
 	}
 	if response.ClusterTime != nil {
 		response.LeaderClock.TimeUncertainty = int64(e.bounds.upper - e.bounds.lower)
-	}
-	if latest, exists := e.samples[node]; exists && latest.report == report {
-		response.LeaderClock.HoldDuration = int64(now - latest.receiveTime)
 	}
 }
 
@@ -61,6 +59,8 @@ type Status struct {
 	IsWaiting bool
 	// SilentNodes have no recent sample. The wall clocks of UnsettledNodes do not vote yet after a reboot.
 	SilentNodes, UnsettledNodes []id.Node
+	// SlowNodes lack the leader's time, because their heartbeats take longer than MaxRoundTrip.
+	SlowNodes []id.Node
 	// HasMedian is true if the clocks of a majority agree, counting those of UnsettledNodes. Outage is then their lead
 	// over the stored time, if the leader has no time.
 	HasMedian bool
@@ -93,6 +93,10 @@ func (e *Estimator) GetStatus(now time.Duration, nodes []id.Node) Status {
 		latest, exists := e.samples[node]
 		if e.hasTime && exists && !latest.getWallVote(e.steps.total).isNear(e.bounds.lower) || !e.hasTime && e.isRecent(now, node) {
 			status.WrongNodes = append(status.WrongNodes, node)
+		}
+		isSlow := ConvertDuration(MaxRoundTrip) < latest.maxDelay && latest.maxDelay < unbounded
+		if e.hasTime && isSlow && e.isRecent(now, node) && !e.HasFollowed(node) {
+			status.SlowNodes = append(status.SlowNodes, node)
 		}
 	}
 	return status

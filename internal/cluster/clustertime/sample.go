@@ -120,13 +120,22 @@ func (e *Estimator) collectVotes(now time.Duration, nodes []id.Node) (b ballot) 
 		vote := e.samples[node].getWallVote(e.steps.total)
 		b.allVotes = append(b.allVotes, vote)
 		// A wall clock that a running clock confirms needs no NTP. Its node may only have stored no time.
-		if e.samples[node].isSettled(e.config.StepDelay) || vote.isNarrow() && slices.ContainsFunc(runningOffsets, vote.isNear) {
+		isConfirmed := slices.ContainsFunc(runningOffsets, vote.isNear) || e.confirmsOldNode(now, e.samples[node], vote)
+		if e.samples[node].isSettled(e.config.StepDelay) || vote.isNarrow() && isConfirmed {
 			b.trustedVotes = append(b.trustedVotes, vote)
 		} else {
 			b.unsettledNodes = append(b.unsettledNodes, node)
 		}
 	}
 	return b
+}
+
+// confirmsOldNode reports whether latest is from release 0.4.0, which does not report its synchronization, and the
+// leader's own settled wall clock agrees with its vote.
+func (e *Estimator) confirmsOldNode(now time.Duration, latest sample, vote interval) bool {
+	boot := e.config.Boot
+	return latest.report.Uptime == 0 && boot.ReadWallTime != nil && boot.isWallClockSettled(e.config.StepDelay) &&
+		vote.isNear(id.Time(boot.ReadWallTime().UnixMicro())-e.steps.total-ConvertDuration(now))
 }
 
 // candidate is a median that the time does not follow until it has persisted.

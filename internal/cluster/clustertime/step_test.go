@@ -162,3 +162,13 @@ func TestReadingsOfRelease040KeepTheirMeaning(t *testing.T) {
 		testutil.RequireValue(t, "the reading for the "+name, follower.GetClock().Read(time.Second, 0), test.expected)
 	}
 }
+
+// The cluster of a restore has the right date, so it would end each delay an hour early with the sum of the steps alone.
+func TestBackupOmitsUnsettledStepBack(t *testing.T) {
+	c := newTestCluster(t, 3)
+	setWallErrors(-time.Hour, c.nodes...)
+	c.runFor(2 * time.Second)
+	c.acceptTime()
+	c.requireOffset(-time.Hour)
+	testutil.RequireValue(t, "the sum of the steps in a backup", c.nodes[0].readClock().GetBackupStepTotal(), 0)
+}

@@ -86,6 +86,9 @@ func (ch *ClockHandler) describeClocks(problems *problem.List, status *keelsonv1
 	case clock.PendingStep != 0:
 		problems.Addf(problem.Clock, "Most nodes' clocks are %s the cluster's time. It steps to them in %v. %s",
 			formatLead(clock.PendingStep), remaining, advice)
+	case len(clock.SlowNodes) > 0:
+		problems.Addf(problem.Clock, "Nodes that do not get the cluster's time, because their heartbeats take over %v: %s. "+
+			"Their workflows and expiring items may wait.", clustertime.MaxRoundTrip, ch.formatNodes(clock.SlowNodes))
 	case len(clock.WrongNodes) > 0:
 		problems.Addf(problem.Clock, "Nodes with a clock that differs from the cluster's time by more than %v: %s.",
 			clustertime.StepThreshold, ch.formatNodes(clock.WrongNodes))

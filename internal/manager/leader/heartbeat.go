@@ -46,7 +46,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 		if mayDelete && n.Record.Incarnation == heartbeat.Incarnation {
 			response.ObsoleteStores = l.collector.ListObsoleteStores(n)
 		}
-		l.clock.DescribeTime(heartbeat, response)
+		l.clock.DescribeTime(now, heartbeat, response)
 		respond(response)
 	})
 }

@@ -84,9 +84,9 @@ func ConvertTime(difference id.Time) time.Duration {
 	return time.Duration(difference) * time.Microsecond
 }
 
-// DescribeTime adds the cluster's time to the response to an admitted heartbeat.
-func (ck *Clock) DescribeTime(heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
-	ck.Estimator.DescribeTime(ck.term.Now, ck.term.State.Time, id.Node(heartbeat.NodeId), heartbeat.Clock, response)
+// DescribeTime adds the cluster's time to the response to an admitted heartbeat that has arrived at receiveTime.
+func (ck *Clock) DescribeTime(receiveTime time.Duration, heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
+	ck.Estimator.DescribeTime(ck.term.Now, receiveTime, ck.term.State.Time, heartbeat.Clock, response)
 }
 
 // EncodeCommittedReading returns the cluster's time for a node, or nil.

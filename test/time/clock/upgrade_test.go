@@ -106,3 +106,31 @@ func TestOutageCountsForWorkOfPreviousRelease(t *testing.T) {
 	f.requireSortKeys("live", "with-age")
 	requireIntact()
 }
+
+// An upgrade restarts the managers before the nodes, and so does its rollback.
+func TestRebootWithBothReleasesCountsOutageAtOnce(t *testing.T) {
+	for _, oldRole := range []devcluster.Role{devcluster.RoleNode, devcluster.RoleManager} {
+		t.Run(fmt.Sprint("old ", oldRole), func(t *testing.T) {
+			released := harness.GetReleasedBinary(t)
+			f := startFixture(t, harness.Options{Configure: func(spec *devcluster.Spec) { spec.Binary = released }})
+			upgraded := f.ListManagers()
+			if oldRole == devcluster.RoleManager {
+				upgraded = f.ListNodes()
+			}
+			f.installBinary(harness.GetBinary(), upgraded)
+			const outage = time.Hour
+			cents := f.makeCents()
+			f.CallAccount("overdue", "", account.Command{Cents: cents, TimerDelay: outage / 2})
+			f.putExpiring("expired", outage/2)
+			f.putExpiring("live", distantDelay)
+			requireIntact := f.addDayLongWork("before")
+			f.Reboot(f.ListServers()...)
+			f.StartWithClockOffset(outage, f.ListManagers()...)
+			f.StartWithClockOffset(outage, f.ListNodes()...)
+			f.WaitForKey(cents)
+			f.requireSortKeys("live")
+			f.waitForTimeOffset(outage, time.Second)
+			requireIntact()
+		})
+	}
+}

@@ -58,7 +58,7 @@ var _ = registerMutants([]mutant{
 		{bootPath, " + uint64(d.suspendedTime.Round(time.Second)/time.Second)", ""},
 	}},
 	{name: "no-round-trip-limit", test: "TestSlowRoundTripStartsNoClock", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, " || roundTrip > maxRoundTrip", ""},
+		{followerPath, " || roundTrip > MaxRoundTrip", ""},
 	}},
 	{name: "votes-never-expire", test: "TestWallClocksVoteAfterLongManagerOutage", testPackage: "cluster/clustertime", edits: []edit{
 		{followerPath, " && now-f.readingTime <= runningLifetime", ""},
@@ -71,6 +71,18 @@ var _ = registerMutants([]mutant{
 	}},
 	{name: "running-clock-confirms-no-wall-clock", test: "TestRunningClockConfirmsUnsynchronizedClocks", testPackage: "cluster/clustertime", edits: []edit{
 		{samplePath, "|| vote.isNarrow() &&", "|| false &&"},
+	}},
+	{name: "unsynchronized-leader-confirms-old-node", test: "TestSynchronizedLeaderConfirmsClocksOfOldNodes", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, " && boot.isWallClockSettled(e.config.StepDelay)", ""},
+	}},
+	{name: "unsynchronized-node-confirms-old-leader", test: "TestSynchronizedNodeConfirmsOutageOfOldLeader", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, " && f.suspends.boot.isWallClockSettled(StepDelay)", ""},
+	}},
+	{name: "hold-counts-as-round-trip", test: "TestSlowCommitsKeepTimeFromNoNode", testPackage: "cluster/clustertime", edits: []edit{
+		{publishPath, "int64(now - receiveTime)", "0"},
+	}},
+	{name: "rebuild-loses-missed-step", test: "TestStepThatRebuildHasMissedShortensNoDelay", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "max(steps.total-e.steps.total, 0)", "id.Time(0)"},
 	}},
 	{name: "step-accepted-at-once", test: "TestStepOfAllClocksFiresNoTimer", edits: []edit{
 		{estimatorPath, "\tcase !hasTables:\n", "\tcase true:\n"},
