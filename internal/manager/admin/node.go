@@ -44,7 +44,8 @@ func (nh *NodeHandler) ListNodes() *keelsonv1.ListNodesResponse {
 			Draining: n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE, Drained: nh.isDrainComplete(n, n.Record.Drain),
 			DiskFull:     n.IsFull,
 			ReplicaCount: uint32(len(n.Partitions)), PrimaryCount: uint32(nh.nodes.CountPrimaries(n)),
-			PeerCount: uint32(n.CountPeers()),
+			PeerCount:      uint32(n.CountPeers()),
+			DiskTotalBytes: n.DiskTotalBytes, DiskFreeBytes: n.DiskFreeBytes,
 			UsedBytes: n.UsedBytes, SoftwareVersion: n.SoftwareVersion,
 			StoreId: fmt.Sprintf("%016x", n.Record.StoreId), Incarnation: fmt.Sprintf("%016x", n.Record.Incarnation),
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/admin"
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/recovery"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
@@ -189,6 +190,7 @@ func (l *Leader) handleTick() {
 	l.clock.UpdateClock()
 	l.inventories.RequestInventories()
 	l.rebuilder.SealAbandonedReplicas()
+	placement.CompareDisks(l.nodes.Loads)
 	l.bootstrapCluster()
 	l.balancer.BalanceCluster()
 }

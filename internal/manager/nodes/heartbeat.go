@@ -64,7 +64,8 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 	n.IsStalled = heartbeat.DiskStalled
 	n.SyncDuration = time.Duration(heartbeat.SyncDuration)
 	n.IsFull = heartbeat.DiskFull
-	n.UsedBytes = heartbeat.UsedBytes
+	n.UsedBytes, n.DiskTotalBytes, n.DiskFreeBytes = heartbeat.UsedBytes, heartbeat.DiskTotalBytes, heartbeat.DiskFreeBytes
+	n.RecordSpace(n.DiskTotalBytes, n.DiskFreeBytes, n.UsedBytes)
 	n.Warnings, n.WarningKinds, n.Traffic = heartbeat.Warnings, heartbeat.WarningKinds, heartbeat.Traffic
 	n.Quarantine.Files = heartbeat.Quarantined
 	n.Quarantine.HasSuffixes = heartbeat.HasSuffixes

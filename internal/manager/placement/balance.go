@@ -78,7 +78,8 @@ type balancer struct {
 func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, random *rand.Rand) int {
 	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).getReplicaLoad, moveLimit: moveLimit}
 	return b.runPasses(random, copyLimit, func(target *Node, limits bounds) bool {
-		return target.CopyCount < copyLimit && !target.IsUninspected && b.moveReplicaTo(target, limits)
+		return target.CopyCount < copyLimit && !target.IsUninspected && !target.hasEvicted && !target.isShortOfSpace() &&
+			b.moveReplicaTo(target, limits)
 	})
 }
 
@@ -141,7 +142,7 @@ func (b *balancer) moveReplicaTo(target *Node, limits bounds) bool {
 	var peers, others []*Node
 	for _, n := range b.nodes {
 		switch {
-		case !limits.permitsMove(n.getReplicaLoad(), target.getReplicaLoad()):
+		case !limits.permitsMove(n.getReplicaLoad(), target.getReplicaLoad()), !target.hasRoom(n, target.usageLimit):
 		case target.findPeer(n) >= 0 || len(b.nodes) <= PeerLimit:
 			peers = append(peers, n)
 		default:

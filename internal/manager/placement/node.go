@@ -1,6 +1,6 @@
 // Package placement decides which nodes hold a partition's replicas and its primary.
 //
-// Its goals, in order: replicas in different zones, in different racks, in numbers that follow the nodes' weights, and
+// Its goals, in order: replicas in different zones, in different racks, in numbers that follow the nodes' disks, and
 // few peers for each node. The partitions of a table are equal hash ranges, so the counts for each table also give the
 // bytes. The package is pure; randomness is passed in.
 package placement
@@ -23,16 +23,17 @@ type Node struct {
 	Rack string
 	// Zone is empty if it is unknown.
 	Zone string
-	// Weight is the node's share of replicas, relative to the mean node. 0 means 1.
-	Weight float64
 	// Eligible is true if the node may receive replicas.
 	Eligible bool
 	// IsUninspected is true until the node has listed its replicas. A new replica could overwrite an obsolete one.
 	IsUninspected bool
+	// OutgoingCount is the number of its replicas that a copy is about to replace.
+	OutgoingCount int
 	// CopyCount is the number of replicas that are being copied to the node.
 	CopyCount    int
 	PrimaryCount int
 
+	space
 	replicaCount int
 	// tableCounts divides replicaCount by table, and tablePrimaryCounts divides PrimaryCount.
 	tableCounts, tablePrimaryCounts countsByTable
@@ -117,29 +118,29 @@ func (n *Node) countNewPeers(nodes []*Node, except *Node) int {
 	return count
 }
 
-func (n *Node) getWeight() float64 { return cmp.Or(n.Weight, 1) }
+func (n *Node) getWeight() float64 { return cmp.Or(n.replicaWeight, 1) }
 
 func (n *Node) getReplicaLoad() load { return load{n.replicaCount, n.getWeight()} }
 
 func compareReplicaLoads(a, b *Node) int { return a.getReplicaLoad().compareTo(b.getReplicaLoad()) }
 
 // ChooseTarget returns the node for a new replica of a partition that keeps its replicas on kept, or nil if there is
-// none now. It never trades spread for an inspected node with fewer than copyLimit copies. With math.MaxInt it
+// none now. It never trades spread or space for an inspected node with fewer than copyLimit copies. With math.MaxInt it
 // returns a node that can take the replica now or later.
 func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 	var best *Node
-	bestCrowding := math.MaxInt
+	bestDrawback := math.MaxInt
 	bestExcess := 0
 	for _, n := range nodes {
 		if !n.Eligible || slices.Contains(kept, n) || slices.Contains(excluded, n) {
 			continue
 		}
-		crowding := MeasureCrowding(kept, n, nil)
-		if crowding < bestCrowding {
+		drawback := measureDrawback(kept, n)
+		if drawback < bestDrawback {
 			best = nil
-			bestCrowding = crowding
+			bestDrawback = drawback
 		}
-		if crowding > bestCrowding || n.CopyCount >= copyLimit || n.IsUninspected && copyLimit != math.MaxInt {
+		if drawback > bestDrawback || n.CopyCount >= copyLimit || n.IsUninspected && copyLimit != math.MaxInt {
 			continue
 		}
 		if best != nil && bestExcess == 0 && compareReplicaLoads(n, best) >= 0 {

@@ -23,7 +23,7 @@ func (s *candidate) getTableLoad() load { return load{s.replicaCount, s.node.get
 // PlaceTable returns the nodes of partitionCount further partitions of a new table, with the primary first. It returns
 // nil if fewer than replicaCount nodes are eligible. The caller records the partitions before it places more.
 func PlaceTable(nodes []*Node, table id.Table, partitionCount, replicaCount int, random *rand.Rand) [][]*Node {
-	candidates, zoneCount, rackCount := interleaveDomains(nodes)
+	candidates, zoneCount, rackCount := interleaveDomains(omitShortOfSpace(nodes, replicaCount))
 	if len(candidates) < replicaCount {
 		return nil
 	}
@@ -109,11 +109,11 @@ func (c *cell) appendReplicas(chosen []*candidate, replicaCount int, random *ran
 	nodes := buffer[:0]
 	for range replicaCount {
 		var best *candidate
-		tieCount, bestCrowding := 0, 0
+		tieCount, bestDrawback := 0, 0
 		for _, s := range c.candidates {
-			order, crowding := -1, MeasureCrowding(nodes, s.node, nil)
+			order, drawback := -1, measureDrawback(nodes, s.node)
 			if best != nil {
-				order = cmp.Or(crowding-bestCrowding, s.getTableLoad().compareTo(best.getTableLoad()),
+				order = cmp.Or(drawback-bestDrawback, s.getTableLoad().compareTo(best.getTableLoad()),
 					compareReplicaLoads(s.node, best.node))
 			}
 			if order > 0 || slices.Contains(nodes, s.node) {
@@ -124,7 +124,7 @@ func (c *cell) appendReplicas(chosen []*candidate, replicaCount int, random *ran
 			}
 			tieCount++
 			if tieCount == 1 || random.IntN(tieCount) == 0 {
-				best, bestCrowding = s, crowding
+				best, bestDrawback = s, drawback
 			}
 		}
 		best.replicaCount++

@@ -39,7 +39,7 @@ func NewBalancer(
 	}
 }
 
-// BalanceCluster starts moves of replicas and primaries towards even counts. It uses at most half of each node's
+// BalanceCluster starts moves of replicas and primaries towards their shares. It uses at most half of each node's
 // copies, which leaves the rest for repairs.
 func (bl *Balancer) BalanceCluster() {
 	// Repairs take each credit at once, so credit accumulates only while none waits for it.
@@ -48,15 +48,22 @@ func (bl *Balancer) BalanceCluster() {
 		return
 	}
 	bl.repairer.UpdateTopology()
-	var nodes []*placement.Node
+	var nodes, sources []*placement.Node
 	isCopying := false
 	for _, n := range bl.nodes.All {
-		if n.Eligible && !n.IsInFlapBackoff(bl.term.Now) {
+		if n.Condition.IsReachable {
+			sources = append(sources, &n.Node)
+		}
+		// A new leader knows no capacity before the node's first heartbeat.
+		if n.Eligible && n.HasHeartbeat && !n.IsInFlapBackoff(bl.term.Now) {
 			nodes = append(nodes, &n.Node)
 			isCopying = isCopying || n.CopyCount > 0
 		}
 	}
-	moveCount := placement.BalanceReplicas(nodes, mover{bl}, (bl.term.Options.CopiesPerNode+1)/2,
+	copyLimit := (bl.term.Options.CopiesPerNode + 1) / 2
+	moveCount := placement.EvictReplicas(bl.term.Now, sources, nodes, mover{bl}, copyLimit,
+		int(bl.repairQueue.rateController.credit))
+	moveCount += placement.BalanceReplicas(nodes, mover{bl}, copyLimit,
 		int(bl.repairQueue.rateController.credit), bl.term.Random)
 	moveCount += bl.movePrimariesToZones()
 	moveCount += placement.BalancePrimaries(nodes, mover{bl},

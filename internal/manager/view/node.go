@@ -39,14 +39,14 @@ type Node struct {
 	hasUrgentCommand bool
 
 	// The fields of the latest heartbeat. Before the first one, a registered node is assumed to be active.
-	HasHeartbeat                            bool
-	IsActive, IsStopping, IsStalled, IsFull bool
-	UsedBytes                               uint64
-	Warnings, WarningKinds                  []string
-	Traffic                                 *wire.TrafficReport
-	SoftwareVersion                         string
-	MaxClusterVersion                       id.ClusterVersion
-	HeartbeatTime, StoppingSince            time.Duration
+	HasHeartbeat                             bool
+	IsActive, IsStopping, IsStalled, IsFull  bool
+	UsedBytes, DiskTotalBytes, DiskFreeBytes uint64
+	Warnings, WarningKinds                   []string
+	Traffic                                  *wire.TrafficReport
+	SoftwareVersion                          string
+	MaxClusterVersion                        id.ClusterVersion
+	HeartbeatTime, StoppingSince             time.Duration
 	// SyncDuration is as in the heartbeat. IsSlow is the verdict of updateSlowVerdict, whose cause began at SlowSince.
 	SyncDuration, SlowSince time.Duration
 	IsSlow                  bool

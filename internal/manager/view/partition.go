@@ -142,6 +142,8 @@ func (ts *TableSet) adjustLoads(p *Partition, delta int) {
 	for _, m := range p.Voters {
 		if m.Replica != p.Replaced {
 			nodes = append(nodes, &ts.nodes.GetNode(m.Node).Node)
+		} else {
+			ts.nodes.GetNode(m.Node).OutgoingCount += delta
 		}
 	}
 	if p.HasLearner() {

@@ -60,6 +60,8 @@ type Health struct {
 	DurablePosition id.Position
 	Stalled, Full   bool
 	UsedBytes       uint64
+	// TotalBytes and FreeBytes describe the file system.
+	TotalBytes, FreeBytes uint64
 	// SyncDuration is as in wire.Heartbeat.
 	SyncDuration time.Duration
 	// HasSuffixes is true if the directory may hold saved suffixes.

@@ -34,6 +34,8 @@ type spaceState struct {
 	fullPosition uint64
 	// usedBytes is storeBytes plus the size of the WAL at that measurement.
 	usedBytes, storeBytes atomic.Uint64
+	// totalBytes and freeBytes describe the file system.
+	totalBytes, freeBytes atomic.Uint64
 	// measuredPosition is the WAL position before which storeBytes includes every applied entry.
 	measuredPosition atomic.Uint64
 	// busyPosition is the end of the WAL at the last maintenance that found the node busy, quietCount ago. Both belong to
@@ -109,6 +111,8 @@ func (n *Node) checkSpace() error {
 	checkBytes := max(min(space.AvailableBytes/4, dataBytes/reserveGrowthDivisor), minSpaceCheckBytes)
 	n.space.nextCheckPosition.Store(n.commit.durable.Load() + min(space.ReserveBytes/8, checkBytes))
 	n.space.acceptsDeletes.Store(space.AcceptsDeletes)
+	n.space.freeBytes.Store(space.FreeBytes)
+	n.space.totalBytes.Store(space.TotalBytes)
 	durable := n.commit.durable.Load()
 	if !n.IsDiskFull() || n.space.fullPosition == 0 {
 		n.space.fullPosition = durable

@@ -28,6 +28,8 @@ const (
 // Space is the state of the file system that holds a data directory.
 type Space struct {
 	AvailableBytes, TotalBytes, AvailableInodes uint64
+	// FreeBytes is the available space with the reserve file, and without regard to a quota that statfs does not report.
+	FreeBytes uint64
 	// ReserveBytes is the available space below which the disk counts as full.
 	ReserveBytes uint64
 	// UsableBytes is the space, with the reserve file, that the node can take before it needs a ballast file.
@@ -93,6 +95,7 @@ func (m *SpaceMonitor) Check(usedBytes uint64, hasFailedAllocation bool) (Space,
 	m.hasChecked = true
 	return Space{
 		AvailableBytes: usage.AvailableBytes, TotalBytes: usage.TotalBytes, AvailableInodes: usage.AvailableInodes,
+		FreeBytes:    freeBytes + m.hiddenBytes.Load(),
 		ReserveBytes: reserve, Full: m.full, UsableBytes: freeBytes - min(freeBytes, ballastFileSize),
 		// Half of a ballast file stays for failovers.
 		AcceptsDeletes: usage.AvailableBytes >= ballastFileSize/2,

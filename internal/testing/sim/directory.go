@@ -93,7 +93,8 @@ func (d nodeDirectory) DeleteQuarantinedStore(store id.Store) error {
 }
 
 func (d nodeDirectory) CheckSpace(uint64) (datadir.Space, error) {
-	return datadir.Space{ReserveBytes: 2 * segmentSize, Full: d.device.isFull()}, nil
+	totalBytes, freeBytes := measureDisk(d.node)
+	return datadir.Space{TotalBytes: totalBytes, FreeBytes: freeBytes, ReserveBytes: 2 * segmentSize, Full: d.device.isFull()}, nil
 }
 
 func (d nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (nodecore.Log, error) {

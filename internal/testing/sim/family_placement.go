@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,8 +10,8 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// The placement family gives some clusters zones, at once or at the nodes' restarts. It checks that a healed cluster
-// spreads each partition as far as the zones allow, and then changes nothing.
+// The placement family gives some clusters zones, at once or at the nodes' restarts, and unequal disks. It checks
+// that a healed cluster spreads each partition as far as the zones allow, leaves disks above 90%, and then changes nothing.
 var _ = registerFamily(family{name: "placement", setUp: setUpPlacement, faults: []fault{
 	{"zone lost", 1, loseZone},
 	{"primary zone changed", 1, changePrimaryZone},
@@ -27,6 +28,26 @@ type placementState struct {
 	zoneCount int
 	// getsZonesLate means that a node's first process has no zone.
 	getsZonesLate bool
+	// disks is by node index. It is empty if the nodes report no disk.
+	disks []diskUsage
+}
+
+// diskUsage is a file system that other programs fill. The node's own data is negligible.
+type diskUsage struct {
+	totalBytes  uint64
+	usedPercent uint64
+}
+
+// measureDisk returns zeros if the node reports no disk.
+func measureDisk(n *node) (totalBytes, freeBytes uint64) {
+	disks, index := getState[placementState](n.world).disks, slices.Index(n.world.nodes, n)
+	if len(disks) == 0 || index < 0 {
+		return 0, 0
+	}
+	if n.device.isFull() {
+		return disks[index].totalBytes, 0
+	}
+	return disks[index].totalBytes, disks[index].totalBytes / 100 * (100 - disks[index].usedPercent)
 }
 
 func setUpPlacement(w *world) {
@@ -36,6 +57,12 @@ func setUpPlacement(w *world) {
 	state := getState[placementState](w)
 	state.zoneCount = chooseValue(w.random, 2, 3, 3, 3, 4)
 	state.getsZonesLate = w.drawChance(0.4)
+	if w.drawChance(0.6) {
+		for range w.nodeCount {
+			state.disks = append(state.disks,
+				diskUsage{chooseValue[uint64](w.random, 1, 1, 2, 8) << 40, chooseValue[uint64](w.random, 10, 10, 50, 88, 95)})
+		}
+	}
 	w.hooks.onNodeStart.subscribe(func(n *node) { n.zone = state.getZone(w, n) })
 	w.hooks.onFinalHeal.subscribe(func(*world) {
 		for _, n := range w.nodes {
@@ -109,7 +136,7 @@ func (s *placementState) checkPlacement(w *world) {
 		return
 	}
 	var total uint64
-	var crowded string
+	var misplaced string
 	changeTime, statusTime := w.now, w.operator.statusTime
 	if !w.runUntil(convergenceTimeout, func() bool {
 		if w.operator.statusTime == statusTime {
@@ -117,17 +144,23 @@ func (s *placementState) checkPlacement(w *world) {
 		}
 		statusTime = w.operator.statusTime
 		status := w.operator.status
+		if status.NodesDraining > 0 {
+			// A delayed request has started a drain after the repair.
+			for _, drained := range w.nodes {
+				w.operator.undrainNode(drained)
+			}
+		}
 		if status.ReconfigurationsTotal != total {
 			total, changeTime = status.ReconfigurationsTotal, w.now
 		}
 		// A quarantined replica keeps its node from taking a new one.
-		if crowded = ""; id.ClusterVersion(status.ClusterVersion) >= id.ClusterVersion5 && status.QuarantinedCount == 0 {
-			crowded = s.describeCrowdedPartition(w)
+		if misplaced = ""; id.ClusterVersion(status.ClusterVersion) >= id.ClusterVersion5 && status.QuarantinedCount == 0 {
+			misplaced = cmp.Or(s.describeCrowdedPartition(w), s.describeEvictableReplica(w))
 		}
-		return crowded == "" && w.now >= changeTime+quietDuration
+		return misplaced == "" && w.now >= changeTime+quietDuration
 	}) {
 		w.reportViolation("placement: it has not converged within %v; the last change was at %v; %s; the status is {%v}",
-			convergenceTimeout, changeTime, crowded, w.operator.status)
+			convergenceTimeout, changeTime, misplaced, w.operator.status)
 	}
 	w.counters["path: placement converged"]++
 }
@@ -147,6 +180,29 @@ func (s *placementState) describeCrowdedPartition(w *world) string {
 		for _, n := range w.nodes {
 			if !isVoter[n] && voterCounts[n.zone]+1 < highestCount {
 				return fmt.Sprintf("partition %v has the voters %v, although %s in %s is free", record.id, voterCounts, n.name, n.zone)
+			}
+		}
+	}
+	return ""
+}
+
+// describeEvictableReplica names a voter on a disk above 90% whose zone has a free node below 75% in a rack
+// without another voter. Otherwise it returns "".
+func (s *placementState) describeEvictableReplica(w *world) string {
+	for _, record := range w.oracle.partitions {
+		var voters []*node
+		for _, voter := range w.findCurrentVoters(record.id) {
+			voters = append(voters, w.nodesByID[id.Node(voter.NodeId)])
+		}
+		for sourceIndex, sourceDisk := range s.disks {
+			source := w.nodes[sourceIndex]
+			for index, disk := range s.disks {
+				n := w.nodes[index]
+				if sourceDisk.usedPercent > 90 && disk.usedPercent < 75 && n.zone == source.zone &&
+					slices.Contains(voters, source) && !slices.Contains(voters, n) &&
+					!slices.ContainsFunc(voters, func(v *node) bool { return v != source && v.zone == n.zone && v.rack == n.rack }) {
+					return fmt.Sprintf("partition %v has a voter on %s, although %s has room", record.id, source.name, n.name)
+				}
 			}
 		}
 	}

@@ -25,10 +25,10 @@ func newNodeListCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rows := [][]any{{"NAME", "RACK", "ADDRESS", "STATE", "REPLICAS", "PRIMARIES", "USED", "VERSION"}}
+			rows := [][]any{{"NAME", "RACK", "ADDRESS", "STATE", "REPLICAS", "PRIMARIES", "USED", "DISK", "VERSION"}}
 			for _, node := range response.Nodes {
 				rows = append(rows, []any{node.Name, formatRack(node.Zone, node.Rack), node.Address, formatNodeState(node), node.ReplicaCount,
-					node.PrimaryCount, humanize.IBytes(node.UsedBytes), node.SoftwareVersion})
+					node.PrimaryCount, humanize.IBytes(node.UsedBytes), formatDiskUsage(node), node.SoftwareVersion})
 			}
 			return s.printTable(response, rows)
 		}),
@@ -41,6 +41,15 @@ func formatRack(zone, rack string) string {
 		return rack
 	}
 	return zone + "/" + rack
+}
+
+// formatDiskUsage describes the node's file system, such as "40% of 2.0 TiB".
+func formatDiskUsage(node *keelsonv1.NodeInfo) string {
+	if node.DiskTotalBytes == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f%% of %s", 100-100*float64(node.DiskFreeBytes)/float64(node.DiskTotalBytes),
+		humanize.IBytes(node.DiskTotalBytes))
 }
 
 func formatNodeState(node *keelsonv1.NodeInfo) string {

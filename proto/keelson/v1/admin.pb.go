@@ -1510,9 +1510,12 @@ type NodeInfo struct {
 	Draining bool   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	DiskFull bool   `protobuf:"varint,7,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Voters and learners.
-	ReplicaCount    uint32  `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	PrimaryCount    uint32  `protobuf:"varint,9,opt,name=primary_count,json=primaryCount,proto3" json:"primary_count,omitempty"`
-	UsedBytes       uint64  `protobuf:"varint,10,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	PrimaryCount uint32 `protobuf:"varint,9,opt,name=primary_count,json=primaryCount,proto3" json:"primary_count,omitempty"`
+	UsedBytes    uint64 `protobuf:"varint,10,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// The file system of the data directory. Both are 0 if they are unknown.
+	DiskTotalBytes  uint64  `protobuf:"varint,111,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	DiskFreeBytes   uint64  `protobuf:"varint,112,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	StoreId         string  `protobuf:"bytes,11,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	SoftwareVersion string  `protobuf:"bytes,12,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	DownSeconds     float64 `protobuf:"fixed64,13,opt,name=down_seconds,json=downSeconds,proto3" json:"down_seconds,omitempty"`
@@ -1629,6 +1632,20 @@ func (x *NodeInfo) GetPrimaryCount() uint32 {
 func (x *NodeInfo) GetUsedBytes() uint64 {
 	if x != nil {
 		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetDiskTotalBytes() uint64 {
+	if x != nil {
+		return x.DiskTotalBytes
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
 	}
 	return 0
 }
@@ -4733,7 +4750,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\tR\atableId\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x13\n" +
-	"\x11DropTableResponse\"\xff\x03\n" +
+	"\x11DropTableResponse\"\xd1\x04\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -4747,7 +4764,9 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\rprimary_count\x18\t \x01(\rR\fprimaryCount\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\n" +
-	" \x01(\x04R\tusedBytes\x12\x19\n" +
+	" \x01(\x04R\tusedBytes\x12(\n" +
+	"\x10disk_total_bytes\x18o \x01(\x04R\x0ediskTotalBytes\x12&\n" +
+	"\x0fdisk_free_bytes\x18p \x01(\x04R\rdiskFreeBytes\x12\x19\n" +
 	"\bstore_id\x18\v \x01(\tR\astoreId\x12)\n" +
 	"\x10software_version\x18\f \x01(\tR\x0fsoftwareVersion\x12!\n" +
 	"\fdown_seconds\x18\r \x01(\x01R\vdownSeconds\x12\x1d\n" +

@@ -936,6 +936,7 @@ async function describeNode(name) {
       Replicas: formatCount(node.replicaCount),
       Primaries: formatCount(node.primaryCount),
       "Disk used": formatBytes(node.usedBytes),
+      "Disk free": node.diskTotalBytes && `${formatBytes(node.diskFreeBytes)} of ${formatBytes(node.diskTotalBytes)}`,
       Version: node.softwareVersion
     })
   ];

@@ -23,4 +23,19 @@ var _ = registerMutants([]mutant{
 	{name: "drain-ignores-primary-zone", test: "TestFailoverAndDrainPreferPrimaryZone", testPackage: "manager/leader", edits: []edit{{
 		"manager/scheduler/maintain.go", "p.OrderByPrimaryZone(n, best),", "",
 	}}},
+	{name: "no-replica-is-evicted", focus: "placement", edits: []edit{{
+		"manager/placement/space.go", "case now >= n.evictionTime:", "case false:",
+	}}},
+	{name: "eviction-ignores-spread", focus: "placement", edits: []edit{{
+		"manager/placement/space.go", " || MeasureCrowding(kept, target, nil) > MeasureCrowding(kept, source, nil)", "",
+	}}},
+	{name: "evicting-node-is-refilled", test: "TestLargeReplicasDoNotMoveBackAndForth", testPackage: "manager/leader", edits: []edit{{
+		"manager/placement/balance.go", " && !target.hasEvicted", "",
+	}}},
+	{name: "watermark-ignores-cluster-usage", test: "TestNodesOnOneFileSystemBehaveAsWithoutDisks", testPackage: "manager/leader", edits: []edit{{
+		"manager/placement/space.go", "max(lowWatermark, usedBytes/capacityBytes+usageMargin)", "lowWatermark",
+	}}},
+	{name: "repair-ignores-space", test: "TestDiskAboveLowWatermarkGetsNoReplica", testPackage: "manager/leader", edits: []edit{{
+		"manager/placement/node.go", "measureDrawback(kept, n)", "MeasureCrowding(kept, n, nil)",
+	}}},
 })

@@ -107,6 +107,9 @@ type Heartbeat struct {
 	DiskStalled bool   `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	DiskFull    bool   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	UsedBytes   uint64 `protobuf:"varint,16,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// The file system of the data directory, which others may share. Both are 0 from release 0.4.0.
+	DiskTotalBytes uint64 `protobuf:"varint,111,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	DiskFreeBytes  uint64 `protobuf:"varint,112,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	// Earlier stores of this node whose data is still on its disk.
 	QuarantinedStoreIds []uint64 `protobuf:"fixed64,17,rep,packed,name=quarantined_store_ids,json=quarantinedStoreIds,proto3" json:"quarantined_store_ids,omitempty"`
 	SoftwareVersion     string   `protobuf:"bytes,18,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
@@ -301,6 +304,20 @@ func (x *Heartbeat) GetDiskFull() bool {
 func (x *Heartbeat) GetUsedBytes() uint64 {
 	if x != nil {
 		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetDiskTotalBytes() uint64 {
+	if x != nil {
+		return x.DiskTotalBytes
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
 	}
 	return 0
 }
@@ -1141,7 +1158,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xe6\f\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xb8\r\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1164,7 +1181,9 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x10 \x01(\x04R\tusedBytes\x122\n" +
+	"used_bytes\x18\x10 \x01(\x04R\tusedBytes\x12(\n" +
+	"\x10disk_total_bytes\x18o \x01(\x04R\x0ediskTotalBytes\x12&\n" +
+	"\x0fdisk_free_bytes\x18p \x01(\x04R\rdiskFreeBytes\x122\n" +
 	"\x15quarantined_store_ids\x18\x11 \x03(\x06R\x13quarantinedStoreIds\x12)\n" +
 	"\x10software_version\x18\x12 \x01(\tR\x0fsoftwareVersion\x12\x1a\n" +
 	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x12#\n" +
