@@ -30,7 +30,7 @@ var importTable = map[string]importRule{
 		dependencies: "dataplane/partition",
 	},
 	"manager": {
-		order: `placement state view nodes promotion reconfigure scheduler recovery admin leader consensus managercore
+		order: `weight placement state view nodes promotion reconfigure scheduler recovery admin leader consensus managercore
 			managerserver`,
 		dependencies: "cluster dataplane/partition dataplane/entrylog rpc storage/datadir storage/medium storage/restart storage/wal",
 	},
@@ -40,7 +40,7 @@ var importTable = map[string]importRule{
 	},
 	"backup": {order: "coordinator repository backupserver", dependencies: "client cluster dataplane storage/run"},
 	"node": {
-		order:        "tuning backlog agent quarantinedstore workerhub nodecore controlclient nodeserver",
+		order:        "tuning loadmeter backlog agent quarantinedstore workerhub nodecore controlclient nodeserver",
 		dependencies: "backup client cluster dataplane rpc storage",
 	},
 }

@@ -48,6 +48,10 @@ func (nh *NodeHandler) ListNodes() *keelsonv1.ListNodesResponse {
 			DiskTotalBytes: n.DiskTotalBytes, DiskFreeBytes: n.DiskFreeBytes,
 			UsedBytes: n.UsedBytes, SoftwareVersion: n.SoftwareVersion,
 			StoreId: fmt.Sprintf("%016x", n.Record.StoreId), Incarnation: fmt.Sprintf("%016x", n.Record.Incarnation),
+			PrimaryWeight: n.PrimaryWeight.GetValue(), WeightReason: string(n.PrimaryWeight.Reason),
+			AwaitsPrimaries: n.AwaitsPrimaries(nh.term.Now),
+			BusyShare:       n.Signals.BusyShare, QueueDelaySeconds: n.Signals.QueueDelay.Seconds(),
+			SyncSeconds: n.Signals.SyncDuration.Seconds(), RetransmissionShare: n.Signals.RetransmissionShare,
 		}
 		if !n.Condition.IsReachable {
 			info.DownSeconds = (nh.term.Now - n.UnreachableSince).Seconds()

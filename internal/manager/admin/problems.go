@@ -12,6 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/manager/weight"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -164,7 +165,11 @@ func (re *Reporter) addNodeProblems(problems *problem.List) {
 		func(n *view.Node) bool { return n.IsFull && len(n.QuarantinedStores) > 0 })
 	addMatchingNodes(problem.DiskSlow, "a stalled disk", func(n *view.Node) bool { return n.IsStalled })
 	addMatchingNodes(problem.DiskSlow, "a disk that is much slower than those of their peers",
-		func(n *view.Node) bool { return n.IsSlow })
+		func(n *view.Node) bool { return n.PrimaryWeight.Reason == weight.Disk })
+	addMatchingNodes(problem.Overload, "fewer primaries, because they have much less spare CPU time than their peers",
+		func(n *view.Node) bool { return n.PrimaryWeight.Reason == weight.CPU })
+	addMatchingNodes(problem.Overload, "fewer primaries, because they lose many more packets than their peers",
+		func(n *view.Node) bool { return n.PrimaryWeight.Reason == weight.Network })
 	addMatchingNodes(problem.StoreReplaced,
 		"a directory that lacks their replicas, because a disk was replaced or a volume is not mounted",
 		lacksEarlierStore)

@@ -70,6 +70,9 @@ func (re *Reporter) MakeStatus() *keelsonv1.GetStatusResponse {
 		status.NodeCount++
 		if !n.Condition.IsReachable {
 			status.NodesDown++
+		} else if weight := n.PrimaryWeight; weight.GetValue() < 1 {
+			status.Outliers = append(status.Outliers,
+				&keelsonv1.Outlier{Node: n.GetName(), PrimaryWeight: weight.GetValue(), WeightReason: string(weight.Reason)})
 		}
 		if n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE {
 			status.NodesDraining++

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/manager/nodes"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/manager/weight"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -43,7 +43,7 @@ func TestBusyDisksGetNoVerdict(t *testing.T) {
 		{400 * time.Millisecond, 150 * time.Millisecond},
 	} {
 		c.reportSyncDuration(phase.first, c.nodes[0])
-		c.runFor(nodes.SlowVerdictDelay / 2)
+		c.runFor(weight.SevereVerdictDelay / 2)
 		c.reportSyncDuration(phase.others, c.nodes[1:]...)
 		c.runFor(5 * time.Second)
 		testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, total)

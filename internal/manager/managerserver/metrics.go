@@ -12,6 +12,9 @@ import (
 
 var problemsDescription = prometheus.NewDesc("keelson_problems", "Problems that the status lists.", []string{"kind", "severity", "runbook"}, nil)
 
+var weightDescription = prometheus.NewDesc("keelson_outlier_primary_weight",
+	"Primary weight of each node on which it is below 1.", []string{"node", "reason"}, nil)
+
 // statusCollector exports the cluster's status on the leader, and keelson_manager_is_leader on every member.
 type statusCollector struct{ server *server }
 
@@ -45,6 +48,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		prometheus.CounterValue, float64(status.NodeFailuresTotal))
 	emitGauge("keelson_partitions_on_too_few_racks", "Partitions that would lose their quorum with one rack.", status.PartitionsOnTooFewRacks)
 	emitGauge("keelson_partitions_on_too_few_zones", "Partitions that would lose their quorum with one zone.", status.PartitionsOnTooFewZones)
+	for _, outlier := range status.Outliers {
+		metrics <- prometheus.MustNewConstMetric(weightDescription, prometheus.GaugeValue, outlier.PrimaryWeight,
+			outlier.Node, outlier.WeightReason)
+	}
 	counts := map[string]float64{}
 	for _, listed := range status.Problems {
 		counts[listed.Kind]++

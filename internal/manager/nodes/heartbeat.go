@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/manager/weight"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -26,6 +27,9 @@ type Registry struct {
 	nodes    *view.NodeSet
 	tables   *view.TableSet
 	restarts *RestartTracker
+	// weightTime is that of the latest update of the weights, and peers a buffer for it.
+	weightTime time.Duration
+	peers      []weight.Signals
 
 	NextHighWaterMarks time.Duration
 	// DownStores is HeartbeatResponse.RequestedMarks.
@@ -35,7 +39,7 @@ type Registry struct {
 func NewRegistry(
 	term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet, tables *view.TableSet, restarts *RestartTracker,
 ) *Registry {
-	return &Registry{term: term, work: work, nodes: nodeSet, tables: tables, restarts: restarts}
+	return &Registry{term: term, work: work, nodes: nodeSet, tables: tables, restarts: restarts, weightTime: term.Now}
 }
 
 func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
@@ -62,7 +66,7 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 		n.StoppingSince = rg.term.Now
 	}
 	n.IsStalled = heartbeat.DiskStalled
-	n.SyncDuration = time.Duration(heartbeat.SyncDuration)
+	n.Signals, n.CostliestPartitions = decodeSignals(heartbeat), heartbeat.Load.GetCostliestPartitions()
 	n.IsFull = heartbeat.DiskFull
 	n.UsedBytes, n.DiskTotalBytes, n.DiskFreeBytes = heartbeat.UsedBytes, heartbeat.DiskTotalBytes, heartbeat.DiskFreeBytes
 	n.RecordSpace(n.DiskTotalBytes, n.DiskFreeBytes, n.UsedBytes)

@@ -83,16 +83,20 @@ func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, rando
 	})
 }
 
-// BalancePrimaries starts up to moveLimit moves that even out the primary counts of nodes, and returns their number. A
-// node that is receiving replicas is not a target, because its share of primaries arrives with them.
+// BalancePrimaries starts up to moveLimit moves that make the primary counts of nodes follow their primary weights,
+// none of which is 0. It returns their number. A node that is receiving replicas is not a target,
+// because its share of primaries arrives with them.
 func BalancePrimaries(nodes []*Node, mover Mover, moveLimit int, random *rand.Rand) int {
 	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).getPrimaryLoad, moveLimit: moveLimit}
 	return b.runPasses(random, maxPrimaryMoveCount, func(target *Node, limits bounds) bool {
-		return target.CopyCount == 0 && b.movePrimaryTo(target, limits)
+		return target.CopyCount == 0 && !target.PrimaryWeight.IsSuspected() && b.movePrimaryTo(target, limits)
 	})
 }
 
-func (n *Node) getPrimaryLoad() load { return load{n.PrimaryCount, 1} }
+func (n *Node) getPrimaryLoad() load { return load{n.PrimaryCount, n.PrimaryWeight.GetValue()} }
+
+// ComparePrimaryLoads orders the node first that should get a further primary.
+func ComparePrimaryLoads(a, b *Node) int { return a.getPrimaryLoad().compareTo(b.getPrimaryLoad()) }
 
 // runPasses first allows only moves from above the mean to below it, none of which a later move has to undo. Racks
 // of unequal size can put the mean out of reach, so when no such move exists and no copy is in progress, it allows any
@@ -208,7 +212,7 @@ func (b *balancer) movePrimaryTo(target *Node, limits bounds) bool {
 		b.scanCount++
 		load := replicas[0].PrimaryCount
 		if !limits.permitsMove(replicas[0].getPrimaryLoad(), target.getPrimaryLoad()) ||
-			OrderByPrimaryZone(b.mover.GetPrimaryZone(partition), target, replicas[0]) > 0 {
+			OrderByPrimaryZone(b.mover.GetPrimaryZone(partition), partition, target, replicas[0]) > 0 {
 			continue
 		}
 		surplus := replicas[0].tablePrimaryCounts[partition.GetTable()] - target.tablePrimaryCounts[partition.GetTable()]

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/weight"
 )
 
 // PeerLimit is the number of nodes with which a node should share partitions. Spread and balance take
@@ -30,8 +31,9 @@ type Node struct {
 	// OutgoingCount is the number of its replicas that a copy is about to replace.
 	OutgoingCount int
 	// CopyCount is the number of replicas that are being copied to the node.
-	CopyCount    int
-	PrimaryCount int
+	CopyCount     int
+	PrimaryCount  int
+	PrimaryWeight weight.Weight
 
 	space
 	replicaCount int

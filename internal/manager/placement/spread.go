@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
 // zoneCrowding is the crowding of one replica in the same zone. It exceeds that of all replicas in one rack.
@@ -32,7 +34,18 @@ func MeasureCrowding(nodes []*Node, n, except *Node) int {
 
 // OrderByPrimaryZone is negative if a table whose primary zone is zone prefers a to b as a primary, positive if it
 // prefers b, and otherwise 0. Every choice of a primary uses it, after the nodes' health and before their load.
-func OrderByPrimaryZone(zone string, a, b *Node) int { return orderZoneFirst(zone, a, b) }
+//
+// A node with a reduced primary weight keeps the preference only for that share of the partitions. The others then
+// leave the zone, in which they usually have no second voter.
+func OrderByPrimaryZone(zone string, partition id.Partition, a, b *Node) int {
+	getRank := func(n *Node) int {
+		if zone != "" && n.Zone == zone && n.PrimaryWeight.IncludesIndex(partition.GetIndex()) {
+			return 0
+		}
+		return 1
+	}
+	return getRank(a) - getRank(b)
+}
 
 func orderZoneFirst(zone string, a, b *Node) int {
 	switch {

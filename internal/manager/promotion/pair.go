@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 )
@@ -195,6 +196,6 @@ func (se *Selector) compareCandidates(p *view.Partition, a *view.Attempt, x, y *
 		view.OrderTrueFirst(!nodeX.IsUnreliable(se.term.Now), !nodeY.IsUnreliable(se.term.Now)),
 		p.OrderByPrimaryZone(nodeX, nodeY),
 		view.CompareLogs(y.Response, x.Response),
-		nodeX.PrimaryCount-nodeY.PrimaryCount,
+		placement.ComparePrimaryLoads(&nodeX.Node, &nodeY.Node),
 	)
 }

@@ -66,11 +66,15 @@ func (bl *Balancer) BalanceCluster() {
 	moveCount += placement.BalanceReplicas(nodes, mover{bl}, copyLimit,
 		int(bl.repairQueue.rateController.credit), bl.term.Random)
 	moveCount += bl.movePrimariesToZones()
-	moveCount += placement.BalancePrimaries(nodes, mover{bl},
-		int(bl.repairQueue.rateController.credit*primaryMovesPerCredit), bl.term.Random)
+	moveCount += bl.balancePrimaries(nodes)
 	if moveCount == 0 && !isCopying {
 		bl.work.BalanceTime = bl.term.Now + idleBalanceInterval
 	}
+}
+
+func isMovable(p *view.Partition) bool {
+	return p.Task == nil && p.RepairPriority == 0 &&
+		p.Health == view.Health{State: keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY}
 }
 
 // mover implements placement.Mover.
@@ -84,8 +88,7 @@ func (m mover) ListMovable(load *placement.Node) iter.Seq2[id.Partition, []*plac
 		start := bl.term.Random.IntN(max(len(partitions), 1))
 		for offset := range partitions {
 			p := partitions[(start+offset)%len(partitions)]
-			if p.Task != nil || p.RepairPriority != 0 ||
-				p.Health != (view.Health{State: keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY}) {
+			if !isMovable(p) {
 				continue
 			}
 			nodes = bl.nodes.ListLoads(nodes[:0], p.Voters)

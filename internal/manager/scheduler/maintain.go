@@ -160,7 +160,7 @@ func (mt *Maintainer) pollPrimary(p *view.Partition, interval time.Duration) {
 func (mt *Maintainer) mustMovePrimary(p *view.Partition) bool {
 	c := &mt.nodes.GetNode(p.Primary).Condition
 	isWritable := func(m state.Member) bool { return mt.nodes.IsReachable(m) && !mt.nodes.GetNode(m.Node).IsFull }
-	isFast := func(m state.Member) bool { return isWritable(m) && !mt.nodes.GetNode(m.Node).IsSlow }
+	isFast := func(m state.Member) bool { return isWritable(m) && !mt.nodes.GetNode(m.Node).Condition.IsSlow }
 	return (c.IsLeaving || c.IsFull && p.HasQuorum(isWritable) || c.IsSlow && p.HasQuorum(isFast)) &&
 		mt.nodes.CanMovePrimary(p, p.Primary)
 }
@@ -257,9 +257,9 @@ func (mt *Maintainer) chooseSuccessor(
 			continue
 		}
 		if best == nil || cmp.Or(view.OrderTrueFirst(!n.IsFull, !best.IsFull),
-			view.OrderTrueFirst(!n.IsSlow, !best.IsSlow),
-			view.OrderTrueFirst(!n.IsUnreliable(mt.term.Now),
-				!best.IsUnreliable(mt.term.Now)), p.OrderByPrimaryZone(n, best), n.PrimaryCount-best.PrimaryCount) < 0 {
+			view.OrderTrueFirst(!n.PrimaryWeight.IsZero(), !best.PrimaryWeight.IsZero()),
+			view.OrderTrueFirst(!n.IsUnreliable(mt.term.Now), !best.IsUnreliable(mt.term.Now)),
+			p.OrderByPrimaryZone(n, best), placement.ComparePrimaryLoads(&n.Node, &best.Node)) < 0 {
 			best = n
 		}
 	}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 )
 
@@ -26,7 +27,7 @@ func (bl *Balancer) movePrimariesToZones() (moveCount int) {
 	return moveCount
 }
 
-// chooseLocalVoter returns the healthy voter in the primary zone that has the fewest primaries. It returns nil if there
+// chooseLocalVoter returns the healthy voter in the primary zone with the lowest primary load. It returns nil if there
 // is none, or if p has another change in progress.
 func (bl *Balancer) chooseLocalVoter(p *view.Partition) (best *view.Node) {
 	if p.Task != nil || p.Health.IsUnavailable() {
@@ -35,7 +36,8 @@ func (bl *Balancer) chooseLocalVoter(p *view.Partition) (best *view.Node) {
 	for _, m := range p.Voters {
 		n := bl.nodes.GetNode(m.Node)
 		if p.OrderByPrimaryZone(n, p.CountedPrimary) < 0 && bl.nodes.IsComplete(p, m) && n.Eligible &&
-			!n.IsInFlapBackoff(bl.term.Now) && (best == nil || n.PrimaryCount < best.PrimaryCount) {
+			!n.IsInFlapBackoff(bl.term.Now) && !n.PrimaryWeight.IsSuspected() &&
+			(best == nil || placement.ComparePrimaryLoads(&n.Node, &best.Node) < 0) {
 			best = n
 		}
 	}

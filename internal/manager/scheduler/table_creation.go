@@ -37,7 +37,9 @@ func (bl *Balancer) createPartition(p *view.Partition, nodes []*placement.Node) 
 	r := p.PartitionRecord
 	r.Number = id.InitialNumber
 	r.Primary = slices.MinFunc(nodes,
-		func(a, b *placement.Node) int { return placement.OrderByPrimaryZone(p.Table.GetPrimaryZone(), a, b) }).ID
+		func(a, b *placement.Node) int {
+			return placement.OrderByPrimaryZone(p.Table.GetPrimaryZone(), p.ID, a, b)
+		}).ID
 	r.Incarnation = 0
 	r.Voters = make([]state.Member, len(nodes))
 	for index, n := range nodes {

@@ -9,12 +9,15 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	"github.com/dilworth-freight/keelson/internal/manager/weight"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
 	// stallPenalty is the initial time for which a node that failed as a primary is avoided.
 	stallPenalty = 30 * time.Second
+	// primaryReturnTimeout bounds AwaitsPrimaries.
+	primaryReturnTimeout = 30 * time.Second
 	// maxFlapBackoffExponent bounds how often a FlapBackoff's penalty doubles.
 	maxFlapBackoffExponent = 5
 	// flapBackoffMemory is the time after a penalty's end in which the next one is longer.
@@ -47,9 +50,12 @@ type Node struct {
 	SoftwareVersion                          string
 	MaxClusterVersion                        id.ClusterVersion
 	HeartbeatTime, StoppingSince             time.Duration
-	// SyncDuration is as in the heartbeat. IsSlow is the verdict of updateSlowVerdict, whose cause began at SlowSince.
-	SyncDuration, SlowSince time.Duration
-	IsSlow                  bool
+	Signals                                  weight.Signals
+	CostliestPartitions                      []*wire.PartitionCost
+	// PrimaryReturnDeadline bounds AwaitsPrimaries. HotMoveTime is that of the latest move of a hot partition from or to it.
+	PrimaryReturnDeadline, HotMoveTime time.Duration
+	// hasLeftAsPlanned is true from a drain or SIGTERM until the node can lead again.
+	hasLeftAsPlanned bool
 	// Claims are the processes that contradict the record; see decideClaim.
 	Claims []*Claim
 	// QuarantinedStoreIDs are as in the heartbeat, and QuarantinedStores those that an inventory has described.
@@ -88,9 +94,11 @@ type Condition struct {
 	// An expired node has been unreachable for Options.ReplaceDelay.
 	IsExpired bool
 	IsFull    bool
-	IsSlow    bool
-	IsRemoved bool
-	zone      string
+	// A slow node has the weight 0, and hands over its primaries. It keeps its replicas and their votes.
+	IsSlow        bool
+	primaryWeight float64
+	IsRemoved     bool
+	zone          string
 }
 
 // EvacuatesReplica reports whether the node hands over its replica of p. The primary of a partition with one replica
@@ -128,14 +136,18 @@ func (n *Node) CanLead() bool { return n.Condition.IsReachable && !n.Condition.I
 // IsInFlapBackoff reports whether the node is slow, or has recently returned or failed as a primary. Balancing leaves
 // it out.
 func (n *Node) IsInFlapBackoff(now time.Duration) bool {
-	return n.IsSlow || now < max(n.Flaps.end, n.stalls.end)
+	return n.PrimaryWeight.IsZero() || now < max(n.Flaps.end, n.stalls.end)
 }
 
 // IsUnreliable is IsInFlapBackoff, except after a single restart. Such a node gets a primary only if no other can take
 // it.
 func (n *Node) IsUnreliable(now time.Duration) bool {
-	return n.IsSlow || n.Flaps.exponent > 0 && now < n.Flaps.end || now < n.stalls.end
+	return n.PrimaryWeight.IsZero() || n.Flaps.exponent > 0 && now < n.Flaps.end || now < n.stalls.end
 }
+
+// AwaitsPrimaries reports whether balancing is about to return the primaries that a drain or SIGTERM has moved away. The
+// next node of a rolling restart waits for that, or the remaining nodes would accumulate primaries.
+func (n *Node) AwaitsPrimaries(now time.Duration) bool { return now < n.PrimaryReturnDeadline }
 
 func (n *Node) GetName() string {
 	if name := cmp.Or(n.Record.Name, n.StoreList.NodeName); name != "" {

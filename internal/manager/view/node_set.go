@@ -74,7 +74,7 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 	n.Zone, n.Rack = n.Record.Zone, n.Record.Rack
 	next := Condition{
 		Store: id.Store(n.Record.StoreId), Incarnation: n.Record.Incarnation, IsRemoved: n.Record.Removed,
-		IsFull: n.IsFull, IsSlow: n.IsSlow, zone: n.Zone,
+		IsFull: n.IsFull, IsSlow: n.PrimaryWeight.IsZero(), primaryWeight: n.PrimaryWeight.GetValue(), zone: n.Zone,
 		IsReachable:  n.IsRegistered() && !n.Record.Down && n.IsActive && !n.IsStalled && !n.HasStopped(),
 		IsLeaving:    n.IsStopping || n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
 		IsDraining:   n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
@@ -106,6 +106,7 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 		return
 	}
 	n.Condition = next
+	ns.trackPlannedRestart(n)
 	ns.work.IsRepairDue = true
 	if ns.term.Now > ns.term.LoadTime {
 		ns.term.Options.Logger.Info("node changed", "node", n.GetName(), "state", n.GetState(), "draining",
@@ -115,6 +116,20 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 	for _, p := range n.Partitions {
 		ns.work.MarkDirty(p)
 	}
+}
+
+// trackPlannedRestart follows a change of the condition of n.
+func (ns *NodeSet) trackPlannedRestart(n *Node) {
+	if !n.CanLead() {
+		n.hasLeftAsPlanned = n.hasLeftAsPlanned || n.Condition.IsLeaving
+		n.PrimaryReturnDeadline = 0
+		return
+	}
+	deadline := ns.term.Now + primaryReturnTimeout
+	if n.hasLeftAsPlanned && !n.IsInFlapBackoff(deadline) && ns.work.BalanceTime < deadline {
+		n.PrimaryReturnDeadline = deadline
+	}
+	n.hasLeftAsPlanned = false
 }
 
 // IsReachable reports whether the replica m executes commands.

@@ -16,7 +16,7 @@ func (ns *NodeSet) HasZones() bool {
 
 // OrderByPrimaryZone is placement.OrderByPrimaryZone for the table of p.
 func (p *Partition) OrderByPrimaryZone(a, b *Node) int {
-	return placement.OrderByPrimaryZone(p.Table.GetPrimaryZone(), &a.Node, &b.Node)
+	return placement.OrderByPrimaryZone(p.Table.GetPrimaryZone(), p.ID, &a.Node, &b.Node)
 }
 
 // updateSpread recomputes the share of p in its table's counts about zones and racks.

@@ -72,8 +72,9 @@ type Health struct {
 type Diagnostics struct {
 	// Problems are shown in the cluster's status.
 	Problems problem.List
-	// Traffic is not modified later. It may be nil.
+	// Traffic and Load are not modified later. They may be nil.
 	Traffic *wire.TrafficReport
+	Load    *wire.LoadReport
 	// Quarantined lists the files that the store has set aside.
 	Quarantined []*wire.QuarantinedData
 }

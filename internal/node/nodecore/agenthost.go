@@ -30,7 +30,9 @@ func (h agentHost) GetLinkState(node id.Node) liveness.LinkState { return h.driv
 func (h agentHost) GetDiagnostics() agent.Diagnostics {
 	problems := h.driver.ListProblems()
 	h.addDamageProblems(&problems)
-	return agent.Diagnostics{Problems: problems, Traffic: h.driver.GetTraffic(), Quarantined: h.listQuarantinedFiles()}
+	return agent.Diagnostics{
+		Problems: problems, Traffic: h.driver.GetTraffic(), Load: h.driver.GetLoad(), Quarantined: h.listQuarantinedFiles(),
+	}
 }
 
 func (h agentHost) GetHealth() agent.Health {

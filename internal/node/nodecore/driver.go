@@ -71,9 +71,10 @@ type Driver interface {
 	SendToManager(address string, message *wire.ControlMessage)
 	SetNodeAddress(node id.Node, address string)
 	GetLinkState(node id.Node) liveness.LinkState
-	// ListProblems and GetTraffic return the driver's part of agent.Health.
+	// ListProblems, GetTraffic and GetLoad return the driver's part of agent.Diagnostics.
 	ListProblems() problem.List
 	GetTraffic() *wire.TrafficReport
+	GetLoad() *wire.LoadReport
 
 	// HandleActivation is called on QueueControl before the node becomes active.
 	HandleActivation()

@@ -136,6 +136,7 @@ func (t *loopThread) awaitCycle(start time.Duration, hadWork bool) (isNeeded boo
 		t.interval = 0
 	}
 	t.pacer.RecordCycle(now - start)
+	t.node.metrics.load.RecordBusyTime(now - start)
 	delay := t.pollTime + t.interval - now
 	if delay <= 0 && t.waiter != waiterSleeping && (t.hasWork() || t.activeCount > 1 || t.interval != 0) {
 		// The loop is behind. Threads that find work continue, and do not pay for a wake-up.
@@ -171,6 +172,7 @@ func (t *loopThread) pollSources(state waiterState, timeout time.Duration) {
 	switch {
 	case state == waiterSleeping:
 		tuning.SleepBriefly(timeout)
+		t.node.metrics.load.RecordBusyTime(max(time.Since(start)-timeout, 0))
 	case state == waiterAbsent || timeout <= 0:
 	case isActive:
 		pollTimeout = min(timeout, tuning.MaxKernelWait)

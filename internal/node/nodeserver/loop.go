@@ -94,8 +94,10 @@ func (l *eventLoop) attachDiskReader(descriptor int, submit, reap func()) error 
 func (l *eventLoop) startThreads(ctx context.Context) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	threadCount := min(l.node.coreCount, len(l.node.shards))
+	l.node.metrics.load.ThreadCount = threadCount
 	// The additional thread is for checkProgress.
-	for range min(l.node.coreCount, len(l.node.shards)) + 1 {
+	for range threadCount + 1 {
 		thread := newLoopThread(l)
 		l.parked = append(l.parked, thread)
 		go thread.runCycles(ctx)

@@ -8,16 +8,20 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/traffic"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/node/loadmeter"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 type metrics struct {
-	latencies    [len(traffic.Operations)]prometheus.Observer
+	latencies [len(traffic.Operations)]prometheus.Observer
+	// samplerMutex guards sampler and load.
 	samplerMutex sync.Mutex
 	sampler      traffic.Sampler
+	load         loadmeter.Meter
 	syncDuration prometheus.Observer
 	shedRequests prometheus.Counter
 }
@@ -125,11 +129,18 @@ func sumStatistic[T int | uint64](n *node, getValue func(replica.Statistics) T) 
 }
 
 // recordSample ignores the requests that are not in traffic.Operations.
-func (m *metrics) recordSample(request *wire.Request, latency time.Duration) {
+func (m *metrics) recordSample(request *wire.Request, latency, cost time.Duration) {
 	if operation := traffic.FindOperation(request); operation >= 0 {
 		m.latencies[operation].Observe(latency.Seconds())
 		m.samplerMutex.Lock()
 		defer m.samplerMutex.Unlock()
 		m.sampler.AddSample(request, latency)
+		m.load.AddCost(id.Partition(request.Partition), cost*traffic.SampleInterval)
 	}
+}
+
+func (m *metrics) forgetPartition(partitionID id.Partition) {
+	m.samplerMutex.Lock()
+	defer m.samplerMutex.Unlock()
+	m.load.ForgetPartition(partitionID)
 }

@@ -1,7 +1,9 @@
 package nodeserver
 
 import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	"github.com/dilworth-freight/keelson/internal/node/loadmeter"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -25,4 +27,15 @@ func (d coreDriver) GetTraffic() *wire.TrafficReport {
 	d.metrics.samplerMutex.Lock()
 	defer d.metrics.samplerMutex.Unlock()
 	return d.metrics.sampler.GetReport(d.getMonotonicTime())
+}
+
+func (d coreDriver) GetLoad() *wire.LoadReport {
+	segments := map[id.Node]loadmeter.Segments{}
+	for node, conn := range d.mesh.ListNodeConns() {
+		state := conn.ReadOutputState()
+		segments[node] = loadmeter.Segments{SentCount: state.SegmentCount, LostCount: state.LostCount}
+	}
+	d.metrics.samplerMutex.Lock()
+	defer d.metrics.samplerMutex.Unlock()
+	return d.metrics.load.GetReport(d.getMonotonicTime(), segments)
 }

@@ -209,7 +209,9 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 	}
 	// A counter would sample only one operation type of a client that alternates between two.
 	if rand.N(traffic.SampleInterval) == 0 && response.Code != wire.Code_CODE_NOT_PRIMARY {
-		n.metrics.recordSample(r.request, n.getMonotonicTime()-r.arrivalTime)
+		used := r.measureRequest()
+		used.addResponse(response)
+		n.metrics.recordSample(r.request, n.getMonotonicTime()-r.arrivalTime, used.cost)
 	}
 	r.recordLatency()
 	r.chargeResponse(response)

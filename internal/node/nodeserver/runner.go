@@ -51,6 +51,7 @@ func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *s
 	config.OnPrimaryStop = func(partitionID id.Partition) {
 		n.loop.shares.countPrimary(partitionID.GetTable(), -1)
 		delete(runner.voters, partitionID)
+		n.metrics.forgetPartition(partitionID)
 		n.backups.StopPrimary(partitionID)
 	}
 	return runner

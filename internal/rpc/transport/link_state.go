@@ -15,6 +15,8 @@ type OutputState struct {
 	UnsentBytes uint64
 	// QueueDelay is the part of TCP's recent round-trip time that exceeds its minimum.
 	QueueDelay time.Duration
+	// SegmentCount counts the segments with data, and LostCount those that were retransmitted and no duplicates.
+	SegmentCount, LostCount uint32
 }
 
 // ReadOutputState makes a system call.

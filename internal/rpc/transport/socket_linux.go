@@ -62,7 +62,8 @@ func (c *directConn) readOutputState() OutputState {
 	}
 	return OutputState{
 		SentBytes: info.Bytes_sent - info.Bytes_retrans, AcknowledgedBytes: info.Bytes_acked, UnsentBytes: uint64(info.Notsent_bytes),
-		QueueDelay: time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		QueueDelay:   time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		SegmentCount: info.Data_segs_out, LostCount: info.Total_retrans - info.Dsack_dups,
 	}
 }
 

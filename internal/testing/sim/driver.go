@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -86,7 +87,13 @@ func (d nodeDriver) AttachShard(attached *nodecore.Shard, config *shard.Config) 
 	config.Workflows.Entropy = seededEntropy{d.world.random}
 	config.Workflows.IdleTimeout = time.Second
 	config.Workflows.MaxIdleActivations = 2
-	config.OnPrimaryStart = func(primary *replica.Primary) { d.world.oracle.observePrimary(d.node, primary) }
+	config.OnPrimaryStart = func(primary *replica.Primary) {
+		d.world.oracle.observePrimary(d.node, primary)
+		d.primaries = append(d.primaries, primary.GetID())
+	}
+	config.OnPrimaryStop = func(stopped id.Partition) {
+		d.primaries = slices.DeleteFunc(d.primaries, func(other id.Partition) bool { return other == stopped })
+	}
 	return shardOutput{d, attached}
 }
 

@@ -40,6 +40,8 @@ type nodeProcess struct {
 	isActive bool
 	// startedZone is the zone that the process reports.
 	startedZone string
+	// primaries lists the partitions whose primary the process is.
+	primaries []id.Partition
 	// hasPassedPeerCheck is true once a suspected process has asked for its activation.
 	hasPassedPeerCheck bool
 	// stopCause is the error with which the process is stopping.

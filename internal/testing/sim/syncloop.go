@@ -43,7 +43,7 @@ func (n *node) requestSync() {
 	loop.isRunning = true
 	n.core.BeginSync()
 	device.syncStart = n.world.now + 1
-	device.runAfterIO(n.world.syncDelay, n.writeBatch)
+	device.runAfterIO(n.getSyncDelay(), n.writeBatch)
 }
 
 // writeBatch makes a batch durable. The core sometimes learns that later, as it does if the goroutine is preempted.

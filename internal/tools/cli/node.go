@@ -65,6 +65,9 @@ func formatNodeState(node *keelsonv1.NodeInfo) string {
 	if node.DiskFull {
 		state += ", disk full"
 	}
+	if node.WeightReason != "" {
+		state += fmt.Sprintf(", weight %g (%s)", node.PrimaryWeight, node.WeightReason)
+	}
 	return state
 }
 

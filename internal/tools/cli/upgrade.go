@@ -41,8 +41,9 @@ func newNodeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 		Long: `Restart all nodes in batches that keep every quorum. Without --restart-command, only print the batches.
 
 For each batch it moves the primaries away, runs the restart command with "sh -c" for each node, waits until each node is
-up in a new process, and undrains it. It plans again before each batch, and stops at the first failure. It skips
-nodes that are down or removed. The restart command gets the variables NODE_NAME, NODE_ZONE, NODE_RACK and NODE_ADDRESS.`,
+up in a new process, undrains it, and waits until its primaries have returned. It plans again before each batch, and stops
+at the first failure. It skips nodes that are down or removed.
+The restart command gets the variables NODE_NAME, NODE_ZONE, NODE_RACK and NODE_ADDRESS.`,
 		Example: `  keelson node upgrade
   keelson node upgrade --target-version v1.1.0 --restart-command 'ssh "$NODE_NAME" sudo systemctl restart keelson-node'`,
 		Args: requireArguments,
@@ -195,7 +196,18 @@ func (u rollingUpgrade) restartBatch(names []string) error {
 			return err
 		}
 	}
-	return nil
+	return u.waitUntilPrimariesReturn(undrained)
+}
+
+// waitUntilPrimariesReturn needs no timeout, because the manager bounds AwaitsPrimaries.
+func (u rollingUpgrade) waitUntilPrimariesReturn(names []string) error {
+	return u.waitUntil(func() (waitState, error) {
+		nodes, err := u.getNodesByName()
+		doneCount := len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return nodes[name].GetAwaitsPrimaries() }))
+		return waitState{
+			done: doneCount == len(names), description: "Nodes whose primaries have returned", doneCount: doneCount, totalCount: len(names),
+		}, err
+	})
 }
 
 func (u rollingUpgrade) runRestartCommand(node *keelsonv1.NodeInfo) error {

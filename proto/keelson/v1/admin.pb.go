@@ -178,7 +178,9 @@ type GetStatusResponse struct {
 	// The manager's members, as their leader sees them.
 	Managers []*ManagerInfo `protobuf:"bytes,52,rep,name=managers,proto3" json:"managers,omitempty"`
 	// Those of nodes_draining whose drain is complete.
-	NodesDrained  uint32 `protobuf:"varint,53,opt,name=nodes_drained,json=nodesDrained,proto3" json:"nodes_drained,omitempty"`
+	NodesDrained uint32 `protobuf:"varint,53,opt,name=nodes_drained,json=nodesDrained,proto3" json:"nodes_drained,omitempty"`
+	// The running nodes whose primary weight is below 1.
+	Outliers      []*Outlier `protobuf:"bytes,130,rep,name=outliers,proto3" json:"outliers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +460,74 @@ func (x *GetStatusResponse) GetNodesDrained() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetOutliers() []*Outlier {
+	if x != nil {
+		return x.Outliers
+	}
+	return nil
+}
+
+// Outlier has the fields of NodeInfo that tell why a node has fewer primaries than its peers.
+type Outlier struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	PrimaryWeight float64                `protobuf:"fixed64,2,opt,name=primary_weight,json=primaryWeight,proto3" json:"primary_weight,omitempty"`
+	WeightReason  string                 `protobuf:"bytes,3,opt,name=weight_reason,json=weightReason,proto3" json:"weight_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outlier) Reset() {
+	*x = Outlier{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outlier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outlier) ProtoMessage() {}
+
+func (x *Outlier) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outlier.ProtoReflect.Descriptor instead.
+func (*Outlier) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Outlier) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Outlier) GetPrimaryWeight() float64 {
+	if x != nil {
+		return x.PrimaryWeight
+	}
+	return 0
+}
+
+func (x *Outlier) GetWeightReason() string {
+	if x != nil {
+		return x.WeightReason
+	}
+	return ""
+}
+
 type GetPartitionMapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -467,7 +537,7 @@ type GetPartitionMapRequest struct {
 
 func (x *GetPartitionMapRequest) Reset() {
 	*x = GetPartitionMapRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[2]
+	mi := &file_keelson_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +549,7 @@ func (x *GetPartitionMapRequest) String() string {
 func (*GetPartitionMapRequest) ProtoMessage() {}
 
 func (x *GetPartitionMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[2]
+	mi := &file_keelson_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +562,7 @@ func (x *GetPartitionMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartitionMapRequest.ProtoReflect.Descriptor instead.
 func (*GetPartitionMapRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetPartitionMapRequest) GetTable() string {
@@ -512,7 +582,7 @@ type GetPartitionMapResponse struct {
 
 func (x *GetPartitionMapResponse) Reset() {
 	*x = GetPartitionMapResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[3]
+	mi := &file_keelson_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +594,7 @@ func (x *GetPartitionMapResponse) String() string {
 func (*GetPartitionMapResponse) ProtoMessage() {}
 
 func (x *GetPartitionMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[3]
+	mi := &file_keelson_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +607,7 @@ func (x *GetPartitionMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPartitionMapResponse.ProtoReflect.Descriptor instead.
 func (*GetPartitionMapResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetPartitionMapResponse) GetHealth() []byte {
@@ -557,7 +627,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[4]
+	mi := &file_keelson_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +639,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[4]
+	mi := &file_keelson_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +652,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListOperationsRequest) GetLimit() uint32 {
@@ -603,7 +673,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[5]
+	mi := &file_keelson_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +685,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[5]
+	mi := &file_keelson_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +698,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListOperationsResponse) GetReconfigurations() []*Reconfiguration {
@@ -662,7 +732,7 @@ type Reconfiguration struct {
 
 func (x *Reconfiguration) Reset() {
 	*x = Reconfiguration{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[6]
+	mi := &file_keelson_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +744,7 @@ func (x *Reconfiguration) String() string {
 func (*Reconfiguration) ProtoMessage() {}
 
 func (x *Reconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[6]
+	mi := &file_keelson_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +757,7 @@ func (x *Reconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconfiguration.ProtoReflect.Descriptor instead.
 func (*Reconfiguration) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reconfiguration) GetTable() string {
@@ -766,7 +836,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[7]
+	mi := &file_keelson_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +848,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[7]
+	mi := &file_keelson_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +861,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Copy) GetTable() string {
@@ -878,7 +948,7 @@ type TableInfo struct {
 
 func (x *TableInfo) Reset() {
 	*x = TableInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[8]
+	mi := &file_keelson_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +960,7 @@ func (x *TableInfo) String() string {
 func (*TableInfo) ProtoMessage() {}
 
 func (x *TableInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[8]
+	mi := &file_keelson_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +973,7 @@ func (x *TableInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableInfo.ProtoReflect.Descriptor instead.
 func (*TableInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableInfo) GetName() string {
@@ -989,7 +1059,7 @@ type CreateTableRequest struct {
 
 func (x *CreateTableRequest) Reset() {
 	*x = CreateTableRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[9]
+	mi := &file_keelson_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1071,7 @@ func (x *CreateTableRequest) String() string {
 func (*CreateTableRequest) ProtoMessage() {}
 
 func (x *CreateTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[9]
+	mi := &file_keelson_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1084,7 @@ func (x *CreateTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTableRequest.ProtoReflect.Descriptor instead.
 func (*CreateTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateTableRequest) GetName() string {
@@ -1054,7 +1124,7 @@ type CreateTableResponse struct {
 
 func (x *CreateTableResponse) Reset() {
 	*x = CreateTableResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[10]
+	mi := &file_keelson_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1136,7 @@ func (x *CreateTableResponse) String() string {
 func (*CreateTableResponse) ProtoMessage() {}
 
 func (x *CreateTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[10]
+	mi := &file_keelson_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1149,7 @@ func (x *CreateTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTableResponse.ProtoReflect.Descriptor instead.
 func (*CreateTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateTableResponse) GetTable() *TableInfo {
@@ -1097,7 +1167,7 @@ type ListTablesRequest struct {
 
 func (x *ListTablesRequest) Reset() {
 	*x = ListTablesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[11]
+	mi := &file_keelson_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1179,7 @@ func (x *ListTablesRequest) String() string {
 func (*ListTablesRequest) ProtoMessage() {}
 
 func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[11]
+	mi := &file_keelson_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1192,7 @@ func (x *ListTablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesRequest.ProtoReflect.Descriptor instead.
 func (*ListTablesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type ListTablesResponse struct {
@@ -1134,7 +1204,7 @@ type ListTablesResponse struct {
 
 func (x *ListTablesResponse) Reset() {
 	*x = ListTablesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[12]
+	mi := &file_keelson_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1216,7 @@ func (x *ListTablesResponse) String() string {
 func (*ListTablesResponse) ProtoMessage() {}
 
 func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[12]
+	mi := &file_keelson_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1229,7 @@ func (x *ListTablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTablesResponse.ProtoReflect.Descriptor instead.
 func (*ListTablesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListTablesResponse) GetTables() []*TableInfo {
@@ -1181,7 +1251,7 @@ type SetReplicasRequest struct {
 
 func (x *SetReplicasRequest) Reset() {
 	*x = SetReplicasRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[13]
+	mi := &file_keelson_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1263,7 @@ func (x *SetReplicasRequest) String() string {
 func (*SetReplicasRequest) ProtoMessage() {}
 
 func (x *SetReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[13]
+	mi := &file_keelson_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1276,7 @@ func (x *SetReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicasRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetReplicasRequest) GetTable() string {
@@ -1239,7 +1309,7 @@ type SetReplicasResponse struct {
 
 func (x *SetReplicasResponse) Reset() {
 	*x = SetReplicasResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[14]
+	mi := &file_keelson_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1321,7 @@ func (x *SetReplicasResponse) String() string {
 func (*SetReplicasResponse) ProtoMessage() {}
 
 func (x *SetReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[14]
+	mi := &file_keelson_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1334,7 @@ func (x *SetReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicasResponse.ProtoReflect.Descriptor instead.
 func (*SetReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetReplicasResponse) GetTable() *TableInfo {
@@ -1290,7 +1360,7 @@ type UpdateTableRequest struct {
 
 func (x *UpdateTableRequest) Reset() {
 	*x = UpdateTableRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[15]
+	mi := &file_keelson_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1372,7 @@ func (x *UpdateTableRequest) String() string {
 func (*UpdateTableRequest) ProtoMessage() {}
 
 func (x *UpdateTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[15]
+	mi := &file_keelson_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1385,7 @@ func (x *UpdateTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTableRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdateTableRequest) GetTable() string {
@@ -1362,7 +1432,7 @@ type UpdateTableResponse struct {
 
 func (x *UpdateTableResponse) Reset() {
 	*x = UpdateTableResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[16]
+	mi := &file_keelson_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1444,7 @@ func (x *UpdateTableResponse) String() string {
 func (*UpdateTableResponse) ProtoMessage() {}
 
 func (x *UpdateTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[16]
+	mi := &file_keelson_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1457,7 @@ func (x *UpdateTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTableResponse.ProtoReflect.Descriptor instead.
 func (*UpdateTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateTableResponse) GetTable() *TableInfo {
@@ -1412,7 +1482,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[17]
+	mi := &file_keelson_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1494,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[17]
+	mi := &file_keelson_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1507,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -1469,7 +1539,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[18]
+	mi := &file_keelson_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1551,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[18]
+	mi := &file_keelson_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1564,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type NodeInfo struct {
@@ -1524,14 +1594,28 @@ type NodeInfo struct {
 	// Changes when the process restarts.
 	Incarnation string `protobuf:"bytes,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The node is draining, and its drain is complete.
-	Drained       bool `protobuf:"varint,16,opt,name=drained,proto3" json:"drained,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drained bool `protobuf:"varint,16,opt,name=drained,proto3" json:"drained,omitempty"`
+	// The node's share of primaries relative to that of a healthy peer: 1, 0.75, 0.5, 0.25 or 0.
+	PrimaryWeight float64 `protobuf:"fixed64,30,opt,name=primary_weight,json=primaryWeight,proto3" json:"primary_weight,omitempty"`
+	// Why primary_weight is below 1: "cpu", "disk" or "network".
+	WeightReason string `protobuf:"bytes,31,opt,name=weight_reason,json=weightReason,proto3" json:"weight_reason,omitempty"`
+	// The node has restarted after a drain or SIGTERM, and its primaries are about to return.
+	AwaitsPrimaries bool `protobuf:"varint,32,opt,name=awaits_primaries,json=awaitsPrimaries,proto3" json:"awaits_primaries,omitempty"`
+	// The share of the time in which the node worked or waited for a processor, from 0 to 1.
+	BusyShare float64 `protobuf:"fixed64,33,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
+	// The mean time from the arrival of a message until the node reads it.
+	QueueDelaySeconds float64 `protobuf:"fixed64,34,opt,name=queue_delay_seconds,json=queueDelaySeconds,proto3" json:"queue_delay_seconds,omitempty"`
+	// The duration of the fastest of the latest WAL syncs, or 0 if there were too few.
+	SyncSeconds float64 `protobuf:"fixed64,35,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
+	// The share of the TCP segments that were lost on the node's median link.
+	RetransmissionShare float64 `protobuf:"fixed64,36,opt,name=retransmission_share,json=retransmissionShare,proto3" json:"retransmission_share,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[19]
+	mi := &file_keelson_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1627,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[19]
+	mi := &file_keelson_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1640,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -1692,6 +1776,55 @@ func (x *NodeInfo) GetDrained() bool {
 	return false
 }
 
+func (x *NodeInfo) GetPrimaryWeight() float64 {
+	if x != nil {
+		return x.PrimaryWeight
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetWeightReason() string {
+	if x != nil {
+		return x.WeightReason
+	}
+	return ""
+}
+
+func (x *NodeInfo) GetAwaitsPrimaries() bool {
+	if x != nil {
+		return x.AwaitsPrimaries
+	}
+	return false
+}
+
+func (x *NodeInfo) GetBusyShare() float64 {
+	if x != nil {
+		return x.BusyShare
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetQueueDelaySeconds() float64 {
+	if x != nil {
+		return x.QueueDelaySeconds
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetSyncSeconds() float64 {
+	if x != nil {
+		return x.SyncSeconds
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetRetransmissionShare() float64 {
+	if x != nil {
+		return x.RetransmissionShare
+	}
+	return 0
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1700,7 +1833,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[20]
+	mi := &file_keelson_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1845,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[20]
+	mi := &file_keelson_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1858,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type ListNodesResponse struct {
@@ -1738,7 +1871,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[21]
+	mi := &file_keelson_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1883,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[21]
+	mi := &file_keelson_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1896,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -1787,7 +1920,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[22]
+	mi := &file_keelson_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1932,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[22]
+	mi := &file_keelson_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1945,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -1849,7 +1982,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[23]
+	mi := &file_keelson_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1994,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[23]
+	mi := &file_keelson_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2007,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DrainNodeResponse) GetComplete() bool {
@@ -1914,7 +2047,7 @@ type UndrainNodeRequest struct {
 
 func (x *UndrainNodeRequest) Reset() {
 	*x = UndrainNodeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[24]
+	mi := &file_keelson_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2059,7 @@ func (x *UndrainNodeRequest) String() string {
 func (*UndrainNodeRequest) ProtoMessage() {}
 
 func (x *UndrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[24]
+	mi := &file_keelson_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2072,7 @@ func (x *UndrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*UndrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UndrainNodeRequest) GetNode() string {
@@ -1957,7 +2090,7 @@ type UndrainNodeResponse struct {
 
 func (x *UndrainNodeResponse) Reset() {
 	*x = UndrainNodeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[25]
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2102,7 @@ func (x *UndrainNodeResponse) String() string {
 func (*UndrainNodeResponse) ProtoMessage() {}
 
 func (x *UndrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[25]
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2115,7 @@ func (x *UndrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*UndrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type RemoveNodeRequest struct {
@@ -1996,7 +2129,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2141,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2154,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2046,7 +2179,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2191,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2204,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type AcceptTimeRequest struct {
@@ -2084,7 +2217,7 @@ type AcceptTimeRequest struct {
 
 func (x *AcceptTimeRequest) Reset() {
 	*x = AcceptTimeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2229,7 @@ func (x *AcceptTimeRequest) String() string {
 func (*AcceptTimeRequest) ProtoMessage() {}
 
 func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2242,7 @@ func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTimeRequest.ProtoReflect.Descriptor instead.
 func (*AcceptTimeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AcceptTimeRequest) GetSettle() bool {
@@ -2129,7 +2262,7 @@ type AcceptTimeResponse struct {
 
 func (x *AcceptTimeResponse) Reset() {
 	*x = AcceptTimeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2274,7 @@ func (x *AcceptTimeResponse) String() string {
 func (*AcceptTimeResponse) ProtoMessage() {}
 
 func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2287,7 @@ func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTimeResponse.ProtoReflect.Descriptor instead.
 func (*AcceptTimeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AcceptTimeResponse) GetStepSeconds() float64 {
@@ -2172,7 +2305,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2317,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2330,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -2209,7 +2342,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2354,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2367,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -2256,7 +2389,7 @@ type PlanUpgradeRequest struct {
 
 func (x *PlanUpgradeRequest) Reset() {
 	*x = PlanUpgradeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2401,7 @@ func (x *PlanUpgradeRequest) String() string {
 func (*PlanUpgradeRequest) ProtoMessage() {}
 
 func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2414,7 @@ func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PlanUpgradeRequest) GetBatchPercent() uint32 {
@@ -2307,7 +2440,7 @@ type UpgradeBatch struct {
 
 func (x *UpgradeBatch) Reset() {
 	*x = UpgradeBatch{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2452,7 @@ func (x *UpgradeBatch) String() string {
 func (*UpgradeBatch) ProtoMessage() {}
 
 func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2465,7 @@ func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeBatch.ProtoReflect.Descriptor instead.
 func (*UpgradeBatch) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UpgradeBatch) GetNodes() []string {
@@ -2354,7 +2487,7 @@ type PlanUpgradeResponse struct {
 
 func (x *PlanUpgradeResponse) Reset() {
 	*x = PlanUpgradeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2499,7 @@ func (x *PlanUpgradeResponse) String() string {
 func (*PlanUpgradeResponse) ProtoMessage() {}
 
 func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2512,7 @@ func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PlanUpgradeResponse) GetBatches() []*UpgradeBatch {
@@ -2408,7 +2541,7 @@ type DescribePartitionRequest struct {
 
 func (x *DescribePartitionRequest) Reset() {
 	*x = DescribePartitionRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2553,7 @@ func (x *DescribePartitionRequest) String() string {
 func (*DescribePartitionRequest) ProtoMessage() {}
 
 func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2566,7 @@ func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DescribePartitionRequest) GetTable() string {
@@ -2483,7 +2616,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2628,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2641,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplicaInfo) GetNode() string {
@@ -2624,7 +2757,7 @@ type DescribePartitionResponse struct {
 
 func (x *DescribePartitionResponse) Reset() {
 	*x = DescribePartitionResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2769,7 @@ func (x *DescribePartitionResponse) String() string {
 func (*DescribePartitionResponse) ProtoMessage() {}
 
 func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2782,7 @@ func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionResponse.ProtoReflect.Descriptor instead.
 func (*DescribePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DescribePartitionResponse) GetTable() string {
@@ -2743,7 +2876,7 @@ type MovePrimaryRequest struct {
 
 func (x *MovePrimaryRequest) Reset() {
 	*x = MovePrimaryRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +2888,7 @@ func (x *MovePrimaryRequest) String() string {
 func (*MovePrimaryRequest) ProtoMessage() {}
 
 func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +2901,7 @@ func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryRequest.ProtoReflect.Descriptor instead.
 func (*MovePrimaryRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MovePrimaryRequest) GetTable() string {
@@ -2808,7 +2941,7 @@ type MovePrimaryResponse struct {
 
 func (x *MovePrimaryResponse) Reset() {
 	*x = MovePrimaryResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2953,7 @@ func (x *MovePrimaryResponse) String() string {
 func (*MovePrimaryResponse) ProtoMessage() {}
 
 func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2966,7 @@ func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryResponse.ProtoReflect.Descriptor instead.
 func (*MovePrimaryResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MovePrimaryResponse) GetNumber() string {
@@ -2862,7 +2995,7 @@ type DiscardLostRangesRequest struct {
 
 func (x *DiscardLostRangesRequest) Reset() {
 	*x = DiscardLostRangesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3007,7 @@ func (x *DiscardLostRangesRequest) String() string {
 func (*DiscardLostRangesRequest) ProtoMessage() {}
 
 func (x *DiscardLostRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3020,7 @@ func (x *DiscardLostRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardLostRangesRequest.ProtoReflect.Descriptor instead.
 func (*DiscardLostRangesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DiscardLostRangesRequest) GetTable() string {
@@ -2944,7 +3077,7 @@ type DiscardLostRangesResponse struct {
 
 func (x *DiscardLostRangesResponse) Reset() {
 	*x = DiscardLostRangesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3089,7 @@ func (x *DiscardLostRangesResponse) String() string {
 func (*DiscardLostRangesResponse) ProtoMessage() {}
 
 func (x *DiscardLostRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3102,7 @@ func (x *DiscardLostRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardLostRangesResponse.ProtoReflect.Descriptor instead.
 func (*DiscardLostRangesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DiscardLostRangesResponse) GetRanges() []string {
@@ -3017,7 +3150,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3162,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3175,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ForceRecoverRequest) GetTable() string {
@@ -3125,7 +3258,7 @@ type ForceRecoverResponse struct {
 
 func (x *ForceRecoverResponse) Reset() {
 	*x = ForceRecoverResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3270,7 @@ func (x *ForceRecoverResponse) String() string {
 func (*ForceRecoverResponse) ProtoMessage() {}
 
 func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3283,7 @@ func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ForceRecoverResponse) GetSurvivingNodes() []string {
@@ -3231,7 +3364,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3376,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3389,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type InitClusterResponse struct {
@@ -3269,7 +3402,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3414,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3427,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -3332,7 +3465,7 @@ type QuarantineInfo struct {
 
 func (x *QuarantineInfo) Reset() {
 	*x = QuarantineInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3477,7 @@ func (x *QuarantineInfo) String() string {
 func (*QuarantineInfo) ProtoMessage() {}
 
 func (x *QuarantineInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3490,7 @@ func (x *QuarantineInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineInfo.ProtoReflect.Descriptor instead.
 func (*QuarantineInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *QuarantineInfo) GetId() string {
@@ -3445,7 +3578,7 @@ type ListQuarantineRequest struct {
 
 func (x *ListQuarantineRequest) Reset() {
 	*x = ListQuarantineRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3590,7 @@ func (x *ListQuarantineRequest) String() string {
 func (*ListQuarantineRequest) ProtoMessage() {}
 
 func (x *ListQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3603,7 @@ func (x *ListQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*ListQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type ListQuarantineResponse struct {
@@ -3485,7 +3618,7 @@ type ListQuarantineResponse struct {
 
 func (x *ListQuarantineResponse) Reset() {
 	*x = ListQuarantineResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3630,7 @@ func (x *ListQuarantineResponse) String() string {
 func (*ListQuarantineResponse) ProtoMessage() {}
 
 func (x *ListQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3643,7 @@ func (x *ListQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*ListQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListQuarantineResponse) GetEntries() []*QuarantineInfo {
@@ -3537,7 +3670,7 @@ type DeleteQuarantineRequest struct {
 
 func (x *DeleteQuarantineRequest) Reset() {
 	*x = DeleteQuarantineRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3682,7 @@ func (x *DeleteQuarantineRequest) String() string {
 func (*DeleteQuarantineRequest) ProtoMessage() {}
 
 func (x *DeleteQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3695,7 @@ func (x *DeleteQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*DeleteQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DeleteQuarantineRequest) GetId() string {
@@ -3580,7 +3713,7 @@ type DeleteQuarantineResponse struct {
 
 func (x *DeleteQuarantineResponse) Reset() {
 	*x = DeleteQuarantineResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3725,7 @@ func (x *DeleteQuarantineResponse) String() string {
 func (*DeleteQuarantineResponse) ProtoMessage() {}
 
 func (x *DeleteQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3738,7 @@ func (x *DeleteQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*DeleteQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 // SuffixInfo describes the file in which a node has saved the discarded end of a replica's log.
@@ -3628,7 +3761,7 @@ type SuffixInfo struct {
 
 func (x *SuffixInfo) Reset() {
 	*x = SuffixInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3773,7 @@ func (x *SuffixInfo) String() string {
 func (*SuffixInfo) ProtoMessage() {}
 
 func (x *SuffixInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3786,7 @@ func (x *SuffixInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuffixInfo.ProtoReflect.Descriptor instead.
 func (*SuffixInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SuffixInfo) GetId() string {
@@ -3722,7 +3855,7 @@ type ListSuffixesRequest struct {
 
 func (x *ListSuffixesRequest) Reset() {
 	*x = ListSuffixesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3867,7 @@ func (x *ListSuffixesRequest) String() string {
 func (*ListSuffixesRequest) ProtoMessage() {}
 
 func (x *ListSuffixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3880,7 @@ func (x *ListSuffixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuffixesRequest.ProtoReflect.Descriptor instead.
 func (*ListSuffixesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListSuffixesRequest) GetPageToken() string {
@@ -3771,7 +3904,7 @@ type ListSuffixesResponse struct {
 
 func (x *ListSuffixesResponse) Reset() {
 	*x = ListSuffixesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3916,7 @@ func (x *ListSuffixesResponse) String() string {
 func (*ListSuffixesResponse) ProtoMessage() {}
 
 func (x *ListSuffixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3929,7 @@ func (x *ListSuffixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuffixesResponse.ProtoReflect.Descriptor instead.
 func (*ListSuffixesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListSuffixesResponse) GetSuffixes() []*SuffixInfo {
@@ -3832,7 +3965,7 @@ type GetSuffixRequest struct {
 
 func (x *GetSuffixRequest) Reset() {
 	*x = GetSuffixRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +3977,7 @@ func (x *GetSuffixRequest) String() string {
 func (*GetSuffixRequest) ProtoMessage() {}
 
 func (x *GetSuffixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +3990,7 @@ func (x *GetSuffixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSuffixRequest.ProtoReflect.Descriptor instead.
 func (*GetSuffixRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetSuffixRequest) GetId() string {
@@ -3893,7 +4026,7 @@ type SuffixChange struct {
 
 func (x *SuffixChange) Reset() {
 	*x = SuffixChange{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +4038,7 @@ func (x *SuffixChange) String() string {
 func (*SuffixChange) ProtoMessage() {}
 
 func (x *SuffixChange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +4051,7 @@ func (x *SuffixChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuffixChange.ProtoReflect.Descriptor instead.
 func (*SuffixChange) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SuffixChange) GetIndex() uint64 {
@@ -3974,7 +4107,7 @@ type GetSuffixResponse struct {
 
 func (x *GetSuffixResponse) Reset() {
 	*x = GetSuffixResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4119,7 @@ func (x *GetSuffixResponse) String() string {
 func (*GetSuffixResponse) ProtoMessage() {}
 
 func (x *GetSuffixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4132,7 @@ func (x *GetSuffixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSuffixResponse.ProtoReflect.Descriptor instead.
 func (*GetSuffixResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetSuffixResponse) GetChanges() []*SuffixChange {
@@ -4026,7 +4159,7 @@ type DeleteSuffixRequest struct {
 
 func (x *DeleteSuffixRequest) Reset() {
 	*x = DeleteSuffixRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[57]
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4171,7 @@ func (x *DeleteSuffixRequest) String() string {
 func (*DeleteSuffixRequest) ProtoMessage() {}
 
 func (x *DeleteSuffixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[57]
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4184,7 @@ func (x *DeleteSuffixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSuffixRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSuffixRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DeleteSuffixRequest) GetId() string {
@@ -4069,7 +4202,7 @@ type DeleteSuffixResponse struct {
 
 func (x *DeleteSuffixResponse) Reset() {
 	*x = DeleteSuffixResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4214,7 @@ func (x *DeleteSuffixResponse) String() string {
 func (*DeleteSuffixResponse) ProtoMessage() {}
 
 func (x *DeleteSuffixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4227,7 @@ func (x *DeleteSuffixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSuffixResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSuffixResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 type ManagerInfo struct {
@@ -4112,7 +4245,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	mi := &file_keelson_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4257,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	mi := &file_keelson_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4270,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ManagerInfo) GetAddress() string {
@@ -4190,7 +4323,7 @@ type ListManagersRequest struct {
 
 func (x *ListManagersRequest) Reset() {
 	*x = ListManagersRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[60]
+	mi := &file_keelson_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4335,7 @@ func (x *ListManagersRequest) String() string {
 func (*ListManagersRequest) ProtoMessage() {}
 
 func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[60]
+	mi := &file_keelson_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4348,7 @@ func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersRequest.ProtoReflect.Descriptor instead.
 func (*ListManagersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 type ListManagersResponse struct {
@@ -4227,7 +4360,7 @@ type ListManagersResponse struct {
 
 func (x *ListManagersResponse) Reset() {
 	*x = ListManagersResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[61]
+	mi := &file_keelson_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4372,7 @@ func (x *ListManagersResponse) String() string {
 func (*ListManagersResponse) ProtoMessage() {}
 
 func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[61]
+	mi := &file_keelson_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4385,7 @@ func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListManagersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListManagersResponse) GetManagers() []*ManagerInfo {
@@ -4271,7 +4404,7 @@ type AddManagerRequest struct {
 
 func (x *AddManagerRequest) Reset() {
 	*x = AddManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[62]
+	mi := &file_keelson_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4416,7 @@ func (x *AddManagerRequest) String() string {
 func (*AddManagerRequest) ProtoMessage() {}
 
 func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[62]
+	mi := &file_keelson_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4429,7 @@ func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerRequest.ProtoReflect.Descriptor instead.
 func (*AddManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AddManagerRequest) GetAddress() string {
@@ -4314,7 +4447,7 @@ type AddManagerResponse struct {
 
 func (x *AddManagerResponse) Reset() {
 	*x = AddManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[63]
+	mi := &file_keelson_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4326,7 +4459,7 @@ func (x *AddManagerResponse) String() string {
 func (*AddManagerResponse) ProtoMessage() {}
 
 func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[63]
+	mi := &file_keelson_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4339,7 +4472,7 @@ func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerResponse.ProtoReflect.Descriptor instead.
 func (*AddManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 type RemoveManagerRequest struct {
@@ -4351,7 +4484,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[64]
+	mi := &file_keelson_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4363,7 +4496,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[64]
+	mi := &file_keelson_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4376,7 +4509,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RemoveManagerRequest) GetAddress() string {
@@ -4394,7 +4527,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[65]
+	mi := &file_keelson_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4406,7 +4539,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[65]
+	mi := &file_keelson_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4419,7 +4552,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 type RebuildManagerRequest struct {
@@ -4430,7 +4563,7 @@ type RebuildManagerRequest struct {
 
 func (x *RebuildManagerRequest) Reset() {
 	*x = RebuildManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[66]
+	mi := &file_keelson_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4442,7 +4575,7 @@ func (x *RebuildManagerRequest) String() string {
 func (*RebuildManagerRequest) ProtoMessage() {}
 
 func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[66]
+	mi := &file_keelson_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4455,7 +4588,7 @@ func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerRequest.ProtoReflect.Descriptor instead.
 func (*RebuildManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 type RebuildManagerResponse struct {
@@ -4469,7 +4602,7 @@ type RebuildManagerResponse struct {
 
 func (x *RebuildManagerResponse) Reset() {
 	*x = RebuildManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[67]
+	mi := &file_keelson_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4614,7 @@ func (x *RebuildManagerResponse) String() string {
 func (*RebuildManagerResponse) ProtoMessage() {}
 
 func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[67]
+	mi := &file_keelson_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4627,7 @@ func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerResponse.ProtoReflect.Descriptor instead.
 func (*RebuildManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RebuildManagerResponse) GetGeneration() string {
@@ -4528,7 +4661,7 @@ type ContinueRebuildRequest struct {
 
 func (x *ContinueRebuildRequest) Reset() {
 	*x = ContinueRebuildRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[68]
+	mi := &file_keelson_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4540,7 +4673,7 @@ func (x *ContinueRebuildRequest) String() string {
 func (*ContinueRebuildRequest) ProtoMessage() {}
 
 func (x *ContinueRebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[68]
+	mi := &file_keelson_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4553,7 +4686,7 @@ func (x *ContinueRebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContinueRebuildRequest.ProtoReflect.Descriptor instead.
 func (*ContinueRebuildRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ContinueRebuildRequest) GetGeneration() string {
@@ -4594,7 +4727,7 @@ type ContinueRebuildResponse struct {
 
 func (x *ContinueRebuildResponse) Reset() {
 	*x = ContinueRebuildResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[69]
+	mi := &file_keelson_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +4739,7 @@ func (x *ContinueRebuildResponse) String() string {
 func (*ContinueRebuildResponse) ProtoMessage() {}
 
 func (x *ContinueRebuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[69]
+	mi := &file_keelson_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4752,7 @@ func (x *ContinueRebuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContinueRebuildResponse.ProtoReflect.Descriptor instead.
 func (*ContinueRebuildResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ContinueRebuildResponse) GetBlockers() []string {
@@ -4635,7 +4768,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1bkeelson/v1/monitoring.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb7\f\n" +
+	"\x10GetStatusRequest\"\xe9\f\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -4678,7 +4811,12 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x1bpartitions_on_too_few_racks\x183 \x01(\rR\x17partitionsOnTooFewRacks\x12<\n" +
 	"\x1bpartitions_on_too_few_zones\x18n \x01(\rR\x17partitionsOnTooFewZones\x123\n" +
 	"\bmanagers\x184 \x03(\v2\x17.keelson.v1.ManagerInfoR\bmanagers\x12#\n" +
-	"\rnodes_drained\x185 \x01(\rR\fnodesDrained\".\n" +
+	"\rnodes_drained\x185 \x01(\rR\fnodesDrained\x120\n" +
+	"\boutliers\x18\x82\x01 \x03(\v2\x13.keelson.v1.OutlierR\boutliers\"i\n" +
+	"\aOutlier\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
+	"\x0eprimary_weight\x18\x02 \x01(\x01R\rprimaryWeight\x12#\n" +
+	"\rweight_reason\x18\x03 \x01(\tR\fweightReason\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +
 	"\x17GetPartitionMapResponse\x12\x16\n" +
@@ -4750,7 +4888,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\tR\atableId\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x13\n" +
-	"\x11DropTableResponse\"\xd1\x04\n" +
+	"\x11DropTableResponse\"\xed\x06\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -4773,7 +4911,15 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"peer_count\x18\x0e \x01(\rR\tpeerCount\x12 \n" +
 	"\vincarnation\x18\x0f \x01(\tR\vincarnation\x12\x18\n" +
-	"\adrained\x18\x10 \x01(\bR\adrained\"\x12\n" +
+	"\adrained\x18\x10 \x01(\bR\adrained\x12%\n" +
+	"\x0eprimary_weight\x18\x1e \x01(\x01R\rprimaryWeight\x12#\n" +
+	"\rweight_reason\x18\x1f \x01(\tR\fweightReason\x12)\n" +
+	"\x10awaits_primaries\x18  \x01(\bR\x0fawaitsPrimaries\x12\x1d\n" +
+	"\n" +
+	"busy_share\x18! \x01(\x01R\tbusyShare\x12.\n" +
+	"\x13queue_delay_seconds\x18\" \x01(\x01R\x11queueDelaySeconds\x12!\n" +
+	"\fsync_seconds\x18# \x01(\x01R\vsyncSeconds\x121\n" +
+	"\x14retransmission_share\x18$ \x01(\x01R\x13retransmissionShare\"\x12\n" +
 	"\x10ListNodesRequest\"?\n" +
 	"\x11ListNodesResponse\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.keelson.v1.NodeInfoR\x05nodes\"h\n" +
@@ -5054,207 +5200,209 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),         // 2: keelson.v1.GetStatusResponse
-	(*GetPartitionMapRequest)(nil),    // 3: keelson.v1.GetPartitionMapRequest
-	(*GetPartitionMapResponse)(nil),   // 4: keelson.v1.GetPartitionMapResponse
-	(*ListOperationsRequest)(nil),     // 5: keelson.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),    // 6: keelson.v1.ListOperationsResponse
-	(*Reconfiguration)(nil),           // 7: keelson.v1.Reconfiguration
-	(*Copy)(nil),                      // 8: keelson.v1.Copy
-	(*TableInfo)(nil),                 // 9: keelson.v1.TableInfo
-	(*CreateTableRequest)(nil),        // 10: keelson.v1.CreateTableRequest
-	(*CreateTableResponse)(nil),       // 11: keelson.v1.CreateTableResponse
-	(*ListTablesRequest)(nil),         // 12: keelson.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),        // 13: keelson.v1.ListTablesResponse
-	(*SetReplicasRequest)(nil),        // 14: keelson.v1.SetReplicasRequest
-	(*SetReplicasResponse)(nil),       // 15: keelson.v1.SetReplicasResponse
-	(*UpdateTableRequest)(nil),        // 16: keelson.v1.UpdateTableRequest
-	(*UpdateTableResponse)(nil),       // 17: keelson.v1.UpdateTableResponse
-	(*DropTableRequest)(nil),          // 18: keelson.v1.DropTableRequest
-	(*DropTableResponse)(nil),         // 19: keelson.v1.DropTableResponse
-	(*NodeInfo)(nil),                  // 20: keelson.v1.NodeInfo
-	(*ListNodesRequest)(nil),          // 21: keelson.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),         // 22: keelson.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),          // 23: keelson.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 24: keelson.v1.DrainNodeResponse
-	(*UndrainNodeRequest)(nil),        // 25: keelson.v1.UndrainNodeRequest
-	(*UndrainNodeResponse)(nil),       // 26: keelson.v1.UndrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 27: keelson.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 28: keelson.v1.RemoveNodeResponse
-	(*AcceptTimeRequest)(nil),         // 29: keelson.v1.AcceptTimeRequest
-	(*AcceptTimeResponse)(nil),        // 30: keelson.v1.AcceptTimeResponse
-	(*FinalizeUpgradeRequest)(nil),    // 31: keelson.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 32: keelson.v1.FinalizeUpgradeResponse
-	(*PlanUpgradeRequest)(nil),        // 33: keelson.v1.PlanUpgradeRequest
-	(*UpgradeBatch)(nil),              // 34: keelson.v1.UpgradeBatch
-	(*PlanUpgradeResponse)(nil),       // 35: keelson.v1.PlanUpgradeResponse
-	(*DescribePartitionRequest)(nil),  // 36: keelson.v1.DescribePartitionRequest
-	(*ReplicaInfo)(nil),               // 37: keelson.v1.ReplicaInfo
-	(*DescribePartitionResponse)(nil), // 38: keelson.v1.DescribePartitionResponse
-	(*MovePrimaryRequest)(nil),        // 39: keelson.v1.MovePrimaryRequest
-	(*MovePrimaryResponse)(nil),       // 40: keelson.v1.MovePrimaryResponse
-	(*DiscardLostRangesRequest)(nil),  // 41: keelson.v1.DiscardLostRangesRequest
-	(*DiscardLostRangesResponse)(nil), // 42: keelson.v1.DiscardLostRangesResponse
-	(*ForceRecoverRequest)(nil),       // 43: keelson.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),      // 44: keelson.v1.ForceRecoverResponse
-	(*InitClusterRequest)(nil),        // 45: keelson.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),       // 46: keelson.v1.InitClusterResponse
-	(*QuarantineInfo)(nil),            // 47: keelson.v1.QuarantineInfo
-	(*ListQuarantineRequest)(nil),     // 48: keelson.v1.ListQuarantineRequest
-	(*ListQuarantineResponse)(nil),    // 49: keelson.v1.ListQuarantineResponse
-	(*DeleteQuarantineRequest)(nil),   // 50: keelson.v1.DeleteQuarantineRequest
-	(*DeleteQuarantineResponse)(nil),  // 51: keelson.v1.DeleteQuarantineResponse
-	(*SuffixInfo)(nil),                // 52: keelson.v1.SuffixInfo
-	(*ListSuffixesRequest)(nil),       // 53: keelson.v1.ListSuffixesRequest
-	(*ListSuffixesResponse)(nil),      // 54: keelson.v1.ListSuffixesResponse
-	(*GetSuffixRequest)(nil),          // 55: keelson.v1.GetSuffixRequest
-	(*SuffixChange)(nil),              // 56: keelson.v1.SuffixChange
-	(*GetSuffixResponse)(nil),         // 57: keelson.v1.GetSuffixResponse
-	(*DeleteSuffixRequest)(nil),       // 58: keelson.v1.DeleteSuffixRequest
-	(*DeleteSuffixResponse)(nil),      // 59: keelson.v1.DeleteSuffixResponse
-	(*ManagerInfo)(nil),               // 60: keelson.v1.ManagerInfo
-	(*ListManagersRequest)(nil),       // 61: keelson.v1.ListManagersRequest
-	(*ListManagersResponse)(nil),      // 62: keelson.v1.ListManagersResponse
-	(*AddManagerRequest)(nil),         // 63: keelson.v1.AddManagerRequest
-	(*AddManagerResponse)(nil),        // 64: keelson.v1.AddManagerResponse
-	(*RemoveManagerRequest)(nil),      // 65: keelson.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),     // 66: keelson.v1.RemoveManagerResponse
-	(*RebuildManagerRequest)(nil),     // 67: keelson.v1.RebuildManagerRequest
-	(*RebuildManagerResponse)(nil),    // 68: keelson.v1.RebuildManagerResponse
-	(*ContinueRebuildRequest)(nil),    // 69: keelson.v1.ContinueRebuildRequest
-	(*ContinueRebuildResponse)(nil),   // 70: keelson.v1.ContinueRebuildResponse
-	(*Problem)(nil),                   // 71: keelson.v1.Problem
-	(*TableSettings)(nil),             // 72: keelson.v1.TableSettings
-	(*GetTrafficRequest)(nil),         // 73: keelson.v1.GetTrafficRequest
-	(*CreateBackupRequest)(nil),       // 74: keelson.v1.CreateBackupRequest
-	(*SetBackupScheduleRequest)(nil),  // 75: keelson.v1.SetBackupScheduleRequest
-	(*GetBackupStatusRequest)(nil),    // 76: keelson.v1.GetBackupStatusRequest
-	(*CancelBackupRequest)(nil),       // 77: keelson.v1.CancelBackupRequest
-	(*ListBackupsRequest)(nil),        // 78: keelson.v1.ListBackupsRequest
-	(*VerifyBackupRequest)(nil),       // 79: keelson.v1.VerifyBackupRequest
-	(*DeleteBackupsRequest)(nil),      // 80: keelson.v1.DeleteBackupsRequest
-	(*RestoreBackupRequest)(nil),      // 81: keelson.v1.RestoreBackupRequest
-	(*GetTrafficResponse)(nil),        // 82: keelson.v1.GetTrafficResponse
-	(*CreateBackupResponse)(nil),      // 83: keelson.v1.CreateBackupResponse
-	(*SetBackupScheduleResponse)(nil), // 84: keelson.v1.SetBackupScheduleResponse
-	(*GetBackupStatusResponse)(nil),   // 85: keelson.v1.GetBackupStatusResponse
-	(*CancelBackupResponse)(nil),      // 86: keelson.v1.CancelBackupResponse
-	(*ListBackupsResponse)(nil),       // 87: keelson.v1.ListBackupsResponse
-	(*VerifyBackupResponse)(nil),      // 88: keelson.v1.VerifyBackupResponse
-	(*DeleteBackupsResponse)(nil),     // 89: keelson.v1.DeleteBackupsResponse
-	(*RestoreBackupResponse)(nil),     // 90: keelson.v1.RestoreBackupResponse
+	(*Outlier)(nil),                   // 3: keelson.v1.Outlier
+	(*GetPartitionMapRequest)(nil),    // 4: keelson.v1.GetPartitionMapRequest
+	(*GetPartitionMapResponse)(nil),   // 5: keelson.v1.GetPartitionMapResponse
+	(*ListOperationsRequest)(nil),     // 6: keelson.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),    // 7: keelson.v1.ListOperationsResponse
+	(*Reconfiguration)(nil),           // 8: keelson.v1.Reconfiguration
+	(*Copy)(nil),                      // 9: keelson.v1.Copy
+	(*TableInfo)(nil),                 // 10: keelson.v1.TableInfo
+	(*CreateTableRequest)(nil),        // 11: keelson.v1.CreateTableRequest
+	(*CreateTableResponse)(nil),       // 12: keelson.v1.CreateTableResponse
+	(*ListTablesRequest)(nil),         // 13: keelson.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),        // 14: keelson.v1.ListTablesResponse
+	(*SetReplicasRequest)(nil),        // 15: keelson.v1.SetReplicasRequest
+	(*SetReplicasResponse)(nil),       // 16: keelson.v1.SetReplicasResponse
+	(*UpdateTableRequest)(nil),        // 17: keelson.v1.UpdateTableRequest
+	(*UpdateTableResponse)(nil),       // 18: keelson.v1.UpdateTableResponse
+	(*DropTableRequest)(nil),          // 19: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),         // 20: keelson.v1.DropTableResponse
+	(*NodeInfo)(nil),                  // 21: keelson.v1.NodeInfo
+	(*ListNodesRequest)(nil),          // 22: keelson.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 23: keelson.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),          // 24: keelson.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 25: keelson.v1.DrainNodeResponse
+	(*UndrainNodeRequest)(nil),        // 26: keelson.v1.UndrainNodeRequest
+	(*UndrainNodeResponse)(nil),       // 27: keelson.v1.UndrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 28: keelson.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 29: keelson.v1.RemoveNodeResponse
+	(*AcceptTimeRequest)(nil),         // 30: keelson.v1.AcceptTimeRequest
+	(*AcceptTimeResponse)(nil),        // 31: keelson.v1.AcceptTimeResponse
+	(*FinalizeUpgradeRequest)(nil),    // 32: keelson.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 33: keelson.v1.FinalizeUpgradeResponse
+	(*PlanUpgradeRequest)(nil),        // 34: keelson.v1.PlanUpgradeRequest
+	(*UpgradeBatch)(nil),              // 35: keelson.v1.UpgradeBatch
+	(*PlanUpgradeResponse)(nil),       // 36: keelson.v1.PlanUpgradeResponse
+	(*DescribePartitionRequest)(nil),  // 37: keelson.v1.DescribePartitionRequest
+	(*ReplicaInfo)(nil),               // 38: keelson.v1.ReplicaInfo
+	(*DescribePartitionResponse)(nil), // 39: keelson.v1.DescribePartitionResponse
+	(*MovePrimaryRequest)(nil),        // 40: keelson.v1.MovePrimaryRequest
+	(*MovePrimaryResponse)(nil),       // 41: keelson.v1.MovePrimaryResponse
+	(*DiscardLostRangesRequest)(nil),  // 42: keelson.v1.DiscardLostRangesRequest
+	(*DiscardLostRangesResponse)(nil), // 43: keelson.v1.DiscardLostRangesResponse
+	(*ForceRecoverRequest)(nil),       // 44: keelson.v1.ForceRecoverRequest
+	(*ForceRecoverResponse)(nil),      // 45: keelson.v1.ForceRecoverResponse
+	(*InitClusterRequest)(nil),        // 46: keelson.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),       // 47: keelson.v1.InitClusterResponse
+	(*QuarantineInfo)(nil),            // 48: keelson.v1.QuarantineInfo
+	(*ListQuarantineRequest)(nil),     // 49: keelson.v1.ListQuarantineRequest
+	(*ListQuarantineResponse)(nil),    // 50: keelson.v1.ListQuarantineResponse
+	(*DeleteQuarantineRequest)(nil),   // 51: keelson.v1.DeleteQuarantineRequest
+	(*DeleteQuarantineResponse)(nil),  // 52: keelson.v1.DeleteQuarantineResponse
+	(*SuffixInfo)(nil),                // 53: keelson.v1.SuffixInfo
+	(*ListSuffixesRequest)(nil),       // 54: keelson.v1.ListSuffixesRequest
+	(*ListSuffixesResponse)(nil),      // 55: keelson.v1.ListSuffixesResponse
+	(*GetSuffixRequest)(nil),          // 56: keelson.v1.GetSuffixRequest
+	(*SuffixChange)(nil),              // 57: keelson.v1.SuffixChange
+	(*GetSuffixResponse)(nil),         // 58: keelson.v1.GetSuffixResponse
+	(*DeleteSuffixRequest)(nil),       // 59: keelson.v1.DeleteSuffixRequest
+	(*DeleteSuffixResponse)(nil),      // 60: keelson.v1.DeleteSuffixResponse
+	(*ManagerInfo)(nil),               // 61: keelson.v1.ManagerInfo
+	(*ListManagersRequest)(nil),       // 62: keelson.v1.ListManagersRequest
+	(*ListManagersResponse)(nil),      // 63: keelson.v1.ListManagersResponse
+	(*AddManagerRequest)(nil),         // 64: keelson.v1.AddManagerRequest
+	(*AddManagerResponse)(nil),        // 65: keelson.v1.AddManagerResponse
+	(*RemoveManagerRequest)(nil),      // 66: keelson.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),     // 67: keelson.v1.RemoveManagerResponse
+	(*RebuildManagerRequest)(nil),     // 68: keelson.v1.RebuildManagerRequest
+	(*RebuildManagerResponse)(nil),    // 69: keelson.v1.RebuildManagerResponse
+	(*ContinueRebuildRequest)(nil),    // 70: keelson.v1.ContinueRebuildRequest
+	(*ContinueRebuildResponse)(nil),   // 71: keelson.v1.ContinueRebuildResponse
+	(*Problem)(nil),                   // 72: keelson.v1.Problem
+	(*TableSettings)(nil),             // 73: keelson.v1.TableSettings
+	(*GetTrafficRequest)(nil),         // 74: keelson.v1.GetTrafficRequest
+	(*CreateBackupRequest)(nil),       // 75: keelson.v1.CreateBackupRequest
+	(*SetBackupScheduleRequest)(nil),  // 76: keelson.v1.SetBackupScheduleRequest
+	(*GetBackupStatusRequest)(nil),    // 77: keelson.v1.GetBackupStatusRequest
+	(*CancelBackupRequest)(nil),       // 78: keelson.v1.CancelBackupRequest
+	(*ListBackupsRequest)(nil),        // 79: keelson.v1.ListBackupsRequest
+	(*VerifyBackupRequest)(nil),       // 80: keelson.v1.VerifyBackupRequest
+	(*DeleteBackupsRequest)(nil),      // 81: keelson.v1.DeleteBackupsRequest
+	(*RestoreBackupRequest)(nil),      // 82: keelson.v1.RestoreBackupRequest
+	(*GetTrafficResponse)(nil),        // 83: keelson.v1.GetTrafficResponse
+	(*CreateBackupResponse)(nil),      // 84: keelson.v1.CreateBackupResponse
+	(*SetBackupScheduleResponse)(nil), // 85: keelson.v1.SetBackupScheduleResponse
+	(*GetBackupStatusResponse)(nil),   // 86: keelson.v1.GetBackupStatusResponse
+	(*CancelBackupResponse)(nil),      // 87: keelson.v1.CancelBackupResponse
+	(*ListBackupsResponse)(nil),       // 88: keelson.v1.ListBackupsResponse
+	(*VerifyBackupResponse)(nil),      // 89: keelson.v1.VerifyBackupResponse
+	(*DeleteBackupsResponse)(nil),     // 90: keelson.v1.DeleteBackupsResponse
+	(*RestoreBackupResponse)(nil),     // 91: keelson.v1.RestoreBackupResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
-	71, // 0: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	60, // 1: keelson.v1.GetStatusResponse.managers:type_name -> keelson.v1.ManagerInfo
-	7,  // 2: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
-	8,  // 3: keelson.v1.ListOperationsResponse.copies:type_name -> keelson.v1.Copy
-	72, // 4: keelson.v1.TableInfo.settings:type_name -> keelson.v1.TableSettings
-	72, // 5: keelson.v1.CreateTableRequest.settings:type_name -> keelson.v1.TableSettings
-	9,  // 6: keelson.v1.CreateTableResponse.table:type_name -> keelson.v1.TableInfo
-	9,  // 7: keelson.v1.ListTablesResponse.tables:type_name -> keelson.v1.TableInfo
-	9,  // 8: keelson.v1.SetReplicasResponse.table:type_name -> keelson.v1.TableInfo
-	72, // 9: keelson.v1.UpdateTableRequest.settings:type_name -> keelson.v1.TableSettings
-	9,  // 10: keelson.v1.UpdateTableResponse.table:type_name -> keelson.v1.TableInfo
-	20, // 11: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
-	34, // 12: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
-	0,  // 13: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
-	37, // 14: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
-	7,  // 15: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
-	8,  // 16: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	42, // 17: keelson.v1.DiscardLostRangesRequest.expected_plan:type_name -> keelson.v1.DiscardLostRangesResponse
-	44, // 18: keelson.v1.ForceRecoverRequest.expected_plan:type_name -> keelson.v1.ForceRecoverResponse
-	47, // 19: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
-	52, // 20: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
-	56, // 21: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
-	60, // 22: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
-	1,  // 23: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	73, // 24: keelson.v1.AdminService.GetTraffic:input_type -> keelson.v1.GetTrafficRequest
-	3,  // 25: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
-	5,  // 26: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
-	10, // 27: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
-	12, // 28: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	14, // 29: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
-	16, // 30: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
-	18, // 31: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
-	74, // 32: keelson.v1.AdminService.CreateBackup:input_type -> keelson.v1.CreateBackupRequest
-	75, // 33: keelson.v1.AdminService.SetBackupSchedule:input_type -> keelson.v1.SetBackupScheduleRequest
-	76, // 34: keelson.v1.AdminService.GetBackupStatus:input_type -> keelson.v1.GetBackupStatusRequest
-	77, // 35: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
-	78, // 36: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	79, // 37: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
-	80, // 38: keelson.v1.AdminService.DeleteBackups:input_type -> keelson.v1.DeleteBackupsRequest
-	81, // 39: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
-	21, // 40: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
-	23, // 41: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
-	25, // 42: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
-	27, // 43: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	33, // 44: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	31, // 45: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	29, // 46: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
-	36, // 47: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	39, // 48: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	43, // 49: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	41, // 50: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
-	48, // 51: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
-	50, // 52: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
-	53, // 53: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
-	55, // 54: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
-	58, // 55: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
-	45, // 56: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	61, // 57: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	63, // 58: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	65, // 59: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	67, // 60: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	69, // 61: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
-	2,  // 62: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	82, // 63: keelson.v1.AdminService.GetTraffic:output_type -> keelson.v1.GetTrafficResponse
-	4,  // 64: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 65: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 66: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 67: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 68: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 69: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
-	19, // 70: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	83, // 71: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
-	84, // 72: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
-	85, // 73: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
-	86, // 74: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
-	87, // 75: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	88, // 76: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
-	89, // 77: keelson.v1.AdminService.DeleteBackups:output_type -> keelson.v1.DeleteBackupsResponse
-	90, // 78: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
-	22, // 79: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	24, // 80: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	26, // 81: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	28, // 82: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	35, // 83: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	32, // 84: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	30, // 85: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	38, // 86: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	40, // 87: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	44, // 88: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	42, // 89: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
-	49, // 90: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	51, // 91: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	54, // 92: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
-	57, // 93: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
-	59, // 94: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
-	46, // 95: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	62, // 96: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	64, // 97: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	66, // 98: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	68, // 99: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	70, // 100: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
-	62, // [62:101] is the sub-list for method output_type
-	23, // [23:62] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	72, // 0: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	61, // 1: keelson.v1.GetStatusResponse.managers:type_name -> keelson.v1.ManagerInfo
+	3,  // 2: keelson.v1.GetStatusResponse.outliers:type_name -> keelson.v1.Outlier
+	8,  // 3: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
+	9,  // 4: keelson.v1.ListOperationsResponse.copies:type_name -> keelson.v1.Copy
+	73, // 5: keelson.v1.TableInfo.settings:type_name -> keelson.v1.TableSettings
+	73, // 6: keelson.v1.CreateTableRequest.settings:type_name -> keelson.v1.TableSettings
+	10, // 7: keelson.v1.CreateTableResponse.table:type_name -> keelson.v1.TableInfo
+	10, // 8: keelson.v1.ListTablesResponse.tables:type_name -> keelson.v1.TableInfo
+	10, // 9: keelson.v1.SetReplicasResponse.table:type_name -> keelson.v1.TableInfo
+	73, // 10: keelson.v1.UpdateTableRequest.settings:type_name -> keelson.v1.TableSettings
+	10, // 11: keelson.v1.UpdateTableResponse.table:type_name -> keelson.v1.TableInfo
+	21, // 12: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
+	35, // 13: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
+	0,  // 14: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
+	38, // 15: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
+	8,  // 16: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
+	9,  // 17: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
+	43, // 18: keelson.v1.DiscardLostRangesRequest.expected_plan:type_name -> keelson.v1.DiscardLostRangesResponse
+	45, // 19: keelson.v1.ForceRecoverRequest.expected_plan:type_name -> keelson.v1.ForceRecoverResponse
+	48, // 20: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
+	53, // 21: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
+	57, // 22: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
+	61, // 23: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	1,  // 24: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	74, // 25: keelson.v1.AdminService.GetTraffic:input_type -> keelson.v1.GetTrafficRequest
+	4,  // 26: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
+	6,  // 27: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
+	11, // 28: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
+	13, // 29: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	15, // 30: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
+	17, // 31: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
+	19, // 32: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
+	75, // 33: keelson.v1.AdminService.CreateBackup:input_type -> keelson.v1.CreateBackupRequest
+	76, // 34: keelson.v1.AdminService.SetBackupSchedule:input_type -> keelson.v1.SetBackupScheduleRequest
+	77, // 35: keelson.v1.AdminService.GetBackupStatus:input_type -> keelson.v1.GetBackupStatusRequest
+	78, // 36: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
+	79, // 37: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	80, // 38: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
+	81, // 39: keelson.v1.AdminService.DeleteBackups:input_type -> keelson.v1.DeleteBackupsRequest
+	82, // 40: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
+	22, // 41: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
+	24, // 42: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
+	26, // 43: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
+	28, // 44: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
+	34, // 45: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	32, // 46: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	30, // 47: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	37, // 48: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	40, // 49: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	44, // 50: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	42, // 51: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
+	49, // 52: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	51, // 53: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	54, // 54: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
+	56, // 55: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
+	59, // 56: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
+	46, // 57: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	62, // 58: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	64, // 59: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	66, // 60: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	68, // 61: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	70, // 62: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
+	2,  // 63: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	83, // 64: keelson.v1.AdminService.GetTraffic:output_type -> keelson.v1.GetTrafficResponse
+	5,  // 65: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	7,  // 66: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	12, // 67: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	14, // 68: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	16, // 69: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	18, // 70: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
+	20, // 71: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	84, // 72: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
+	85, // 73: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
+	86, // 74: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
+	87, // 75: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
+	88, // 76: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	89, // 77: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
+	90, // 78: keelson.v1.AdminService.DeleteBackups:output_type -> keelson.v1.DeleteBackupsResponse
+	91, // 79: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
+	23, // 80: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	25, // 81: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	27, // 82: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	29, // 83: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	36, // 84: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	33, // 85: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	31, // 86: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	39, // 87: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	41, // 88: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	45, // 89: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	43, // 90: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	50, // 91: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	52, // 92: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	55, // 93: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
+	58, // 94: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
+	60, // 95: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
+	47, // 96: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	63, // 97: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	65, // 98: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	67, // 99: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	69, // 100: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	71, // 101: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
+	63, // [63:102] is the sub-list for method output_type
+	24, // [24:63] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_admin_proto_init() }
@@ -5271,7 +5419,7 @@ func file_keelson_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

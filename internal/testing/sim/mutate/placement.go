@@ -9,7 +9,7 @@ var _ = registerMutants([]mutant{
 		"manager/placement/balance.go", "MeasureCrowding(replicas, target, source) > MeasureCrowding(replicas, source, source)", "false",
 	}}},
 	{name: "balancing-ignores-primary-zone", focus: "placement", edits: []edit{{
-		"manager/placement/balance.go", "OrderByPrimaryZone(b.mover.GetPrimaryZone(partition), target, replicas[0]) > 0", "false",
+		"manager/placement/balance.go", "OrderByPrimaryZone(b.mover.GetPrimaryZone(partition), partition, target, replicas[0]) > 0", "false",
 	}}},
 	{name: "zones-spread-before-last-node", test: "TestClusterSpreadsAfterLastNodeHasZone", testPackage: "manager/leader", edits: []edit{{
 		"manager/scheduler/repair.go", `return n.Zone == "" &&`, "return false &&",

@@ -145,6 +145,8 @@ type Heartbeat struct {
 	ManagerContactDuration int64 `protobuf:"varint,70,opt,name=manager_contact_duration,json=managerContactDuration,proto3" json:"manager_contact_duration,omitempty"`
 	// The nanoseconds of the shortest of the latest WAL syncs, or 0 if there were too few recently.
 	SyncDuration int64 `protobuf:"varint,148,opt,name=sync_duration,json=syncDuration,proto3" json:"sync_duration,omitempty"`
+	// A node of release 0.4.0 sends none.
+	Load *LoadReport `protobuf:"bytes,160,opt,name=load,proto3" json:"load,omitempty"`
 	// Those of HeartbeatResponse.requested_marks that the process holds.
 	PeerMarks []*PeerMark `protobuf:"bytes,72,rep,name=peer_marks,json=peerMarks,proto3" json:"peer_marks,omitempty"`
 	// Until the node is active: the latest processes whose memory mark the WAL reaches, and this one.
@@ -455,6 +457,13 @@ func (x *Heartbeat) GetSyncDuration() int64 {
 	return 0
 }
 
+func (x *Heartbeat) GetLoad() *LoadReport {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 func (x *Heartbeat) GetPeerMarks() []*PeerMark {
 	if x != nil {
 		return x.PeerMarks
@@ -560,6 +569,140 @@ func (x *PeerMark) GetIsRunning() bool {
 	return false
 }
 
+// LoadReport describes a node's last seconds. The manager compares it with those of the node's peers.
+type LoadReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of the time in which the event loop worked or waited for a processor, from 0 to 1.
+	BusyShare float32 `protobuf:"fixed32,1,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
+	// The mean nanoseconds from the arrival of a message until the event loop polls.
+	QueueDelay int64 `protobuf:"varint,2,opt,name=queue_delay,json=queueDelay,proto3" json:"queue_delay,omitempty"`
+	// The share of the TCP segments that were lost on the median link to another node.
+	RetransmissionShare float32 `protobuf:"fixed32,3,opt,name=retransmission_share,json=retransmissionShare,proto3" json:"retransmission_share,omitempty"`
+	// The estimated cores that the requests to the node's primaries take.
+	Cost float32 `protobuf:"fixed32,4,opt,name=cost,proto3" json:"cost,omitempty"`
+	// The largest parts of cost, in descending order.
+	CostliestPartitions []*PartitionCost `protobuf:"bytes,5,rep,name=costliest_partitions,json=costliestPartitions,proto3" json:"costliest_partitions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LoadReport) GetBusyShare() float32 {
+	if x != nil {
+		return x.BusyShare
+	}
+	return 0
+}
+
+func (x *LoadReport) GetQueueDelay() int64 {
+	if x != nil {
+		return x.QueueDelay
+	}
+	return 0
+}
+
+func (x *LoadReport) GetRetransmissionShare() float32 {
+	if x != nil {
+		return x.RetransmissionShare
+	}
+	return 0
+}
+
+func (x *LoadReport) GetCost() float32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *LoadReport) GetCostliestPartitions() []*PartitionCost {
+	if x != nil {
+		return x.CostliestPartitions
+	}
+	return nil
+}
+
+type PartitionCost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Cost          float32                `protobuf:"fixed32,2,opt,name=cost,proto3" json:"cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionCost) Reset() {
+	*x = PartitionCost{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionCost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionCost) ProtoMessage() {}
+
+func (x *PartitionCost) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionCost.ProtoReflect.Descriptor instead.
+func (*PartitionCost) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PartitionCost) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *PartitionCost) GetCost() float32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 // TrafficReport summarizes the sampled requests of a node's last seconds. It is empty if there were none.
 type TrafficReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -576,7 +719,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +731,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +744,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TrafficReport) GetRatePerSample() float32 {
@@ -648,7 +791,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +803,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +816,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint32 {
@@ -695,7 +838,7 @@ type SampledRate struct {
 
 func (x *SampledRate) Reset() {
 	*x = SampledRate{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +850,7 @@ func (x *SampledRate) String() string {
 func (*SampledRate) ProtoMessage() {}
 
 func (x *SampledRate) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +863,7 @@ func (x *SampledRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledRate.ProtoReflect.Descriptor instead.
 func (*SampledRate) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SampledRate) GetPartition() uint64 {
@@ -781,7 +924,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +936,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +949,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -943,7 +1086,7 @@ type CleanStop struct {
 
 func (x *CleanStop) Reset() {
 	*x = CleanStop{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1098,7 @@ func (x *CleanStop) String() string {
 func (*CleanStop) ProtoMessage() {}
 
 func (x *CleanStop) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1111,7 @@ func (x *CleanStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
 func (*CleanStop) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CleanStop) GetIncarnation() uint64 {
@@ -1015,7 +1158,7 @@ type ReplicaAdmission struct {
 
 func (x *ReplicaAdmission) Reset() {
 	*x = ReplicaAdmission{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1170,7 @@ func (x *ReplicaAdmission) String() string {
 func (*ReplicaAdmission) ProtoMessage() {}
 
 func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1183,7 @@ func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAdmission.ProtoReflect.Descriptor instead.
 func (*ReplicaAdmission) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaAdmission) GetPartitions() []uint64 {
@@ -1105,7 +1248,7 @@ type QuarantinedData struct {
 
 func (x *QuarantinedData) Reset() {
 	*x = QuarantinedData{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1260,7 @@ func (x *QuarantinedData) String() string {
 func (*QuarantinedData) ProtoMessage() {}
 
 func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1273,7 @@ func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedData.ProtoReflect.Descriptor instead.
 func (*QuarantinedData) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuarantinedData) GetName() string {
@@ -1158,7 +1301,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xb8\r\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xea\r\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1203,7 +1346,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\fhas_suffixes\x18\x9c\x01 \x01(\bR\vhasSuffixes\x12O\n" +
 	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\x128\n" +
 	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\x12$\n" +
-	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\x128\n" +
+	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\x120\n" +
+	"\x04load\x18\xa0\x01 \x01(\v2\x1b.keelson.wire.v1.LoadReportR\x04load\x128\n" +
 	"\n" +
 	"peer_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\tpeerMarks\x12/\n" +
 	"\x13marked_incarnations\x18I \x03(\x06R\x12markedIncarnations\x12\x1c\n" +
@@ -1215,7 +1359,19 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
-	"is_running\x18\x04 \x01(\bR\tisRunning\"\x9e\x02\n" +
+	"is_running\x18\x04 \x01(\bR\tisRunning\"\xe6\x01\n" +
+	"\n" +
+	"LoadReport\x12\x1d\n" +
+	"\n" +
+	"busy_share\x18\x01 \x01(\x02R\tbusyShare\x12\x1f\n" +
+	"\vqueue_delay\x18\x02 \x01(\x03R\n" +
+	"queueDelay\x121\n" +
+	"\x14retransmission_share\x18\x03 \x01(\x02R\x13retransmissionShare\x12\x12\n" +
+	"\x04cost\x18\x04 \x01(\x02R\x04cost\x12Q\n" +
+	"\x14costliest_partitions\x18\x05 \x03(\v2\x1e.keelson.wire.v1.PartitionCostR\x13costliestPartitions\"A\n" +
+	"\rPartitionCost\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x12\n" +
+	"\x04cost\x18\x02 \x01(\x02R\x04cost\"\x9e\x02\n" +
 	"\rTrafficReport\x12&\n" +
 	"\x0frate_per_sample\x18\x01 \x01(\x02R\rratePerSample\x12?\n" +
 	"\tlatencies\x18\x02 \x03(\v2!.keelson.wire.v1.LatencyHistogramR\tlatencies\x124\n" +
@@ -1292,45 +1448,49 @@ func file_keelson_wire_v1_heartbeat_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_heartbeat_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(Admission)(0),            // 0: keelson.wire.v1.Admission
 	(*Heartbeat)(nil),         // 1: keelson.wire.v1.Heartbeat
 	(*PeerMark)(nil),          // 2: keelson.wire.v1.PeerMark
-	(*TrafficReport)(nil),     // 3: keelson.wire.v1.TrafficReport
-	(*LatencyHistogram)(nil),  // 4: keelson.wire.v1.LatencyHistogram
-	(*SampledRate)(nil),       // 5: keelson.wire.v1.SampledRate
-	(*HeartbeatResponse)(nil), // 6: keelson.wire.v1.HeartbeatResponse
-	(*CleanStop)(nil),         // 7: keelson.wire.v1.CleanStop
-	(*ReplicaAdmission)(nil),  // 8: keelson.wire.v1.ReplicaAdmission
-	(*QuarantinedData)(nil),   // 9: keelson.wire.v1.QuarantinedData
-	(*ClockSample)(nil),       // 10: keelson.wire.v1.ClockSample
-	(*StoreListVersion)(nil),  // 11: keelson.wire.v1.StoreListVersion
-	(*ClusterTime)(nil),       // 12: keelson.wire.v1.ClusterTime
-	(*LeaderClock)(nil),       // 13: keelson.wire.v1.LeaderClock
+	(*LoadReport)(nil),        // 3: keelson.wire.v1.LoadReport
+	(*PartitionCost)(nil),     // 4: keelson.wire.v1.PartitionCost
+	(*TrafficReport)(nil),     // 5: keelson.wire.v1.TrafficReport
+	(*LatencyHistogram)(nil),  // 6: keelson.wire.v1.LatencyHistogram
+	(*SampledRate)(nil),       // 7: keelson.wire.v1.SampledRate
+	(*HeartbeatResponse)(nil), // 8: keelson.wire.v1.HeartbeatResponse
+	(*CleanStop)(nil),         // 9: keelson.wire.v1.CleanStop
+	(*ReplicaAdmission)(nil),  // 10: keelson.wire.v1.ReplicaAdmission
+	(*QuarantinedData)(nil),   // 11: keelson.wire.v1.QuarantinedData
+	(*ClockSample)(nil),       // 12: keelson.wire.v1.ClockSample
+	(*StoreListVersion)(nil),  // 13: keelson.wire.v1.StoreListVersion
+	(*ClusterTime)(nil),       // 14: keelson.wire.v1.ClusterTime
+	(*LeaderClock)(nil),       // 15: keelson.wire.v1.LeaderClock
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
-	3,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
-	10, // 1: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
-	7,  // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	9,  // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
-	11, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
-	2,  // 5: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
-	4,  // 6: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
-	5,  // 7: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
-	5,  // 8: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
-	5,  // 9: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
-	0,  // 10: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
-	12, // 11: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	13, // 12: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
-	8,  // 13: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	2,  // 14: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
-	7,  // 15: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
+	12, // 1: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
+	9,  // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	11, // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
+	13, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
+	3,  // 5: keelson.wire.v1.Heartbeat.load:type_name -> keelson.wire.v1.LoadReport
+	2,  // 6: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
+	4,  // 7: keelson.wire.v1.LoadReport.costliest_partitions:type_name -> keelson.wire.v1.PartitionCost
+	6,  // 8: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
+	7,  // 9: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
+	7,  // 10: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
+	7,  // 11: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
+	0,  // 12: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
+	14, // 13: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	15, // 14: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
+	10, // 15: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	2,  // 16: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
+	9,  // 17: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }
@@ -1347,7 +1507,7 @@ func file_keelson_wire_v1_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_heartbeat_proto_rawDesc), len(file_keelson_wire_v1_heartbeat_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

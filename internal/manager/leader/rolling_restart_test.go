@@ -1,0 +1,56 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// restartGracefully returns once the new process of n is ready.
+func (c *fakeCluster) restartGracefully(n *fakeNode) {
+	n.heartbeat.Stopping = true
+	c.runUntil(10*time.Second, "the handover is complete", func() bool { return n.response.HandoverComplete })
+	c.killNodes(n)
+	n.heartbeat.AwaitsReadiness = true
+	c.startNodes(n)
+	c.runFor(time.Second)
+	c.runUntil(time.Minute, "the node is ready", func() bool { return n.response.UnreadyReason == "" })
+}
+
+func TestRollingRestartKeepsPrimariesNearMean(t *testing.T) {
+	const nodeCount, meanCount = 12, 40
+	for name, restartNode := range map[string]func(*fakeCluster, *fakeNode){
+		"SIGTERM": (*fakeCluster).restartGracefully,
+		"upgrade": func(c *fakeCluster, n *fakeNode) {
+			c.runUntil(10*time.Second, "the drain is complete", func() bool { return c.drainNode(n, true).Complete })
+			c.restartGracefully(n)
+			c.invokeMethod("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: n.heartbeat.Name}, &keelsonv1.UndrainNodeResponse{})
+			c.runUntil(10*time.Second, "the primaries have returned", func() bool {
+				return !c.leader.nodes.GetNode(n.getID()).AwaitsPrimaries(c.now)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, nodeCount, 4, nodeCount*meanCount, view.Options{})
+			for _, n := range c.nodes {
+				restartNode(c, n)
+				for _, info := range c.leader.nodeHandler.ListNodes().Nodes {
+					if info.PrimaryCount < meanCount*9/10 || info.PrimaryCount > meanCount*11/10 {
+						t.Fatalf("%s has %d primaries after the restart of %s, expected %d within 10%%",
+							info.Name, info.PrimaryCount, n.heartbeat.Name, meanCount)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestReadinessAwaitsNoDistantBalancing(t *testing.T) {
+	c := startCluster(t, 3, 3, 6, view.Options{BalanceDelay: time.Hour})
+	startTime := c.now
+	c.restartGracefully(c.nodes[0])
+	testutil.RequireValue(t, "the readiness within 5 s", c.now < startTime+5*time.Second, true)
+}

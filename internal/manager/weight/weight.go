@@ -1,0 +1,204 @@
+// Package weight derives a node's primary weight from its load signals, relative to those of its peers. It is pure.
+// journal/load-balancing.md has the measurements behind the constants.
+package weight
+
+import "time"
+
+// Reason is the resource that makes a node an outlier.
+type Reason string
+
+// The reasons.
+const (
+	None    Reason = ""
+	CPU     Reason = "cpu"
+	Disk    Reason = "disk"
+	Network Reason = "network"
+)
+
+const (
+	// A node is an outlier if a signal exceeds its minimum, and the factor times that of most peers.
+	minSyncDuration, syncFactor                  = 15 * time.Millisecond, 4
+	minRetransmissionShare, retransmissionFactor = 0.01, 4
+	minBusyShare, busyFactor                     = 0.5, 1.5
+	minQueueDelay, queueFactor                   = 500 * time.Microsecond, 3
+	saturatedShare                               = 0.9
+	// A reduced weight rises only while the signals are below these factors times those of half of the peers, or below half
+	// of their minimums.
+	calmBusyFactor, calmFactor = 1.1, 2
+	// An outlier with severeQueueDelay is about to shed requests.
+	severeQueueDelay = 20 * time.Millisecond
+
+	// VerdictDelay is the time as an outlier after which the weight falls. Time without counts twice against it.
+	VerdictDelay = 8 * time.Second
+	// SevereVerdictDelay applies from severeSyncDuration on. It lets the peers report first if the same load has slowed
+	// their disks too.
+	SevereVerdictDelay, severeSyncDuration = 300 * time.Millisecond, 150 * time.Millisecond
+	// stepInterval is the further time as an outlier before the next reduction. Two rises are twice as far apart.
+	stepInterval = 4 * time.Second
+	// RecoveryDelay is the calm time before a weight rises. It quadruples, up to maxRelapseCount times, if the weight falls
+	// again within relapseMemory of a rise.
+	RecoveryDelay   = 30 * time.Second
+	maxRelapseCount = 3
+	relapseMemory   = 20 * time.Minute
+
+	levelCount = 4
+)
+
+// Signals are those of a node's latest heartbeat. A node of release 0.4.0 has only SyncDuration.
+type Signals struct {
+	// SyncDuration is 0 if the node has not synced recently.
+	SyncDuration time.Duration
+	// HasLoad is true if the remaining fields are known. They are as in wire.LoadReport.
+	HasLoad                              bool
+	QueueDelay                           time.Duration
+	BusyShare, RetransmissionShare, Cost float64
+}
+
+// Weight is a node's share of primaries relative to that of a healthy peer. The zero value is the full weight.
+type Weight struct {
+	// Reason is None at the full weight.
+	Reason Reason
+	// HasSurplus is true if the node has lacked CPU time although it serves more cost in a busy second than its peers.
+	HasSurplus bool
+
+	// reduction is in units of 1/levelCount.
+	reduction, relapseCount int
+	// evidence is the recent time as an outlier, and severeDuration and calmDuration are uninterrupted times.
+	evidence, severeDuration, calmDuration time.Duration
+	// riseTime is that of the latest rise since the weight last fell, or 0.
+	riseTime time.Duration
+}
+
+// GetValue returns 1, 0.75, 0.5, 0.25 or 0.
+func (w Weight) GetValue() float64 { return 1 - float64(w.reduction)/levelCount }
+
+// IsZero reports whether the node should have no primary.
+func (w Weight) IsZero() bool { return w.reduction == levelCount }
+
+// IncludesIndex is true for the share of all indexes that GetValue returns.
+func (w Weight) IncludesIndex(index uint32) bool { return int(index%levelCount) >= w.reduction }
+
+// IsSuspected reports whether the node has recently been an outlier. It should get no further primary.
+func (w Weight) IsSuspected() bool { return w.evidence > 0 }
+
+// NeedsPeers reports whether the result of Update can depend on its peers.
+func NeedsPeers(own Signals) bool {
+	return own.SyncDuration >= minSyncDuration/2 || own.RetransmissionShare >= minRetransmissionShare/2 ||
+		own.BusyShare >= minBusyShare/2
+}
+
+// Update returns the weight at now, which is elapsed after the previous call. peers has the other voters of the node's
+// partitions, because they process the same writes. A load that slows all of them changes no weight.
+//
+// A slow disk or a lossy network delays each request however few there are, so the weight falls to 0 at once. A lack of
+// CPU time halves it until the node keeps up, unless that lack is severe. It rises in quarters.
+func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) Weight {
+	reason := findOutlierReason(own, peers)
+	if reason != None {
+		w.evidence = min(w.evidence+elapsed, VerdictDelay)
+	} else {
+		w.evidence = max(w.evidence-2*elapsed, 0)
+	}
+	w.severeDuration = extendDuration(w.severeDuration, elapsed, reason == Disk && own.SyncDuration >= severeSyncDuration)
+	w.calmDuration = extendDuration(w.calmDuration, elapsed, w.reduction > 0 && w.evidence == 0 && isCalm(own, peers))
+	w.HasSurplus = w.HasSurplus && (w.evidence > 0 || w.reduction > 0)
+	switch {
+	case w.evidence == VerdictDelay && reason == CPU:
+		w.evidence -= stepInterval
+		hadSurplus := w.HasSurplus
+		w.HasSurplus = exceedsMost(peers, func(p Signals) (bool, bool) {
+			return p.HasLoad, own.Cost*p.BusyShare > p.Cost*own.BusyShare
+		})
+		switch level := (levelCount - w.reduction) / 2; {
+		case !w.HasSurplus && own.QueueDelay >= severeQueueDelay:
+			w.lowerTo(0, CPU, now)
+		case !w.HasSurplus:
+			w.lowerTo(level, CPU, now)
+		case hadSurplus:
+			// Moving hot partitions apart has not sufficed. At 0 the last one would leave too, and overload the next node.
+			w.lowerTo(max(level, 1), CPU, now)
+		}
+	case w.evidence == VerdictDelay || w.severeDuration > SevereVerdictDelay:
+		w.lowerTo(0, reason, now)
+	case w.calmDuration >= RecoveryDelay<<(2*w.relapseCount):
+		w.calmDuration -= 2 * stepInterval
+		w.riseTime = now
+		if w.reduction--; w.reduction == 0 {
+			w.Reason = None
+		}
+	}
+	return w
+}
+
+func extendDuration(duration, elapsed time.Duration, continues bool) time.Duration {
+	if !continues {
+		return 0
+	}
+	return duration + elapsed
+}
+
+func (w *Weight) lowerTo(level int, reason Reason, now time.Duration) {
+	if levelCount-level <= w.reduction {
+		return
+	}
+	if w.riseTime != 0 && now < w.riseTime+relapseMemory {
+		w.relapseCount = min(w.relapseCount+1, maxRelapseCount)
+	} else if w.riseTime != 0 {
+		w.relapseCount = 0
+	}
+	w.reduction, w.Reason, w.riseTime = levelCount-level, reason, 0
+}
+
+func findOutlierReason(own Signals, peers []Signals) Reason {
+	switch {
+	case exceedsSyncs(own, peers, minSyncDuration, syncFactor):
+		return Disk
+	case exceedsRetransmissions(own, peers, minRetransmissionShare, retransmissionFactor):
+		return Network
+	case lacksCPUTime(own, peers):
+		return CPU
+	default:
+		return None
+	}
+}
+
+func isCalm(own Signals, peers []Signals) bool {
+	return !exceedsSyncs(own, peers, minSyncDuration/2, calmFactor) &&
+		!exceedsRetransmissions(own, peers, minRetransmissionShare/2, calmFactor) &&
+		(own.BusyShare < minBusyShare/2 ||
+			!exceedsMost(peers, func(p Signals) (bool, bool) { return p.HasLoad, own.BusyShare > calmBusyFactor*p.BusyShare }))
+}
+
+func exceedsSyncs(own Signals, peers []Signals, minimum, factor time.Duration) bool {
+	return own.SyncDuration >= minimum && exceedsMost(peers, func(p Signals) (bool, bool) {
+		return p.SyncDuration != 0, own.SyncDuration >= factor*p.SyncDuration
+	})
+}
+
+func exceedsRetransmissions(own Signals, peers []Signals, minimum, factor float64) bool {
+	return own.RetransmissionShare >= minimum && exceedsMost(peers, func(p Signals) (bool, bool) {
+		return p.HasLoad, own.RetransmissionShare >= factor*p.RetransmissionShare
+	})
+}
+
+func lacksCPUTime(own Signals, peers []Signals) bool {
+	return own.BusyShare >= minBusyShare && own.QueueDelay >= minQueueDelay && exceedsMost(peers, func(p Signals) (bool, bool) {
+		// The busy share ends at 1, so only the queues tell a saturated node from a busy one.
+		return p.HasLoad, own.BusyShare >= busyFactor*p.BusyShare ||
+			own.BusyShare >= saturatedShare && p.BusyShare < saturatedShare && own.QueueDelay >= queueFactor*p.QueueDelay
+	})
+}
+
+// exceedsMost reports whether more than half of the peers that report a signal are exceeded.
+func exceedsMost(peers []Signals, compare func(Signals) (isReported, isExceeded bool)) bool {
+	var reportedCount, exceededCount int
+	for _, p := range peers {
+		if isReported, isExceeded := compare(p); isReported {
+			reportedCount++
+			if isExceeded {
+				exceededCount++
+			}
+		}
+	}
+	return 2*exceededCount > reportedCount
+}

@@ -1,0 +1,96 @@
+package weight
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+const tickInterval = 100 * time.Millisecond
+
+var (
+	healthy = Signals{HasLoad: true, SyncDuration: time.Millisecond, BusyShare: 0.4, QueueDelay: 200 * time.Microsecond, Cost: 0.1}
+	lossy   = Signals{HasLoad: true, BusyShare: 0.4, RetransmissionShare: 0.05}
+	busy    = Signals{HasLoad: true, BusyShare: 0.8, QueueDelay: 2 * time.Millisecond, Cost: 0.1}
+)
+
+type trackedWeight struct {
+	Weight
+	now time.Duration
+}
+
+func (w *trackedWeight) runFor(duration time.Duration, own Signals, peers ...Signals) {
+	if !NeedsPeers(own) {
+		peers = nil
+	}
+	for end := w.now + duration; w.now < end; {
+		w.now += tickInterval
+		w.Weight = Update(w.Weight, w.now, tickInterval, own, peers)
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	saturated := Signals{HasLoad: true, BusyShare: 1, QueueDelay: 50 * time.Millisecond, Cost: 0.1}
+	hot := Signals{HasLoad: true, BusyShare: 1, QueueDelay: 50 * time.Millisecond, Cost: 0.5}
+	slowDisk := Signals{SyncDuration: 30 * time.Millisecond}
+	for name, test := range map[string]struct {
+		own    Signals
+		peers  []Signals
+		reason Reason
+		// values are those after VerdictDelay, and after each of two further steps.
+		values []float64
+	}{
+		"slow syncs of release 0.4.0": {slowDisk, []Signals{healthy}, Disk, []float64{0, 0, 0}},
+		"packet loss":                 {lossy, []Signals{healthy}, Network, []float64{0, 0, 0}},
+		"busy":                        {busy, []Signals{healthy}, CPU, []float64{0.5, 0.25, 0}},
+		"saturated":                   {saturated, []Signals{healthy}, CPU, []float64{0, 0, 0}},
+		"saturated beside busy peers": {saturated, []Signals{busy}, CPU, []float64{0, 0, 0}},
+		"hot partitions":              {hot, []Signals{healthy}, CPU, []float64{1, 0.5, 0.25}},
+		"all disks slow":              {slowDisk, []Signals{slowDisk}, None, []float64{1, 1, 1}},
+		"all links lossy":             {lossy, []Signals{lossy}, None, []float64{1, 1, 1}},
+		"all saturated":               {saturated, []Signals{{HasLoad: true, BusyShare: 0.95}}, None, []float64{1, 1, 1}},
+		"half of the peers busy":      {busy, []Signals{healthy, busy}, None, []float64{1, 1, 1}},
+		"peers without reports":       {saturated, []Signals{{}}, None, []float64{1, 1, 1}},
+		"busy without a queue":        {Signals{HasLoad: true, BusyShare: 0.8}, []Signals{healthy}, None, []float64{1, 1, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var w trackedWeight
+			w.runFor(VerdictDelay-tickInterval, test.own, test.peers...)
+			testutil.RequireValue(t, "the weight before VerdictDelay", w.GetValue(), 1)
+			var values []float64
+			for _, duration := range []time.Duration{tickInterval, stepInterval, stepInterval} {
+				w.runFor(duration, test.own, test.peers...)
+				values = append(values, w.GetValue())
+			}
+			if !slices.Equal(values, test.values) || w.Reason != test.reason {
+				t.Errorf("the weights are %v for the reason %q, expected %v for %q", values, w.Reason, test.values, test.reason)
+			}
+		})
+	}
+}
+
+func TestWeightStaysBetweenThresholds(t *testing.T) {
+	var w trackedWeight
+	w.runFor(VerdictDelay, busy, healthy)
+	w.runFor(time.Hour, Signals{HasLoad: true, BusyShare: 0.55, QueueDelay: time.Millisecond}, healthy)
+	testutil.RequireValue(t, "the weight", w.GetValue(), 0.5)
+}
+
+func TestRelapsesDelayRecovery(t *testing.T) {
+	var w trackedWeight
+	for index, expected := range []time.Duration{RecoveryDelay, 4 * RecoveryDelay, 16 * RecoveryDelay, RecoveryDelay} {
+		if index == 3 {
+			w.runFor(relapseMemory, healthy, healthy)
+		}
+		w.runFor(VerdictDelay, lossy, healthy)
+		w.runFor(expected, healthy, healthy)
+		testutil.RequireValue(t, "the weight before the delay", w.GetValue(), 0)
+		w.runFor(VerdictDelay, healthy, healthy)
+		testutil.RequireValue(t, "the weight after the delay", w.GetValue(), 0.25)
+		w.runFor(6*stepInterval, healthy, healthy)
+		testutil.RequireValue(t, "the final weight", w.GetValue(), 1)
+		testutil.RequireValue(t, "the final reason", w.Reason, None)
+	}
+}

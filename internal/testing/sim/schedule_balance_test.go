@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+const (
+	balanceNodeCount, meanPrimaryCount = 6, 12
+	// reactionTimeout is the time within which the load must have left a node.
+	reactionTimeout = 30 * time.Second
+)
+
+func runBalanceScript(t *testing.T, utilization float64, steps func(s *script, model *loadModel)) {
+	runScriptWith(t, balanceNodeCount, func(p *parameters) {
+		p.partitionCount, p.balanceDelay = balanceNodeCount*meanPrimaryCount, 5*time.Second
+	}, func(s *script) {
+		model := getState[loadModel](s.world)
+		model.utilization = utilization
+		s.runFor(10 * time.Second)
+		steps(s, model)
+	})
+}
+
+func (s *script) requireNoMove(duration time.Duration) {
+	s.requireNoNewPrimary(func() { s.runFor(duration) })
+}
+
+func (s *script) requirePrimaryCount(n *node, minCount, maxCount int) {
+	if count := len(n.primaries); count < minCount || count > maxCount {
+		s.reportViolation("balance: %s has %d primaries, expected %d to %d", n.name, count, minCount, maxCount)
+	}
+}
+
+func (s *script) requireNoOverload(model *loadModel) {
+	for _, n := range s.nodes {
+		if demand := model.getDemand(n); demand > 0.9 {
+			s.reportViolation("balance: %s needs %.2f of its time for %d primaries", n.name, demand, len(n.primaries))
+		}
+	}
+}
+
+// requireOnlyReturns requires that no primary leaves n.
+func (s *script) requireOnlyReturns(n *node, duration time.Duration) {
+	previousCount := 0
+	s.runUntil(duration, func() bool {
+		s.requirePrimaryCount(n, previousCount, meanPrimaryCount)
+		previousCount = len(n.primaries)
+		return false
+	})
+}
+
+func (s *script) requireRecovery(n *node) {
+	s.requireOnlyReturns(n, 90*time.Second)
+	s.requirePrimaryCount(n, meanPrimaryCount-1, meanPrimaryCount)
+	s.requireNoMove(time.Minute)
+}
+
+func TestUniformLoadMovesNoPrimary(t *testing.T) {
+	runBalanceScript(t, 0.01, func(s *script, model *loadModel) {
+		for _, model.utilization = range []float64{0.01, 0.5, 0.8, 3} {
+			s.requireNoMove(time.Minute)
+		}
+	})
+}
+
+func TestSlowNodeWithSpareTimeKeepsItsPrimaries(t *testing.T) {
+	runBalanceScript(t, 0.1, func(s *script, model *loadModel) {
+		model.slowdowns[s.nodes[0]] = 3
+		s.requireNoMove(time.Minute)
+	})
+}
+
+func TestBriefSlowdownsMoveNoPrimary(t *testing.T) {
+	runBalanceScript(t, 0.4, func(s *script, model *loadModel) {
+		for range 10 {
+			model.slowdowns[s.nodes[0]] = 10
+			s.requireNoMove(4 * time.Second)
+			model.slowdowns[s.nodes[0]] = 1
+			s.requireNoMove(4 * time.Second)
+		}
+	})
+}
+
+func TestPrimariesLeaveSlowNodeAndReturn(t *testing.T) {
+	for name, slowdown := range map[string]float64{"half": 2.4, "third": 3, "quarter": 4} {
+		t.Run(name, func(t *testing.T) {
+			runBalanceScript(t, 0.4, func(s *script, model *loadModel) {
+				slow := s.nodes[0]
+				model.slowdowns[slow], model.silentNode = slowdown, s.nodes[1]
+				s.runFor(reactionTimeout)
+				s.requireNoOverload(model)
+				s.requireOnlyReturns(slow, time.Minute)
+				s.requireNoOverload(model)
+				s.requireNoMove(3 * time.Minute)
+				model.slowdowns[slow] = 1
+				s.requireRecovery(slow)
+			})
+		})
+	}
+}
+
+func TestPrimariesLeaveLossyNodeAndReturn(t *testing.T) {
+	runBalanceScript(t, 0.2, func(s *script, model *loadModel) {
+		lossy := s.nodes[0]
+		model.lossyNode = lossy
+		s.runFor(reactionTimeout)
+		s.requirePrimaryCount(lossy, 0, 0)
+		// A new leader knows no weight.
+		s.requireNoNewPrimary(func() {
+			s.managers[0].restartAfter(time.Millisecond, false)
+			s.runFor(time.Minute)
+		})
+		s.stopNodes(s.nodes[1])
+		s.runFor(5 * time.Second)
+		s.requirePrimaryCount(lossy, 0, 0)
+		s.startNodes(s.nodes[1])
+		s.runFor(reactionTimeout)
+		model.lossyNode = nil
+		s.requireRecovery(lossy)
+	})
+}
+
+func TestPrimariesLeaveNodeWithSlowSyncs(t *testing.T) {
+	runBalanceScript(t, 0, func(s *script, model *loadModel) {
+		model.slowSyncNode, model.slowSyncDelay, model.slowSyncsUntil = s.nodes[0], 100*time.Millisecond, noDeadline
+		for end := s.now + reactionTimeout; s.now < end; s.runFor(500 * time.Millisecond) {
+			for _, n := range s.nodes[1:] {
+				s.probePartition(chooseValue(s.random, n.primaries...), new(bool), func() {})
+			}
+		}
+		s.requirePrimaryCount(s.nodes[0], 0, 0)
+	})
+}
+
+func TestHotPartitionsMoveApart(t *testing.T) {
+	runBalanceScript(t, 0.2, func(s *script, model *loadModel) {
+		hot := slices.Clone(s.nodes[0].primaries[:4])
+		for _, partitionID := range hot {
+			model.demandFactors[partitionID.GetIndex()] = 25
+		}
+		s.runFor(reactionTimeout)
+		s.requireNoOverload(model)
+		for _, n := range s.nodes {
+			if held := slices.DeleteFunc(slices.Clone(hot), func(p id.Partition) bool { return !slices.Contains(n.primaries, p) }); len(held) > 1 {
+				s.reportViolation("balance: %s is the primary of the hot partitions %v", n.name, held)
+			}
+		}
+		s.runFor(2 * time.Minute)
+		s.requireNoMove(5 * time.Minute)
+	})
+}
+
+func TestSingleHotPartitionStays(t *testing.T) {
+	runBalanceScript(t, 0.2, func(s *script, model *loadModel) {
+		busy := s.nodes[0]
+		hot := busy.primaries[0]
+		model.demandFactors[hot.GetIndex()] = 70
+		if s.runUntil(3*time.Minute, func() bool { return !slices.Contains(busy.primaries, hot) }) {
+			s.reportViolation("balance: the hot partition %v has moved", hot)
+		}
+		s.requirePrimaryCount(busy, 1, meanPrimaryCount/3)
+		s.requireNoMove(time.Minute)
+	})
+}
