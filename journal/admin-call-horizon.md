@@ -38,6 +38,8 @@ Reading the handlers showed that a horizon alone is not enough, because some rec
   its target before it deletes, and a further attempt deletes no other. `DiscardLostRanges` commits its ranges likewise.
 - **`AddManager` and `RemoveManager` across a leader change.** The change and its record are separate log entries. Such a call now records its start,
   and an attempt without a result is refused once a later call has concerned the same member.
+- **`MovePrimary` across a leader change** could undo a later move, and now follows the same rule for its partition. Comparing the configuration number instead
+  would have refused every move that a failover interrupts.
 
 ## What remains
 
@@ -45,9 +47,9 @@ Reading the handlers showed that a horizon alone is not enough, because some rec
 - An HTTP client that sends a request again makes a new call.
 - A call that waits across a rebuild, such as a drop, now ends with an unknown outcome instead of continuing.
 - `InitCluster` and `RebuildManager` have no leader to ask. Each acts only on empty members.
-- `MovePrimary` and `DeleteSuffix` record only their result. After a leader change, a delayed attempt can move the primary to the same node again.
+- `DeleteSuffix` records only its result. A suffix's name determines its content, so a second deletion removes nothing else.
 
 ## Tests
 
 `TestDelayedAttemptRevertsNoLaterChange` covers both sides of the eviction, a rebuild and a leader change. The simulator repeats one
-`CreateTable` until its faults end, and requires that all answers name one table. Seven mutants remove one rule each.
+`CreateTable` until its faults end, and requires that all answers name one table. Eight mutants remove one rule each.

@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -22,7 +24,7 @@ func (cs *Calls) recordCall(call *Call, record *wire.AdminCallRecord) {
 	record.SessionId = call.session.Id
 	record.Sequence = call.session.Sequence
 	if earlier := cs.records.FindRecord(call.session); earlier != nil {
-		record.Index = earlier.Index
+		record.Index, record.Partition = earlier.Index, earlier.Partition
 	} else if cs.term.State.GetClusterVersion() >= id.ClusterVersion5 {
 		record.Index = cs.records.CountCalls() + 1
 	}
@@ -73,6 +75,20 @@ func (cs *Calls) interruptOtherAttempts(call *Call) {
 	}
 }
 
+// prepareMove records the start of a call that moves the primary of p, and reports whether it may run. The move and its
+// result are separate log entries, so an attempt of an interrupted call is refused once a later one has concerned p.
+func (cs *Calls) prepareMove(call *Call, p *view.Partition) bool {
+	isForPartition := func(later *wire.AdminCallRecord) bool { return later.Partition == uint64(p.ID) }
+	switch record := cs.records.FindRecord(call.session); {
+	case record != nil && cs.records.HasLaterRecord(record, isForPartition):
+		call.finishCall(makeRefusal("a later call has moved the primary of partition " + p.GetName()))
+		return false
+	case record == nil && cs.term.State.GetClusterVersion() >= id.ClusterVersion5:
+		cs.recordCall(call, &wire.AdminCallRecord{Partition: uint64(p.ID)})
+	}
+	return true
+}
+
 // PrepareMemberChange records the start of a call that adds or removes the manager member at address. The change and its
 // record are separate log entries, so a record without a result does not tell whether it has happened. response is the
 // call's result if it must not run. Otherwise it may run once isCommitted is true.
@@ -85,7 +101,7 @@ func (cs *Calls) PrepareMemberChange(session *wire.Session, address string) (res
 		cs.recordCall(&Call{session: session}, &wire.AdminCallRecord{Body: []byte(address)})
 	case record.Complete:
 		return &wire.Response{}, false
-	case cs.records.HasLaterRecordWithBody(record):
+	case cs.records.HasLaterRecord(record, func(later *wire.AdminCallRecord) bool { return bytes.Equal(later.Body, record.Body) }):
 		return makeRefusal("a later call concerns manager member " + address), false
 	}
 	return nil, cs.term.State.AdminCalls.FindRecord(session) != nil

@@ -209,6 +209,8 @@ func (ph *PartitionHandler) handleMovePrimary(call *Call, request *keelsonv1.Mov
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q is not a voter of partition %s: %s",
 			request.Node, p.GetName(), ph.nodes.DescribeVoters(p))
 		return
+	case !call.calls.prepareMove(call, p):
+		return
 	}
 	deadline := ph.term.Now + scheduler.MoveTimeout
 	call.poll = func() {

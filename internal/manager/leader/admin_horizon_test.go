@@ -182,3 +182,21 @@ func TestInterruptedMemberChangeUndoesNoLaterOne(t *testing.T) {
 	testutil.RequireValue(t, "the permission to run after a change of the same member", mayRun, false)
 	testutil.RequireValue(t, "the code", response.GetCode(), wire.Code_CODE_OUTCOME_UNKNOWN)
 }
+
+// The leader fails after it has begun the move, and before the record of its result.
+func TestInterruptedMoveOfPrimaryUndoesNoLaterOne(t *testing.T) {
+	for laterIndex, expected := range []wire.Code{wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_OK} {
+		c := startCluster(t, 3, 3, 2, view.Options{})
+		voters := c.listVoters(0)
+		interrupted := c.prepareCall("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: voters[1].heartbeat.Name})
+		c.leader.HandleAdmin(c.now, interrupted, func(*wire.Response) {})
+		c.runUntil(5*time.Second, "the move begins", c.dropCommands(wire.CommandType_COMMAND_TYPE_PROMOTE))
+		c.replaceLeader()
+		c.dropsCommand = nil
+		later := &keelsonv1.MovePrimaryRequest{Partition: uint32(laterIndex), Node: voters[2].heartbeat.Name}
+		c.runUntilAvailable()
+		c.requireAttemptCode(c.prepareCall("MovePrimary", later), wire.Code_CODE_OK)
+		c.requireAttemptCode(interrupted, expected)
+		testutil.RequireValue(t, "the primary of partition 0", c.getPartition(0).Primary, voters[2-laterIndex].getID())
+	}
+}

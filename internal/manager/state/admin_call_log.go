@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -65,10 +64,8 @@ func (c *AdminCallLog) HasAllRecordsAfter(callCount uint64) bool {
 	return callCount <= c.CountCalls() && (len(c.ids) == 0 || c.records[c.ids[0]].Index <= callCount+1)
 }
 
-// HasLaterRecordWithBody reports whether a call that began after that of record has the same body.
-func (c *AdminCallLog) HasLaterRecordWithBody(record *wire.AdminCallRecord) bool {
+// HasLaterRecord reports whether isMatch is true for a call that began after that of record.
+func (c *AdminCallLog) HasLaterRecord(record *wire.AdminCallRecord, isMatch func(*wire.AdminCallRecord) bool) bool {
 	index := slices.Index(c.ids, adminCallID{record.SessionId, record.Sequence})
-	return slices.ContainsFunc(c.ids[index+1:], func(later adminCallID) bool {
-		return bytes.Equal(c.records[later].Body, record.Body)
-	})
+	return slices.ContainsFunc(c.ids[index+1:], func(later adminCallID) bool { return isMatch(c.records[later]) })
 }

@@ -25,7 +25,7 @@ var _ = registerMutants([]mutant{
 		"manager/managercore/admin.go", "case response != nil:\n\t\treturn nil, nil", "case response != nil:\nreturn call.attempt()",
 	}}},
 	newManagerMutant("member-change-undoes-later-one", "TestInterruptedMemberChangeUndoesNoLaterOne",
-		edit{"manager/admin/deduplication.go", "case cs.records.HasLaterRecordWithBody(record):", "case false:"}),
+		edit{"manager/admin/deduplication.go", "return bytes.Equal(later.Body, record.Body)", "return false && bytes.Equal(later.Body, record.Body)"}),
 	{name: "discard-exceeds-first-attempt", test: "TestDelayedAttemptOfDiscardSparesLaterLoss", edits: []edit{{
 		"manager/admin/damage.go", "!isWithinFirstAttempt(call, lost):", "false:",
 	}}},

@@ -28,6 +28,9 @@ var _ = registerMutants([]mutant{
 	{name: "admin-attempts-run-together", test: "TestConcurrentAttemptsRecoverPartitionOnce", testPackage: "manager/leader", edits: []edit{
 		{"manager/admin/dispatch.go", "dp.calls.interruptOtherAttempts(call)", ""},
 	}},
+	{name: "interrupted-move-runs-again", test: "TestInterruptedMoveOfPrimaryUndoesNoLaterOne", testPackage: "manager/leader", edits: []edit{
+		{"manager/admin/deduplication.go", "return later.Partition == uint64(p.ID)", "return false"},
+	}},
 	{name: "quarantine-deletion-ignores-target", test: "TestDelayedDeletionSparesLaterQuarantinedReplica", testPackage: "manager/leader", edits: []edit{
 		{"manager/admin/quarantine.go", "record != nil && !bytes.Equal(record.Body, target)", "false && bytes.Equal(record.Body, target)"},
 	}},

@@ -1063,7 +1063,9 @@ type AdminCallRecord struct {
 	// manager's members keeps that.
 	Body []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
 	// Counts the calls of this generation from 1. It is 0 in records from before cluster version 5.
-	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// The partition of a MovePrimary, from cluster version 5 on.
+	Partition     uint64 `protobuf:"fixed64,7,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1138,13 @@ func (x *AdminCallRecord) GetBody() []byte {
 func (x *AdminCallRecord) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *AdminCallRecord) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
 	}
 	return 0
 }
@@ -1244,7 +1253,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\tbalancing\x18\r \x01(\bR\tbalancing\x12+\n" +
 	"\x11settings_revision\x18\x0e \x01(\x04R\x10settingsRevision\x12>\n" +
 	"\fsealed_waits\x18\x0f \x03(\v2\x1b.keelson.wire.v1.SealedWaitR\vsealedWaits\x12)\n" +
-	"\x10restarting_empty\x18\x10 \x01(\bR\x0frestartingEmpty\"\xad\x01\n" +
+	"\x10restarting_empty\x18\x10 \x01(\bR\x0frestartingEmpty\"\xcb\x01\n" +
 	"\x0fAdminCallRecord\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
@@ -1252,7 +1261,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\btable_id\x18\x03 \x01(\x04R\atableId\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index*S\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tpartition\x18\a \x01(\x06R\tpartition*S\n" +
 	"\tDrainMode\x12\x13\n" +
 	"\x0fDRAIN_MODE_NONE\x10\x00\x12\x18\n" +
 	"\x14DRAIN_MODE_PRIMARIES\x10\x01\x12\x17\n" +
