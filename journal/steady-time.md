@@ -79,3 +79,35 @@ The estimate for `clustertime` was 400 lines. It omitted the synchronization rul
 - A cluster's first time comes from any wall clocks, and can follow its first table by a few heartbeats. The oracle treats wrong clocks in that interval like those before the first table.
 - The promise check no longer allows handlers to see wrong clocks after a cold start. Its scenarios with reboots use only errors beyond `--max-outage`, and require progress after the correction instead of before.
   With an error of one hour, three of five nodes lost their clocks in one run, and the time followed, as the assumption says.
+
+## Second reading
+
+An independent check ran real servers for 150 s in each of five set-ups: this release, round trips to the manager of up to 460 ms, and three mixes with release 0.4.0. It rebooted all or
+some machines, gave one node a wrong clock, and reported suspends of one node, of the managers or of all. Of 54,792 puts with a time to live, none expired early or late
+by 0.1 s (0.5 s with the delays), and none returned. None of 5,403 timers saw less than its delay. Every scan succeeded again within 1.7 s of the last start, or 3.6 s with the delays.
+That run had the first four of these fixes:
+
+| Find | Evidence | Fix |
+|---|---|---|
+| A reboot with both releases waited for 10 minutes | real servers, with either role old | a synchronized clock of this release confirms the median: the leader's for old nodes, a node's for an old leader |
+| The wait for a commit counted as round trip if the node had sent another heartbeat, so slow commits kept the time from it | the code | each response has its own arrival time |
+| A rebuild lost a step that only late nodes had stored, which shortened delays by it | the code | the leader takes the higher sum. If it fails before the nodes have heard that, its successor's date is ahead by that step; no test reaches this |
+| A backup carried an unsettled step back, so a cluster with the right date ended its delays early | the code | it stores the sum of the latest date that may be right |
+| After a step, a reboot of half the nodes and a leader change, running and wall clocks tied until the running ones expired | seeds 36400916 and 36401768 (`-focus clock,expiry`), without the final `accept-time` | the wall clocks decide after the step delay, as a step |
+| Rebooted nodes with wrong clocks made an outage, although a running clock showed that there was none | the code | that median waits, and is then a step |
+
+The status also names a node whose round trips keep the time from it. One guess was wrong: the first node of a new cluster does not set its time alone, because
+the default table waits for active nodes, whose samples are bounded. Two weaknesses stay, and break no promise. A message that is stored without the time runs before the timers of the outage.
+A restore into the same cluster after a step back is late by up to that step, because a rebuild can lose the sum.
+
+| Change of a check | Verdict |
+|---|---|
+| The reproduction of the 416 ms timer | Its set-up rejects a correct design: it requires that an outage is a pending step. With that line alone inverted, 0 of 2,456 steps are short. `TestStepInSlowResponseTakesNoTimeBack` keeps its cause, for a real step |
+| Early timers and expiry after a wrong majority | Necessary, but too wide: an error of 10 ms on two nodes excused any loss. The excuse is now the sum of the injected errors, and needs two nodes without the time |
+| Wrong clocks before the first time | Necessary: nothing stored can contradict them |
+| `accept-time` at the final heal | It hid the tie above. It now runs only with the default step delay, which outlasts a run: in 565 of 2,000 focused seeds |
+| The promise check's reboots | Waiting is the new promise, and the checker is stricter than before. The error of one hour was lost, and has returned with unsynchronized clocks |
+| The scripted mutant of unlogged expiry | The seeded run was slow because the mutant left scans waiting for an entry that it never proposed: 2 of 200 seeds ran to the limit of 5 million events. The server has no such loop. Both mutants run now |
+| The test of unsynchronized clocks, which skipped on a host with NTP | It runs everywhere: a seccomp filter refuses `adjtimex` to rebooted servers |
+| The assumption on wrong majorities | Refuted where a running clock reports, which is fixed. It stands otherwise, also with a pending step before the reboot, which may have been corrected during a longer outage. It had omitted clocks that were behind until the reboot |
+| The assumption on unreported pauses | It stands, but had omitted a pause of one node, which only the next message can reveal |

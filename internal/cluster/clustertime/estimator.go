@@ -1,6 +1,7 @@
 package clustertime
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -130,7 +131,7 @@ func (e *Estimator) UpdateTime(now time.Duration, nodes []id.Node, hasTables boo
 	e.updateTime = now
 	votes := e.collectVotes(now, nodes)
 	trusted, hasTrusted := findMedian(votes.trustedVotes, len(nodes))
-	median, found := findMedian(votes.allVotes, len(nodes))
+	median, found := votes.findUntrustedMedian(len(nodes))
 	switch {
 	case e.hasTime:
 		if hasTrusted {
@@ -139,19 +140,23 @@ func (e *Estimator) UpdateTime(now time.Duration, nodes []id.Node, hasTables boo
 		}
 		e.followWallClocks(now, elapsed, votes, len(nodes), hasTables)
 		return
-	case hasTrusted && (votes.runningCount >= quorum.CountMajority(len(nodes)) || e.isOutagePlausible(trusted)):
+	case hasTrusted && (len(votes.runningOffsets) >= quorum.CountMajority(len(nodes)) || e.isOutagePlausible(trusted, votes)):
 		e.startClock(trusted)
 	case found && (!hasTables || !e.hasStoredTime && !e.isRebuilt):
 		e.startClock(median)
 	case found && e.candidate.addMedian(median, elapsed) >= e.config.StepDelay:
-		e.acceptOutage(now, median)
+		e.acceptOutage(now, median, votes)
 	default:
 		return
 	}
 	e.followWallClocks(now, 0, e.collectVotes(now, nodes), len(nodes), hasTables)
 }
 
-func (e *Estimator) isOutagePlausible(median interval) bool {
+func (e *Estimator) isOutagePlausible(median interval, votes ballot) bool {
+	if len(votes.runningOffsets) > 0 {
+		// A running clock has measured the outage of the other nodes.
+		return slices.ContainsFunc(votes.runningOffsets, median.isNear)
+	}
 	outage := median.clampOffset(e.bounds.lower) - e.bounds.lower
 	return !e.hasStoredTime || -stepThreshold <= outage && outage <= ConvertDuration(e.config.MaxOutage)
 }
@@ -161,10 +166,16 @@ func (e *Estimator) startClock(median interval) {
 	e.hasTime, e.hasStoredTime, e.isRebuilt = true, true, false
 }
 
-// acceptOutage starts the time at median. The steady time never goes back, so a median before the stored time is a step.
-func (e *Estimator) acceptOutage(now time.Duration, median interval) {
+// acceptOutage starts the time at median. The steady time never goes back, and a running clock has missed no outage.
+// So a median before the stored time is a step, and so is one that differs from the running clocks.
+func (e *Estimator) acceptOutage(now time.Duration, median interval, votes ballot) {
+	isStep := e.hasStoredTime && median.upper < e.bounds.lower-stepThreshold
+	if len(votes.runningOffsets) > 0 {
+		e.bounds.lower = slices.Min(votes.runningOffsets)
+		isStep = !median.isNear(e.bounds.lower)
+	}
 	var step id.Time
-	if e.hasStoredTime && median.upper < e.bounds.lower-stepThreshold {
+	if isStep {
 		step = median.lower - e.bounds.lower
 		e.applyStep(now, step)
 	}
@@ -216,15 +227,16 @@ func (e *Estimator) SettleSteps() { e.steps.unsettled, e.steps.settleTime = 0, 0
 // of nodes bounds that median to StepThreshold. UpdateTime must precede it, or a step of running clocks counts as an outage.
 func (e *Estimator) AcceptTime(now time.Duration, nodes []id.Node) (change id.Time, succeeded bool) {
 	previous := e.getDate(now)
-	median, found := findMedian(e.collectVotes(now, nodes).wallVotes, len(nodes))
+	votes := e.collectVotes(now, nodes)
+	median, found := findMedian(votes.wallVotes, len(nodes))
 	switch {
 	case !found:
 		return 0, false
 	case !e.hasStoredTime:
-		e.acceptOutage(now, median)
+		e.acceptOutage(now, median, votes)
 		return 0, true
 	case !e.hasTime:
-		e.acceptOutage(now, median)
+		e.acceptOutage(now, median, votes)
 	case !median.isNear(e.bounds.lower):
 		e.applyStep(now, median.clampOffset(e.bounds.lower)-e.bounds.lower)
 	}

@@ -346,3 +346,18 @@ func TestClocksThatWereBehindUntilRebootLengthenOutage(t *testing.T) {
 	c.requireOffset(0)
 	c.visitReadings(func(reading Reading) { c.requireNear("the steady time", reading.Time-reading.StepTotal, time.Hour, 0) })
 }
+
+func TestRunningClockRefutesOutageOfOtherNodes(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.forbidWrongTime(0)
+	setWallErrors(8*time.Hour, c.nodes...)
+	c.runFor(time.Minute)
+	for _, machine := range c.listMachines()[1:] {
+		machine.rebootMachine()
+	}
+	c.startLeader(false)
+	c.runFor(StepDelay / 2)
+	setWallErrors(0, c.nodes...)
+	c.runFor(3 * time.Second)
+	c.requireOffset(0)
+}

@@ -75,7 +75,7 @@ type Status struct {
 // GetStatus takes the argument of UpdateTime.
 func (e *Estimator) GetStatus(now time.Duration, nodes []id.Node) Status {
 	votes := e.collectVotes(now, nodes)
-	median, found := findMedian(votes.allVotes, len(nodes))
+	median, found := votes.findUntrustedMedian(len(nodes))
 	status := Status{
 		UnsettledStep: e.steps.unsettled, IsWaiting: !e.hasTime && len(e.samples) > 0 && now > e.startTime+sampleLifetime,
 		SilentNodes: votes.silentNodes, UnsettledNodes: votes.unsettledNodes, HasMedian: found,

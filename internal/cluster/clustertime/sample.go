@@ -86,9 +86,18 @@ type ballot struct {
 	// wallVotes has every wall clock. allVotes has each node's running clock, or else its wall clock. trustedVotes omits
 	// the wall clocks of unsettledNodes from that.
 	wallVotes, allVotes, trustedVotes []interval
-	// runningCount is the number of running clocks whose vote is narrow.
-	runningCount                int
+	// runningOffsets has the lower end of each running clock's vote that is narrow.
+	runningOffsets              []id.Time
 	silentNodes, unsettledNodes []id.Node
+}
+
+// findUntrustedMedian returns the median that the time follows after the step delay. A step can split the votes between
+// running and wall clocks, so the wall clocks alone decide a tie.
+func (b ballot) findUntrustedMedian(nodeCount int) (median interval, found bool) {
+	if median, found = findMedian(b.allVotes, nodeCount); found {
+		return median, true
+	}
+	return findMedian(b.wallVotes, nodeCount)
 }
 
 func (e *Estimator) isRecent(now time.Duration, node id.Node) bool {
@@ -97,7 +106,6 @@ func (e *Estimator) isRecent(now time.Duration, node id.Node) bool {
 }
 
 func (e *Estimator) collectVotes(now time.Duration, nodes []id.Node) (b ballot) {
-	var runningOffsets []id.Time
 	var rebootedNodes []id.Node
 	for _, node := range nodes {
 		latest := e.samples[node]
@@ -109,10 +117,11 @@ func (e *Estimator) collectVotes(now time.Duration, nodes []id.Node) (b ballot) 
 		if vote, isRunning := latest.findRunningVote(); !isRunning {
 			rebootedNodes = append(rebootedNodes, node)
 		} else if b.allVotes = append(b.allVotes, vote); vote.isNarrow() {
-			runningOffsets = append(runningOffsets, vote.lower)
+			b.runningOffsets = append(b.runningOffsets, vote.lower)
 		}
 	}
-	b.trustedVotes, b.runningCount = slices.Clone(b.allVotes), len(runningOffsets)
+	b.trustedVotes = slices.Clone(b.allVotes)
+	runningOffsets := slices.Clip(b.runningOffsets)
 	if e.isStoredTimeCurrent {
 		runningOffsets = append(runningOffsets, e.bounds.lower)
 	}

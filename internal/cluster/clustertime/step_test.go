@@ -172,3 +172,27 @@ func TestBackupOmitsUnsettledStepBack(t *testing.T) {
 	c.requireOffset(-time.Hour)
 	testutil.RequireValue(t, "the sum of the steps in a backup", c.nodes[0].readClock().GetBackupStepTotal(), 0)
 }
+
+// After the leader change, the running clocks and the stepped wall clocks of the rebooted nodes each lack a majority.
+func TestTieOfRunningAndWallClocksEndsAsStep(t *testing.T) {
+	for _, step := range []time.Duration{8 * time.Hour, -8 * time.Hour} {
+		for _, wait := range []func(c *testCluster){
+			func(c *testCluster) { c.runFor(10 * time.Second) }, func(c *testCluster) { c.acceptTime() },
+		} {
+			c := newTestCluster(t, 4)
+			c.checkReading = func(reading Reading) {
+				c.requireNear("the steady time", reading.Time-reading.StepTotal, 0, 0)
+			}
+			setWallErrors(step, c.nodes...)
+			c.nodes[0].rebootMachine()
+			c.nodes[1].rebootMachine()
+			c.startLeader(false)
+			c.runFor(StepDelay - 5*time.Second)
+			testutil.RequireValue(t, "the time of a rebooted node", c.nodes[0].readClock().IsKnown, false)
+			testutil.RequireValue(t, "the median in the status", c.getStatus().HasMedian, true)
+			wait(c)
+			c.requireOffset(step)
+			c.visitReadings(func(reading Reading) { c.requireNear("the expiry time", reading.ExpiryTime, min(step, 0), 0) })
+		}
+	}
+}

@@ -78,6 +78,15 @@ var _ = registerMutants([]mutant{
 	{name: "unsynchronized-node-confirms-old-leader", test: "TestSynchronizedNodeConfirmsOutageOfOldLeader", testPackage: "cluster/clustertime", edits: []edit{
 		{followerPath, " && f.suspends.boot.isWallClockSettled(StepDelay)", ""},
 	}},
+	{name: "tie-never-ends", test: "TestTieOfRunningAndWallClocksEndsAsStep", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, "return findMedian(b.wallVotes, nodeCount)", "return median, false"},
+	}},
+	{name: "tie-ends-as-outage", test: "TestTieOfRunningAndWallClocksEndsAsStep", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "isStep = !median.isNear(e.bounds.lower)", ""},
+	}},
+	{name: "running-clock-refutes-no-outage", test: "TestRunningClockRefutesOutageOfOtherNodes", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "return slices.ContainsFunc(votes.runningOffsets, median.isNear)", "return true"},
+	}},
 	{name: "hold-counts-as-round-trip", test: "TestSlowCommitsKeepTimeFromNoNode", testPackage: "cluster/clustertime", edits: []edit{
 		{publishPath, "int64(now - receiveTime)", "0"},
 	}},
