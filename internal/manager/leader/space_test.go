@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,17 +17,22 @@ func (c *fakeCluster) countReplicas(nodeIndex int) int {
 	return len(c.leader.nodes.GetNode(c.nodes[nodeIndex].getID()).Partitions)
 }
 
-// runWithDisks reports disks every 3 s, as if deletions took that long. getBytes returns the size of a partition.
-func (c *fakeCluster) runWithDisks(duration time.Duration, disks []fakeDisk, getBytes func(index uint32) uint64) {
+// reportDisk prepares the next heartbeat of a node. getBytes returns the size of a partition.
+func (c *fakeCluster) reportDisk(nodeIndex int, disk fakeDisk, getBytes func(index uint32) uint64) {
+	n := c.nodes[nodeIndex]
+	usedBytes := uint64(0)
+	for _, p := range c.leader.nodes.GetNode(n.getID()).Partitions {
+		usedBytes += getBytes(p.ID.GetIndex())
+	}
+	n.heartbeat.UsedBytes, n.heartbeat.DiskTotalBytes = usedBytes, disk.totalBytes
+	n.heartbeat.DiskFreeBytes = disk.totalBytes - min(disk.totalBytes, disk.otherBytes+usedBytes)
+}
+
+// runWithDisks reports disks every 3 s, as if deletions took that long.
+func (c *fakeCluster) runWithDisks(duration time.Duration, disks []fakeDisk, getBytes func(uint32) uint64) {
 	for end := c.now + duration; c.now < end; c.runFor(3 * time.Second) {
 		for index, disk := range disks {
-			heartbeat := c.nodes[index].heartbeat
-			heartbeat.UsedBytes = 0
-			for _, p := range c.leader.nodes.GetNode(c.nodes[index].getID()).Partitions {
-				heartbeat.UsedBytes += getBytes(p.ID.GetIndex())
-			}
-			heartbeat.DiskTotalBytes = disk.totalBytes
-			heartbeat.DiskFreeBytes = disk.totalBytes - min(disk.totalBytes, disk.otherBytes+heartbeat.UsedBytes)
+			c.reportDisk(index, disk, getBytes)
 		}
 	}
 }
@@ -123,5 +129,42 @@ func TestNodesOnOneFileSystemBehaveAsWithoutDisks(t *testing.T) {
 		total := c.getStatus().ReconfigurationsTotal
 		runOnFileSystem(10 * time.Minute)
 		testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, total)
+	}
+}
+
+// The replicas of the lost zone would take the other disks to 108%.
+func TestRepairOfLostZoneLeavesDisksWritable(t *testing.T) {
+	c := startCluster(t, 6, 6, 360, view.Options{CopiesPerNode: 1})
+	c.assignZones(3)
+	disks := slices.Repeat([]fakeDisk{{250, 0}}, 6)
+	c.runWithDisks(time.Minute, disks, getOneByte)
+	c.killNodes(c.nodes[:2]...)
+	for end := c.now + 6*time.Minute; c.now < end; c.runFor(20 * time.Millisecond) {
+		for index, n := range c.nodes {
+			c.reportDisk(index, disks[index], getOneByte)
+			c.sendHeartbeat(n)
+		}
+	}
+	for index := 2; index < len(disks); index++ {
+		c.requireReplicaCount(index, 226, 234)
+	}
+	c.startNodes(c.nodes[:2]...)
+	c.runWithDisks(2*time.Minute, disks, getOneByte)
+	testutil.RequireValue(t, "the under-replicated partitions", c.getStatus().PartitionsUnderReplicated, 0)
+	c.requireZoneLimit(1)
+}
+
+func TestReplacementInheritsCell(t *testing.T) {
+	c := startCluster(t, 32, 8, 1000, view.Options{})
+	c.killNodes(c.nodes[0])
+	c.runUntilIdle()
+	c.addNodes(1, 8)
+	c.runUntilIdle()
+	var peerCounts []int
+	for _, n := range c.nodes[1:] {
+		peerCounts = append(peerCounts, c.leader.nodes.GetNode(n.getID()).CountPeers())
+	}
+	if slices.Max(peerCounts) > 14 {
+		t.Errorf("the peer counts are %v, expected at most 14", peerCounts)
 	}
 }

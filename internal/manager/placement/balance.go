@@ -78,9 +78,13 @@ type balancer struct {
 func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, random *rand.Rand) int {
 	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).getReplicaLoad, moveLimit: moveLimit}
 	return b.runPasses(random, copyLimit, func(target *Node, limits bounds) bool {
-		return target.CopyCount < copyLimit && !target.IsUninspected && !target.hasEvicted && !target.isShortOfSpace() &&
-			b.moveReplicaTo(target, limits)
+		return target.canReceive(copyLimit) && b.moveReplicaTo(target, limits)
 	})
+}
+
+// canReceive reports whether balancing may start a copy to n.
+func (n *Node) canReceive(copyLimit int) bool {
+	return n.CopyCount < copyLimit && !n.IsUninspected && !n.hasEvicted && !n.isShortOfSpace()
 }
 
 // BalancePrimaries starts up to moveLimit moves that make the primary counts of nodes follow their primary weights,
@@ -160,7 +164,7 @@ func (b *balancer) moveReplicaTo(target *Node, limits bounds) bool {
 			return cmp.Or(orderZoneFirst(target.Zone, x, y), compareReplicaLoads(y, x))
 		})
 		for rank, source := range sources {
-			if rank >= maxSourceCount && !sharesRack(source, target) {
+			if rank >= maxSourceCount && !sharesRack(source, target) || isZoneTaken(source, target) {
 				continue
 			}
 			if partition, found := b.choosePartition(source, target); found {
@@ -179,8 +183,7 @@ func (b *balancer) choosePartition(source, target *Node) (best id.Partition, fou
 	bestSurplus := 0.0
 	for partition, replicas := range b.mover.ListMovable(source) {
 		b.scanCount++
-		if slices.Contains(replicas, target) ||
-			MeasureCrowding(replicas, target, source) > MeasureCrowding(replicas, source, source) {
+		if !keepsSpread(replicas, source, target) {
 			continue
 		}
 		peerCount := 0

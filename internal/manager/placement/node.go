@@ -36,6 +36,7 @@ type Node struct {
 	PrimaryWeight weight.Weight
 
 	space
+	adoption
 	replicaCount int
 	// tableCounts divides replicaCount by table, and tablePrimaryCounts divides PrimaryCount.
 	tableCounts, tablePrimaryCounts countsByTable
@@ -134,7 +135,8 @@ func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 	bestDrawback := math.MaxInt
 	bestExcess := 0
 	for _, n := range nodes {
-		if !n.Eligible || slices.Contains(kept, n) || slices.Contains(excluded, n) {
+		if !n.Eligible || slices.Contains(kept, n) || slices.Contains(excluded, n) ||
+			n.isFilledByOwnData() && copyLimit != math.MaxInt {
 			continue
 		}
 		drawback := measureDrawback(kept, n)

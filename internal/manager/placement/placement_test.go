@@ -81,7 +81,7 @@ func (l *layout) MovePrimary(partition id.Partition, to *Node) {
 // balanceTable runs the balancer until it has found nothing to do several times, since each call samples.
 func (l *layout) balanceTable(t *testing.T) {
 	for passCount, idleCount := 0, 0; idleCount < 3; passCount++ {
-		if idleCount++; BalanceReplicas(l.nodes, l, 2, 1000, l.random)+BalancePrimaries(l.nodes, l, 1000, l.random) > 0 {
+		if idleCount++; AdoptStrays(l.nodes, l, 2, 1000)+BalanceReplicas(l.nodes, l, 2, 1000, l.random)+BalancePrimaries(l.nodes, l, 1000, l.random) > 0 {
 			idleCount = 0
 		}
 		for _, n := range l.nodes {

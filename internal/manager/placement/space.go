@@ -78,10 +78,15 @@ func CompareDisks(nodes []*Node) {
 	}
 }
 
-// IsAboveHighWatermark reports whether replicas leave n if other nodes have room.
-func (n *Node) IsAboveHighWatermark() bool { return n.usage > highWatermark }
+func (n *Node) isAboveHighWatermark() bool { return n.usage > highWatermark }
 
 func (n *Node) isShortOfSpace() bool { return n.usageLimit > 0 && n.usage > n.usageLimit }
+
+// isFilledByOwnData is true for a node that even a repair avoids: the replicas of a lost zone would fill the other disks,
+// and stop all writes. On a disk that other programs have filled, a replica changes little.
+func (n *Node) isFilledByOwnData() bool {
+	return n.isAboveHighWatermark() && n.dataBytes > n.capacityBytes/2
+}
 
 // estimateReplicaBytes returns the mean size of the node's replicas.
 func (n *Node) estimateReplicaBytes() float64 {
@@ -141,7 +146,7 @@ func EvictReplicas(now time.Duration, sources, targets []*Node, mover Mover, cop
 			scanCount += len(candidates) / 8
 			kept := slices.DeleteFunc(slices.Clone(replicas), func(n *Node) bool { return n == source })
 			target := ChooseTarget(candidates, kept, nil, copyLimit)
-			if target == nil || MeasureCrowding(kept, target, nil) > MeasureCrowding(kept, source, nil) {
+			if target == nil || !keepsSpread(replicas, source, target) {
 				missCount++
 				continue
 			}
@@ -158,7 +163,7 @@ func EvictReplicas(now time.Duration, sources, targets []*Node, mover Mover, cop
 // planEvictions starts a round once n has been above highWatermark, without an outgoing copy, for evictionDelay.
 func (n *Node) planEvictions(now time.Duration) {
 	switch {
-	case !n.IsAboveHighWatermark():
+	case !n.isAboveHighWatermark():
 	case n.evictionTime == 0 || n.OutgoingCount > 0:
 		n.evictionTime = now + evictionDelay
 	case now >= n.evictionTime:

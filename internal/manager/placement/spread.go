@@ -136,3 +136,27 @@ func (z zoneSize) reducesCrowding(replicas []*Node, moved *Node, crowding int) b
 	}
 	return keptCount*zoneCrowding < crowding && usedRackCount < z.rackCount
 }
+
+// keepsSpread reports whether the one of replicas that is on source can move to target, and is no more crowded there.
+func keepsSpread(replicas []*Node, source, target *Node) bool {
+	return !slices.Contains(replicas, target) &&
+		MeasureCrowding(replicas, target, source) <= MeasureCrowding(replicas, source, source)
+}
+
+// isZoneTaken reports whether the mean partition of source has at least as many replicas in the zone of target as in
+// that of source. It spares balancing the search for a move between zones of unequal size.
+func isZoneTaken(source, target *Node) bool {
+	if mayShareZone(source.Zone, target.Zone) {
+		return false
+	}
+	surplus := -source.replicaCount
+	for _, other := range source.peers {
+		switch other.node.Zone {
+		case target.Zone:
+			surplus += other.sharedCount
+		case source.Zone:
+			surplus -= other.sharedCount
+		}
+	}
+	return surplus >= 0
+}

@@ -76,3 +76,27 @@ func TestCrowdedReplicaHasBetterTarget(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkIdlePass measures a pass that finds nothing to move, in zones whose sizes keep the nodes uneven.
+func BenchmarkIdlePass(b *testing.B) {
+	l := newLayout(1)
+	l.addZonedNodes(1080, 3, 9)
+	l.nodes = slices.DeleteFunc(l.nodes, func(n *Node) bool { return n.Zone == "zone-0" && n.Rack < "2" })
+	l.placeTable(100_000, 3)
+	runPass := func() int {
+		for _, n := range l.nodes {
+			n.CopyCount = 0
+			n.RecordSpace(4<<40, 2<<40, 2<<40)
+		}
+		CompareDisks(l.nodes)
+		return EvictReplicas(0, l.nodes, l.nodes, l, 2, 1000) + AdoptStrays(l.nodes, l, 2, 1000) +
+			BalanceReplicas(l.nodes, l, 2, 1000, l.random)
+	}
+	for moveCount := 1; moveCount > 0; {
+		moveCount = runPass()
+	}
+	for b.Loop() {
+		runPass()
+	}
+	b.Logf("%d moves followed the creation", l.moveCount)
+}

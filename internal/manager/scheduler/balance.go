@@ -63,6 +63,7 @@ func (bl *Balancer) BalanceCluster() {
 	copyLimit := (bl.term.Options.CopiesPerNode + 1) / 2
 	moveCount := placement.EvictReplicas(bl.term.Now, sources, nodes, mover{bl}, copyLimit,
 		int(bl.repairQueue.rateController.credit))
+	moveCount += placement.AdoptStrays(nodes, mover{bl}, copyLimit, int(bl.repairQueue.rateController.credit))
 	moveCount += placement.BalanceReplicas(nodes, mover{bl}, copyLimit,
 		int(bl.repairQueue.rateController.credit), bl.term.Random)
 	moveCount += bl.movePrimariesToZones()

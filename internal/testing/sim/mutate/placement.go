@@ -6,7 +6,9 @@ var _ = registerMutants([]mutant{
 		"manager/scheduler/repair.go", "rp.nodes.Loads, usesZones)", "rp.nodes.Loads, usesZones && false)",
 	}}},
 	{name: "balancing-ignores-spread", focus: "placement", edits: []edit{{
-		"manager/placement/balance.go", "MeasureCrowding(replicas, target, source) > MeasureCrowding(replicas, source, source)", "false",
+		"manager/placement/balance.go", "if !keepsSpread(replicas, source, target) {", "if slices.Contains(replicas, target) {",
+	}, {
+		"manager/placement/balance.go", " || isZoneTaken(source, target)", "",
 	}}},
 	{name: "balancing-ignores-primary-zone", focus: "placement", edits: []edit{{
 		"manager/placement/balance.go", "OrderByPrimaryZone(b.mover.GetPrimaryZone(partition), partition, target, replicas[0]) > 0", "false",
@@ -27,15 +29,21 @@ var _ = registerMutants([]mutant{
 		"manager/placement/space.go", "case now >= n.evictionTime:", "case false:",
 	}}},
 	{name: "eviction-ignores-spread", focus: "placement", edits: []edit{{
-		"manager/placement/space.go", " || MeasureCrowding(kept, target, nil) > MeasureCrowding(kept, source, nil)", "",
+		"manager/placement/space.go", " || !keepsSpread(replicas, source, target)", "",
 	}}},
 	{name: "evicting-node-is-refilled", test: "TestLargeReplicasDoNotMoveBackAndForth", testPackage: "manager/leader", edits: []edit{{
-		"manager/placement/balance.go", " && !target.hasEvicted", "",
+		"manager/placement/balance.go", " && !n.hasEvicted", "",
 	}}},
 	{name: "watermark-ignores-cluster-usage", test: "TestNodesOnOneFileSystemBehaveAsWithoutDisks", testPackage: "manager/leader", edits: []edit{{
 		"manager/placement/space.go", "max(lowWatermark, usedBytes/capacityBytes+usageMargin)", "lowWatermark",
 	}}},
 	{name: "repair-ignores-space", test: "TestDiskAboveLowWatermarkGetsNoReplica", testPackage: "manager/leader", edits: []edit{{
 		"manager/placement/node.go", "measureDrawback(kept, n)", "MeasureCrowding(kept, n, nil)",
+	}}},
+	{name: "repair-fills-disks", test: "TestRepairOfLostZoneLeavesDisksWritable", testPackage: "manager/leader", edits: []edit{{
+		"manager/placement/node.go", "n.isFilledByOwnData() &&", "false &&",
+	}}},
+	{name: "strays-stay", test: "TestReplacementInheritsCell", testPackage: "manager/leader", edits: []edit{{
+		"manager/placement/stray.go", "for target.isAdopting &&", "for false &&",
 	}}},
 })

@@ -33,6 +33,6 @@ var _ = registerMutants([]mutant{
 		"manager/managercore/member.go", " && now-m.directContactTime < liveness.IsolationTimeout", "",
 	}}},
 	{name: "balancing-before-inventory", test: "TestBalancingWaitsForInventoryOfTarget", testPackage: "manager/placement", edits: []edit{{
-		"manager/placement/balance.go", " && !target.IsUninspected", "",
+		"manager/placement/balance.go", " && !n.IsUninspected", "",
 	}}},
 })
