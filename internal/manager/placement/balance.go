@@ -77,8 +77,16 @@ type balancer struct {
 // copyLimit copies to each. No move reduces a partition's spread. It returns the number of moves.
 func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, random *rand.Rand) int {
 	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).getReplicaLoad, moveLimit: moveLimit}
+	// In zones of unequal size, most nodes stay below those of another zone. This rules them out without a search.
+	highestByZone := map[string]load{}
 	return b.runPasses(random, copyLimit, func(target *Node, limits bounds) bool {
-		return target.canReceive(copyLimit) && b.moveReplicaTo(target, limits)
+		highest, isKnown := highestByZone[target.Zone]
+		if !isKnown {
+			highest = b.findHighestLoad(func(source *Node) bool { return !isZoneTaken(source, target) })
+			highestByZone[target.Zone] = highest
+		}
+		return target.canReceive(copyLimit) && limits.permitsMove(highest, target.getReplicaLoad()) &&
+			b.moveReplicaTo(target, limits)
 	})
 }
 
@@ -102,6 +110,19 @@ func (n *Node) getPrimaryLoad() load { return load{n.PrimaryCount, n.PrimaryWeig
 // ComparePrimaryLoads orders the node first that should get a further primary.
 func ComparePrimaryLoads(a, b *Node) int { return a.getPrimaryLoad().compareTo(b.getPrimaryLoad()) }
 
+// findHighestLoad returns the load of the matching node that gains the most from a move: that with the highest level
+// halfway to one less.
+func (b *balancer) findHighestLoad(matches func(*Node) bool) load {
+	highest := load{0, 1}
+	for _, n := range b.nodes {
+		current := b.getLoad(n)
+		if (load{current.count - 1, current.weight}).compareTo(load{highest.count - 1, highest.weight}) > 0 && matches(n) {
+			highest = current
+		}
+	}
+	return highest
+}
+
 // runPasses first allows only moves from above the mean to below it, none of which a later move has to undo. Racks
 // of unequal size can put the mean out of reach, so when no such move exists and no copy is in progress, it allows any
 // move that reduces a difference.
@@ -110,15 +131,11 @@ func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Nod
 		return 0
 	}
 	var total load
-	highest := b.getLoad(b.nodes[0])
+	highest := b.findHighestLoad(func(*Node) bool { return true })
 	copyCount := 0
 	for _, n := range b.nodes {
 		current := b.getLoad(n)
 		total = load{total.count + current.count, total.weight + current.weight}
-		// The level halfway to one less tells which node gains the most from a move.
-		if (load{current.count - 1, current.weight}).compareTo(load{highest.count - 1, highest.weight}) > 0 {
-			highest = current
-		}
 		copyCount += n.CopyCount
 	}
 	runPass := func(limits bounds) (moveCount int) {

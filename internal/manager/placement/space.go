@@ -122,22 +122,22 @@ func omitShortOfSpace(nodes []*Node, replicaCount int) []*Node {
 	return others
 }
 
-// EvictReplicas starts up to moveLimit moves from the sources above highWatermark to the targets that stay below
+// EvictReplicas starts up to moveLimit moves from the nodes above highWatermark to the eligible ones that stay below
 // lowWatermark, with at most copyLimit copies from and to each. No move reduces a partition's spread. It returns the
 // number of moves.
-func EvictReplicas(now time.Duration, sources, targets []*Node, mover Mover, copyLimit, moveLimit int) (moveCount int) {
+func EvictReplicas(now time.Duration, nodes []*Node, mover Mover, copyLimit, moveLimit int) (moveCount int) {
 	scanCount := 0
-	for _, source := range sources {
+	for _, source := range nodes {
 		if source.planEvictions(now); source.evictionCount == 0 || scanCount > maxScanCount {
 			continue
 		}
 		listTargets := func() []*Node {
-			return slices.DeleteFunc(slices.Clone(targets), func(n *Node) bool {
+			return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool {
 				return n.capacityBytes == 0 || n.hasEvicted || !n.hasRoom(source, lowWatermark)
 			})
 		}
 		candidates, missCount := listTargets(), 0
-		scanCount += len(targets) / 8
+		scanCount += len(nodes) / 8
 		for partition, replicas := range mover.ListMovable(source) {
 			if len(candidates) == 0 || moveCount >= moveLimit || missCount == maxEvictionMissCount ||
 				source.evictionCount == 0 || source.OutgoingCount >= copyLimit {

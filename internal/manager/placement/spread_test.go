@@ -89,7 +89,7 @@ func BenchmarkIdlePass(b *testing.B) {
 			n.RecordSpace(4<<40, 2<<40, 2<<40)
 		}
 		CompareDisks(l.nodes)
-		return EvictReplicas(0, l.nodes, l.nodes, l, 2, 1000) + AdoptStrays(l.nodes, l, 2, 1000) +
+		return EvictReplicas(0, l.nodes, l, 2, 1000) + AdoptStrays(l.nodes, l, 2, 1000) +
 			BalanceReplicas(l.nodes, l, 2, 1000, l.random)
 	}
 	for moveCount := 1; moveCount > 0; {

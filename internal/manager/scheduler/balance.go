@@ -48,11 +48,11 @@ func (bl *Balancer) BalanceCluster() {
 		return
 	}
 	bl.repairer.UpdateTopology()
-	var nodes, sources []*placement.Node
+	var nodes, reachable []*placement.Node
 	isCopying := false
 	for _, n := range bl.nodes.All {
 		if n.Condition.IsReachable {
-			sources = append(sources, &n.Node)
+			reachable = append(reachable, &n.Node)
 		}
 		// A new leader knows no capacity before the node's first heartbeat.
 		if n.Eligible && n.HasHeartbeat && !n.IsInFlapBackoff(bl.term.Now) {
@@ -61,7 +61,7 @@ func (bl *Balancer) BalanceCluster() {
 		}
 	}
 	copyLimit := (bl.term.Options.CopiesPerNode + 1) / 2
-	moveCount := placement.EvictReplicas(bl.term.Now, sources, nodes, mover{bl}, copyLimit,
+	moveCount := placement.EvictReplicas(bl.term.Now, reachable, mover{bl}, copyLimit,
 		int(bl.repairQueue.rateController.credit))
 	moveCount += placement.AdoptStrays(nodes, mover{bl}, copyLimit, int(bl.repairQueue.rateController.credit))
 	moveCount += placement.BalanceReplicas(nodes, mover{bl}, copyLimit,

@@ -30,6 +30,8 @@ type placementState struct {
 	getsZonesLate bool
 	// disks is by node index. It is empty if the nodes report no disk.
 	disks []diskUsage
+	// pinnedIndexes are the partitions whose primary the operator has moved. Balancing leaves them out for 10 minutes.
+	pinnedIndexes []uint32
 }
 
 // diskUsage is a file system that other programs fill. The node's own data is negligible.
@@ -190,6 +192,9 @@ func (s *placementState) describeCrowdedPartition(w *world) string {
 // without another voter. Otherwise it returns "".
 func (s *placementState) describeEvictableReplica(w *world) string {
 	for _, record := range w.oracle.partitions {
+		if slices.Contains(s.pinnedIndexes, record.id.GetIndex()) {
+			continue
+		}
 		var voters []*node
 		for _, voter := range w.findCurrentVoters(record.id) {
 			voters = append(voters, w.nodesByID[id.Node(voter.NodeId)])

@@ -102,8 +102,11 @@ func (o *operator) pollStatus() {
 
 func (o *operator) movePrimary() {
 	w := o.world
+	index := uint32(w.random.IntN(w.partitionCount))
+	state := getState[placementState](w)
+	state.pinnedIndexes = append(state.pinnedIndexes, index)
 	o.callAdmin("MovePrimary", &keelsonv1.MovePrimaryRequest{
-		Partition: uint32(w.random.IntN(w.partitionCount)), Node: chooseValue(w.random, w.nodes...).name,
+		Partition: index, Node: chooseValue(w.random, w.nodes...).name,
 	}, nil)
 }
 

@@ -9,6 +9,8 @@ var _ = registerMutants([]mutant{
 		"manager/placement/balance.go", "if !keepsSpread(replicas, source, target) {", "if slices.Contains(replicas, target) {",
 	}, {
 		"manager/placement/balance.go", " || isZoneTaken(source, target)", "",
+	}, {
+		"manager/placement/balance.go", "!isZoneTaken(source, target)", "true",
 	}}},
 	{name: "balancing-ignores-primary-zone", focus: "placement", edits: []edit{{
 		"manager/placement/balance.go", "OrderByPrimaryZone(b.mover.GetPrimaryZone(partition), partition, target, replicas[0]) > 0", "false",
