@@ -48,30 +48,9 @@ func (m *Member) ObserveNode(clusterID uint64, generation id.Generation) {
 	}
 }
 
-func (m *Member) isCoordinator() bool { return m.config.Address == slices.Min(m.config.Peers) }
-
-// listConfiguredPeers returns the other configured peers, or an error if the status of one is not current.
-func (m *Member) listConfiguredPeers() ([]*peer, error) {
-	var peers []*peer
-	for _, address := range m.config.Peers {
-		if address == m.config.Address {
-			continue
-		}
-		other := m.ensurePeer(address)
-		if m.now >= other.statusUntil && other.changeTime != 0 && m.now < other.changeTime+reachableTimeout {
-			return nil, fmt.Errorf("%w: member %s has just replaced its log", ErrInProgress, address)
-		}
-		if m.now >= other.statusUntil {
-			return nil, fmt.Errorf("member %s is unreachable", address)
-		}
-		peers = append(peers, other)
-	}
-	return peers, nil
-}
-
 func (m *Member) isStateLost() bool {
 	return m.creation.lostGroup != nil ||
-		slices.ContainsFunc(m.peers, func(other *peer) bool { return other.status.GetLostGroup() != nil })
+		slices.ContainsFunc(m.peers.known, func(other *peer) bool { return other.status.GetLostGroup() != nil })
 }
 
 // createGroup writes the first snapshot. The other members receive it from this one after they have elected it.
@@ -83,15 +62,15 @@ func (m *Member) createGroup(group *wire.Group, peers []*peer) {
 	m.config.Logger.Info("creating the manager group", "cluster_id", fmt.Sprintf("%016x", group.ClusterId),
 		"generation", fmt.Sprintf("%x", group.Generation), "rebuilt", group.Rebuilt)
 	snapshot := encodeSnapshot(&wire.ConsensusSnapshot{Group: group, Membership: membership}, 1, 1)
-	mustSucceed(m.installSnapshot(snapshot))
+	mustSucceed(m.log.installSnapshot(snapshot))
 	m.log.hardState = &raftpb.HardState{Term: new(max(1, m.log.hardState.GetTerm())), Vote: m.log.hardState.Vote, Commit: new(uint64(1))}
 	mustSucceed(m.log.SetHardState(m.log.hardState))
-	m.writeCheckpoint(snapshot)
+	m.log.writeCheckpoint(snapshot)
 	mustSucceed(m.startRaft())
 	m.creation.joinTime = m.now
 	m.creation.joined = true
 	mustSucceed(m.raft.Campaign())
-	m.postponeCampaign(preVoteTimeout)
+	m.election.postponeCampaign(preVoteTimeout)
 }
 
 // Rebuild replaces a group that has no quorum with an empty one of a higher generation. It needs every configured
@@ -102,7 +81,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 		m.discardDisk("it has generation %x, but a node has seen generation %x", m.group.Generation, lost.Generation)
 		return ErrInProgress
 	}
-	if m.group.GetRebuilt() && m.creation.joined && m.now < m.creation.joinTime+rebuildRetryWindow && !m.isQuorumLost() {
+	if m.group.GetRebuilt() && m.creation.joined && m.now < m.creation.joinTime+rebuildRetryWindow && !m.peers.isQuorumLost() {
 		if !m.hasLeader() {
 			return ErrInProgress
 		}
@@ -114,7 +93,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 	if m.hasLeader() || m.now < m.startTime+rebuildDelay {
 		return ErrInProgress
 	}
-	peers, err := m.listConfiguredPeers()
+	peers, err := m.peers.listConfiguredPeers()
 	if err != nil {
 		return fmt.Errorf("a rebuild %w: %w", ErrMembersMissing, err)
 	}
@@ -135,7 +114,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 
 // checkRebuild returns the highest known generation of the cluster, or the reason why a rebuild is refused.
 func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, error) {
-	end := m.getLogEnd()
+	end := m.log.getLogEnd()
 	self := &peer{
 		address: m.config.Address, memberID: m.id, group: m.group,
 		status: &wire.MemberStatus{Membership: m.membership, LostGroup: m.creation.lostGroup, LastTerm: end.term, LastIndex: end.index},
@@ -195,7 +174,7 @@ func (m *Member) discardGroups(peers []*peer) bool {
 	for _, other := range peers {
 		if other.group != nil {
 			found = true
-			message := m.newMessage()
+			message := m.sender.newMessage()
 			message.DiscardMemberId = other.memberID
 			m.config.Network.SendConsensus(other.address, message)
 		}
@@ -206,21 +185,6 @@ func (m *Member) discardGroups(peers []*peer) bool {
 	return found
 }
 
-// isQuorumLost reports whether so many voters have a new ID that the others are no majority.
-func (m *Member) isQuorumLost() bool {
-	voterCount := 0
-	lostCount := 0
-	for _, slot := range m.membership.Slots {
-		if slot.Voter {
-			voterCount++
-			if other := m.ensurePeer(slot.Address); m.now < other.statusUntil && other.group == nil && other.memberID != slot.MemberId {
-				lostCount++
-			}
-		}
-	}
-	return 2*lostCount >= voterCount
-}
-
 // CheckReady returns nil if the member has a leader or waits only for CreateCluster.
 func (m *Member) CheckReady() error {
 	switch {
@@ -228,16 +192,16 @@ func (m *Member) CheckReady() error {
 		return errors.New("the log is being compared with the marks of the other members and the nodes")
 	case m.group != nil && m.hasLeader():
 		return nil
-	case m.group != nil && m.isQuorumLost():
+	case m.group != nil && m.peers.isQuorumLost():
 		return fmt.Errorf("%w: a majority of the members has lost its log", ErrRebuildRequired)
 	case m.group != nil:
-		if address := m.findAwaitedVoter(m.getLogEnd()); address != "" && m.now >= m.ensurePeer(address).statusUntil {
+		if address := m.doubt.findAwaitedVoter(m.log.getLogEnd()); address != "" && m.now >= m.peers.ensurePeer(address).statusUntil {
 			return fmt.Errorf("the data directory may be an outdated copy, so the member casts no vote until member %s answers; "+
 				"start that member, on an empty directory if its own is lost", address)
 		}
 		return errors.New("no leader is known")
 	}
-	for _, other := range m.peers {
+	for _, other := range m.peers.known {
 		if other.group == nil || m.now >= other.statusUntil {
 			continue
 		}
@@ -246,7 +210,7 @@ func (m *Member) CheckReady() error {
 		}
 		return errors.New("the log is empty, and the member waits for a leader to admit it")
 	}
-	if _, err := m.listConfiguredPeers(); err != nil {
+	if _, err := m.peers.listConfiguredPeers(); err != nil {
 		return fmt.Errorf("the log is empty, and %w", err)
 	}
 	if m.isStateLost() {

@@ -48,7 +48,7 @@ func (m *Member) HandleHighWaterMarkResponse(now time.Duration, node id.Node, re
 	if m.check == nil || response.Incarnation != m.incarnation || response.HighWaterMark.GetId() != m.id {
 		return
 	}
-	m.compareOwnHighWaterMark(response.HighWaterMark, "a node")
+	m.log.compareOwnHighWaterMark(response.HighWaterMark, "a node")
 	if m.check.nodes == nil {
 		m.check.nodes = map[id.Node]bool{}
 	}
@@ -56,23 +56,28 @@ func (m *Member) HandleHighWaterMarkResponse(now time.Duration, node id.Node, re
 	m.maybeFinishCheck()
 }
 
-func (m *Member) mergeHighWaterMarks(received []*wire.HighWaterMark, holder string) {
+func (l *raftLog) mergeHighWaterMarks(received []*wire.HighWaterMark, holder string) {
 	for _, mark := range received {
-		if mark.Id == m.id {
-			m.compareOwnHighWaterMark(mark, holder)
-		} else if !slices.Contains(m.membership.RetiredIds, mark.Id) {
-			m.marks.Merge(mark)
+		if mark.Id == l.id {
+			l.compareOwnHighWaterMark(mark, holder)
+		} else if !slices.Contains(l.membership.RetiredIds, mark.Id) {
+			l.marks.Merge(mark)
 		}
 	}
 }
 
+func (l *raftLog) listHighWaterMarks() []*wire.HighWaterMark {
+	l.marks.Merge(l.getOwnHighWaterMark())
+	return l.marks.List()
+}
+
 // getOwnHighWaterMark names this process only once the log has durably recorded it. Before that, it has acknowledged nothing.
-func (m *Member) getOwnHighWaterMark() *wire.HighWaterMark {
-	history := m.log.history
-	if m.log.historyEnd != 0 && m.log.durable >= m.log.historyEnd {
-		return &wire.HighWaterMark{Id: m.id, Position: uint64(m.log.durable), Incarnation: m.incarnation}
+func (l *raftLog) getOwnHighWaterMark() *wire.HighWaterMark {
+	history := l.history
+	if l.historyEnd != 0 && l.durable >= l.historyEnd {
+		return &wire.HighWaterMark{Id: l.id, Position: uint64(l.durable), Incarnation: l.incarnation}
 	}
-	mark := &wire.HighWaterMark{Id: m.id, Position: history[len(history)-1].Position}
+	mark := &wire.HighWaterMark{Id: l.id, Position: history[len(history)-1].Position}
 	if len(history) > 1 {
 		mark.Incarnation = history[len(history)-2].Incarnation
 	}
@@ -81,14 +86,14 @@ func (m *Member) getOwnHighWaterMark() *wire.HighWaterMark {
 
 // compareOwnHighWaterMark discards a log that lacks what holder has seen, unless the member has meanwhile joined a leader. Raft
 // has then replaced the lost suffix, and the holder may have to discard its own log, so a second loss could end the quorum.
-func (m *Member) compareOwnHighWaterMark(mark *wire.HighWaterMark, holder string) {
+func (l *raftLog) compareOwnHighWaterMark(mark *wire.HighWaterMark, holder string) {
 	switch {
-	case m.log.history.ContainsMark(mark, m.log.durable):
-	case !m.hasJoinedLeader || mark.Incarnation == m.incarnation:
-		m.discardDisk("it ends at position %d, but %s has seen position %d of incarnation %016x", m.log.durable, holder, mark.Position, mark.Incarnation)
-	case !m.hasReportedRollback:
-		m.hasReportedRollback = true
-		m.config.Logger.Warn("the manager log was rolled back, and the holder of its high-water mark answered too late", "holder", holder)
+	case l.history.ContainsMark(mark, l.durable):
+	case !l.hasJoinedLeader || mark.Incarnation == l.incarnation:
+		l.discardDisk("it ends at position %d, but %s has seen position %d of incarnation %016x", l.durable, holder, mark.Position, mark.Incarnation)
+	case !l.hasReportedRollback:
+		l.hasReportedRollback = true
+		l.config.Logger.Warn("the manager log was rolled back, and the holder of its high-water mark answered too late", "holder", holder)
 	}
 }
 
@@ -106,7 +111,7 @@ func (m *Member) maybeFinishCheck() {
 	nodeAnswerCount := len(m.check.nodes)
 	for _, address := range m.listOtherMembers() {
 		memberCount++
-		if status := m.ensurePeer(address).status; status != nil {
+		if status := m.peers.ensurePeer(address).status; status != nil {
 			memberAnswerCount++
 			hasLeader = hasLeader || status.HasLeader
 			nodeCount = max(nodeCount, int(status.NodeCount))
@@ -129,12 +134,12 @@ func (m *Member) maybeFinishCheck() {
 			"member_answers", memberAnswerCount-1, "node_answers", nodeAnswerCount)
 		m.check = nil
 		if !isExact {
-			m.doubt.endTick = m.election.tickCount + int(holderTimeout/tickInterval)
+			m.doubt.endTick = m.tickCount + int(holderTimeout/tickInterval)
 		}
 		if !isExact && memberAnswerCount < memberCount && !hasLeader {
-			m.skipTerms()
+			m.election.skipTerms()
 		}
-		m.scheduleCampaign(0)
+		m.election.scheduleCampaign(0)
 	}
 }
 
@@ -155,29 +160,20 @@ func (c *diskCheck) countInformedNodes() (count int) {
 	return count
 }
 
-// skipTerms moves past every term in which this member may have cast a vote that only an unreachable member has seen.
-// A second vote in such a term could elect two leaders, whose different entries Raft could not tell apart.
-func (m *Member) skipTerms() {
-	term := m.raft.BasicStatus().GetTerm() + skippedTermCount + m.config.Random.Uint64N(skippedTermCount)
-	// Any message with a higher term raises the term. Raft refuses this one only if the member has no group.
-	_ = m.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &m.id, To: &m.id, Term: &term})
-	m.handleRoleChange()
-}
-
 // contradictsLeader reports whether message shows that this member has lost an entry that it acknowledged, or has
 // applied one that the leader lacks. Raft would panic on the first and not notice the second.
-func (m *Member) contradictsLeader(message *raftpb.Message) bool {
-	if message.GetTerm() < m.raft.BasicStatus().GetTerm() {
+func (l *raftLog) contradictsLeader(message *raftpb.Message) bool {
+	if message.GetTerm() < l.raft.BasicStatus().GetTerm() {
 		return false
 	}
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
-		return message.GetCommit() > mustGet(m.log.LastIndex())
+		return message.GetCommit() > mustGet(l.LastIndex())
 	case raftpb.MsgApp:
-		appliedTerm := mustGet(m.log.Term(m.applied))
-		return message.GetIndex() <= m.applied && message.GetLogTerm() > appliedTerm ||
+		appliedTerm := mustGet(l.Term(l.applied))
+		return message.GetIndex() <= l.applied && message.GetLogTerm() > appliedTerm ||
 			slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool {
-				return entry.GetIndex() <= m.applied && entry.GetTerm() > appliedTerm
+				return entry.GetIndex() <= l.applied && entry.GetTerm() > appliedTerm
 			})
 	default:
 		return false

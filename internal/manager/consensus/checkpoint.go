@@ -63,7 +63,7 @@ func (m *Member) FinishCheckpoint(now time.Duration, checkpoint *Checkpoint) {
 	if m.err != nil || checkpoint != m.log.started {
 		return
 	}
-	m.appendCheckpoint(checkpoint.prefix, checkpoint.index)
+	m.log.appendCheckpoint(checkpoint.prefix, checkpoint.index)
 	if m.log.checkpointIndex >= mustGet(m.log.FirstIndex()) {
 		mustSucceed(m.log.Compact(m.log.checkpointIndex))
 	}
@@ -83,20 +83,20 @@ func encodeCheckpointPrefix(memberID uint64, snapshot *raftpb.Snapshot) []byte {
 }
 
 // writeCheckpoint writes a snapshot of the applied state at once.
-func (m *Member) writeCheckpoint(snapshot *raftpb.Snapshot) {
-	m.appendCheckpoint(encodeCheckpointPrefix(m.id, snapshot), m.applied)
-	m.log.snapshot = snapshot
+func (l *raftLog) writeCheckpoint(snapshot *raftpb.Snapshot) {
+	l.appendCheckpoint(encodeCheckpointPrefix(l.id, snapshot), l.applied)
+	l.snapshot = snapshot
 }
 
 // appendCheckpoint writes one record that replaces all earlier ones: prefix, and the entries after index.
-func (m *Member) appendCheckpoint(prefix []byte, index uint64) {
+func (l *raftLog) appendCheckpoint(prefix []byte, index uint64) {
 	var entries []*raftpb.Entry
-	if last := mustGet(m.log.LastIndex()); last > index {
-		entries = mustGet(m.log.Entries(index+1, last+1, math.MaxUint64))
+	if last := mustGet(l.LastIndex()); last > index {
+		entries = mustGet(l.Entries(index+1, last+1, math.MaxUint64))
 	}
-	m.appendRecord(prefix, entries)
-	m.log.checkpointEnd = m.log.end
-	m.log.checkpointBytes = len(prefix)
-	m.log.started = nil
-	m.log.snapshot = nil
+	l.appendRecord(prefix, entries)
+	l.checkpointEnd = l.end
+	l.checkpointBytes = len(prefix)
+	l.started = nil
+	l.snapshot = nil
 }

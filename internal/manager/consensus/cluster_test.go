@@ -374,7 +374,7 @@ func (c *testCluster) waitUntilConverged() {
 	c.runUntil(10*time.Second, "convergence", func() bool {
 		leader := c.findLeader()
 		return leader != nil && !slices.ContainsFunc(c.processes, func(p *testProcess) bool {
-			return p.member != nil && (!p.member.canLead() || findSlot(leader.member.membership, p.address).GetMemberId() != p.member.id ||
+			return p.member != nil && (!p.member.election.canLead() || findSlot(leader.member.membership, p.address).GetMemberId() != p.member.id ||
 				!isSameGroup(p.group, leader.group) || len(p.commands) != len(c.histories[leader.group.Generation]))
 		})
 	})

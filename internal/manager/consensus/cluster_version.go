@@ -29,17 +29,19 @@ func (s *MemoryVersionStore) SaveClusterVersion(version id.ClusterVersion) error
 }
 
 // GetClusterVersion returns the version in the member's directory.
-func (m *Member) GetClusterVersion() id.ClusterVersion { return m.config.Versions.GetClusterVersion() }
+func (s *memberState) GetClusterVersion() id.ClusterVersion {
+	return s.config.Versions.GetClusterVersion()
+}
 
 // RaiseClusterVersion stores a higher version. The member stops if it cannot, so it never logs an entry whose format
 // its directory does not declare.
-func (m *Member) RaiseClusterVersion(version id.ClusterVersion) {
+func (s *memberState) RaiseClusterVersion(version id.ClusterVersion) {
 	switch {
-	case version <= m.GetClusterVersion():
+	case version <= s.GetClusterVersion():
 	case version > id.NewestClusterVersion:
-		m.err = cmp.Or(m.err, fmt.Errorf("the cluster has version %d, and this release supports versions up to %d", version, id.NewestClusterVersion))
+		s.err = cmp.Or(s.err, fmt.Errorf("the cluster has version %d, and this release supports versions up to %d", version, id.NewestClusterVersion))
 	default:
-		m.err = cmp.Or(m.err, m.config.Versions.SaveClusterVersion(version))
+		s.err = cmp.Or(s.err, s.config.Versions.SaveClusterVersion(version))
 	}
 }
 
@@ -47,7 +49,7 @@ func (m *Member) RaiseClusterVersion(version id.ClusterVersion) {
 func (m *Member) ListMembersBelow(version id.ClusterVersion) []string {
 	var addresses []string
 	for _, slot := range m.membership.Slots {
-		if slot.MemberId != m.id && m.isReachable(slot) && m.ensurePeer(slot.Address).maxClusterVersion < version {
+		if slot.MemberId != m.id && m.peers.isReachable(slot) && m.peers.ensurePeer(slot.Address).maxClusterVersion < version {
 			addresses = append(addresses, slot.Address)
 		}
 	}

@@ -27,7 +27,7 @@ func (m *Member) CreateCluster(callerClusterID uint64) error {
 	switch {
 	case m.group != nil && m.hasLeader():
 		return nil
-	case m.group != nil || slices.ContainsFunc(m.peers, func(other *peer) bool { return other.group != nil }):
+	case m.group != nil || slices.ContainsFunc(m.peers.known, func(other *peer) bool { return other.group != nil }):
 		return fmt.Errorf("%w: a member holds the state of a cluster, and no leader is known", ErrInProgress)
 	case m.config.ClusterID != 0:
 		return fmt.Errorf("member %s has --cluster-id %016x: %w", m.config.Address, m.config.ClusterID, ErrClusterExists)
@@ -36,7 +36,7 @@ func (m *Member) CreateCluster(callerClusterID uint64) error {
 	case m.err != nil || m.check != nil || m.now < m.startTime+newClusterDelay:
 		return ErrInProgress
 	}
-	peers, err := m.listConfiguredPeers()
+	peers, err := m.peers.listConfiguredPeers()
 	if err != nil {
 		return fmt.Errorf("a new cluster %w: %w", ErrMembersMissing, err)
 	}
@@ -54,13 +54,13 @@ func (m *Member) isCoordinatorAwareOfCluster() bool {
 	if m.isCoordinator() {
 		return m.isStateLost()
 	}
-	return m.ensurePeer(slices.Min(m.config.Peers)).status.GetLostGroup() != nil
+	return m.peers.ensurePeer(slices.Min(m.config.Peers)).status.GetLostGroup() != nil
 }
 
 // HasStatusOlderThan reports whether the status of a reachable member was requested before requestTime. That member may
 // have heard from a node of an existing cluster since.
 func (m *Member) HasStatusOlderThan(requestTime time.Duration) bool {
-	return slices.ContainsFunc(m.peers, func(other *peer) bool {
+	return slices.ContainsFunc(m.peers.known, func(other *peer) bool {
 		return m.now < other.statusUntil && other.statusUntil-reachableTimeout < requestTime
 	})
 }

@@ -31,21 +31,25 @@ type RestartEvidence interface {
 // log of any member that has answered. The doubt ends when that member has been silent for holderTimeout, and at the
 // latest holderTimeout after the diskCheck. An exact restart causes no doubt, and a suspected one has no timeout.
 type logDoubt struct {
+	*memberState
+	peers *peerTable
+	log   *raftLog
+
 	// level is that of the restart, until the log has continued that of a leader.
 	level wire.DoubtLevel
 	// isCleared is true once the RestartEvidence needs no further call.
 	isCleared    bool
 	mostAdvanced logEnd
-	// endTick is the value of election.tickCount at which the doubt ends.
+	// endTick is the value of tickCount at which the doubt ends.
 	endTick int
 	// silenceTick is the value at which the holder of mostAdvanced counts as gone.
 	silenceTick int
 }
 
 // judgeRestart takes the processes that have written the recovered log.
-func (m *Member) judgeRestart(history highwater.History) error {
-	evidence := m.config.Restart
-	marked := evidence.AddIncarnation(m.incarnation)
+func (d *logDoubt) judgeRestart(history highwater.History) error {
+	evidence := d.config.Restart
+	marked := evidence.AddIncarnation(d.incarnation)
 	if len(history) == 0 {
 		return nil // The member takes a new ID, which has acknowledged nothing.
 	}
@@ -55,71 +59,66 @@ func (m *Member) judgeRestart(history highwater.History) error {
 			return err
 		}
 	}
-	m.doubt.level = evidence.GetDoubtLevel()
+	d.level = evidence.GetDoubtLevel()
 	return nil
 }
 
 // resolveDoubt ends the doubt once the member has applied an entry of its leader. Its log then holds all that was committed.
-func (m *Member) resolveDoubt() {
-	if m.doubt.isCleared || m.err != nil {
+func (d *logDoubt) resolveDoubt() {
+	if d.isCleared || d.err != nil {
 		return
 	}
-	if m.doubt.level != wire.DoubtLevel_DOUBT_LEVEL_NONE {
-		if status := m.raft.BasicStatus(); status.Lead == raft.None || mustGet(m.log.Term(m.applied)) != status.GetTerm() {
+	if d.level != wire.DoubtLevel_DOUBT_LEVEL_NONE {
+		if status := d.raft.BasicStatus(); status.Lead == raft.None || mustGet(d.log.Term(d.applied)) != status.GetTerm() {
 			return
 		}
-		m.doubt.level = wire.DoubtLevel_DOUBT_LEVEL_NONE
+		d.level = wire.DoubtLevel_DOUBT_LEVEL_NONE
 	}
-	m.doubt.isCleared, m.err = m.config.Restart.ClearDoubt()
+	d.isCleared, d.err = d.config.Restart.ClearDoubt()
 }
 
 // findAwaitedVoter returns the address of a voter that keeps a suspected member from electing a log that has the given end,
 // or "". Such a voter has not answered, or has a more advanced log.
-func (m *Member) findAwaitedVoter(end logEnd) string {
-	if m.doubt.level != wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED {
+func (d *logDoubt) findAwaitedVoter(end logEnd) string {
+	if d.level != wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED {
 		return ""
 	}
-	for _, slot := range m.membership.Slots {
-		if !slot.Voter || slot.Address == m.config.Address {
+	for _, slot := range d.membership.Slots {
+		if !slot.Voter || slot.Address == d.config.Address {
 			continue
 		}
-		other := m.ensurePeer(slot.Address)
-		if other.status == nil || isSameGroup(m.group, other.group) && end.isBefore(logEnd{other.status.LastTerm, other.status.LastIndex}) {
+		other := d.peers.ensurePeer(slot.Address)
+		if other.status == nil || isSameGroup(d.group, other.group) && end.isBefore(logEnd{other.status.LastTerm, other.status.LastIndex}) {
 			return slot.Address
 		}
 	}
 	return ""
 }
 
-func (m *Member) getLogEnd() logEnd {
-	index := mustGet(m.log.LastIndex())
-	return logEnd{mustGet(m.log.Term(index)), index}
-}
+func (d *logDoubt) isInDoubt() bool { return d.check != nil || d.tickCount < d.endTick }
 
-func (m *Member) isInDoubt() bool { return m.check != nil || m.election.tickCount < m.doubt.endTick }
-
-func (m *Member) recordLogEnd(from *peer, status *wire.MemberStatus) {
+func (d *logDoubt) recordLogEnd(from *peer, status *wire.MemberStatus) {
 	end := logEnd{status.LastTerm, status.LastIndex}
-	if m.isInDoubt() && !m.hasJoinedLeader && isSameGroup(m.group, from.group) && !end.isBefore(m.getRequiredEnd()) {
-		m.doubt.mostAdvanced = end
-		m.doubt.silenceTick = m.election.tickCount + int(holderTimeout/tickInterval)
+	if d.isInDoubt() && !d.hasJoinedLeader && isSameGroup(d.group, from.group) && !end.isBefore(d.getRequiredEnd()) {
+		d.mostAdvanced = end
+		d.silenceTick = d.tickCount + int(holderTimeout/tickInterval)
 	}
 }
 
-func (m *Member) getRequiredEnd() logEnd {
-	if m.election.tickCount >= m.doubt.silenceTick {
+func (d *logDoubt) getRequiredEnd() logEnd {
+	if d.tickCount >= d.silenceTick {
 		return logEnd{}
 	}
-	return m.doubt.mostAdvanced
+	return d.mostAdvanced
 }
 
 // mayElect reports whether this member may help a log that has the given end to win.
-func (m *Member) mayElect(end logEnd) bool {
-	return m.findAwaitedVoter(end) == "" && (!m.isInDoubt() || !end.isBefore(m.getRequiredEnd()))
+func (d *logDoubt) mayElect(end logEnd) bool {
+	return d.findAwaitedVoter(end) == "" && (!d.isInDoubt() || !end.isBefore(d.getRequiredEnd()))
 }
 
 // refusesCandidate reports whether message asks for a vote that mayElect forbids.
-func (m *Member) refusesCandidate(message *raftpb.Message) bool {
+func (d *logDoubt) refusesCandidate(message *raftpb.Message) bool {
 	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return isVoteRequest && !m.mayElect(logEnd{message.GetLogTerm(), message.GetIndex()})
+	return isVoteRequest && !d.mayElect(logEnd{message.GetLogTerm(), message.GetIndex()})
 }

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -40,9 +40,14 @@ const (
 	pauseThreshold = 50 * time.Millisecond
 )
 
+// election decides when the member campaigns, and when it transfers its leadership.
 type election struct {
+	*memberState
+	peers *peerTable
+	log   *raftLog
+	doubt *logDoubt
+
 	tickAt     time.Duration
-	tickCount  int
 	campaignAt time.Duration
 	// forgetAt is when a follower forgets its leader.
 	forgetAt time.Duration
@@ -84,25 +89,25 @@ func (m *Member) Tick(now time.Duration) {
 	switch {
 	case status.RaftState == raft.StateLeader:
 	case status.Lead == raft.None:
-		m.maybeCampaign()
+		m.election.maybeCampaign()
 	case delay > pauseThreshold:
 		m.election.forgetAt = max(m.election.forgetAt, now+2*tickInterval)
 	case now >= m.election.forgetAt:
-		m.forgetLeader(silentCampaignDelay)
+		m.election.forgetLeader(silentCampaignDelay)
 	}
 	if now < m.election.tickAt {
 		return
 	}
 	m.election.tickAt = now + tickInterval
-	m.election.tickCount++
+	m.tickCount++
 	if status.RaftState == raft.StateLeader {
 		m.raft.Tick()
-		m.continueTransfers()
+		m.sender.continueTransfers()
 		m.repairMembership()
-		m.maybeTransferLeadership()
+		m.election.maybeTransferLeadership()
 	} else if (m.group == nil || !m.hasLeader()) && m.log.durable >= m.log.identityEnd {
-		for _, address := range m.listKnownAddresses() {
-			m.requestStatus(address)
+		for _, address := range m.peers.listKnownAddresses() {
+			m.sender.requestStatus(address)
 		}
 		m.maybeFinishCheck()
 	}
@@ -112,11 +117,11 @@ func (m *Member) Tick(now time.Duration) {
 // refuse the pre-vote that follows.
 func (m *Member) HandleDisconnect(now time.Duration, address string) {
 	m.now = now
-	from := m.ensurePeer(address)
+	from := m.peers.ensurePeer(address)
 	from.queue = nil
 	from.contactUntil = now
 	if lead := m.raft.BasicStatus().Lead; lead != raft.None && lead == from.memberID {
-		m.forgetLeader(resetCampaignDelay)
+		m.election.forgetLeader(resetCampaignDelay)
 	}
 	m.raft.ReportUnreachable(from.memberID)
 }
@@ -133,128 +138,125 @@ func (m *Member) SetNodesReachable(now time.Duration, reachable bool) {
 func (m *Member) Resign(now time.Duration) {
 	m.now = now
 	m.election.resigning = true
-	m.maybeTransferLeadership()
+	m.election.maybeTransferLeadership()
 }
 
 // CanTransferLeadership reports whether the member is the leader and another voter is reachable.
 func (m *Member) CanTransferLeadership() bool {
-	return m.chooseSuccessor(func(*peer, uint64) bool { return true }) != raft.None
+	return m.election.chooseSuccessor(func(*peer, uint64) bool { return true }) != raft.None
 }
 
-func (m *Member) hasLeader() bool { return m.raft.BasicStatus().Lead != raft.None }
-
-func (m *Member) canLead() bool {
-	slot := findSlot(m.membership, m.config.Address)
-	return slot != nil && slot.MemberId == m.id && slot.Voter && m.check == nil && !m.isDiskStalled() && m.mayElect(m.getLogEnd())
+func (e *election) canLead() bool {
+	slot := findSlot(e.membership, e.config.Address)
+	return slot != nil && slot.MemberId == e.id && slot.Voter && e.check == nil && !e.isDiskStalled() && e.doubt.mayElect(e.log.getLogEnd())
 }
 
-func (m *Member) handleLeaderContact(message *wire.ConsensusMessage) {
-	if status := m.raft.BasicStatus(); status.Lead == message.MemberId && status.GetTerm() == message.LeaderTerm {
-		e := &m.election
+func (e *election) handleLeaderContact(message *wire.ConsensusMessage) {
+	if status := e.raft.BasicStatus(); status.Lead == message.MemberId && status.GetTerm() == message.LeaderTerm {
 		if e.lastLeader == status.Lead {
-			e.lag.Observe(m.now, m.now-e.contactTime-tickInterval)
+			e.lag.Observe(e.now, e.now-e.contactTime-tickInterval)
 		}
-		e.contactTime = m.now
+		e.contactTime = e.now
 		e.lastLeader = status.Lead
 		e.voteTimeout = 0
-		e.forgetAt = m.now + leaderTimeout + lagMultiplier*e.lag.GetLag(m.now)
+		e.forgetAt = e.now + leaderTimeout + lagMultiplier*e.lag.GetLag(e.now)
 	}
 }
 
-func (m *Member) forgetLeader(campaignDelay time.Duration) {
-	mustSucceed(m.raft.ForgetLeader())
-	m.scheduleCampaign(campaignDelay)
+func (e *election) forgetLeader(campaignDelay time.Duration) {
+	mustSucceed(e.raft.ForgetLeader())
+	e.scheduleCampaign(campaignDelay)
 }
 
-func (m *Member) scheduleCampaign(delay time.Duration) {
-	m.election.campaignAt = m.now + delay
-	for _, slot := range m.membership.Slots {
-		if slot.MemberId == m.id {
+func (e *election) scheduleCampaign(delay time.Duration) {
+	e.campaignAt = e.now + delay
+	for _, slot := range e.membership.Slots {
+		if slot.MemberId == e.id {
 			return
 		}
-		if slot.Voter && slot.MemberId != m.election.lastLeader {
-			m.election.campaignAt += campaignStagger
+		if slot.Voter && slot.MemberId != e.lastLeader {
+			e.campaignAt += campaignStagger
 		}
 	}
 }
 
-func (m *Member) postponeCampaign(timeout time.Duration) {
-	m.election.campaignAt = m.now + timeout + time.Duration(m.config.Random.Int64N(int64(timeout)))
+func (e *election) postponeCampaign(timeout time.Duration) {
+	e.campaignAt = e.now + timeout + time.Duration(e.config.Random.Int64N(int64(timeout)))
 }
 
-func (m *Member) maybeCampaign() {
-	if m.now < m.election.campaignAt {
+func (e *election) maybeCampaign() {
+	if e.now < e.campaignAt {
 		return
 	}
-	m.postponeCampaign(preVoteTimeout)
+	e.postponeCampaign(preVoteTimeout)
 	// A pending write may be this member's own vote, which a new campaign would void.
-	if m.canLead() && !m.election.resigning && len(m.log.writes) == 0 {
-		mustSucceed(m.raft.Campaign())
+	if e.canLead() && !e.resigning && len(e.log.writes) == 0 {
+		mustSucceed(e.raft.Campaign())
 	}
 }
 
-func (m *Member) handleRoleChange() {
-	status := m.raft.BasicStatus()
-	if m.leaderTerm != 0 && (status.RaftState != raft.StateLeader || status.GetTerm() != m.leaderTerm) {
-		m.config.Logger.Info("no longer the manager leader", "term", m.leaderTerm)
-		m.leaderTerm = 0
-		m.config.Application.StopLeading()
+func (e *election) handleRoleChange() {
+	status := e.raft.BasicStatus()
+	if e.leaderTerm != 0 && (status.RaftState != raft.StateLeader || status.GetTerm() != e.leaderTerm) {
+		e.config.Logger.Info("no longer the manager leader", "term", e.leaderTerm)
+		e.leaderTerm = 0
+		e.config.Application.StopLeading()
 	}
-	if status.GetTerm() != m.election.term && status.Lead == raft.None && m.election.term != 0 ||
-		m.election.role == raft.StateLeader && status.RaftState != raft.StateLeader {
-		m.election.voteTimeout = min(max(voteTimeout, 2*m.election.voteTimeout), maxVoteTimeout)
-		m.postponeCampaign(m.election.voteTimeout)
+	if status.GetTerm() != e.term && status.Lead == raft.None && e.term != 0 ||
+		e.role == raft.StateLeader && status.RaftState != raft.StateLeader {
+		e.voteTimeout = min(max(voteTimeout, 2*e.voteTimeout), maxVoteTimeout)
+		e.postponeCampaign(e.voteTimeout)
 	}
-	if status.RaftState == raft.StateLeader && m.election.role != raft.StateLeader {
-		m.election.voteTimeout = 0
-		m.election.isolatedAt = m.now
-		for _, other := range m.peers {
-			other.discardStatus(m.now)
+	if status.RaftState == raft.StateLeader && e.role != raft.StateLeader {
+		e.voteTimeout = 0
+		e.isolatedAt = e.now
+		for _, other := range e.peers.known {
+			other.discardStatus(e.now)
 		}
 	}
-	m.election.role = status.RaftState
-	m.election.term = status.GetTerm()
+	e.role = status.RaftState
+	e.term = status.GetTerm()
 }
 
-func (m *Member) maybeTransferLeadership() {
+func (e *election) maybeTransferLeadership() {
 	var reason string
 	var isEligible func(candidate *peer, matchIndex uint64) bool
 	switch {
-	case m.election.resigning:
+	case e.resigning:
 		reason = "the member is stopping"
 		isEligible = func(*peer, uint64) bool { return true }
-	case m.isDiskStalled():
+	case e.isDiskStalled():
 		// If every disk is slow, no follower is ahead and the leadership stays.
-		ownIndex := m.getMatchIndex(m.id)
+		ownIndex := e.getMatchIndex(e.id)
 		reason = "the disk is stalled"
 		isEligible = func(_ *peer, matchIndex uint64) bool { return matchIndex > ownIndex }
-	case !m.election.nodesReachable && m.now >= m.election.isolatedAt+isolatedLeaderTimeout:
+	case !e.nodesReachable && e.now >= e.isolatedAt+isolatedLeaderTimeout:
 		reason = "no node is reachable"
 		isEligible = func(candidate *peer, _ uint64) bool { return candidate.nodesReachable }
 	default:
 		return
 	}
-	m.transferLeadership(reason, isEligible)
+	e.transferLeadership(reason, isEligible)
 }
 
-func (m *Member) transferLeadership(reason string, isEligible func(candidate *peer, matchIndex uint64) bool) {
-	if successor := m.chooseSuccessor(isEligible); successor != raft.None && m.raft.BasicStatus().LeadTransferee == raft.None {
-		m.config.Logger.Info("transferring the leadership", "reason", reason, "successor", m.findPeer(successor).address)
-		m.raft.TransferLeader(successor)
+func (e *election) transferLeadership(reason string, isEligible func(candidate *peer, matchIndex uint64) bool) {
+	if successor := e.chooseSuccessor(isEligible); successor != raft.None && e.raft.BasicStatus().LeadTransferee == raft.None {
+		e.config.Logger.Info("transferring the leadership", "reason", reason, "successor", e.peers.findPeer(successor).address)
+		e.raft.TransferLeader(successor)
 	}
 }
 
 // chooseSuccessor returns the eligible reachable voter with the longest log, or raft.None.
-func (m *Member) chooseSuccessor(isEligible func(candidate *peer, matchIndex uint64) bool) uint64 {
-	if m.raft.BasicStatus().RaftState != raft.StateLeader {
+func (e *election) chooseSuccessor(isEligible func(candidate *peer, matchIndex uint64) bool) uint64 {
+	if e.raft.BasicStatus().RaftState != raft.StateLeader {
 		return raft.None
 	}
 	var successor, successorIndex uint64
-	for _, slot := range m.membership.Slots {
-		if !slot.Voter || slot.MemberId == m.id || !m.isReachable(slot) {
+	for _, slot := range e.membership.Slots {
+		if !slot.Voter || slot.MemberId == e.id || !e.peers.isReachable(slot) {
 			continue
 		}
-		if index := m.getMatchIndex(slot.MemberId); index > successorIndex && isEligible(m.ensurePeer(slot.Address), index) {
+		if index := e.getMatchIndex(slot.MemberId); index > successorIndex && isEligible(e.peers.ensurePeer(slot.Address), index) {
 			successor = slot.MemberId
 			successorIndex = index
 		}
@@ -262,11 +264,20 @@ func (m *Member) chooseSuccessor(isEligible func(candidate *peer, matchIndex uin
 	return successor
 }
 
-func (m *Member) getMatchIndex(memberID uint64) (index uint64) {
-	m.raft.WithProgress(func(visited uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if visited == memberID {
-			index = progress.Match
-		}
-	})
-	return index
+// skipTerms moves past every term in which this member may have cast a vote that only an unreachable member has seen.
+// A second vote in such a term could elect two leaders, whose different entries Raft could not tell apart.
+func (e *election) skipTerms() {
+	term := e.raft.BasicStatus().GetTerm() + skippedTermCount + e.config.Random.Uint64N(skippedTermCount)
+	// Any message with a higher term raises the term. Raft refuses this one only if the member has no group.
+	_ = e.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &e.id, To: &e.id, Term: &term})
+	e.handleRoleChange()
+}
+
+// isDiskStalled counts ticks, not time, so that a long step of the member itself is not taken for a slow disk.
+func (e *election) isDiskStalled() bool {
+	timeout := diskStallTimeout
+	if e.now < e.successorUntil {
+		timeout = successorStallTimeout
+	}
+	return len(e.log.writes) > 0 && e.tickCount-e.log.writes[0].startTick >= int(timeout/tickInterval)
 }

@@ -17,7 +17,7 @@ import (
 // acts on a write only when the write's responses are delivered.
 type raftLog struct {
 	*raft.MemoryStorage
-	member    *Member
+	*memberState
 	hardState *raftpb.HardState
 
 	end, durable id.Position
@@ -27,6 +27,9 @@ type raftLog struct {
 	history    highwater.History
 	historyEnd id.Position
 	writes     []pendingWrite
+	// marks are stored with each record.
+	marks               highwater.Set
+	hasReportedRollback bool
 
 	checkpointEnd   id.Position
 	checkpointBytes int
@@ -40,7 +43,7 @@ type raftLog struct {
 
 type pendingWrite struct {
 	end id.Position
-	// startTick is election.tickCount at the time of the write.
+	// startTick is tickCount at the time of the write.
 	startTick int
 	responses []*raftpb.Message
 	// releaseBefore is the start of a checkpoint.
@@ -50,7 +53,7 @@ type pendingWrite struct {
 // Snapshot implements raft.Storage. A checkpoint encodes the state beside the event loop, and Raft asks again at the next
 // heartbeat. The snapshot must list the newest learner, which would otherwise ignore it.
 func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
-	if l.snapshot == nil || !proto.Equal(l.snapshot.Metadata.ConfState, buildConfState(l.member.membership)) {
+	if l.snapshot == nil || !proto.Equal(l.snapshot.Metadata.ConfState, buildConfState(l.membership)) {
 		l.needsSnapshot = true
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
@@ -117,41 +120,41 @@ func (r *Recovery) addRecord(data []byte) error {
 	return nil
 }
 
-func (m *Member) restoreLog(recovery *Recovery) error {
+func (l *raftLog) restoreLog(recovery *Recovery) error {
 	if len(recovery.snapshot) > 0 {
 		snapshot := &raftpb.Snapshot{}
 		if err := proto.Unmarshal(recovery.snapshot, snapshot); err != nil {
 			return err
 		}
-		if err := m.installSnapshot(snapshot); err != nil {
+		if err := l.installSnapshot(snapshot); err != nil {
 			return err
 		}
 	}
-	if err := proto.Unmarshal(recovery.hardState, m.log.hardState); err != nil {
+	if err := proto.Unmarshal(recovery.hardState, l.hardState); err != nil {
 		return err
 	}
-	if err := m.log.SetHardState(m.log.hardState); err != nil {
+	if err := l.SetHardState(l.hardState); err != nil {
 		return err
 	}
-	return m.log.Append(recovery.entries)
+	return l.Append(recovery.entries)
 }
 
-func (m *Member) installSnapshot(snapshot *raftpb.Snapshot) error {
+func (l *raftLog) installSnapshot(snapshot *raftpb.Snapshot) error {
 	var content wire.ConsensusSnapshot
 	if err := content.UnmarshalVT(snapshot.Data); err != nil {
 		return err
 	}
-	if expected := m.config.ClusterID; expected != 0 && content.Group.GetClusterId() != expected {
+	if expected := l.config.ClusterID; expected != 0 && content.Group.GetClusterId() != expected {
 		return fmt.Errorf("%w: it belongs to cluster %016x, but --cluster-id is %016x", errOtherCluster, content.Group.GetClusterId(), expected)
 	}
-	if err := m.config.Application.Restore(content.Group, content.State); err != nil {
+	if err := l.config.Application.Restore(content.Group, content.State); err != nil {
 		return err
 	}
-	m.group = content.Group
-	m.applied = snapshot.Metadata.GetIndex()
-	m.log.checkpointIndex = m.applied
-	m.setMembership(content.Membership)
-	return m.log.ApplySnapshot(&raftpb.Snapshot{Metadata: snapshot.Metadata})
+	l.group = content.Group
+	l.applied = snapshot.Metadata.GetIndex()
+	l.checkpointIndex = l.applied
+	l.setMembership(content.Membership)
+	return l.ApplySnapshot(&raftpb.Snapshot{Metadata: snapshot.Metadata})
 }
 
 func encodeSnapshot(content *wire.ConsensusSnapshot, index, term uint64) *raftpb.Snapshot {
@@ -174,16 +177,16 @@ func (m *Member) writeToLog(message *raftpb.Message) {
 			m.creation.joinTime = m.now
 			m.creation.joined = true
 		}
-		if err := m.installSnapshot(message.Snapshot); err != nil {
+		if err := m.log.installSnapshot(message.Snapshot); err != nil {
 			m.stopWithError(fmt.Errorf("install the leader's snapshot at index %d: %w", message.Snapshot.Metadata.GetIndex(), err))
 			return
 		}
 	}
 	mustSucceed(m.log.Append(message.Entries))
 	if message.Snapshot != nil {
-		m.writeCheckpoint(message.Snapshot)
+		m.log.writeCheckpoint(message.Snapshot)
 	} else if mustSync {
-		m.appendRecord(nil, message.Entries)
+		m.log.appendRecord(nil, message.Entries)
 	}
 	if count := len(m.log.writes); count > 0 {
 		m.log.writes[count-1].responses = append(m.log.writes[count-1].responses, message.Responses...)
@@ -195,26 +198,26 @@ func (m *Member) writeToLog(message *raftpb.Message) {
 }
 
 // appendRecord writes a checkpoint if checkpointPrefix is not nil. Protobuf merges concatenated messages.
-func (m *Member) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry) {
-	record := &wire.ConsensusRecord{HardState: mustGet(proto.Marshal(m.log.hardState)), HighWaterMarks: m.marks.List()}
-	if m.log.historyEnd == 0 || checkpointPrefix != nil {
-		record.Incarnations = m.log.history
+func (l *raftLog) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry) {
+	record := &wire.ConsensusRecord{HardState: mustGet(proto.Marshal(l.hardState)), HighWaterMarks: l.marks.List()}
+	if l.historyEnd == 0 || checkpointPrefix != nil {
+		record.Incarnations = l.history
 	}
 	for _, entry := range entries {
 		record.Entries = append(record.Entries, mustGet(proto.Marshal(entry)))
 	}
-	write := pendingWrite{startTick: m.election.tickCount}
+	write := pendingWrite{startTick: l.tickCount}
 	for index, fragment := range splitIntoFragments(append(checkpointPrefix, mustGet(record.MarshalVT())...)) {
 		var start id.Position
-		start, write.end = m.config.Disk.Append(fragment)
+		start, write.end = l.config.Disk.Append(fragment)
 		if index == 0 && checkpointPrefix != nil {
 			write.releaseBefore = start
 		}
 	}
-	m.log.end = write.end
-	m.log.writes = append(m.log.writes, write)
-	m.log.historyEnd = cmp.Or(m.log.historyEnd, write.end)
-	m.config.Disk.RequestSync()
+	l.end = write.end
+	l.writes = append(l.writes, write)
+	l.historyEnd = cmp.Or(l.historyEnd, write.end)
+	l.config.Disk.RequestSync()
 }
 
 func (m *Member) completeWrites() {
@@ -231,15 +234,6 @@ func (m *Member) completeWrites() {
 	}
 }
 
-// isDiskStalled counts ticks, not time, so that a long step of the member itself is not taken for a slow disk.
-func (m *Member) isDiskStalled() bool {
-	timeout := diskStallTimeout
-	if m.now < m.election.successorUntil {
-		timeout = successorStallTimeout
-	}
-	return len(m.log.writes) > 0 && m.election.tickCount-m.log.writes[0].startTick >= int(timeout/tickInterval)
-}
-
 // mustSucceed checks an operation on memory that fails only if an invariant is broken.
 func mustSucceed(err error) {
 	if err != nil {
@@ -250,4 +244,15 @@ func mustSucceed(err error) {
 func mustGet[T any](value T, err error) T {
 	mustSucceed(err)
 	return value
+}
+
+func (l *raftLog) getLogEnd() logEnd {
+	index := mustGet(l.LastIndex())
+	return logEnd{mustGet(l.Term(index)), index}
+}
+
+func (l *raftLog) setMembership(membership *wire.Membership) {
+	l.membership = membership
+	l.marks.Remove(membership.RetiredIds)
+	l.checkOwnRetirement(membership)
 }

@@ -17,7 +17,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/cluster/highwater"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -96,32 +95,15 @@ type Config struct {
 
 // Member is one Raft member. After any other call, the owner calls Flush.
 type Member struct {
-	config      Config
-	now         time.Duration
-	startTime   time.Duration
-	id          uint64
-	incarnation uint64
-	err         error
+	memberState
+	// Each part refers only to memberState and to the parts above it.
+	peers    peerTable
+	log      raftLog
+	doubt    logDoubt
+	election election
+	sender   sender
 
-	raft *raft.RawNode
-	log  raftLog
-	// group is nil until the member holds a snapshot.
-	group      *wire.Group
-	membership *wire.Membership
-	applied    uint64
-	// leaderTerm is not 0 between StartLeading and StopLeading.
-	leaderTerm uint64
-	// leaderStartTime is the time of the latest StartLeading.
-	leaderStartTime time.Duration
-
-	peers []*peer
-	marks highwater.Set
-	check *diskCheck
-	doubt logDoubt
-	// hasJoinedLeader is true once this process has known a leader.
-	hasJoinedLeader, hasReportedRollback bool
-	election                             election
-	creation                             creation
+	creation creation
 	// proposedChangeTime limits the rate of membership proposals, which Raft drops while one is pending.
 	proposedChangeTime time.Duration
 	// nextProbeTime paces the status requests of AddMember.
@@ -131,30 +113,38 @@ type Member struct {
 	stopTime   time.Duration
 	// quorumTime is the latest poll of a stopping member that found a quorum to keep, or its first poll.
 	quorumTime time.Duration
-	// warnings is the latest argument of SetWarnings.
-	warnings []string
 }
 
 // New returns a member with the state that recovery has collected from a log that ends at end.
 func New(now time.Duration, config Config, recovery *Recovery, end id.Position) (*Member, error) {
 	m := &Member{
-		config: config, now: now, startTime: now, id: recovery.memberID, incarnation: config.Random.Uint64(),
-		membership: &wire.Membership{}, marks: recovery.marks, proposedChangeTime: now - changeRetryInterval,
+		memberState: memberState{
+			config: config, now: now, startTime: now, id: recovery.memberID, incarnation: config.Random.Uint64(),
+			membership: &wire.Membership{},
+		},
+		proposedChangeTime: now - changeRetryInterval,
 	}
-	m.log = raftLog{MemoryStorage: raft.NewMemoryStorage(), member: m, hardState: &raftpb.HardState{}, end: end, durable: end}
-	if err := m.judgeRestart(recovery.history); err != nil {
+	state := &m.memberState
+	m.peers = peerTable{memberState: state}
+	m.log = raftLog{
+		memberState: state, MemoryStorage: raft.NewMemoryStorage(), hardState: &raftpb.HardState{},
+		end: end, durable: end, marks: recovery.marks,
+	}
+	m.doubt = logDoubt{memberState: state, peers: &m.peers, log: &m.log}
+	m.election = election{memberState: state, peers: &m.peers, log: &m.log, doubt: &m.doubt, tickAt: now, campaignAt: now}
+	m.sender = sender{memberState: state, peers: &m.peers, log: &m.log, election: &m.election}
+	if err := m.doubt.judgeRestart(recovery.history); err != nil {
 		return nil, err
 	}
 	m.log.history = recovery.history.AddIncarnation(m.incarnation, end)
-	m.election = election{tickAt: now, campaignAt: now}
 	if m.id == 0 {
 		// The top bit is clear because Raft reserves the highest IDs.
 		m.id = config.Random.Uint64()>>1 | 1
-		m.writeCheckpoint(nil)
+		m.log.writeCheckpoint(nil)
 		m.log.identityEnd = m.log.end
 	} else {
 		m.check = &diskCheck{}
-		if err := m.restoreLog(recovery); errors.Is(err, errOtherCluster) {
+		if err := m.log.restoreLog(recovery); errors.Is(err, errOtherCluster) {
 			return nil, err
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDiskInvalid, err)
@@ -174,17 +164,8 @@ func (m *Member) startRaft() (err error) {
 	return err
 }
 
-// GetError returns the reason why the member has stopped, or nil.
-func (m *Member) GetError() error { return m.err }
-
-// GetGroup returns nil until the member holds a snapshot.
-func (m *Member) GetGroup() *wire.Group { return m.group }
-
 // GetHighWaterMarks returns the highest durable position that this member has seen from each member.
-func (m *Member) GetHighWaterMarks() []*wire.HighWaterMark {
-	m.marks.Merge(m.getOwnHighWaterMark())
-	return m.marks.List()
-}
+func (m *Member) GetHighWaterMarks() []*wire.HighWaterMark { return m.log.listHighWaterMarks() }
 
 // Propose replicates command. It returns false if the member is not the leader, is transferring its leadership or has
 // too many uncommitted entries. A command can also be lost later, but only together with the leadership.
@@ -207,13 +188,13 @@ func (m *Member) Flush(now time.Duration) {
 		ready := m.raft.Ready()
 		if ready.SoftState != nil || ready.HardState != nil {
 			m.hasJoinedLeader = m.hasJoinedLeader || m.hasLeader()
-			m.handleRoleChange()
+			m.election.handleRoleChange()
 		}
 		for _, message := range ready.Messages {
 			m.dispatchRaftMessage(message)
 		}
 	}
-	m.resolveDoubt()
+	m.doubt.resolveDoubt()
 }
 
 func (m *Member) dispatchRaftMessage(message *raftpb.Message) {
@@ -232,7 +213,7 @@ func (m *Member) dispatchRaftMessage(message *raftpb.Message) {
 		// Raft refuses only responses from members that it no longer lists.
 		_ = m.raft.Step(message)
 	default:
-		m.sendRaftMessage(message)
+		m.sender.sendRaftMessage(message)
 	}
 }
 
@@ -253,14 +234,4 @@ func (m *Member) applyEntry(entry *raftpb.Entry) {
 			m.config.Application.StartLeading(m.leaderTerm)
 		}
 	}
-}
-
-func (m *Member) stopWithError(err error) {
-	if m.err == nil {
-		m.err = err
-	}
-}
-
-func (m *Member) discardDisk(format string, arguments ...any) {
-	m.stopWithError(fmt.Errorf("%w: %s", ErrDiskInvalid, fmt.Sprintf(format, arguments...)))
 }

@@ -46,15 +46,12 @@ func (m *Member) ListSlots() []SlotStatus {
 	statuses := make([]SlotStatus, len(m.membership.Slots))
 	for index, slot := range m.membership.Slots {
 		statuses[index] = SlotStatus{
-			Address: slot.Address, Zone: m.getZone(slot), MemberID: slot.MemberId, Voter: slot.Voter,
-			Leader: slot.MemberId != 0 && slot.MemberId == lead, Reachable: m.isReachable(slot),
+			Address: slot.Address, Zone: m.peers.getZone(slot), MemberID: slot.MemberId, Voter: slot.Voter,
+			Leader: slot.MemberId != 0 && slot.MemberId == lead, Reachable: m.peers.isReachable(slot),
 		}
 	}
 	return statuses
 }
-
-// ListAddresses returns the addresses of the members.
-func (m *Member) ListAddresses() []string { return listSlotAddresses(m.membership) }
 
 // AddMember permits the process at address to join, once it has answered. The quorum changes only after that process has caught up.
 func (m *Member) AddMember(address string) error {
@@ -64,10 +61,10 @@ func (m *Member) AddMember(address string) error {
 	if len(m.membership.Slots) == maxSlotCount {
 		return fmt.Errorf("the manager already has the maximum of %d members", maxSlotCount)
 	}
-	if m.now >= m.ensurePeer(address).statusUntil {
+	if m.now >= m.peers.ensurePeer(address).statusUntil {
 		if m.now >= m.nextProbeTime {
 			m.nextProbeTime = m.now + tickInterval
-			m.requestStatus(address)
+			m.sender.requestStatus(address)
 		}
 		return NoAnswerError{address}
 	}
@@ -85,15 +82,15 @@ func (m *Member) RemoveMember(address string) error {
 	reachableCount := 0
 	var unusable *wire.ManagerSlot
 	for _, other := range m.membership.Slots {
-		if other != slot && m.awaitsFirstContact(other) {
+		if other != slot && m.peers.awaitsFirstContact(other) {
 			return fmt.Errorf("%w: the new leader waits for member %s", ErrInProgress, other.Address)
 		}
-		if !other.Voter || !m.isReachable(other) {
+		if !other.Voter || !m.peers.isReachable(other) {
 			unusable = other
 		}
 		if other != slot && other.Voter {
 			voterCount++
-			if m.isReachable(other) {
+			if m.peers.isReachable(other) {
 				reachableCount++
 			}
 		}
@@ -101,30 +98,19 @@ func (m *Member) RemoveMember(address string) error {
 	if 2*reachableCount <= voterCount {
 		return fmt.Errorf("without member %s, only %d of %d voters are reachable, which is not a quorum", address, reachableCount, voterCount)
 	}
-	if unusable != nil && slot.Voter && m.isReachable(slot) && 2*(reachableCount-1) <= voterCount {
-		if m.now < m.ensurePeer(unusable.Address).contactUntil {
+	if unusable != nil && slot.Voter && m.peers.isReachable(slot) && 2*(reachableCount-1) <= voterCount {
+		if m.now < m.peers.ensurePeer(unusable.Address).contactUntil {
 			return fmt.Errorf("%w: member %s does not vote yet", ErrInProgress, unusable.Address)
 		}
 		return fmt.Errorf("member %s is unreachable, so without member %s the next failure would stop the manager; start or remove %[1]s first",
 			unusable.Address, address)
 	}
 	if slot.MemberId == m.id {
-		m.transferLeadership("the member is being removed", func(*peer, uint64) bool { return true })
+		m.election.transferLeadership("the member is being removed", func(*peer, uint64) bool { return true })
 	} else {
 		m.proposeChange(raftpb.ConfChangeRemoveNode, slot.MemberId, &wire.ManagerSlot{Address: address, MemberId: slot.MemberId})
 	}
 	return ErrInProgress
-}
-
-// awaitsFirstContact reports whether a new leader has had no time to hear from slot. As a follower it has heard only
-// from its leader, whose silence may have caused the election.
-func (m *Member) awaitsFirstContact(slot *wire.ManagerSlot) bool {
-	deadline := m.leaderStartTime + reachableTimeout
-	if slot.MemberId == m.id || m.now >= deadline {
-		return false
-	}
-	contactUntil := m.ensurePeer(slot.Address).contactUntil
-	return contactUntil < m.leaderStartTime || m.isReachable(slot) && contactUntil < deadline
 }
 
 // repairMembership takes one step towards a voter in every slot: it retires an ID whose process now has an empty disk,
@@ -134,38 +120,22 @@ func (m *Member) repairMembership() {
 		if slot.Address == m.config.Address {
 			continue
 		}
-		other := m.ensurePeer(slot.Address)
+		other := m.peers.ensurePeer(slot.Address)
 		isJoining := m.now < other.statusUntil && other.group == nil && other.memberID != slot.MemberId &&
 			!slices.Contains(m.membership.RetiredIds, other.memberID)
 		switch {
 		case slot.MemberId == 0 && isJoining:
 			m.proposeChange(raftpb.ConfChangeAddLearnerNode, other.memberID, &wire.ManagerSlot{Address: slot.Address, MemberId: other.memberID})
-		case isJoining && m.hasQuorumWithout(slot):
+		case isJoining && m.peers.hasQuorumWithout(slot):
 			m.proposeChange(raftpb.ConfChangeRemoveNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address})
 		case slot.MemberId == 0 || other.memberID != slot.MemberId:
-			m.requestStatus(slot.Address)
-		case !slot.Voter && m.isReachable(slot):
+			m.sender.requestStatus(slot.Address)
+		case !slot.Voter && m.peers.isReachable(slot):
 			if index := m.getMatchIndex(slot.MemberId); index > 0 && index+maxLearnerLag >= m.applied {
 				m.proposeChange(raftpb.ConfChangeAddNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address, MemberId: slot.MemberId, Voter: true})
 			}
 		}
 	}
-}
-
-// hasQuorumWithout reports whether the reachable voters can commit a change without the member of slot. Otherwise its
-// retirement would commit only when a directory returns, which may be the member's own and intact.
-func (m *Member) hasQuorumWithout(slot *wire.ManagerSlot) bool {
-	voterCount := 0
-	reachableCount := 0
-	for _, other := range m.membership.Slots {
-		if other.Voter {
-			voterCount++
-		}
-		if other.Voter && other != slot && m.isReachable(other) {
-			reachableCount++
-		}
-	}
-	return 2*reachableCount > voterCount
 }
 
 // proposeChange proposes a Raft change with the membership that results from it. slot replaces the slot with its
@@ -198,53 +168,16 @@ func (m *Member) applyMembershipChange(entry *raftpb.Entry) {
 	mustSucceed(proto.Unmarshal(entry.Data, change))
 	mustSucceed(membership.UnmarshalVT(change.Context))
 	m.raft.ApplyConfChange(change)
-	m.setMembership(membership)
+	m.log.setMembership(membership)
 	m.proposedChangeTime = m.now - changeRetryInterval
 	if m.check == nil {
 		// Without the commit index, a restart would go back to the previous quorum.
-		m.appendRecord(nil, nil)
+		m.log.appendRecord(nil, nil)
 	}
 	if m.leaderTerm != 0 {
 		m.config.Logger.Info("manager membership changed", "change", change.GetType().String(),
 			"member_id", fmt.Sprintf("%x", change.GetNodeId()), "addresses", m.ListAddresses())
 	}
-}
-
-func (m *Member) setMembership(membership *wire.Membership) {
-	m.membership = membership
-	m.marks.Remove(membership.RetiredIds)
-	m.checkOwnRetirement(membership)
-}
-
-func (m *Member) checkOwnRetirement(membership *wire.Membership) {
-	switch {
-	case !slices.Contains(membership.GetRetiredIds(), m.id):
-	case findSlot(membership, m.config.Address) != nil:
-		m.discardDisk("its member ID %x has been replaced", m.id)
-	default:
-		m.stopWithError(fmt.Errorf("%w: address %s, member ID %x", ErrRemoved, m.config.Address, m.id))
-	}
-}
-
-// listOtherMembers returns the addresses of the other members, or of the configured peers if there is no group.
-func (m *Member) listOtherMembers() []string {
-	addresses := m.ListAddresses()
-	if m.group == nil {
-		addresses = slices.Clone(m.config.Peers)
-	}
-	return slices.DeleteFunc(addresses, func(address string) bool { return address == m.config.Address })
-}
-
-// listKnownAddresses returns every other address at which a member may be.
-func (m *Member) listKnownAddresses() []string {
-	addresses := append(m.ListAddresses(), m.config.Peers...)
-	for _, known := range m.peers {
-		if m.now < known.statusUntil {
-			addresses = append(addresses, listSlotAddresses(known.status.Membership)...)
-		}
-	}
-	slices.Sort(addresses)
-	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == m.config.Address })
 }
 
 func listSlotAddresses(membership *wire.Membership) []string {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -51,27 +52,33 @@ func (p *peer) discardStatus(now time.Duration) {
 	p.statusUntil = 0
 }
 
-func (m *Member) ensurePeer(address string) *peer {
-	for _, known := range m.peers {
+// peerTable holds the peers, and judges which members are reachable.
+type peerTable struct {
+	*memberState
+	known []*peer
+}
+
+func (t *peerTable) ensurePeer(address string) *peer {
+	for _, known := range t.known {
 		if known.address == address {
 			return known
 		}
 	}
-	if len(m.peers) == maxPeerCount {
-		m.peers = slices.Delete(m.peers, 0, 1)
+	if len(t.known) == maxPeerCount {
+		t.known = slices.Delete(t.known, 0, 1)
 	}
-	m.peers = append(m.peers, &peer{address: address})
-	return m.peers[len(m.peers)-1]
+	t.known = append(t.known, &peer{address: address})
+	return t.known[len(t.known)-1]
 }
 
 // findPeer also finds a leader that joined after this member's last applied membership change.
-func (m *Member) findPeer(memberID uint64) *peer {
-	for _, slot := range m.membership.Slots {
+func (t *peerTable) findPeer(memberID uint64) *peer {
+	for _, slot := range t.membership.Slots {
 		if slot.MemberId == memberID {
-			return m.ensurePeer(slot.Address)
+			return t.ensurePeer(slot.Address)
 		}
 	}
-	for _, known := range m.peers {
+	for _, known := range t.known {
 		if known.memberID == memberID {
 			return known
 		}
@@ -79,12 +86,12 @@ func (m *Member) findPeer(memberID uint64) *peer {
 	return nil
 }
 
-func (m *Member) isReachable(slot *wire.ManagerSlot) bool {
-	if slot.MemberId == m.id {
+func (t *peerTable) isReachable(slot *wire.ManagerSlot) bool {
+	if slot.MemberId == t.id {
 		return true
 	}
-	other := m.ensurePeer(slot.Address)
-	return other.memberID == slot.MemberId && m.now < other.contactUntil
+	other := t.ensurePeer(slot.Address)
+	return other.memberID == slot.MemberId && t.now < other.contactUntil
 }
 
 // HandleMessage handles a message from another member. It retains message.
@@ -93,7 +100,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	if m.err != nil || message.Address == m.config.Address {
 		return
 	}
-	from := m.ensurePeer(message.Address)
+	from := m.peers.ensurePeer(message.Address)
 	if from.memberID != 0 && from.memberID != message.MemberId {
 		from.group = nil
 		from.discardStatus(now)
@@ -105,7 +112,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	from.warnings, from.zone = message.Warnings, message.Zone
 	from.maxClusterVersion = id.ClusterVersion(message.MaxClusterVersion)
 	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
-	m.mergeHighWaterMarks(message.HighWaterMarks, "member "+message.Address)
+	m.log.mergeHighWaterMarks(message.HighWaterMarks, "member "+message.Address)
 	sameGroup := m.compareGroup(message)
 	if request := message.Status.GetRequest(); request != nil && request.Incarnation == m.incarnation && time.Duration(request.Time) >= from.changeTime {
 		m.handleStatus(from, message.Status)
@@ -123,7 +130,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 		m.handleRaftFragment(from, message.Raft)
 		if message.StatusRequest == nil && message.Status == nil {
 			// A leader also exchanges status with a member that it has retired.
-			m.handleLeaderContact(message)
+			m.election.handleLeaderContact(message)
 		}
 	}
 }
@@ -158,8 +165,8 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 	}
 	switch {
 	case message.GetTo() != m.id || message.GetFrom() != from.memberID:
-	case message.GetType() == raftpb.MsgTimeoutNow && !m.canLead(), m.refusesCandidate(message):
-	case m.contradictsLeader(message):
+	case message.GetType() == raftpb.MsgTimeoutNow && !m.election.canLead(), m.doubt.refusesCandidate(message):
+	case m.log.contradictsLeader(message):
 		m.discardDisk("it contradicts the log of leader %s, after a disk rollback that no reachable holder had seen", from.address)
 	default:
 		if message.GetType() == raftpb.MsgTimeoutNow {
@@ -167,20 +174,8 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 		}
 		// Raft refuses only responses from members that it no longer lists.
 		_ = m.raft.Step(message)
-		m.handleRoleChange()
+		m.election.handleRoleChange()
 	}
-}
-
-func (m *Member) newMessage() *wire.ConsensusMessage {
-	message := &wire.ConsensusMessage{
-		Address: m.config.Address, MemberId: m.id, Group: m.group, HighWaterMarks: m.GetHighWaterMarks(),
-		NodesReachable: m.election.nodesReachable, Warnings: m.warnings, Zone: m.config.Zone,
-		ClusterVersion: uint32(m.GetClusterVersion()), MaxClusterVersion: uint32(id.NewestClusterVersion),
-	}
-	if status := m.raft.BasicStatus(); status.RaftState == raft.StateLeader {
-		message.LeaderTerm = status.GetTerm()
-	}
-	return message
 }
 
 // GetKeepalive returns a message that postpones elections, or nil if the member is not the leader. An owner sends it to
@@ -189,13 +184,13 @@ func (m *Member) GetKeepalive() (message *wire.ConsensusMessage, addresses []str
 	if m.leaderTerm == 0 {
 		return nil, nil
 	}
-	return m.newMessage(), m.listOtherMembers()
+	return m.sender.newMessage(), m.listOtherMembers()
 }
 
 // GetLeaderAddress returns the address of the leader if that is another member, and otherwise "".
 func (m *Member) GetLeaderAddress() string {
 	if lead := m.raft.BasicStatus().Lead; lead != raft.None && lead != m.id {
-		if leader := m.findPeer(lead); leader != nil {
+		if leader := m.peers.findPeer(lead); leader != nil {
 			return leader.address
 		}
 	}
@@ -204,70 +199,18 @@ func (m *Member) GetLeaderAddress() string {
 
 // SendProxiedControl sends proxied to the owner of the member at address. It may be lost.
 func (m *Member) SendProxiedControl(address string, proxied *wire.ProxiedControl) {
-	message := m.newMessage()
+	message := m.sender.newMessage()
 	message.ProxiedControl = proxied
 	m.config.Network.SendConsensus(address, message)
 }
 
-func (m *Member) sendRaftMessage(message *raftpb.Message) {
-	to := m.findPeer(message.GetTo())
-	if to == nil {
-		return
-	}
-	fragments := splitIntoFragments(mustGet(proto.Marshal(message)))
-	if message.GetType() == raftpb.MsgSnap {
-		to.snapshotDeadline = m.now + snapshotTimeout + time.Duration(len(fragments))*fragmentTimeout
-		to.queue = nil
-	}
-	switch {
-	case len(fragments) == 1:
-		m.sendFragment(to, fragments[0])
-	case len(to.queue) == 0:
-		to.queue = fragments
-		m.sendQueuedFragments(to)
-	}
-}
-
-func (m *Member) sendFragment(to *peer, fragment *wire.Fragment) bool {
-	message := m.newMessage()
-	message.Raft = fragment
-	return m.config.Network.SendConsensus(to.address, message)
-}
-
-func (m *Member) sendQueuedFragments(to *peer) {
-	for len(to.queue) > 0 && m.sendFragment(to, to.queue[0]) {
-		to.queue = to.queue[1:]
-	}
-	if len(to.queue) == 0 {
-		to.queue = nil
-	}
-}
-
-func (m *Member) continueTransfers() {
-	for _, slot := range m.membership.Slots {
-		to := m.ensurePeer(slot.Address)
-		m.sendQueuedFragments(to)
-		if to.snapshotDeadline != 0 && m.now >= to.snapshotDeadline {
-			to.snapshotDeadline = 0
-			// Raft ignores this if the snapshot has been acknowledged.
-			m.raft.ReportSnapshot(slot.MemberId, raft.SnapshotFailure)
-		}
-	}
-}
-
-func (m *Member) requestStatus(address string) {
-	message := m.newMessage()
-	message.StatusRequest = &wire.StatusRequest{Incarnation: m.incarnation, Time: int64(m.now)}
-	m.config.Network.SendConsensus(address, message)
-}
-
 func (m *Member) sendStatus(request *wire.ConsensusMessage) {
-	message := m.newMessage()
+	message := m.sender.newMessage()
 	message.Status = &wire.MemberStatus{
 		Request: request.StatusRequest, Membership: m.membership, HasLeader: m.hasLeader(), Stopping: m.isStopping,
 		NodeCount: uint32(m.config.Application.CountNodes()), LostGroup: m.creation.lostGroup,
 	}
-	end := m.getLogEnd()
+	end := m.log.getLogEnd()
 	message.Status.LastTerm = end.term
 	message.Status.LastIndex = end.index
 	m.config.Network.SendConsensus(request.Address, message)
@@ -278,7 +221,80 @@ func (m *Member) handleStatus(from *peer, status *wire.MemberStatus) {
 		from.status = status
 		from.statusUntil = until
 	}
-	m.recordLogEnd(from, status)
+	m.doubt.recordLogEnd(from, status)
 	m.checkOwnRetirement(status.Membership)
 	m.maybeFinishCheck()
+}
+
+// listConfiguredPeers returns the other configured peers, or an error if the status of one is not current.
+func (t *peerTable) listConfiguredPeers() ([]*peer, error) {
+	var peers []*peer
+	for _, address := range t.config.Peers {
+		if address == t.config.Address {
+			continue
+		}
+		other := t.ensurePeer(address)
+		if t.now >= other.statusUntil && other.changeTime != 0 && t.now < other.changeTime+reachableTimeout {
+			return nil, fmt.Errorf("%w: member %s has just replaced its log", ErrInProgress, address)
+		}
+		if t.now >= other.statusUntil {
+			return nil, fmt.Errorf("member %s is unreachable", address)
+		}
+		peers = append(peers, other)
+	}
+	return peers, nil
+}
+
+// isQuorumLost reports whether so many voters have a new ID that the others are no majority.
+func (t *peerTable) isQuorumLost() bool {
+	voterCount := 0
+	lostCount := 0
+	for _, slot := range t.membership.Slots {
+		if slot.Voter {
+			voterCount++
+			if other := t.ensurePeer(slot.Address); t.now < other.statusUntil && other.group == nil && other.memberID != slot.MemberId {
+				lostCount++
+			}
+		}
+	}
+	return 2*lostCount >= voterCount
+}
+
+// awaitsFirstContact reports whether a new leader has had no time to hear from slot. As a follower it has heard only
+// from its leader, whose silence may have caused the election.
+func (t *peerTable) awaitsFirstContact(slot *wire.ManagerSlot) bool {
+	deadline := t.leaderStartTime + reachableTimeout
+	if slot.MemberId == t.id || t.now >= deadline {
+		return false
+	}
+	contactUntil := t.ensurePeer(slot.Address).contactUntil
+	return contactUntil < t.leaderStartTime || t.isReachable(slot) && contactUntil < deadline
+}
+
+// hasQuorumWithout reports whether the reachable voters can commit a change without the member of slot. Otherwise its
+// retirement would commit only when a directory returns, which may be the member's own and intact.
+func (t *peerTable) hasQuorumWithout(slot *wire.ManagerSlot) bool {
+	voterCount := 0
+	reachableCount := 0
+	for _, other := range t.membership.Slots {
+		if other.Voter {
+			voterCount++
+		}
+		if other.Voter && other != slot && t.isReachable(other) {
+			reachableCount++
+		}
+	}
+	return 2*reachableCount > voterCount
+}
+
+// listKnownAddresses returns every other address at which a member may be.
+func (t *peerTable) listKnownAddresses() []string {
+	addresses := append(t.ListAddresses(), t.config.Peers...)
+	for _, known := range t.known {
+		if t.now < known.statusUntil {
+			addresses = append(addresses, listSlotAddresses(known.status.Membership)...)
+		}
+	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == t.config.Address })
 }

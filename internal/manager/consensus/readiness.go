@@ -39,8 +39,8 @@ func (m *Member) PollOtherVoters(now time.Duration) (mayStop bool) {
 		if slot.Address == m.config.Address {
 			continue
 		}
-		m.requestStatus(slot.Address)
-		other := m.ensurePeer(slot.Address)
+		m.sender.requestStatus(slot.Address)
+		other := m.peers.ensurePeer(slot.Address)
 		// An answer to a request from before the stop may come from a member that has died since.
 		isRecent := now < other.statusUntil && other.statusUntil-reachableTimeout >= m.stopTime
 		if slot.Voter && other.memberID == slot.MemberId && isRecent && other.status.HasLeader {

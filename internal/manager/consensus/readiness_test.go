@@ -15,7 +15,7 @@ func TestStoppingMemberIgnoresEarlierAnswerOfDeadVoter(t *testing.T) {
 	stopping, other := followers[0].member, followers[1]
 	for _, process := range c.processes {
 		if process != followers[0] {
-			stopping.requestStatus(process.member.config.Address)
+			stopping.sender.requestStatus(process.member.config.Address)
 		}
 	}
 	c.runFor(reachableTimeout / 4)

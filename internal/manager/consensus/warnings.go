@@ -7,7 +7,7 @@ import (
 )
 
 // SetWarnings sets the faults of this process's credentials that the cluster's status should show. It retains warnings.
-func (m *Member) SetWarnings(warnings []string) { m.warnings = warnings }
+func (m *Member) SetWarnings(warnings []string) { m.sender.warnings = warnings }
 
 // ListProblems returns the problems of all members, each with the member's address.
 func (m *Member) ListProblems() (problems problem.List) {
@@ -15,9 +15,9 @@ func (m *Member) ListProblems() (problems problem.List) {
 		var warnings []string
 		switch {
 		case slot.MemberId == m.id:
-			warnings = m.warnings
-		case m.isReachable(slot):
-			warnings = m.ensurePeer(slot.Address).warnings
+			warnings = m.sender.warnings
+		case m.peers.isReachable(slot):
+			warnings = m.peers.ensurePeer(slot.Address).warnings
 		default:
 			problems.Addf(problem.ManagerMember, "Manager member %s: It is unreachable. Start it, or replace it.", slot.Address)
 		}
@@ -28,25 +28,25 @@ func (m *Member) ListProblems() (problems problem.List) {
 	if len(m.membership.Slots) == 2 {
 		problems.Add(problem.ManagerMember, "The manager has 2 members, so the failure of either stops all failovers. Add a third.")
 	}
-	if zone := m.findCriticalZone(); zone != "" {
+	if zone := m.peers.findCriticalZone(); zone != "" {
 		problems.Addf(problem.ZoneSpread, "The manager would lose its quorum with the zone %q. Run its members in three zones.", zone)
 	}
 	return problems
 }
 
 // getZone returns the zone in the latest message of a member.
-func (m *Member) getZone(slot *wire.ManagerSlot) string {
-	if slot.Address == m.config.Address {
-		return m.config.Zone
+func (t *peerTable) getZone(slot *wire.ManagerSlot) string {
+	if slot.Address == t.config.Address {
+		return t.config.Zone
 	}
-	return m.ensurePeer(slot.Address).zone
+	return t.ensurePeer(slot.Address).zone
 }
 
 // findCriticalZone returns a zone without which several members have no quorum, or "".
-func (m *Member) findCriticalZone() string {
-	slots, counts := m.membership.Slots, map[string]int{}
+func (t *peerTable) findCriticalZone() string {
+	slots, counts := t.membership.Slots, map[string]int{}
 	for _, slot := range slots {
-		zone := m.getZone(slot)
+		zone := t.getZone(slot)
 		if counts[zone]++; zone != "" && counts[zone] > 1 && len(slots)-counts[zone] < quorum.CountMajority(len(slots)) {
 			return zone
 		}

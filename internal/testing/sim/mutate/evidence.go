@@ -45,6 +45,6 @@ var _ = registerMutants([]mutant{
 		admissionPath, "mayBeDelayed || heartbeat.Suspected ||", "mayBeDelayed ||",
 	}}},
 	{name: "suspected-member-times-out", test: "TestSuspectedMemberWaitsForHolderWithoutTimeout", testPackage: "manager/consensus", edits: []edit{{
-		"manager/consensus/doubt.go", `return m.findAwaitedVoter(end) == "" && `, "return ",
+		"manager/consensus/doubt.go", `return d.findAwaitedVoter(end) == "" && `, "return ",
 	}}},
 })

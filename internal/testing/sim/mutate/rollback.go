@@ -61,10 +61,10 @@ var _ = registerMutants([]mutant{
 		"manager/consensus/check.go", "m.check.countInformedNodes() == nodeAnswerCount", "2*m.check.countInformedNodes() > nodeCount",
 	}}},
 	{name: "member-elects-shorter-log", testPackage: "manager/consensus", test: "TestMemberWaitsForHolderIfNodesHaveRestarted", edits: []edit{{
-		"manager/consensus/doubt.go", "(!m.isInDoubt() || ", "(true || ",
+		"manager/consensus/doubt.go", "(!d.isInDoubt() || ", "(true || ",
 	}}},
 	{name: "late-mark-discards-serving-member", testPackage: "manager/consensus", test: "TestLateHolderCostsAtMostOneLog", edits: []edit{{
-		"manager/consensus/check.go", "case !m.hasJoinedLeader || ", "case true || ",
+		"manager/consensus/check.go", "case !l.hasJoinedLeader || ", "case true || ",
 	}}},
 	{name: "member-mark-without-incarnation", testPackage: "manager/consensus", test: "TestLongerLogOfAnotherIncarnationIsDiscarded", edits: []edit{{
 		"cluster/highwater/history.go", "if mark.Incarnation == 0 || ", "if true || ",
