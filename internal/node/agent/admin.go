@@ -19,7 +19,9 @@ const (
 	statusMethod           = "GetStatus"
 )
 
-type adminState struct {
+// adminForwarder holds the admin calls that wait for the manager's answer.
+type adminForwarder struct {
+	*controlChannel
 	lastID uint64
 	calls  []adminCall
 }
@@ -35,60 +37,60 @@ type adminCall struct {
 // ForwardAdmin sends request.Admin to the manager leader. respond is called once, in this or a later call.
 func (a *Agent) ForwardAdmin(now time.Duration, request *wire.Request, respond func(*wire.Response)) {
 	a.now = now
+	a.admin.forwardCall(request, respond)
+}
+
+func (f *adminForwarder) forwardCall(request *wire.Request, respond func(*wire.Response)) {
 	method := request.Admin.GetMethod()
 	timeout := min(cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, maxAdminTimeout), maxAdminTimeout)
-	call := adminCall{id: a.admin.lastID + 1, requestID: request.Id, respond: respond}
+	call := adminCall{id: f.lastID + 1, requestID: request.Id, respond: respond}
 	switch {
-	case len(a.admin.calls) == maxAdminCallCount:
+	case len(f.calls) == maxAdminCallCount:
 		call.respondWithError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("the node already forwards %d admin calls", maxAdminCallCount))
 		return
 	case method == rebuildMethod || method == initMethod:
 		call.broadcast = true
 		timeout = min(timeout, 10*leaderlessAdminTimeout)
-	case a.HasLeader():
+	case f.HasLeader():
 	case method == statusMethod:
 		// Members whose state is lost answer with the reason.
 		call.broadcast = true
 		timeout = min(timeout, leaderlessAdminTimeout)
 	default:
-		call.respondWithError(wire.Code_CODE_UNAVAILABLE, a.describeMissingLeader())
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, f.describeMissingLeader())
 		return
 	}
-	call.deadline = now + timeout
-	a.admin.lastID = call.id
-	a.admin.calls = append(a.admin.calls, call)
+	call.deadline = f.now + timeout
+	f.lastID = call.id
+	f.calls = append(f.calls, call)
 	invocation := &wire.Invocation{Method: method, Body: request.Admin.GetBody(), Session: cmp.Or(request.Admin.GetSession(), request.Session)}
 	message := &wire.ControlMessage{AdminRequest: &wire.AdminRequest{Id: call.id, Invocation: invocation}}
 	if method == initMethod {
-		message.AdminRequest.ManagerAddresses = mergeAddresses(nil, a.identity.ManagerAddresses)
+		message.AdminRequest.ManagerAddresses = mergeAddresses(nil, f.identity.ManagerAddresses)
 	}
 	if call.broadcast {
-		a.sendToAllManagers(message)
+		f.sendToAllManagers(message)
 	} else {
-		a.sendToLeader(message)
+		f.sendToLeader(message)
 	}
-}
-
-func (a *Agent) describeMissingLeader() string {
-	return fmt.Sprintf("node %s reaches no manager leader at %v", a.identity.Name, a.ListManagerAddresses())
 }
 
 func (c *adminCall) respondWithError(code wire.Code, message string) {
 	c.respond(&wire.Response{Id: c.requestID, Code: code, Message: message})
 }
 
-func (a *Agent) handleAdminResponse(response *wire.Response) {
-	if index := slices.IndexFunc(a.admin.calls, func(call adminCall) bool { return call.id == response.Id }); index >= 0 {
-		call := a.admin.calls[index]
-		a.admin.calls = slices.Delete(a.admin.calls, index, index+1)
+func (f *adminForwarder) handleAdminResponse(response *wire.Response) {
+	if index := slices.IndexFunc(f.calls, func(call adminCall) bool { return call.id == response.Id }); index >= 0 {
+		call := f.calls[index]
+		f.calls = slices.Delete(f.calls, index, index+1)
 		call.respond(&wire.Response{
 			Id: call.requestID, Code: response.Code, Message: response.Message, Logged: response.Logged, Body: response.Body,
 		})
 	}
 }
 
-func (a *Agent) interruptAdminCalls() {
-	a.admin.calls = slices.DeleteFunc(a.admin.calls, func(call adminCall) bool {
+func (f *adminForwarder) interruptAdminCalls() {
+	f.calls = slices.DeleteFunc(f.calls, func(call adminCall) bool {
 		if !call.broadcast {
 			call.respondWithError(wire.Code_CODE_INTERRUPTED, "the manager leader changed during the call")
 		}
@@ -96,12 +98,12 @@ func (a *Agent) interruptAdminCalls() {
 	})
 }
 
-func (a *Agent) expireAdminCalls() {
-	a.admin.calls = slices.DeleteFunc(a.admin.calls, func(call adminCall) bool {
+func (f *adminForwarder) expireAdminCalls() {
+	f.calls = slices.DeleteFunc(f.calls, func(call adminCall) bool {
 		switch {
-		case call.broadcast && a.now >= call.deadline:
-			call.respondWithError(wire.Code_CODE_UNAVAILABLE, a.describeMissingLeader())
-		case !call.broadcast && (a.now >= call.deadline || !a.HasLeader()):
+		case call.broadcast && f.now >= call.deadline:
+			call.respondWithError(wire.Code_CODE_UNAVAILABLE, f.describeMissingLeader())
+		case !call.broadcast && (f.now >= call.deadline || !f.HasLeader()):
 			call.respondWithError(wire.Code_CODE_INTERRUPTED, "the manager leader did not answer")
 		default:
 			return false

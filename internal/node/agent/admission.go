@@ -186,7 +186,7 @@ func (a *Agent) advancePeerCheck() {
 	switch hasTable := a.routing.table.GetVersion() != 0; {
 	case check.phase != phaseLoadingRouting:
 	case check.registeredNodes == nil:
-		if hasTable && !a.isRoutingBehind() {
+		if hasTable && !a.routing.isRoutingBehind() {
 			a.askPeers(a.listPeers())
 		}
 	case hasTable || a.now >= check.checkTime+routingRetryInterval:

@@ -121,23 +121,16 @@ type Host interface {
 
 // Agent is the control plane of one node process.
 type Agent struct {
-	identity    Identity
-	node        id.Node
-	incarnation uint64
-	host        Host
-	logger      *slog.Logger
-	now         time.Duration
+	controlChannel
 
-	managers  managerList
-	proxy     leaderProxy
 	heartbeat heartbeatState
 	admission admission
 	cleanStop cleanStop
 	clock     *clustertime.Follower
 	readiness readiness
 	watcher   *liveness.Watcher
-	routing   routingState
-	admin     adminState
+	routing   routingFollower
+	admin     adminForwarder
 	lookups   tableLookups
 	stalls    stallBatch
 	storeList storeListState
@@ -154,19 +147,24 @@ type Agent struct {
 func New(now time.Duration, identity Identity, host Host, random *rand.Rand, logger *slog.Logger) *Agent {
 	identity.QuarantinedStoreIDs = slices.Clone(identity.QuarantinedStoreIDs)
 	a := &Agent{
-		identity: identity, node: id.HashNodeName(identity.Name), incarnation: random.Uint64() | 1, host: host,
-		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), now: now,
-		managers:  managerList{addresses: identity.ManagerAddresses},
-		proxy:     leaderProxy{directUntil: now + proxyDelay},
+		controlChannel: controlChannel{
+			identity: identity, node: id.HashNodeName(identity.Name), incarnation: random.Uint64() | 1, host: host,
+			logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), now: now,
+			managers: managerList{addresses: identity.ManagerAddresses},
+			proxy:    leaderProxy{directUntil: now + proxyDelay},
+		},
 		heartbeat: heartbeatState{sendAt: now},
 		clock:     clustertime.NewFollower(now, identity.Boot, identity.StoredTime),
 		admission: admission{isNew: identity.ClusterID == 0},
 		storeList: newStoreListState(&identity),
-		routing:   routingState{table: routing.New()},
-		admin:     adminState{lastID: random.Uint64()},
 	}
+	a.admin = adminForwarder{controlChannel: &a.controlChannel, lastID: random.Uint64()}
+	a.lookups.admin = &a.admin
 	host.SetClusterClock(a.clock.GetClock())
 	a.watcher = liveness.NewWatcher(now, liveness.Candidate{ID: a.node, Zone: identity.Zone, Rack: identity.Rack}, watcherOutput{a})
+	a.routing = routingFollower{
+		controlChannel: &a.controlChannel, watcher: a.watcher, onChange: a.advancePeerCheck, table: routing.New(),
+	}
 	return a
 }
 
@@ -189,10 +187,10 @@ func (a *Agent) Tick(now time.Duration) {
 	a.watcher.Tick(now)
 	a.maybeSendHeartbeat()
 	a.flushStallResponses()
-	a.retryRouting()
+	a.routing.retryRouting()
 	a.advancePeerCheck()
-	a.expireAdminCalls()
-	a.startTableLookups()
+	a.admin.expireAdminCalls()
+	a.lookups.startTableLookups()
 }
 
 // HandleMessage handles a message from a node or a manager member. It retains message.
@@ -217,9 +215,9 @@ func (a *Agent) handleNodeMessage(from id.Node, message *wire.ControlMessage) {
 		a.watcher.HandlePeerHeartbeat(a.now, from, message.PeerHeartbeat)
 	case message.RoutingRequest != nil:
 		a.routing.subscribers.Add(from, message.RoutingRequest)
-		a.serveSubscribers()
+		a.routing.serveSubscribers()
 	case message.RoutingUpdate != nil:
-		a.applyRouting(message.RoutingUpdate)
+		a.routing.applyRouting(message.RoutingUpdate)
 	case message.HighWaterMarkRequest != nil:
 		response := newHighWaterMarkResponse(message.HighWaterMarkRequest, a.host.GetPeerHighWaterMark(id.Store(message.HighWaterMarkRequest.Id)))
 		a.sendToNode(from, &wire.ControlMessage{HighWaterMarkResponse: response})
@@ -242,7 +240,7 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 		a.sendToManager(header.Address, &wire.ControlMessage{HighWaterMarkResponse: response})
 		return
 	case message.AdminResponse != nil:
-		a.handleAdminResponse(message.AdminResponse)
+		a.admin.handleAdminResponse(message.AdminResponse)
 	}
 	isNewTerm := header.LeaderTerm != a.managers.term
 	if !a.acceptLeader(header, message.Assignment) {
@@ -265,7 +263,7 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 	case message.HeartbeatResponse != nil:
 		a.handleHeartbeatResponse(message.HeartbeatResponse, message.Assignment)
 	case message.RoutingUpdate != nil:
-		a.applyRouting(message.RoutingUpdate)
+		a.routing.applyRouting(message.RoutingUpdate)
 	case message.ReplicaCommands != nil:
 		if replicaCommands := message.ReplicaCommands; a.IsActive() && id.Store(replicaCommands.StoreId) == a.identity.Store &&
 			id.Generation(replicaCommands.Generation) == a.identity.Generation {
@@ -288,39 +286,6 @@ func (a *Agent) HandleNodeDisconnect(now time.Duration, node id.Node) {
 
 func newHighWaterMarkResponse(request *wire.HighWaterMarkRequest, position id.Position) *wire.HighWaterMarkResponse {
 	return &wire.HighWaterMarkResponse{HighWaterMark: &wire.HighWaterMark{Id: request.Id, Position: uint64(position)}, Incarnation: request.Incarnation}
-}
-
-func (a *Agent) setSender(message *wire.ControlMessage) *wire.ControlMessage {
-	message.ClusterId = a.identity.ClusterID
-	message.NodeId = uint64(a.node)
-	message.ClusterVersion = uint32(a.identity.ClusterVersion)
-	return message
-}
-
-func (a *Agent) sendToNode(node id.Node, message *wire.ControlMessage) {
-	a.host.SendToNode(node, a.setSender(message))
-}
-
-func (a *Agent) sendToManager(address string, message *wire.ControlMessage) {
-	message.Incarnation = a.incarnation
-	if address == a.managers.leader {
-		message.ProxyAddress = a.getProxy()
-	}
-	a.host.SendToManager(cmp.Or(message.ProxyAddress, address), a.setSender(message))
-}
-
-func (a *Agent) sendToLeader(message *wire.ControlMessage) {
-	if a.managers.leader != "" {
-		a.sendToManager(a.managers.leader, message)
-	}
-}
-
-func (a *Agent) sendToAllManagers(message *wire.ControlMessage) {
-	a.setSender(message)
-	message.Incarnation = a.incarnation
-	for _, address := range a.ListManagerAddresses() {
-		a.host.SendToManager(address, message)
-	}
 }
 
 type watcherOutput struct{ agent *Agent }

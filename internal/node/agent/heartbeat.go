@@ -57,17 +57,6 @@ type heartbeatState struct {
 	requestedMarks []*wire.PeerMark
 }
 
-// HasLeader reports whether a manager leader has been heard recently.
-func (a *Agent) HasLeader() bool { return a.managers.leader != "" && a.now < a.managers.contactUntil }
-
-// ListManagerAddresses returns the members' addresses, and without a leader also the configured ones.
-func (a *Agent) ListManagerAddresses() []string {
-	if a.HasLeader() {
-		return a.managers.addresses
-	}
-	return mergeAddresses(a.managers.addresses, a.identity.ManagerAddresses)
-}
-
 func mergeAddresses(known, added []string) []string {
 	known = slices.Clip(known)
 	for _, address := range added {
@@ -118,7 +107,7 @@ func (a *Agent) acceptLeader(header *wire.ManagerHeader, assignment *wire.Assign
 func (a *Agent) setLeader(address string) {
 	a.managers.leader = address
 	a.routing.subscribed = false
-	a.interruptAdminCalls()
+	a.admin.interruptAdminCalls()
 	if address == "" {
 		a.heartbeat.sendAt = min(a.heartbeat.sendAt, a.now+liveness.PeerHeartbeatInterval)
 	}
@@ -137,7 +126,7 @@ func (a *Agent) handleAssignment(assignment *wire.Assignment) {
 	if assignment.HeartbeatRequested {
 		a.sendHeartbeat()
 	}
-	a.assignRelay(assignment)
+	a.routing.assignRelay(assignment)
 }
 
 // BeginHandover asks the manager to move the node's primaries.

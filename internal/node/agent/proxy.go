@@ -26,42 +26,42 @@ type leaderProxy struct {
 }
 
 // getProxy returns the member that is known to forward the node's messages, or "" if the node needs or has none.
-func (a *Agent) getProxy() string {
-	if a.now < a.proxy.directUntil || a.now >= a.proxy.confirmedUntil {
+func (c *controlChannel) getProxy() string {
+	if c.now < c.proxy.directUntil || c.now >= c.proxy.confirmedUntil {
 		return ""
 	}
-	return a.proxy.address
+	return c.proxy.address
 }
 
 // chooseProxy returns the member that is to forward the next heartbeat, or "". It tries the members in turn.
-func (a *Agent) chooseProxy() string {
-	addresses := a.ListManagerAddresses()
-	if address := a.getProxy(); address != "" || a.now < a.proxy.directUntil || len(addresses) == 0 {
+func (c *controlChannel) chooseProxy() string {
+	addresses := c.ListManagerAddresses()
+	if address := c.getProxy(); address != "" || c.now < c.proxy.directUntil || len(addresses) == 0 {
 		return address
 	}
-	a.proxy.attemptCount++
-	return addresses[a.proxy.attemptCount%len(addresses)]
+	c.proxy.attemptCount++
+	return addresses[c.proxy.attemptCount%len(addresses)]
 }
 
 // recordLeaderPath follows an accepted message of the leader. The direct link to a new leader gets its own proxyDelay.
-func (a *Agent) recordLeaderPath(message *wire.ControlMessage, isNewTerm bool) {
+func (c *controlChannel) recordLeaderPath(message *wire.ControlMessage, isNewTerm bool) {
 	switch {
 	case message.ProxyAddress != "":
-		a.proxy.address = message.ProxyAddress
-		a.proxy.confirmedUntil = a.now + leaderTimeout
+		c.proxy.address = message.ProxyAddress
+		c.proxy.confirmedUntil = c.now + leaderTimeout
 	case message.HeartbeatResponse != nil || isNewTerm:
-		a.proxy.directUntil = a.now + proxyDelay
+		c.proxy.directUntil = c.now + proxyDelay
 		if message.HeartbeatResponse != nil {
-			a.proxy.paddedUntil = 0 // The link has carried a padded heartbeat, or a later one.
+			c.proxy.paddedUntil = 0 // The link has carried c padded heartbeat, or c later one.
 		}
 	}
 }
 
 // recordManagerDisconnect starts or extends the padding of the heartbeats to the leader.
-func (a *Agent) recordManagerDisconnect(address string) {
-	if address == a.managers.leader || address == a.proxy.paddedAddress && a.managers.leader == "" {
-		a.proxy.paddedAddress = address
-		a.proxy.paddedUntil = a.now + liveness.PaddingDuration
+func (c *controlChannel) recordManagerDisconnect(address string) {
+	if address == c.managers.leader || address == c.proxy.paddedAddress && c.managers.leader == "" {
+		c.proxy.paddedAddress = address
+		c.proxy.paddedUntil = c.now + liveness.PaddingDuration
 	}
 }
 

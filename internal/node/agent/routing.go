@@ -20,8 +20,13 @@ const (
 	maxRelayBytes = 2 << 20
 )
 
-// routingState keeps one request open at the relay, which answers it with the next change.
-type routingState struct {
+// routingFollower keeps one request open at the relay, which answers it with the next change.
+type routingFollower struct {
+	*controlChannel
+	watcher *liveness.Watcher
+	// onChange follows each update of table.
+	onChange func()
+
 	table       *routing.Table
 	subscribers relay.Subscribers
 	relay       id.Node
@@ -41,94 +46,91 @@ func (a *Agent) HasRoutingOfLatestGeneration() bool {
 	return a.routing.table.GetVersion() != 0 && id.Generation(a.routing.table.GetGeneration()) >= a.identity.Generation
 }
 
-func (a *Agent) isRoutingBehind() bool {
-	table := a.routing.table
-	return a.routing.targetVersion != 0 && !table.IsNewerThan(a.routing.targetGeneration, a.routing.targetVersion-1)
+func (r *routingFollower) isRoutingBehind() bool {
+	table := r.table
+	return r.targetVersion != 0 && !table.IsNewerThan(r.targetGeneration, r.targetVersion-1)
 }
 
-func (a *Agent) assignRelay(assignment *wire.Assignment) {
-	state := &a.routing
+func (r *routingFollower) assignRelay(assignment *wire.Assignment) {
 	if assignment.RelayId == 0 {
 		return
 	}
-	if generation := uint64(a.managers.generation); !a.isRoutingBehind() || generation != state.targetGeneration {
-		state.targetTime = a.now
-		state.retryAt = a.now + routingRetryInterval
-		state.targetGeneration = generation
-		state.targetVersion = assignment.RoutingVersion
+	if generation := uint64(r.managers.generation); !r.isRoutingBehind() || generation != r.targetGeneration {
+		r.targetTime = r.now
+		r.retryAt = r.now + routingRetryInterval
+		r.targetGeneration = generation
+		r.targetVersion = assignment.RoutingVersion
 	}
-	if state.relay != id.Node(assignment.RelayId) {
-		state.relay = id.Node(assignment.RelayId)
-		state.subscribed = false
+	if r.relay != id.Node(assignment.RelayId) {
+		r.relay = id.Node(assignment.RelayId)
+		r.subscribed = false
 	}
-	a.host.SetNodeAddress(state.relay, assignment.RelayAddress)
-	if !state.subscribed {
-		a.requestRouting()
-	}
-}
-
-func (a *Agent) retryRouting() {
-	a.routing.sentBytes = 0
-	a.serveSubscribers()
-	if a.routing.relay != 0 && (!a.routing.subscribed || a.isRoutingBehind() && a.now >= a.routing.retryAt) {
-		a.requestRouting()
+	r.host.SetNodeAddress(r.relay, assignment.RelayAddress)
+	if !r.subscribed {
+		r.requestRouting()
 	}
 }
 
-func (a *Agent) requestRouting() {
-	state := &a.routing
-	state.subscribed = true
-	state.retryAt = a.now + routingRetryInterval
+func (r *routingFollower) retryRouting() {
+	r.sentBytes = 0
+	r.serveSubscribers()
+	if r.relay != 0 && (!r.subscribed || r.isRoutingBehind() && r.now >= r.retryAt) {
+		r.requestRouting()
+	}
+}
+
+func (r *routingFollower) requestRouting() {
+	r.subscribed = true
+	r.retryAt = r.now + routingRetryInterval
 	message := &wire.ControlMessage{
-		RoutingRequest: &wire.RoutingRequest{Generation: state.table.GetGeneration(), Version: state.table.GetVersion()},
+		RoutingRequest: &wire.RoutingRequest{Generation: r.table.GetGeneration(), Version: r.table.GetVersion()},
 	}
-	if state.relay == a.node || a.isRoutingBehind() && a.now >= state.targetTime+relayTimeout {
-		a.sendToLeader(message)
-	} else if state.relay != 0 {
-		a.sendToNode(state.relay, message)
+	if r.relay == r.node || r.isRoutingBehind() && r.now >= r.targetTime+relayTimeout {
+		r.sendToLeader(message)
+	} else if r.relay != 0 {
+		r.sendToNode(r.relay, message)
 	}
 }
 
-func (a *Agent) applyRouting(update *wire.RoutingUpdate) {
-	table := a.routing.table
+func (r *routingFollower) applyRouting(update *wire.RoutingUpdate) {
+	table := r.table
 	generation := table.GetGeneration()
 	version := table.GetVersion()
-	// A gap is the answer to a request of the node's previous process.
+	// A gap is the answer to r request of the node's previous process.
 	if err := table.Apply(update); err != nil && !errors.Is(err, routing.ErrGap) {
-		a.logger.Warn("routing update ignored", "error", err)
+		r.logger.Warn("routing update ignored", "error", err)
 	}
 	if !table.IsNewerThan(generation, version) {
 		return
 	}
 	for _, node := range update.Nodes {
-		a.host.SetNodeAddress(id.Node(node.Id), node.Address)
+		r.host.SetNodeAddress(id.Node(node.Id), node.Address)
 	}
 	if len(update.Nodes) > 0 || len(update.RemovedNodes) > 0 {
-		a.chooseWatchers()
+		r.chooseWatchers()
 	}
-	a.serveSubscribers()
-	a.requestRouting()
-	a.advancePeerCheck()
+	r.serveSubscribers()
+	r.requestRouting()
+	r.onChange()
 }
 
-func (a *Agent) chooseWatchers() {
-	nodes := a.routing.table.ListNodes()
+func (r *routingFollower) chooseWatchers() {
+	nodes := r.table.ListNodes()
 	candidates := make([]liveness.Candidate, 0, len(nodes))
 	for _, node := range nodes {
 		candidates = append(candidates, liveness.Candidate{ID: id.Node(node.Id), Zone: node.Zone, Rack: node.Rack, IsDead: !node.Alive})
 	}
-	a.watcher.SetCandidates(a.now, candidates)
+	r.watcher.SetCandidates(r.now, candidates)
 }
 
-func (a *Agent) serveSubscribers() {
-	state := &a.routing
-	table := a.routing.table
-	if state.sentBytes >= maxRelayBytes || !state.subscribers.HasStale(table.GetGeneration(), table.GetVersion()) {
+func (r *routingFollower) serveSubscribers() {
+	table := r.table
+	if r.sentBytes >= maxRelayBytes || !r.subscribers.HasStale(table.GetGeneration(), table.GetVersion()) {
 		return
 	}
-	state.subscribers.Serve(table.GetGeneration(), table.GetVersion(), table.MakeUpdate, func(node id.Node, update *wire.RoutingUpdate) bool {
-		a.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
-		state.sentBytes += update.SizeVT()
-		return state.sentBytes < maxRelayBytes
+	r.subscribers.Serve(table.GetGeneration(), table.GetVersion(), table.MakeUpdate, func(node id.Node, update *wire.RoutingUpdate) bool {
+		r.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
+		r.sentBytes += update.SizeVT()
+		return r.sentBytes < maxRelayBytes
 	})
 }

@@ -21,6 +21,7 @@ type tableLookup struct {
 
 // tableLookups share one call to the manager at a time, so that clients with a wrong table name cannot overload it.
 type tableLookups struct {
+	admin *adminForwarder
 	// waiting holds the lookups that arrived after the running call began, whose answer may be too old for them.
 	waiting   []tableLookup
 	isRunning bool
@@ -35,18 +36,18 @@ func (a *Agent) ResolveTable(now time.Duration, name string, respond func(*wire.
 		return
 	}
 	a.lookups.waiting = append(a.lookups.waiting, tableLookup{name, respond})
-	a.startTableLookups()
+	a.lookups.startTableLookups()
 }
 
-func (a *Agent) startTableLookups() {
-	if a.lookups.isRunning || len(a.lookups.waiting) == 0 {
+func (l *tableLookups) startTableLookups() {
+	if l.isRunning || len(l.waiting) == 0 {
 		return
 	}
-	batch := a.lookups.waiting
-	a.lookups = tableLookups{isRunning: true}
+	batch := l.waiting
+	l.waiting, l.isRunning = nil, true
 	request := &wire.Request{Admin: &wire.Invocation{Method: "ListTables"}, TimeoutMs: uint32(lookupTimeout.Milliseconds())}
-	a.ForwardAdmin(a.now, request, func(response *wire.Response) {
-		a.lookups.isRunning = false
+	l.admin.forwardCall(request, func(response *wire.Response) {
+		l.isRunning = false
 		var list keelsonv1.ListTablesResponse
 		isAnswered := response.Code == wire.Code_CODE_OK && list.UnmarshalVT(response.Body) == nil
 		for _, lookup := range batch {
