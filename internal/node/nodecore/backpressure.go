@@ -20,8 +20,11 @@ const (
 	maxBacklogDelay = 200 * time.Millisecond
 )
 
-// spaceState is what the node knows about its free space.
-type spaceState struct {
+// spaceMonitor is what the node knows about its free space.
+type spaceMonitor struct {
+	*resources
+	commit *groupCommit
+
 	// mutex serializes the measurements.
 	mutex sync.Mutex
 	// nextCheckPosition is the WAL position at which the free space is measured again, so that fast writes cannot use
@@ -38,20 +41,16 @@ type spaceState struct {
 	totalBytes, freeBytes atomic.Uint64
 	// measuredPosition is the WAL position before which storeBytes includes every applied entry.
 	measuredPosition atomic.Uint64
-	// busyPosition is the end of the WAL at the last maintenance that found the node busy, quietCount ago. Both belong to
-	// QueueCleanup.
-	busyPosition id.Position
-	quietCount   int
 }
 
 // setAdmissionEnd bounds the WAL's backlog in time. end is the position through which the next sync is asked to write.
 // All partitions share the WAL, so one partition's burst on a slow disk would otherwise make the others look stalled.
-func (n *Node) setAdmissionEnd(end id.Position) {
-	batchBytes := n.config.Limits.BatchBytes
+func (c *groupCommit) setAdmissionEnd(end id.Position) {
+	batchBytes := c.config.Limits.BatchBytes
 	// A batch needs room for the last admitted write and for the records of other shards.
 	admittedBatchBytes := batchBytes * 7 / 8
-	batchCount := uint64(max(maxBacklogDelay/max(n.GetSyncDuration(), 1), 1))
-	n.commit.admissionEnd.Store(min(uint64(end), n.commit.durable.Load()+batchBytes) + batchCount*admittedBatchBytes)
+	batchCount := uint64(max(maxBacklogDelay/max(time.Duration(c.syncDuration.Load()), 1), 1))
+	c.admissionEnd.Store(min(uint64(end), c.durable.Load()+batchBytes) + batchCount*admittedBatchBytes)
 }
 
 // IsBacklogAbove reports whether the shard's latest record ends more than byteCount after the durable position.
@@ -89,41 +88,41 @@ func (n *Node) IsDiskStalled() bool {
 func (n *Node) IsDiskFull() bool { return n.space.isFull.Load() }
 
 // getSpareBytes counts the records that wait for a sync, because many primaries can send theirs between two measurements.
-func (n *Node) getSpareBytes() uint64 {
-	limit := n.space.exhaustedPosition.Load()
-	return limit - min(limit, uint64(n.log.GetEnd()))
+func (m *spaceMonitor) getSpareBytes() uint64 {
+	limit := m.exhaustedPosition.Load()
+	return limit - min(limit, uint64(m.log.GetEnd()))
 }
 
-func (n *Node) checkSpace() error {
-	n.space.mutex.Lock()
-	defer n.space.mutex.Unlock()
+func (m *spaceMonitor) checkSpace() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	// A merge can rewrite all data, and a flush may first have to write all entries after the checkpoint.
-	measuredPosition := id.Position(n.space.measuredPosition.Load())
-	dataBytes := n.space.storeBytes.Load()
-	if n.log != nil {
-		start := max(measuredPosition, n.log.GetFirst())
-		dataBytes += 2 * uint64(n.log.GetEnd()-start)
+	measuredPosition := id.Position(m.measuredPosition.Load())
+	dataBytes := m.storeBytes.Load()
+	if m.log != nil {
+		start := max(measuredPosition, m.log.GetFirst())
+		dataBytes += 2 * uint64(m.log.GetEnd()-start)
 	}
-	space, err := n.directory.CheckSpace(dataBytes)
+	space, err := m.directory.CheckSpace(dataBytes)
 	if err != nil {
 		return err
 	}
 	checkBytes := max(min(space.AvailableBytes/4, dataBytes/reserveGrowthDivisor), minSpaceCheckBytes)
-	n.space.nextCheckPosition.Store(n.commit.durable.Load() + min(space.ReserveBytes/8, checkBytes))
-	n.space.acceptsDeletes.Store(space.AcceptsDeletes)
-	n.space.freeBytes.Store(space.FreeBytes)
-	n.space.totalBytes.Store(space.TotalBytes)
-	durable := n.commit.durable.Load()
-	if !n.IsDiskFull() || n.space.fullPosition == 0 {
-		n.space.fullPosition = durable
+	m.nextCheckPosition.Store(m.commit.durable.Load() + min(space.ReserveBytes/8, checkBytes))
+	m.acceptsDeletes.Store(space.AcceptsDeletes)
+	m.freeBytes.Store(space.FreeBytes)
+	m.totalBytes.Store(space.TotalBytes)
+	durable := m.commit.durable.Load()
+	if !m.isFull.Load() || m.fullPosition == 0 {
+		m.fullPosition = durable
 	}
 	// An entry takes space in the WAL and in a run. As much as the entries on the full disk have taken is kept for the
 	// records that later failovers cannot omit.
-	keptBytes := min(2*(durable-n.space.fullPosition), space.ReserveBytes/4, space.UsableBytes)
-	n.space.exhaustedPosition.Store(durable + (space.UsableBytes-keptBytes)/2)
-	wasFull := n.space.isFull.Swap(space.Full)
+	keptBytes := min(2*(durable-m.fullPosition), space.ReserveBytes/4, space.UsableBytes)
+	m.exhaustedPosition.Store(durable + (space.UsableBytes-keptBytes)/2)
+	wasFull := m.isFull.Swap(space.Full)
 	if wasFull != space.Full {
-		n.logger.Warn("disk space changed", "full", space.Full, "available_bytes", space.AvailableBytes,
+		m.logger.Warn("disk space changed", "full", space.Full, "available_bytes", space.AvailableBytes,
 			"available_inodes", space.AvailableInodes)
 	}
 	return nil
@@ -133,8 +132,8 @@ func (n *Node) scheduleSpaceCheck() {
 	n.driver.ScheduleTask(QueueMonitor, spaceCheckInterval, func() error {
 		defer n.scheduleSpaceCheck()
 		if n.IsDiskFull() && n.IsActive() {
-			n.driver.ScheduleTask(QueueCleanup, 0, n.reclaimLog)
+			n.driver.ScheduleTask(QueueCleanup, 0, n.logReclaimer.reclaimLog)
 		}
-		return n.checkSpace()
+		return n.space.checkSpace()
 	})
 }

@@ -11,6 +11,10 @@ import (
 // checkpointer decides when a checkpoint starts. A checkpoint flushes the store and recycles the WAL segments that no
 // replica needs afterwards. Each step is a task of QueueMaintenance, and the shards handle other events between steps.
 type checkpointer struct {
+	*resources
+	// runCheckpoint starts a checkpoint, which ends with leaveCheckpoint.
+	runCheckpoint func(start id.Position) error
+
 	// position is the WAL position from which the growth towards the next checkpoint is measured.
 	position atomic.Uint64
 	// neededPosition is the position before which the latest checkpoint has released the WAL.
@@ -34,50 +38,43 @@ type checkpoint struct {
 // CountCheckpoints returns the number of checkpoints that this process has completed.
 func (n *Node) CountCheckpoints() uint64 { return n.checkpoints.completedCount.Load() }
 
-// GetLogBytes returns the size of the retained WAL.
-func (n *Node) GetLogBytes() uint64 {
-	first := n.log.GetFirst()
-	return uint64(n.log.GetEnd() - first)
-}
-
-func (n *Node) isCheckpointDue(end id.Position) bool {
-	state := &n.checkpoints
-	return state.isRequested.Load() || end >= id.Position(state.position.Load())+n.config.Limits.CheckpointBytes
+func (c *checkpointer) isCheckpointDue(end id.Position) bool {
+	return c.isRequested.Load() || end >= id.Position(c.position.Load())+c.config.Limits.CheckpointBytes
 }
 
 // requestCheckpoint causes a checkpoint to start after the call.
-func (n *Node) requestCheckpoint() {
-	n.checkpoints.isRequested.Store(true)
-	n.requestCheckpointReview()
+func (c *checkpointer) requestCheckpoint() {
+	c.isRequested.Store(true)
+	c.requestCheckpointReview()
 }
 
 // requestCheckpointReview starts a checkpoint if one is due. A running one repeats the review when it ends.
-func (n *Node) requestCheckpointReview() {
-	if !n.IsActive() {
+func (c *checkpointer) requestCheckpointReview() {
+	if !c.IsActive() {
 		return
 	}
-	wasBusy := n.checkpoints.isBusy.Swap(true)
+	wasBusy := c.isBusy.Swap(true)
 	if !wasBusy {
-		n.driver.ScheduleTask(QueueMaintenance, 0, n.reviewCheckpoint)
+		c.driver.ScheduleTask(QueueMaintenance, 0, c.reviewCheckpoint)
 	}
 }
 
-func (n *Node) reviewCheckpoint() error {
-	start := n.log.GetEnd()
-	if !n.isCheckpointDue(start) {
-		n.leaveCheckpoint()
+func (c *checkpointer) reviewCheckpoint() error {
+	start := c.log.GetEnd()
+	if !c.isCheckpointDue(start) {
+		c.leaveCheckpoint()
 		return nil
 	}
-	n.checkpoints.position.Store(uint64(start))
-	n.checkpoints.isRequested.Store(false)
-	return checkpoint{n, start}.beginShard(0)
+	c.position.Store(uint64(start))
+	c.isRequested.Store(false)
+	return c.runCheckpoint(start)
 }
 
 // leaveCheckpoint looks for a request that arrived while isBusy was set.
-func (n *Node) leaveCheckpoint() {
-	n.checkpoints.isBusy.Store(false)
-	if n.isCheckpointDue(n.log.GetEnd()) {
-		n.requestCheckpointReview()
+func (c *checkpointer) leaveCheckpoint() {
+	c.isBusy.Store(false)
+	if c.isCheckpointDue(c.log.GetEnd()) {
+		c.requestCheckpointReview()
 	}
 }
 
@@ -157,7 +154,7 @@ func (c checkpoint) rewriteLogs(rewriters []*replica.LogRewriter, flushEnd id.Po
 			// The rewritten records stay in memory until they are synced.
 			end := n.log.GetEnd()
 			position := end - min(end, id.Position(n.config.Limits.BacklogBytes/2))
-			n.scheduleWhenDurable(position, QueueMaintenance, func() error { return c.rewriteLogs(rewriters, flushEnd) })
+			n.commit.scheduleWhenDurable(position, QueueMaintenance, func() error { return c.rewriteLogs(rewriters, flushEnd) })
 			return nil
 		}
 	}
@@ -169,7 +166,7 @@ func (c checkpoint) rewriteLogs(rewriters []*replica.LogRewriter, flushEnd id.Po
 	end := n.log.GetEnd()
 	n.checkpoints.position.Store(uint64(c.start + end - flushEnd))
 	// Until the rewritten records are durable, the old segments hold their only copy.
-	n.scheduleWhenDurable(end, QueueMaintenance, func() error { return c.releaseLog(needed) })
+	n.commit.scheduleWhenDurable(end, QueueMaintenance, func() error { return c.releaseLog(needed) })
 	return nil
 }
 
@@ -182,6 +179,6 @@ func (c checkpoint) releaseLog(needed id.Position) error {
 	}
 	c.node.checkpoints.neededPosition.Store(uint64(needed))
 	c.node.checkpoints.completedCount.Add(1)
-	c.node.leaveCheckpoint()
+	c.node.checkpoints.leaveCheckpoint()
 	return nil
 }

@@ -23,6 +23,7 @@ const (
 
 // groupCommit is the state of the WAL's syncs. Each sync covers the records that all shards appended during the previous one.
 type groupCommit struct {
+	*resources
 	// durable is the position that the latest FinishSync has seen.
 	durable atomic.Uint64
 	// admissionEnd is the WAL position above which a shard sheds writes.
@@ -53,7 +54,7 @@ type durabilityWaiter struct {
 func (n *Node) BeginSync() {
 	n.log.EnableStartCheck()
 	n.commit.requestedEnd = n.log.GetEnd()
-	n.setAdmissionEnd(n.commit.requestedEnd)
+	n.commit.setAdmissionEnd(n.commit.requestedEnd)
 	n.commit.syncStart.Store(int64(n.driver.GetTime()))
 }
 
@@ -78,14 +79,14 @@ func (n *Node) FinishSync(durable id.Position, syncErr error) error {
 	}
 	commit.durable.Store(uint64(durable))
 	commit.recordSync(start, n.driver.GetTime())
-	n.setAdmissionEnd(durable)
-	n.announceDurable(durable)
-	n.scheduleDurableWaiters()
-	if n.isCheckpointDue(durable) {
-		n.requestCheckpointReview()
+	n.commit.setAdmissionEnd(durable)
+	n.commit.announceDurable(durable)
+	n.commit.scheduleDurableWaiters()
+	if n.checkpoints.isCheckpointDue(durable) {
+		n.checkpoints.requestCheckpointReview()
 	}
 	if uint64(durable) >= n.space.nextCheckPosition.Load() {
-		return n.checkSpace()
+		return n.space.checkSpace()
 	}
 	return nil
 }
@@ -124,36 +125,35 @@ func (c *groupCommit) getSustainedSyncDuration(now time.Duration) time.Duration 
 func (n *Node) GetSyncDuration() time.Duration { return time.Duration(n.commit.syncDuration.Load()) }
 
 // announceDurable visits only the shards that wait for a sync.
-func (n *Node) announceDurable(durable id.Position) {
+func (c *groupCommit) announceDurable(durable id.Position) {
 	var shards ShardSet
-	for _, s := range n.shards {
+	for _, s := range c.shards {
 		if id.Position(s.writtenEnd.Load()) > s.announcedDurable {
 			s.announcedDurable = durable
 			shards |= 1 << s.index
 		}
 	}
-	n.driver.PostToShards(shards, func(s *Shard) { s.HandleDurable(durable) })
+	c.driver.PostToShards(shards, func(s *Shard) { s.HandleDurable(durable) })
 }
 
 // scheduleWhenDurable appends task to queue once every WAL record before position is durable.
-func (n *Node) scheduleWhenDurable(position id.Position, queue Queue, task func() error) {
-	n.commit.mutex.Lock()
-	n.commit.waiters = append(n.commit.waiters, durabilityWaiter{position, queue, task})
-	n.commit.mutex.Unlock()
-	n.scheduleDurableWaiters()
-	n.driver.RequestSync()
+func (c *groupCommit) scheduleWhenDurable(position id.Position, queue Queue, task func() error) {
+	c.mutex.Lock()
+	c.waiters = append(c.waiters, durabilityWaiter{position, queue, task})
+	c.mutex.Unlock()
+	c.scheduleDurableWaiters()
+	c.driver.RequestSync()
 }
 
-func (n *Node) scheduleDurableWaiters() {
-	commit := &n.commit
-	commit.mutex.Lock()
-	defer commit.mutex.Unlock()
-	durable := id.Position(commit.durable.Load())
+func (c *groupCommit) scheduleDurableWaiters() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	durable := id.Position(c.durable.Load())
 	isDurable := func(waiter durabilityWaiter) bool { return waiter.position <= durable }
-	for _, waiter := range commit.waiters {
+	for _, waiter := range c.waiters {
 		if isDurable(waiter) {
-			n.driver.ScheduleTask(waiter.queue, 0, waiter.task)
+			c.driver.ScheduleTask(waiter.queue, 0, waiter.task)
 		}
 	}
-	commit.waiters = slices.DeleteFunc(commit.waiters, isDurable)
+	c.waiters = slices.DeleteFunc(c.waiters, isDurable)
 }

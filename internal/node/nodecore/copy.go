@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
@@ -139,18 +140,24 @@ func (n *Node) GetCopyRate() float64 {
 	return cmp.Or(n.copyPacer.rate, initialCopyRate)
 }
 
+// copyFlusher flushes the store when a replica has received its whole copy.
+type copyFlusher struct {
+	*resources
+	isScheduled atomic.Bool
+}
+
 // requestCopyFlush makes the complete copies durable. Those that complete meanwhile share the next flush.
-func (n *Node) requestCopyFlush() {
-	if n.IsActive() && !n.isCopyFlushScheduled.Swap(true) {
-		n.driver.ScheduleTask(QueueMaintenance, 0, n.flushCopies)
+func (f *copyFlusher) requestCopyFlush() {
+	if f.IsActive() && !f.isScheduled.Swap(true) {
+		f.driver.ScheduleTask(QueueMaintenance, 0, f.flushCopies)
 	}
 }
 
-func (n *Node) flushCopies() error {
-	n.isCopyFlushScheduled.Store(false)
+func (f *copyFlusher) flushCopies() error {
+	f.isScheduled.Store(false)
 	var shards ShardSet
-	finishers := make([]func(), len(n.shards))
-	n.driver.RunOnShards(AllShards, func(s *Shard) {
+	finishers := make([]func(), len(f.shards))
+	f.driver.RunOnShards(AllShards, func(s *Shard) {
 		if s.NeedsCopyFlush() {
 			shards |= 1 << s.index
 			finishers[s.index] = s.BeginCopyFlush()
@@ -159,11 +166,11 @@ func (n *Node) flushCopies() error {
 	if shards == 0 {
 		return nil
 	}
-	if err := n.database.Flush(); err != nil {
+	if err := f.database.Flush(); err != nil {
 		return fmt.Errorf("flush copies: %w", err)
 	}
-	n.driver.ScheduleTask(QueueMaintenance, 0, func() error {
-		n.driver.RunOnShards(shards, func(s *Shard) { finishers[s.index]() })
+	f.driver.ScheduleTask(QueueMaintenance, 0, func() error {
+		f.driver.RunOnShards(shards, func(s *Shard) { finishers[s.index]() })
 		return nil
 	})
 	return nil

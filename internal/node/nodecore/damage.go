@@ -97,14 +97,6 @@ func (e replicaEnvironment) ReportDamage(report transfer.DamageReport) {
 	})
 }
 
-// scheduleLog keeps a write to the log out of a shard.
-func (n *Node) scheduleLog(writeLog func()) {
-	n.driver.ScheduleTask(QueueMonitor, 0, func() error {
-		writeLog()
-		return nil
-	})
-}
-
 func (t *damageTracker) recordReport(report transfer.DamageReport) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

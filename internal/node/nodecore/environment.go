@@ -44,24 +44,24 @@ func (e replicaEnvironment) ReadRecords(starts []id.Position, visit func(*wire.L
 }
 
 // readRecord returns the record at starts[0], or nil if that has been released.
-func (n *Node) readRecord(reader *wal.Reader, starts []id.Position) *wire.LogRecord {
+func (r *resources) readRecord(reader *wal.Reader, starts []id.Position) *wire.LogRecord {
 	start, record := starts[0], &wire.LogRecord{}
 	data, err := reader.Read(starts)
-	if err != nil && start < n.log.GetFirst() {
+	if err != nil && start < r.log.GetFirst() {
 		return nil
 	}
 	if err == nil {
 		err = record.UnmarshalVT(data)
 	}
 	if err != nil {
-		n.driver.FailProcess(fmt.Errorf("read the WAL record at position %d: %w", start, err))
+		r.driver.FailProcess(fmt.Errorf("read the WAL record at position %d: %w", start, err))
 	}
 	return record
 }
 
 func (e replicaEnvironment) GetDiskState() partition.DiskState { return e.shard.getDiskState() }
 
-func (e replicaEnvironment) GetSpareBytes() uint64 { return e.shard.node.getSpareBytes() }
+func (e replicaEnvironment) GetSpareBytes() uint64 { return e.shard.node.space.getSpareBytes() }
 
 func (e replicaEnvironment) GetClusterVersion() id.ClusterVersion {
 	return e.shard.node.GetClusterVersion()

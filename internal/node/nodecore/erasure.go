@@ -21,6 +21,10 @@ const promptRoundCount = 4
 //
 // Only QueueCleanup uses the fields that are not atomic.
 type eraser struct {
+	*resources
+	space       *spaceMonitor
+	checkpoints *checkpointer
+
 	// dueTime is the start of the next pass, or 0. It covers the store's deletions up to deletionCount.
 	dueTime       time.Duration
 	deletionCount atomic.Uint64
@@ -41,64 +45,62 @@ func (n *Node) IsErasurePending() bool {
 	return status.IsPending || status.DeletionCount != n.eraser.deletionCount.Load() || !n.eraser.isIdle.Load()
 }
 
-func (n *Node) getErasureInterval() time.Duration {
-	return min(maintenanceInterval, n.config.Limits.ErasureDelay/2)
+func (e *eraser) getErasureInterval() time.Duration {
+	return min(maintenanceInterval, e.config.Limits.ErasureDelay/2)
 }
 
-func (n *Node) startErasure() {
-	n.eraser.dueTime = n.driver.GetTime() + n.config.Limits.ErasureDelay
-	n.driver.ScheduleTask(QueueCleanup, n.getErasureInterval(), n.continueErasure)
+func (e *eraser) startErasure() {
+	e.dueTime = e.driver.GetTime() + e.config.Limits.ErasureDelay
+	e.driver.ScheduleTask(QueueCleanup, e.getErasureInterval(), e.continueErasure)
 }
 
-func (n *Node) continueErasure() error {
-	n.driver.ScheduleTask(QueueCleanup, n.getErasureInterval(), n.continueErasure)
-	e, now := &n.eraser, n.driver.GetTime()
-	if count := n.database.GetErasureStatus().DeletionCount; count != e.deletionCount.Load() {
+func (e *eraser) continueErasure() error {
+	e.driver.ScheduleTask(QueueCleanup, e.getErasureInterval(), e.continueErasure)
+	now := e.driver.GetTime()
+	if count := e.database.GetErasureStatus().DeletionCount; count != e.deletionCount.Load() {
 		e.isIdle.Store(false)
 		e.deletionCount.Store(count)
 		if e.dueTime == 0 {
-			e.dueTime = now + n.config.Limits.ErasureDelay
+			e.dueTime = now + e.config.Limits.ErasureDelay
 		}
 	}
 	switch {
 	case id.Position(e.releasedPosition.Load()) < e.retiredPosition:
 		// By now the replicas have usually committed the entries before that position.
 		e.releasedPosition.Store(uint64(e.retiredPosition))
-		n.requestCheckpoint()
-	case n.IsDiskFull() && !n.space.acceptsDeletes.Load():
+		e.checkpoints.requestCheckpoint()
+	case e.space.isFull.Load() && !e.space.acceptsDeletes.Load():
 		// The WAL may get no space for a new file.
 	case e.dueTime != 0 && now >= e.dueTime:
-		return n.beginErasurePass()
+		return e.beginErasurePass()
 	case e.truncationChecks == nil:
 		e.isIdle.Store(e.dueTime == 0)
-	case e.isLastRound && n.log.GetFirst() >= e.retiredPosition:
+	case e.isLastRound && e.log.GetFirst() >= e.retiredPosition:
 		e.truncationChecks = nil
-	case now >= e.nextRoundTime && !n.checkpoints.isBusy.Load():
-		return n.beginErasureRound()
+	case now >= e.nextRoundTime && !e.checkpoints.isBusy.Load():
+		return e.beginErasureRound()
 	}
 	return nil
 }
 
-func (n *Node) beginErasurePass() error {
-	e := &n.eraser
-	e.dueTime, e.roundCount, e.truncationChecks = 0, 0, make([]func() bool, len(n.shards))
-	for index, s := range n.shards {
+func (e *eraser) beginErasurePass() error {
+	e.dueTime, e.roundCount, e.truncationChecks = 0, 0, make([]func() bool, len(e.shards))
+	for index, s := range e.shards {
 		s.runAction(func() { e.truncationChecks[index] = s.WatchTruncation() })
 	}
-	n.database.EraseFiles()
-	return n.beginErasureRound()
+	e.database.EraseFiles()
+	return e.beginErasureRound()
 }
 
-func (n *Node) beginErasureRound() (err error) {
-	e := &n.eraser
+func (e *eraser) beginErasureRound() (err error) {
 	e.isLastRound = true
-	for index, s := range n.shards {
+	for index, s := range e.shards {
 		s.runAction(func() { e.isLastRound = e.isLastRound && e.truncationChecks[index]() })
 	}
 	e.roundCount++
-	delay := retry.DoubleDelay(2*n.getErasureInterval(), max(e.roundCount-promptRoundCount, 0), n.config.Limits.ErasureDelay)
-	e.nextRoundTime = n.driver.GetTime() + delay
-	if e.retiredPosition, err = n.log.RetireSegments(); err != nil {
+	delay := retry.DoubleDelay(2*e.getErasureInterval(), max(e.roundCount-promptRoundCount, 0), e.config.Limits.ErasureDelay)
+	e.nextRoundTime = e.driver.GetTime() + delay
+	if e.retiredPosition, err = e.log.RetireSegments(); err != nil {
 		return fmt.Errorf("retire the WAL's segments: %w", err)
 	}
 	return nil

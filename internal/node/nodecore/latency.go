@@ -40,8 +40,8 @@ func (s *Shard) RecordLatency(class RequestClass, latency time.Duration) {
 }
 
 // sumLatencies returns the totals since the start of the process.
-func (n *Node) sumLatencies() (totals [requestClassCount]latencyHistogram) {
-	for _, s := range n.shards {
+func (r *resources) sumLatencies() (totals [requestClassCount]latencyHistogram) {
+	for _, s := range r.shards {
 		for class := range totals {
 			for bucket := range totals[class] {
 				totals[class][bucket] += s.latencies[class][bucket].Load()

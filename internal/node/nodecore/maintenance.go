@@ -3,7 +3,6 @@ package nodecore
 import (
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 )
 
@@ -25,8 +24,8 @@ func (n *Node) startMaintenance() {
 	n.driver.ScheduleTask(QueueMaintenance, maintenanceInterval, n.measureStore)
 	n.driver.ScheduleTask(QueueCleanup, maintenanceInterval, n.freeSpace)
 	n.driver.ScheduleTask(QueueCleanup, quorumProbeInterval, n.probeQuorums)
-	n.startErasure()
-	n.scheduleScrub(0, min(maintenanceInterval, n.getScrubInterval()))
+	n.eraser.startErasure()
+	n.scrubs.scheduleScrub(0, min(maintenanceInterval, n.scrubs.getScrubInterval()))
 }
 
 func (n *Node) measureStore() error {
@@ -34,7 +33,7 @@ func (n *Node) measureStore() error {
 	n.copyPacer.learnBaseline()
 	n.updateStoreBytes()
 	n.space.usedBytes.Store(n.space.storeBytes.Load() + n.GetLogBytes())
-	n.requestCheckpointReview()
+	n.checkpoints.requestCheckpointReview()
 	return nil
 }
 
@@ -60,47 +59,33 @@ func (n *Node) freeSpace() error {
 			s.runAction(func() { hasMore = s.store.ContinueCleanup() })
 		}
 	}
-	return n.freeLog()
+	return n.logReclaimer.freeLog()
 }
 
-// freeLog frees what it can of the WAL on a full or quiet node, where no write would cause a checkpoint.
-func (n *Node) freeLog() error {
-	checkpointBytes, end := n.config.Limits.CheckpointBytes, n.log.GetEnd()
-	if n.space.quietCount++; end-n.space.busyPosition > checkpointBytes/quietGrowthDivisor {
-		n.space.busyPosition, n.space.quietCount = end, 0
-	}
-	isQuiet := n.space.quietCount >= quietIntervalCount
-	hasGrown := end > id.Position(n.checkpoints.position.Load())+checkpointBytes/4
-	// The last checkpoint may have kept the log for a replica that has caught up since.
-	hasKeptLog := end > id.Position(n.checkpoints.neededPosition.Load())+checkpointBytes/4
-	if isQuiet && (hasGrown || hasKeptLog && n.boundRewriteBytes() == 0) ||
-		n.IsDiskFull() && n.GetLogBytes() > uint64(checkpointBytes) {
-		n.requestCheckpoint()
-	}
-	if isQuiet || n.IsDiskFull() {
-		return n.log.RemoveSpares()
-	}
-	return nil
+// scrubScheduler starts the scrubs of the shards in turn.
+type scrubScheduler struct {
+	*resources
+	space *spaceMonitor
 }
 
-func (n *Node) scheduleScrub(shardIndex int, delay time.Duration) {
-	n.driver.ScheduleTask(QueueMaintenance, delay, func() error {
+func (q *scrubScheduler) scheduleScrub(shardIndex int, delay time.Duration) {
+	q.driver.ScheduleTask(QueueMaintenance, delay, func() error {
 		hasPrimary := false
-		for count := 0; count < len(n.shards) && !hasPrimary; count++ {
-			s := n.shards[shardIndex]
+		for count := 0; count < len(q.shards) && !hasPrimary; count++ {
+			s := q.shards[shardIndex]
 			s.runAction(func() { hasPrimary = s.StartScrub() })
-			shardIndex = (shardIndex + 1) % len(n.shards)
+			shardIndex = (shardIndex + 1) % len(q.shards)
 		}
-		n.scheduleScrub(shardIndex, n.getScrubInterval())
+		q.scheduleScrub(shardIndex, q.getScrubInterval())
 		return nil
 	})
 }
 
 // getScrubInterval assumes that the node is the primary of a third of its data.
-func (n *Node) getScrubInterval() time.Duration {
-	if rate := n.config.Limits.ScrubBytesPerSecond; rate != 0 {
+func (q *scrubScheduler) getScrubInterval() time.Duration {
+	if rate := q.config.Limits.ScrubBytesPerSecond; rate != 0 {
 		return max(time.Second*transfer.ScrubBytes/time.Duration(rate), minScrubInterval)
 	}
-	entryCount := n.space.usedBytes.Load()/3/transfer.ScrubBytes + 1
+	entryCount := q.space.usedBytes.Load()/3/transfer.ScrubBytes + 1
 	return min(max(scrubPeriod/time.Duration(entryCount), minScrubInterval), maxScrubInterval)
 }

@@ -39,30 +39,22 @@ type Config struct {
 
 // Node is the state of one node process. Its methods are safe for concurrent use unless they say otherwise.
 type Node struct {
-	config    Config
-	driver    Driver
-	directory Directory
-	logger    *slog.Logger
+	resources
 	id        id.Node
 	storeID   id.Store
 	clusterID atomic.Uint64
 	// clusterVersion is the id.ClusterVersion that the directory has stored.
 	clusterVersion atomic.Uint32
 
-	// Recover sets these fields.
-	log          Log
-	database     Database
-	shards       []*Shard
+	// Recover sets recoveryTime.
 	recoveryTime time.Duration
 
-	// isActive is set once the disk has been checked. Until then the node answers no peer and appends nothing.
-	isActive atomic.Bool
 	// isImporting is set while a storeImport runs.
 	isImporting atomic.Bool
 	// hasSuffixes is set if the directory has had a saved suffix since the process started.
 	hasSuffixes  atomic.Bool
 	commit       groupCommit
-	space        spaceState
+	space        spaceMonitor
 	checkpoints  checkpointer
 	eraser       eraser
 	logReclaimer logReclaimer
@@ -71,23 +63,39 @@ type Node struct {
 	control      controlState
 	clock        clockState
 	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
-	peerHighWaterMarks   sync.Map
-	copyPacer            copyPacer
-	isCopyFlushScheduled atomic.Bool
-	encoderPool          sync.Pool
+	peerHighWaterMarks sync.Map
+	copyPacer          copyPacer
+	copyFlusher        copyFlusher
+	scrubs             scrubScheduler
+	encoderPool        sync.Pool
 }
 
 // New returns a Node that does nothing until Recover.
 func New(config Config) *Node {
 	identity := config.Directory.GetIdentity()
 	n := &Node{
-		config: config, driver: config.Driver, directory: config.Directory, logger: config.Logger,
-		id: id.HashNodeName(config.Identity.Name), storeID: identity.StoreID,
+		resources: resources{config: config, driver: config.Driver, directory: config.Directory, logger: config.Logger},
+		id:        id.HashNodeName(config.Identity.Name), storeID: identity.StoreID,
 	}
+	n.connectParts()
 	n.copyPacer.maxReceiveRate, n.copyPacer.sumLatencies = float64(config.Limits.CopyBytesPerSecond), n.sumLatencies
 	n.clusterID.Store(identity.ClusterID)
 	n.clusterVersion.Store(uint32(identity.FormatVersion))
 	return n
+}
+
+// connectParts gives each part its dependencies.
+func (n *Node) connectParts() {
+	shared := &n.resources
+	n.commit = groupCommit{resources: shared}
+	n.space = spaceMonitor{resources: shared, commit: &n.commit}
+	n.checkpoints = checkpointer{resources: shared, runCheckpoint: func(start id.Position) error {
+		return checkpoint{n, start}.beginShard(0)
+	}}
+	n.eraser = eraser{resources: shared, space: &n.space, checkpoints: &n.checkpoints}
+	n.logReclaimer = logReclaimer{resources: shared, space: &n.space, checkpoints: &n.checkpoints}
+	n.copyFlusher = copyFlusher{resources: shared}
+	n.scrubs = scrubScheduler{resources: shared, space: &n.space}
 }
 
 // GetStoreID returns the ID of the store that this process runs on.
@@ -100,12 +108,6 @@ func (n *Node) GetClusterID() uint64 { return n.clusterID.Load() }
 func (n *Node) GetClusterVersion() id.ClusterVersion {
 	return id.ClusterVersion(n.clusterVersion.Load())
 }
-
-// IsActive reports whether the node is admitted. Until then the driver must not tick a shard or pass it a peer's message.
-func (n *Node) IsActive() bool { return n.isActive.Load() }
-
-// GetTime returns the monotonic time of the shards and the agent.
-func (n *Node) GetTime() time.Duration { return n.driver.GetTime() }
 
 // StopNode ends the process because of cause. It may return first.
 func (n *Node) StopNode(cause error) { n.driver.StopNode(cause) }

@@ -12,7 +12,7 @@ import (
 // Recover opens the store, replays the WAL into the shards, applies what the store had not flushed, and creates the
 // agent. It is called once, before any event. The driver passes an error to HandleStop.
 func (n *Node) Recover() error {
-	err := n.checkSpace()
+	err := n.space.checkSpace()
 	if err != nil {
 		return err
 	}
@@ -32,7 +32,7 @@ func (n *Node) Recover() error {
 		return err
 	}
 	n.commit.durable.Store(uint64(n.log.GetDurable()))
-	n.setAdmissionEnd(n.log.GetDurable())
+	n.commit.setAdmissionEnd(n.log.GetDurable())
 	n.checkpoints.position.Store(uint64(n.log.GetFirst()))
 	if err := n.recoverReplicas(); err != nil {
 		return err

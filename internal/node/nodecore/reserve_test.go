@@ -42,9 +42,10 @@ func (d *sizedDatabase) RebalanceMemory() uint64 { return d.diskBytes }
 func TestReserveCoversFlushAndMergeAndFollowsGrowth(t *testing.T) {
 	const dataBytes = 30 << 20
 	directory, database := &reserveDirectory{}, &sizedDatabase{}
-	node := &Node{directory: directory, database: database, log: &sizedLog{end: dataBytes}}
+	node := &Node{resources: resources{directory: directory, database: database, log: &sizedLog{end: dataBytes}}}
+	node.connectParts()
 	node.config.Limits.CheckpointBytes = 1 << 30
-	testutil.RequireNoError(t, node.checkSpace())
+	testutil.RequireNoError(t, node.space.checkSpace())
 	testutil.RequireValue(t, "the reserve before the checkpoint", directory.requestedBytes, 2*dataBytes)
 	if growthBytes := node.space.nextCheckPosition.Load(); growthBytes > dataBytes/10 {
 		t.Errorf("the next check follows %d bytes of WAL, expected at most a tenth of %d", growthBytes, dataBytes)
@@ -52,7 +53,7 @@ func TestReserveCoversFlushAndMergeAndFollowsGrowth(t *testing.T) {
 
 	database.diskBytes = dataBytes
 	testutil.RequireNoError(t, checkpoint{node, dataBytes}.releaseLog(dataBytes))
-	testutil.RequireNoError(t, node.checkSpace())
+	testutil.RequireNoError(t, node.space.checkSpace())
 	testutil.RequireValue(t, "the reserve after the checkpoint", directory.requestedBytes, dataBytes)
 }
 
@@ -68,13 +69,14 @@ func (d *fullDirectory) CheckSpace(uint64) (datadir.Space, error) {
 func TestMissedEntriesLeavePartOfReserve(t *testing.T) {
 	for usableMiB, expectedMiB := range map[uint64]uint64{24: 12, 1000: 256} {
 		directory := &fullDirectory{usableBytes: usableMiB << 20}
-		node := &Node{directory: directory, logger: slog.New(slog.DiscardHandler)}
+		node := &Node{resources: resources{directory: directory, logger: slog.New(slog.DiscardHandler)}}
+		node.connectParts()
 		node.commit.durable.Store(1 << 40)
-		testutil.RequireNoError(t, node.checkSpace())
+		testutil.RequireNoError(t, node.space.checkSpace())
 		for node.commit.durable.Load() < node.space.exhaustedPosition.Load() {
 			node.commit.durable.Add(minSpaceCheckBytes)
 			directory.usableBytes -= 2 * minSpaceCheckBytes
-			testutil.RequireNoError(t, node.checkSpace())
+			testutil.RequireNoError(t, node.space.checkSpace())
 		}
 		testutil.RequireValue(t, "the usable MiB after the catch-up", directory.usableBytes>>20, expectedMiB)
 	}

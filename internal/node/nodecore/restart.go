@@ -54,7 +54,7 @@ func (n *Node) saveDoubts() error {
 	isSaved := true
 	n.driver.RunOnShards(AllShards, func(s *Shard) { isSaved = s.SaveDoubts() && isSaved })
 	if isSaved {
-		n.scheduleWhenDurable(n.log.GetEnd(), QueueControl, n.clearDoubt)
+		n.commit.scheduleWhenDurable(n.log.GetEnd(), QueueControl, n.clearDoubt)
 	} else {
 		n.driver.ScheduleTask(QueueControl, doubtCheckInterval, n.saveDoubts)
 	}

@@ -56,10 +56,10 @@ func (s *Shard) FinishEvents() (deadline time.Duration) {
 		s.AssertInvariants()
 	}
 	if s.NeedsCopyFlush() {
-		s.node.requestCopyFlush()
+		s.node.copyFlusher.requestCopyFlush()
 	}
 	if s.NeedsCheckpoint() {
-		s.node.requestCheckpoint()
+		s.node.checkpoints.requestCheckpoint()
 	}
 	deadline = s.GetDeadline()
 	if deadline == 0 || !s.node.IsActive() {

@@ -5,7 +5,7 @@ var _ = registerMutants(nodeCoreMutants)
 
 var nodeCoreMutants = []mutant{
 	{name: "release-before-durable", test: "TestPowerLossAfterCheckpointLosesNothing", edits: []edit{{
-		"node/nodecore/checkpoint.go", "n.scheduleWhenDurable(end, QueueMaintenance,", "n.scheduleWhenDurable(0, QueueMaintenance,",
+		"node/nodecore/checkpoint.go", "n.commit.scheduleWhenDurable(end, QueueMaintenance,", "n.commit.scheduleWhenDurable(0, QueueMaintenance,",
 	}}},
 	{name: "checkpoint-without-flush", test: "TestPowerLossAfterCheckpointLosesNothing", edits: []edit{{
 		"node/nodecore/checkpoint.go", "c.node.database.Flush()", "error(nil)",
