@@ -115,7 +115,7 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 	pinned.referenceCount.Add(1)
 	if purpose == readForQuery {
 		if p.policy.queryCount++; p.policy.queryCount%reviewQueryCount == 0 {
-			e.requestReviewLocked(p)
+			e.merges.requestReviewLocked(p)
 		}
 		e.statistics.selectQueryCounters(query.Range).queryCount.Add(1)
 	}
@@ -156,7 +156,7 @@ func (e *Engine) newCursor(partitionID id.Partition, segments []segment, keyRang
 // Close implements engine.Cursor.
 func (c *runCursor) Close() {
 	if c.deleteCount > c.engine.options.Tuning.MaxScannedDeletes {
-		c.engine.requestRangeMerge(c.partitionID, c.deletedRange)
+		c.engine.merges.requestRangeMerge(c.partitionID, c.deletedRange)
 	}
 	if c.pinned != nil {
 		c.engine.releaseVersion(c.pinned)

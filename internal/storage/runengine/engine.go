@@ -45,19 +45,13 @@ type Engine struct {
 	// These are the numbers of partitions with at least behindRunCount, overdueRunCount and congestedRunCount runs.
 	behindCount, overdueCount, congestedCount atomic.Int32
 	statistics                                counters
-
-	// syncMutex serializes Sync, and guards manifest, unfinishedSync and syncFailure.
-	syncMutex      sync.Mutex
-	manifest       manifest
-	unfinishedSync *syncJob
-	// syncFailure ends every later Sync, because the kernel reports a failed write only once and may have dropped its pages.
-	syncFailure error
+	syncer                                    syncer
 
 	// mutex is never held during I/O. It guards the following fields, the partitions, and the accounting of the files.
 	mutex      sync.Mutex
 	partitions map[id.Partition]*partitionState
-	// unsynced holds the partitions whose current version is not durable, and unreviewed those that may need a merge.
-	unsynced, unreviewed []*partitionState
+	// unsynced holds the partitions whose current version is not durable.
+	unsynced []*partitionState
 	// syncTime is the time at which maintenance syncs, because that frees files or saves damage. It is 0 if it need not.
 	syncTime time.Duration
 	// obsoleteFiles wait for their deletion.
@@ -93,8 +87,9 @@ type partitionState struct {
 func Open(directory string, common engine.Options, options Options) (*Engine, error) {
 	options.setDefaults(directory)
 	e := &Engine{common: common, options: options, partitions: map[id.Partition]*partitionState{}}
+	e.merges.engine, e.syncer.engine = e, e
 	e.files = fileTable{fileSystem: options.FS, directory: directory, maxOpenCount: options.MaxOpenFiles}
-	e.manifest = manifest{fileSystem: options.FS, directory: directory, minRewriteBytes: options.Tuning.MinManifestRewriteBytes}
+	e.syncer.manifest = manifest{fileSystem: options.FS, directory: directory, minRewriteBytes: options.Tuning.MinManifestRewriteBytes}
 	e.nextExpiryTimes = map[id.Partition]id.Time{}
 	e.erasure.files, e.erasure.existingFiles = map[uint64]*dataFile{}, map[uint64]*dataFile{}
 	e.commitWriter = &extentWriter{engine: e}
@@ -105,7 +100,9 @@ func Open(directory string, common engine.Options, options Options) (*Engine, er
 }
 
 // Close implements engine.Engine.
-func (e *Engine) Close() error { return errors.Join(e.files.closeAll(), e.manifest.closeFiles()) }
+func (e *Engine) Close() error {
+	return errors.Join(e.files.closeAll(), e.syncer.manifest.closeFiles())
+}
 
 // getPartitionLocked creates the state if there is none.
 func (e *Engine) getPartitionLocked(partitionID id.Partition) *partitionState {
@@ -182,7 +179,7 @@ func (e *Engine) RunMaintenance() (hasWorked, isPending bool, err error) {
 	if syncErr != nil && !errors.Is(syncErr, engine.ErrDiskFull) {
 		return false, false, syncErr
 	}
-	hasMerged, mergeErr := e.runMerges()
+	hasMerged, mergeErr := e.merges.runMerges()
 	hasDeleted, deleteErr := e.deleteFiles()
 	for _, stepErr := range [...]error{mergeErr, deleteErr} {
 		if !errors.Is(stepErr, engine.ErrDiskFull) {

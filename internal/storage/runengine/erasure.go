@@ -78,7 +78,10 @@ func (e *Engine) recordMergeErasureLocked(job *mergeJob) {
 func (e *Engine) GetErasureStatus() partition.ErasureStatus {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return partition.ErasureStatus{DeletionCount: e.erasure.deletionCount, IsPending: len(e.erasure.files) > 0 || e.manifest.needsErasure.Load()}
+	return partition.ErasureStatus{
+		DeletionCount: e.erasure.deletionCount,
+		IsPending:     len(e.erasure.files) > 0 || e.syncer.manifest.needsErasure.Load(),
+	}
 }
 
 // EraseFiles implements engine.Engine.
@@ -97,7 +100,7 @@ func (e *Engine) EraseFiles() {
 		e.markSparseLocked(e.erasure.files[number])
 	}
 	// The bounds of the segments in earlier records are keys.
-	e.manifest.needsErasure.Store(true)
+	e.syncer.manifest.needsErasure.Store(true)
 	e.requestSyncLocked(0)
 }
 

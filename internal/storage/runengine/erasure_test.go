@@ -50,7 +50,7 @@ func TestErasureRemovesEveryCopy(t *testing.T) {
 			}
 			return nil
 		}
-		f.engine.requestRangeMerge(model.id, f.drawRange(model))
+		f.engine.merges.requestRangeMerge(model.id, f.drawRange(model))
 		f.runMaintenance()
 		f.disk.intercept = nil
 		deleteKey()
@@ -109,8 +109,8 @@ func TestErasureCoversSharedFileWithoutLiveExtent(t *testing.T) {
 	prefix, secret := model.prefixes[1], f.drawIncompressibleValue(16)
 	f.commitChanges(modelChange{model: model, puts: rowMap{string(prefix): secret}})
 	f.syncEngine()
-	f.engine.requestRangeMerge(model.id, keys.MakeFullRange())
-	_, err := f.engine.runMerges()
+	f.engine.merges.requestRangeMerge(model.id, keys.MakeFullRange())
+	_, err := f.engine.merges.runMerges()
 	testutil.RequireNoError(t, err)
 	deleted := keys.RangeSet{{Start: prefix, End: keys.MakePrefixEnd(prefix)}}
 	f.commitChanges(modelChange{model: model, Change: engine.Change{Deleted: deleted}})

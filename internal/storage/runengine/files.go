@@ -218,7 +218,7 @@ func (e *Engine) reviewFileLocked(file *dataFile) {
 func (e *Engine) markSparseLocked(file *dataFile) {
 	file.isSparse = true
 	for _, owner := range file.owners {
-		e.requestReviewLocked(owner)
+		e.merges.requestReviewLocked(owner)
 	}
 }
 

@@ -42,9 +42,9 @@ type manifest struct {
 	// isInherited is true while the copies are those of an earlier process. Its last sync may have failed, whose pages stay
 	// readable although no later sync writes them. A record is appended to such a copy only on a full disk.
 	isInherited bool
-	// needsErasure asks the next Sync to end with a rewrite. It may be used without Engine.syncMutex.
+	// needsErasure asks the next Sync to end with a rewrite. It may be used without syncer.mutex.
 	needsErasure atomic.Bool
-	// snapshotBytes is the size of the first record, which has all partitions. It may be read without Engine.syncMutex.
+	// snapshotBytes is the size of the first record, which has all partitions. It may be read without syncer.mutex.
 	snapshotBytes atomic.Int64
 }
 

@@ -29,12 +29,12 @@ func TestRecordSizeDoesNotGrowWithPartition(t *testing.T) {
 	const extentCount = 640
 	f := newItemFixture(t, Tuning{MaxExtentBytes: 1, BlockBytes: 16}, 2*extentCount, func(int) int { return 200 })
 	for index := range 2 * tierWidth {
-		previousBytes := f.engine.manifest.copies[0].sizeBytes
+		previousBytes := f.engine.syncer.manifest.copies[0].sizeBytes
 		change := modelChange{model: f.model, puts: rowMap{f.makeKey(index): "changed"}}
 		change.Deleted = change.Deleted.Add(keys.MakeKeyRange([]byte(f.makeKey(50 * index))))
 		f.commitChanges(change)
 		f.syncEngine()
-		testutil.RequireValue(t, "the size of a record", f.engine.manifest.copies[0].sizeBytes-previousBytes, wal.PageSize)
+		testutil.RequireValue(t, "the size of a record", f.engine.syncer.manifest.copies[0].sizeBytes-previousBytes, wal.PageSize)
 		f.finishMaintenance()
 	}
 	if count := len(slices.Collect(f.engine.getVersion(f.model.id).iterateSegments)); count < extentCount {
@@ -58,7 +58,7 @@ func checkRecordAfterLostExtent(t *testing.T, isRewritten bool) {
 	f.allowsDamage = true
 	f.openEngine()
 	// A full disk can skip the rewrite of an inherited manifest, which would hide the positions.
-	f.engine.manifest.isInherited = isRewritten
+	f.engine.syncer.manifest.isInherited = isRewritten
 	f.syncEngine()
 	f.restartEngine(true)
 	f.checkAllRows()
@@ -69,7 +69,7 @@ func checkRecordAfterLostExtent(t *testing.T, isRewritten bool) {
 func FuzzOpen(fuzz *testing.F) {
 	original := makeLayeredStore(fuzz, 1)
 	original.openEngine()
-	testutil.RequireNoError(fuzz, original.engine.rewriteManifest())
+	testutil.RequireNoError(fuzz, original.engine.syncer.rewriteManifest())
 	original.closeEngine()
 	content := original.disk.GetContent(filepath.Join(testDirectory, manifestNames[0]))
 	records, _ := decodeFrames(content)
@@ -108,7 +108,7 @@ func FuzzOpen(fuzz *testing.F) {
 				if _, err := readCursors(f.engine.AppendCursors(nil, partitionID, query), query); !errors.Is(err, engine.ErrStale) {
 					testutil.RequireNoError(t, err)
 				}
-				f.engine.requestRangeMerge(partitionID, query.Range)
+				f.engine.merges.requestRangeMerge(partitionID, query.Range)
 			}
 			f.finishMaintenance()
 			f.closeEngine()

@@ -17,8 +17,11 @@ import (
 // mergeRetryDelay follows a lack of space.
 const mergeRetryDelay = time.Second
 
-// mergeScheduler is the state of all merges. Engine.mutex guards it.
+// mergeScheduler plans, runs and paces the merges. Engine.mutex guards it.
 type mergeScheduler struct {
+	engine *Engine
+	// unreviewed holds the partitions that may need a merge.
+	unreviewed  []*partitionState
 	idleWriters []*extentWriter
 	// blocked holds the partitions whose next merge is large, while another large one runs.
 	blocked        []*partitionState
@@ -53,34 +56,36 @@ func (j *mergeJob) recordDeletion(deleted keys.RangeSet) {
 	}))
 }
 
-func (e *Engine) requestReviewLocked(p *partitionState) {
+func (s *mergeScheduler) requestReviewLocked(p *partitionState) {
 	if !p.isUnreviewed {
 		p.isUnreviewed = true
-		e.unreviewed = append(e.unreviewed, p)
-		e.common.OnWork()
+		s.unreviewed = append(s.unreviewed, p)
+		s.engine.common.OnWork()
 	}
 }
 
 // requestRangeMerge asks for the removal of the deletes in keyRange, which it retains. It does not block.
-func (e *Engine) requestRangeMerge(partitionID id.Partition, keyRange keys.Range) {
+func (s *mergeScheduler) requestRangeMerge(partitionID id.Partition, keyRange keys.Range) {
+	e := s.engine
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if p := e.partitions[partitionID]; p != nil && len(p.merges) == 0 {
 		p.policy.deletedRange = keyRange
-		e.requestReviewLocked(p)
+		s.requestReviewLocked(p)
 	}
 }
 
 // runMerges performs one merge, or a batch of small ones.
-func (e *Engine) runMerges() (hasWorked bool, err error) {
-	jobs, writer := e.selectMerges()
+func (s *mergeScheduler) runMerges() (hasWorked bool, err error) {
+	e := s.engine
+	jobs, writer := s.selectMerges()
 	if len(jobs) == 0 {
 		return false, nil
 	}
 	start := e.options.GetTime()
-	writer.onWrite = func(byteCount int) { start = e.paceMerge(start, byteCount) }
+	writer.onWrite = func(byteCount int) { start = s.paceMerge(start, byteCount) }
 	for _, job := range jobs {
-		if err = e.writeMerge(job, writer); err != nil {
+		if err = s.writeMerge(job, writer); err != nil {
 			break
 		}
 	}
@@ -88,34 +93,34 @@ func (e *Engine) runMerges() (hasWorked bool, err error) {
 		err = writer.flushBatch()
 	}
 	for _, job := range jobs {
-		e.finishMerge(job, err)
+		s.finishMerge(job, err)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.statistics.mergedBytes.Add(writer.releaseBatchLocked())
-	e.merges.idleWriters = append(e.merges.idleWriters, writer)
+	s.idleWriters = append(s.idleWriters, writer)
 	if errors.Is(err, engine.ErrStale) {
 		return true, nil
 	}
 	return true, err
 }
 
-func (e *Engine) selectMerges() (jobs []*mergeJob, writer *extentWriter) {
+func (s *mergeScheduler) selectMerges() (jobs []*mergeJob, writer *extentWriter) {
+	e := s.engine
 	now := e.options.GetTime()
-	s := &e.merges
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if now >= s.retryTime {
 		for _, p := range s.postponed {
-			e.requestReviewLocked(p)
+			s.requestReviewLocked(p)
 		}
 		s.postponed = nil
 	}
-	for batchBytes := int64(0); len(e.unreviewed) > 0 && batchBytes < e.options.Tuning.MinOwnFileBytes; {
-		p := e.unreviewed[0]
-		e.unreviewed = fifo.DropPrefix(e.unreviewed, 1)
+	for batchBytes := int64(0); len(s.unreviewed) > 0 && batchBytes < e.options.Tuning.MinOwnFileBytes; {
+		p := s.unreviewed[0]
+		s.unreviewed = fifo.DropPrefix(s.unreviewed, 1)
 		p.isUnreviewed = false
-		if job := e.startMergeLocked(p); job != nil {
+		if job := s.startMergeLocked(p); job != nil {
 			jobs = append(jobs, job)
 			batchBytes += job.inputBytes
 		}
@@ -126,7 +131,7 @@ func (e *Engine) selectMerges() (jobs []*mergeJob, writer *extentWriter) {
 	if len(jobs) == 0 {
 		return nil, nil
 	}
-	if len(e.unreviewed) > 0 {
+	if len(s.unreviewed) > 0 {
 		e.common.OnWork()
 	}
 	if last := len(s.idleWriters) - 1; last >= 0 {
@@ -137,22 +142,21 @@ func (e *Engine) selectMerges() (jobs []*mergeJob, writer *extentWriter) {
 }
 
 // isLargeMerge reports whether plan needs the only slot for a large merge.
-func (e *Engine) isLargeMerge(plan *mergePlan) bool {
-	return plan.inputBytes > e.options.Tuning.LargeMergeBytes && !plan.isUrgent
+func (s *mergeScheduler) isLargeMerge(plan *mergePlan) bool {
+	return plan.inputBytes > s.engine.options.Tuning.LargeMergeBytes && !plan.isUrgent
 }
 
-func (e *Engine) startMergeLocked(p *partitionState) *mergeJob {
-	s := &e.merges
+func (s *mergeScheduler) startMergeLocked(p *partitionState) *mergeJob {
 	maxInputBytes := int64(math.MaxInt64)
 	if s.isLargeRunning || p.policy.lacksSpace {
-		maxInputBytes = e.options.Tuning.LargeMergeBytes
+		maxInputBytes = s.engine.options.Tuning.LargeMergeBytes
 	}
-	plan, isNeeded := e.planMerge(p, maxInputBytes)
+	plan, isNeeded := s.planMerge(p, maxInputBytes)
 	p.policy.lacksSpace = false
 	if !isNeeded {
 		return nil
 	}
-	if e.isLargeMerge(&plan) {
+	if s.isLargeMerge(&plan) {
 		if s.isLargeRunning {
 			if !slices.Contains(s.blocked, p) {
 				s.blocked = append(s.blocked, p)
@@ -171,14 +175,14 @@ func (e *Engine) startMergeLocked(p *partitionState) *mergeJob {
 	return job
 }
 
-func (e *Engine) writeMerge(job *mergeJob, writer *extentWriter) error {
+func (s *mergeScheduler) writeMerge(job *mergeJob, writer *extentWriter) error {
 	var merger engine.Merger
 	merger.Reset(&partition.Query{Range: job.keyRange})
 	defer merger.Close()
 	var older []sortedRun
 	for index := range job.input.runs {
 		if input := &job.input.runs[index]; job.includesRun(input.sequence) {
-			cursor := e.newCursor(job.partition.id, input.findSegments(job.keyRange), job.keyRange, readForMerge)
+			cursor := s.engine.newCursor(job.partition.id, input.findSegments(job.keyRange), job.keyRange, readForMerge)
 			cursor.horizon = job.input.horizon
 			merger.AddSource(cursor, nil)
 			if older = job.input.runs[index+1:]; len(older) == 0 || !job.includesRun(older[0].sequence) {
@@ -209,10 +213,10 @@ func (e *Engine) writeMerge(job *mergeJob, writer *extentWriter) error {
 }
 
 // finishMerge installs the output if the whole batch has succeeded.
-func (e *Engine) finishMerge(job *mergeJob, err error) {
+func (s *mergeScheduler) finishMerge(job *mergeJob, err error) {
+	e := s.engine
 	defer e.releaseVersion(job.input)
 	p := job.partition
-	s := &e.merges
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	p.merges = slices.DeleteFunc(p.merges, func(running *mergeJob) bool { return running == job })
@@ -222,10 +226,10 @@ func (e *Engine) finishMerge(job *mergeJob, err error) {
 		e.markUnsyncedLocked(p)
 		e.requestSyncLocked(reclaimDelay)
 	}
-	if e.isLargeMerge(&job.mergePlan) {
+	if s.isLargeMerge(&job.mergePlan) {
 		s.isLargeRunning = false
 		for _, blocked := range s.blocked {
-			e.requestReviewLocked(blocked)
+			s.requestReviewLocked(blocked)
 		}
 		s.blocked = nil
 	}
@@ -236,7 +240,7 @@ func (e *Engine) finishMerge(job *mergeJob, err error) {
 		return
 	}
 	if err != nil {
-		e.requestReviewLocked(p)
+		s.requestReviewLocked(p)
 		return
 	}
 	var output []segment

@@ -43,7 +43,8 @@ func (p *mergePacer) sampleRates(now time.Duration, statistics *counters) {
 
 // paceMerge follows a write of byteCount bytes by a merge that has worked since start. It returns the time at which the
 // merge resumes.
-func (e *Engine) paceMerge(start time.Duration, byteCount int) time.Duration {
+func (s *mergeScheduler) paceMerge(start time.Duration, byteCount int) time.Duration {
+	e := s.engine
 	now := e.options.GetTime()
 	if e.overdueCount.Load() > 0 {
 		return now
@@ -54,7 +55,7 @@ func (e *Engine) paceMerge(start time.Duration, byteCount int) time.Duration {
 		reserved = time.Duration(float64(busyTime) / cores)
 	}
 	e.mutex.Lock()
-	p := &e.merges.pacer
+	p := &s.pacer
 	if p.sampleRates(now, &e.statistics); p.queryRate >= minContendedQueryRate {
 		reserved = max(reserved, time.Duration(float64(byteCount)/(minMergeRate+mergeRateFactor*p.commitRate)*float64(time.Second)))
 	}

@@ -15,6 +15,7 @@ func measureMergeRate(commitRate, queryRate float64, runCount int) float64 {
 		common:  engine.Options{GetBackgroundCores: func() float64 { return 0 }},
 		options: Options{GetTime: func() time.Duration { return now }, Sleep: func(delay time.Duration) { now += delay }},
 	}
+	e.merges.engine = e
 	e.behindCount.Store(countCrossing(0, runCount, behindRunCount))
 	e.overdueCount.Store(countCrossing(0, runCount, overdueRunCount))
 	writtenBytes := 0
@@ -22,7 +23,7 @@ func measureMergeRate(commitRate, queryRate float64, runCount int) float64 {
 		now += writeTime
 		e.statistics.committedBytes.Store(int64(commitRate * now.Seconds()))
 		e.statistics.gets.queryCount.Store(int64(queryRate * now.Seconds()))
-		start = e.paceMerge(start, writeBufferBytes)
+		start = e.merges.paceMerge(start, writeBufferBytes)
 	}
 	return float64(writtenBytes) / now.Seconds()
 }

@@ -84,7 +84,7 @@ func (m *mergePlan) getOutputSequence() uint64 {
 }
 
 // planMerge returns false if the partition needs no merge that can start now.
-func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePlan, isNeeded bool) {
+func (s *mergeScheduler) planMerge(p *partitionState, maxInputBytes int64) (plan mergePlan, isNeeded bool) {
 	runs := p.current.runs
 	if len(runs) == 0 {
 		return plan, false
@@ -100,19 +100,19 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 	}
 	tier, hasTier := planTierMerge(runs[:count])
 	// A merge into the base run removes no run before its last slice.
-	tier.isUrgent = hasTier && len(runs) >= behindRunCount && tier.inputBytes <= maxMergeWidth*e.options.Tuning.LargeMergeBytes
+	tier.isUrgent = hasTier && len(runs) >= behindRunCount && tier.inputBytes <= maxMergeWidth*s.engine.options.Tuning.LargeMergeBytes
 	if len(p.merges) == 0 && !p.policy.isCopying && !tier.isUrgent {
-		if plan, isNeeded = e.planRewrite(p); isNeeded && plan.inputBytes <= maxInputBytes {
+		if plan, isNeeded = s.planRewrite(p); isNeeded && plan.inputBytes <= maxInputBytes {
 			return plan, true
 		}
 	}
-	if !hasTier && e.canMergeForReads() {
+	if !hasTier && s.canMergeForReads() {
 		tier, hasTier = planReadMerge(runs[:count], maxInputBytes)
 	}
 	if len(p.merges) == 0 && p.policy.isCopying && !hasTier {
 		// The erasure of a shared file must not wait for the copy.
 		plan, isNeeded = planSparseRewrite(runs)
-		return plan, isNeeded && !e.isLargeMerge(&plan)
+		return plan, isNeeded && !s.isLargeMerge(&plan)
 	}
 	if hasTier {
 		return tier, true
@@ -121,26 +121,26 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 }
 
 // canMergeForReads reports whether the paced merges keep up. Merges for reads would otherwise displace those for size.
-func (e *Engine) canMergeForReads() bool {
-	return e.behindCount.Load() == 0 && len(e.unreviewed) <= maxUnreviewedCount
+func (s *mergeScheduler) canMergeForReads() bool {
+	return s.engine.behindCount.Load() == 0 && len(s.unreviewed) <= maxUnreviewedCount
 }
 
 // planRewrite finds the merges that involve the base run or free a sparse file.
-func (e *Engine) planRewrite(p *partitionState) (plan mergePlan, isNeeded bool) {
+func (s *mergeScheduler) planRewrite(p *partitionState) (plan mergePlan, isNeeded bool) {
 	runs := p.current.runs
 	if p.policy.deletedRange.End != nil {
 		plan, _ = measureBaseMerge(p.current, p.policy.deletedRange)
 		return plan, true
 	}
 	// Partitions of equal size would otherwise all rewrite their base runs at the same time.
-	jitter := 0.75 + 0.5*getJitter(p.id, e.options.Tuning.JitterSeed)
+	jitter := 0.75 + 0.5*getJitter(p.id, s.engine.options.Tuning.JitterSeed)
 	// The slice with the most debt is first, so that every slice gets its turn under a steady load.
 	bestScore := 1.0
-	for _, keyRange := range listBaseSlices(runs, e.options.Tuning.MaxFileBytes/4) {
+	for _, keyRange := range listBaseSlices(runs, s.engine.options.Tuning.MaxFileBytes/4) {
 		candidate, debt := measureBaseMerge(p.current, keyRange)
 		score := max(float64(debt.smallBytes)/maxSmallRatio/jitter, float64(debt.deletedBytes)/deletedRatio) / float64(debt.baseBytes+1)
 		score = max(score, debt.expiry.computeScore(candidate.inputBytes))
-		if float64(debt.smallBytes) > minSmallRatio*float64(debt.baseBytes) && e.canMergeForReads() {
+		if float64(debt.smallBytes) > minSmallRatio*float64(debt.baseBytes) && s.canMergeForReads() {
 			score = max(score, debt.extraReadCount*bytesPerRead/jitter/float64(candidate.inputBytes))
 		}
 		if score >= bestScore {

@@ -69,13 +69,13 @@ func (e *Engine) recoverState() (err error) {
 	if err := r.loadPartitions(records); err != nil {
 		return err
 	}
-	e.lastSalt.Store((e.lastFileNumber + e.manifest.sequence) << 44)
+	e.lastSalt.Store((e.lastFileNumber + e.syncer.manifest.sequence) << 44)
 	if e.common.IsReadOnly {
 		return nil
 	}
-	if e.manifest.needsRewrite {
+	if e.syncer.manifest.needsRewrite {
 		// A full disk must not prevent a start. Sync repeats the rewrite.
-		if err := e.rewriteManifest(); errors.Is(err, engine.ErrDiskFull) {
+		if err := e.syncer.rewriteManifest(); errors.Is(err, engine.ErrDiskFull) {
 			e.requestSyncLocked(0)
 			e.lacksManifest = len(records) == 0
 		} else if err != nil {
@@ -102,7 +102,7 @@ func (r *recovery) hasFile(name string) bool {
 
 // loadManifest returns the records of the best copy, or none if the store is new or has lost its manifest.
 func (r *recovery) loadManifest(wasCreated bool) ([]*wire.ManifestRecord, error) {
-	m := &r.manifest
+	m := &r.syncer.manifest
 	var loaded [len(manifestNames)]loadedCopy
 	best := 0
 	for index := range loaded {
@@ -152,11 +152,11 @@ func (r *recovery) loadCopy(index int) (loaded loadedCopy, err error) {
 		return loaded, nil
 	}
 	loaded.exists = true
-	stored := &r.manifest.copies[index]
+	stored := &r.syncer.manifest.copies[index]
 	var data []byte
 	cause, err := r.confirmDamage(nil, func() (err error) {
 		if stored.file == nil {
-			stored.file, stored.sizeBytes, err = r.options.FS.OpenFile(filepath.Join(r.manifest.directory, manifestNames[index]))
+			stored.file, stored.sizeBytes, err = r.options.FS.OpenFile(filepath.Join(r.syncer.manifest.directory, manifestNames[index]))
 			if err != nil {
 				return err
 			}

@@ -111,9 +111,9 @@ func BenchmarkLargeStore(b *testing.B) {
 		testutil.RequireNoError(b, err)
 	}
 	b.ReportMetric(time.Since(start).Seconds()*1e3/float64(*scalePartitionCount), "ms/flush")
-	start, previousBytes := time.Now(), e.manifest.copies[0].sizeBytes
+	start, previousBytes := time.Now(), e.syncer.manifest.copies[0].sizeBytes
 	testutil.RequireNoError(b, e.Sync())
 	b.ReportMetric(time.Since(start).Seconds()*1e3, "ms/sync")
-	b.ReportMetric(float64(e.manifest.copies[0].sizeBytes-previousBytes), "record-bytes")
+	b.ReportMetric(float64(e.syncer.manifest.copies[0].sizeBytes-previousBytes), "record-bytes")
 	testutil.RequireNoError(b, e.Close())
 }

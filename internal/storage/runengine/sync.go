@@ -4,11 +4,23 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
+
+// syncer makes the current versions durable, by records in the manifest.
+type syncer struct {
+	engine *Engine
+	// mutex serializes Sync, and guards the following fields.
+	mutex      sync.Mutex
+	manifest   manifest
+	unfinished *syncJob
+	// failure ends every later Sync, because the kernel reports a failed write only once and may have dropped its pages.
+	failure error
+}
 
 // syncJob is one manifest record. It pins its versions until both copies have it, because a crash can leave it in one.
 type syncJob struct {
@@ -26,14 +38,14 @@ type partitionVersion struct {
 
 // Sync implements engine.Engine.
 func (e *Engine) Sync() error {
-	e.syncMutex.Lock()
-	defer e.syncMutex.Unlock()
-	if e.syncFailure != nil {
-		return e.syncFailure
+	e.syncer.mutex.Lock()
+	defer e.syncer.mutex.Unlock()
+	if e.syncer.failure != nil {
+		return e.syncer.failure
 	}
-	err := e.runSync()
+	err := e.syncer.runSync()
 	if !errors.Is(err, engine.ErrDiskFull) {
-		e.syncFailure = err
+		e.syncer.failure = err
 		return err
 	}
 	e.mutex.Lock()
@@ -42,23 +54,23 @@ func (e *Engine) Sync() error {
 	return err
 }
 
-func (e *Engine) runSync() error {
-	if m := &e.manifest; m.needsRewrite || m.isInherited {
-		if err := e.rewriteManifest(); err != nil && (m.needsRewrite || !errors.Is(err, engine.ErrDiskFull)) {
+func (s *syncer) runSync() error {
+	if m := &s.manifest; m.needsRewrite || m.isInherited {
+		if err := s.rewriteManifest(); err != nil && (m.needsRewrite || !errors.Is(err, engine.ErrDiskFull)) {
 			return err
 		}
 	}
-	if err := e.finishSync(); err != nil {
+	if err := s.finishSync(); err != nil {
 		return err
 	}
-	needsErasure := e.manifest.needsErasure.Load()
-	e.unfinishedSync = e.beginSync()
-	if err := e.finishSync(); err != nil {
+	needsErasure := s.manifest.needsErasure.Load()
+	s.unfinished = s.beginSync()
+	if err := s.finishSync(); err != nil {
 		return err
 	}
-	if e.manifest.isOversized() || needsErasure {
-		if err := e.rewriteManifest(); !errors.Is(err, engine.ErrDiskFull) {
-			e.manifest.needsErasure.CompareAndSwap(needsErasure, false)
+	if s.manifest.isOversized() || needsErasure {
+		if err := s.rewriteManifest(); !errors.Is(err, engine.ErrDiskFull) {
+			s.manifest.needsErasure.CompareAndSwap(needsErasure, false)
 			return err
 		}
 	}
@@ -66,13 +78,14 @@ func (e *Engine) runSync() error {
 }
 
 // beginSync returns nil if nothing has changed.
-func (e *Engine) beginSync() *syncJob {
+func (s *syncer) beginSync() *syncJob {
+	e := s.engine
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if len(e.unsynced) == 0 && e.syncTime == 0 {
 		return nil
 	}
-	job := &syncJob{record: e.makeRecordLocked(e.manifest.sequence + 1)}
+	job := &syncJob{record: s.makeRecordLocked(s.manifest.sequence + 1)}
 	for _, p := range e.unsynced {
 		p.isUnsynced = false
 		p.current.referenceCount.Add(1)
@@ -88,7 +101,8 @@ func (e *Engine) beginSync() *syncJob {
 }
 
 // makeRecordLocked returns a record without partitions.
-func (e *Engine) makeRecordLocked(sequence uint64) *wire.ManifestRecord {
+func (s *syncer) makeRecordLocked(sequence uint64) *wire.ManifestRecord {
+	e := s.engine
 	lost, latest := e.common.Damage.GetRanges(e.damage.releasedSequence)
 	return &wire.ManifestRecord{
 		Sequence: sequence, HasDamage: latest > e.damage.releasedSequence, LostRanges: wire.EncodeKeyRanges(lost),
@@ -96,21 +110,22 @@ func (e *Engine) makeRecordLocked(sequence uint64) *wire.ManifestRecord {
 	}
 }
 
-func (e *Engine) finishSync() error {
-	job := e.unfinishedSync
+func (s *syncer) finishSync() error {
+	e := s.engine
+	job := s.unfinished
 	if job == nil {
 		return nil
 	}
 	if job.frame == nil {
-		if err := e.syncFiles(job.versions); err != nil {
+		if err := s.syncFiles(job.versions); err != nil {
 			return err
 		}
 		job.frame = encodeVersions(job.record, job.versions)
 	}
-	if err := e.manifest.appendFrame(job.frame); err != nil {
+	if err := s.manifest.appendFrame(job.frame); err != nil {
 		return err
 	}
-	e.unfinishedSync = nil
+	s.unfinished = nil
 	for _, synced := range job.versions {
 		p := synced.partition
 		e.mutex.Lock()
@@ -125,7 +140,8 @@ func (e *Engine) finishSync() error {
 	return nil
 }
 
-func (e *Engine) syncFiles(versions []partitionVersion) error {
+func (s *syncer) syncFiles(versions []partitionVersion) error {
+	e := s.engine
 	hasFiles := false
 	for _, synced := range versions {
 		for member := range synced.version.iterateSegments {
@@ -158,9 +174,10 @@ func syncDirectory(fileSystem wal.FS, directory string) error {
 }
 
 // rewriteManifest writes the durable versions.
-func (e *Engine) rewriteManifest() error {
+func (s *syncer) rewriteManifest() error {
+	e := s.engine
 	e.mutex.Lock()
-	record := e.makeRecordLocked(e.manifest.sequence)
+	record := s.makeRecordLocked(s.manifest.sequence)
 	versions := make([]partitionVersion, 0, len(e.partitions))
 	for _, p := range e.partitions {
 		if !p.durable.isEmpty() {
@@ -169,7 +186,7 @@ func (e *Engine) rewriteManifest() error {
 	}
 	e.mutex.Unlock()
 	slices.SortFunc(versions, func(a, b partitionVersion) int { return cmp.Compare(a.partition.id, b.partition.id) })
-	return e.manifest.rewriteCopies(encodeVersions(record, versions))
+	return s.manifest.rewriteCopies(encodeVersions(record, versions))
 }
 
 func encodeVersions(record *wire.ManifestRecord, versions []partitionVersion) (frame []byte) {

@@ -216,9 +216,9 @@ func TestExtraReadsCauseNoMergeDuringBacklogOfReviews(t *testing.T) {
 		r.countRows(&partition.Query{Range: events}, 1, &r.scanTime)
 	}
 	for backlogCount, expected := range map[int]bool{maxUnreviewedCount: true, maxUnreviewedCount + 1: false} {
-		r.engine.unreviewed = make([]*partitionState, backlogCount)
-		_, isNeeded := r.engine.planMerge(r.engine.partitions[r.id], math.MaxInt64)
-		r.engine.unreviewed = nil
+		r.engine.merges.unreviewed = make([]*partitionState, backlogCount)
+		_, isNeeded := r.engine.merges.planMerge(r.engine.partitions[r.id], math.MaxInt64)
+		r.engine.merges.unreviewed = nil
 		testutil.RequireValue(t, fmt.Sprint("the need for a merge with a backlog of ", backlogCount), isNeeded, expected)
 	}
 }

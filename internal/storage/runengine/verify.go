@@ -52,16 +52,17 @@ func (*fileVerifier) FinishTransfer(int) {}
 // Execute implements partition.DiskRead.
 func (v *fileVerifier) Execute() {
 	v.isDone = true
-	if v.err = v.engine.verifyManifest(); v.err == nil {
+	if v.err = v.engine.syncer.verifyManifest(); v.err == nil {
 		v.err = v.engine.verifyExtents(v.partitionID)
 	}
 }
 
 // verifyManifest requests a rewrite and returns engine.ErrStale unless one copy is intact.
-func (e *Engine) verifyManifest() error {
-	e.syncMutex.Lock()
-	defer e.syncMutex.Unlock()
-	m := &e.manifest
+func (s *syncer) verifyManifest() error {
+	e := s.engine
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	m := &s.manifest
 	start := e.options.GetTime()
 	if start < m.verifiedUntil && !m.needsRewrite {
 		return nil

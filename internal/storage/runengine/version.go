@@ -217,7 +217,7 @@ func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []b
 		e.releaseFilesLocked(previous)
 	}
 	e.markUnsyncedLocked(p)
-	e.requestReviewLocked(p)
+	e.merges.requestReviewLocked(p)
 }
 
 func (e *Engine) markUnsyncedLocked(p *partitionState) {

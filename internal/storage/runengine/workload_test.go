@@ -128,9 +128,9 @@ func (f *fixture) checkSnapshot() {
 
 // runRandomOperation may be called during the I/O of another one, and then does what another goroutine could do.
 func (f *fixture) runRandomOperation() {
-	canSync := f.engine.syncMutex.TryLock()
+	canSync := f.engine.syncer.mutex.TryLock()
 	if canSync {
-		f.engine.syncMutex.Unlock()
+		f.engine.syncer.mutex.Unlock()
 	}
 	switch operation := f.random.IntN(100); {
 	case operation < 35:
@@ -147,7 +147,7 @@ func (f *fixture) runRandomOperation() {
 	case canSync && f.maintenanceCount < 2:
 		f.runMaintenance()
 	case !canSync:
-		_, err := f.engine.runMerges()
+		_, err := f.engine.merges.runMerges()
 		f.checkError(err)
 		_, err = f.engine.deleteFiles()
 		f.checkError(err)

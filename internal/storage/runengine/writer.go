@@ -64,7 +64,7 @@ func (w *extentWriter) beginOutput(plan outputPlan) error {
 	e := w.engine
 	tuning := &e.options.Tuning
 	if plan.expectedBytes >= tuning.MinOwnFileBytes || len(w.heldFiles) == 0 || w.spareBytes < ampleSpareBytes {
-		w.spareBytes = e.options.GetAvailableBytes() - int64(len(manifestNames))*e.manifest.snapshotBytes.Load() - plan.expectedBytes
+		w.spareBytes = e.options.GetAvailableBytes() - int64(len(manifestNames))*e.syncer.manifest.snapshotBytes.Load() - plan.expectedBytes
 		if w.spareBytes < minAvailableBytes {
 			return fmt.Errorf("%w: a run of %d bytes would leave %d bytes", engine.ErrDiskFull, plan.expectedBytes, w.spareBytes)
 		}

@@ -23,7 +23,7 @@ var _ = registerMutants([]mutant{
 		enginePath + "manifest.go", "syncDirectory(m.fileSystem, m.directory)", "error(nil)",
 	}}},
 	{name: "sync-after-failed-sync", test: "TestSyncFailsAgainAfterFailedSync", testPackage: "storage/runengine", edits: []edit{{
-		enginePath + "sync.go", "e.syncFailure = err", "",
+		enginePath + "sync.go", "e.syncer.failure = err", "",
 	}}},
 	{name: "manifest-keeps-clipped-segment", edits: []edit{{
 		enginePath + "manifest_segments.go", " && bytes.Equal(s.End, other.End)", "",
