@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,20 +50,19 @@ type Options struct {
 
 // Cluster is a running cluster that the end of its test removes.
 type Cluster struct {
+	processSet
+
 	// Directory holds the logs and data directories.
 	Directory string
 	// Random makes the random choices of faults. Tests may use it too.
 	Random *rand.Rand
 
-	t           testing.TB
-	options     Options
-	dev         *devcluster.Cluster
-	credentials credentials
+	options      Options
+	dev          *devcluster.Cluster
+	credentials  credentials
+	certificates certificateIssuer
 
-	mutex        sync.Mutex
-	processes    []*Process
 	droppedLinks map[sandbox.Link]bool
-	exitErrors   []error
 
 	// adminNodeIndex selects the node that last answered an admin call.
 	adminNodeIndex atomic.Uint32
@@ -104,12 +102,14 @@ func New(t testing.TB, options Options) *Cluster {
 		options.Seed = xxh3.HashString(t.Name())
 	}
 	c := &Cluster{
-		Random: rand.New(rand.NewPCG(options.Seed, 0)), t: t, options: options, droppedLinks: map[sandbox.Link]bool{},
+		processSet: processSet{reporter: reporter{t}},
+		Random:     rand.New(rand.NewPCG(options.Seed, 0)), options: options, droppedLinks: map[sandbox.Link]bool{},
 	}
 	var err error
 	c.Directory, err = os.MkdirTemp("", "keelson-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	c.requireNoError(err)
 	t.Cleanup(c.removeDirectory)
+	c.certificates = certificateIssuer{reporter: c.reporter, directory: filepath.Join(c.Directory, "certs")}
 	c.credentials = c.createCredentials()
 	c.dev, err = devcluster.New(devcluster.Options{
 		Shape: options.Shape, Binary: GetBinary(), Directory: c.Directory, Configure: c.configureProcess, OnExit: c.handleExit,
@@ -121,17 +121,20 @@ func New(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-func (c *Cluster) requireNoError(err error) {
-	c.t.Helper()
+// reporter writes to the log of a cluster's test.
+type reporter struct{ t testing.TB }
+
+func (r *reporter) requireNoError(err error) {
+	r.t.Helper()
 	if err != nil {
-		c.t.Fatal(err)
+		r.t.Fatal(err)
 	}
 }
 
 // Logf logs a line with the wall-clock time, for comparison with the logs of the processes.
-func (c *Cluster) Logf(format string, arguments ...any) {
-	c.t.Helper()
-	c.t.Logf("%s %s", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+func (r *reporter) Logf(format string, arguments ...any) {
+	r.t.Helper()
+	r.t.Logf("%s %s", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
 }
 
 func (c *Cluster) configureProcess(spec *devcluster.Spec) {
@@ -151,7 +154,7 @@ func (c *Cluster) configureProcess(spec *devcluster.Spec) {
 		}
 	}
 	if c.options.TLS {
-		c.configureTLS(spec)
+		c.certificates.configureTLS(spec)
 	}
 	if c.options.DiskFaults && isServer {
 		spec.DataDirectory += ".mount"
@@ -169,19 +172,7 @@ func (c *Cluster) configureProcess(spec *devcluster.Spec) {
 	if c.options.Configure != nil {
 		c.options.Configure(spec)
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.processes = append(c.processes, process)
-}
-
-// adoptProcesses completes the Process values that configureProcess created.
-func (c *Cluster) adoptProcesses(created []*devcluster.Process) []*Process {
-	adopted := make([]*Process, len(created))
-	for index, process := range created {
-		adopted[index] = c.FindProcess(process.Name)
-		adopted[index].Process = process
-	}
-	return adopted
+	c.addProcess(process)
 }
 
 // AddProcesses starts count more processes of role. They are not affected by earlier network faults.
@@ -192,64 +183,12 @@ func (c *Cluster) AddProcesses(role devcluster.Role, count int) []*Process {
 	return c.adoptProcesses(created)
 }
 
-// FindProcess returns the process with the given name, such as "node-0", or nil.
-func (c *Cluster) FindProcess(name string) *Process {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if index := slices.IndexFunc(c.processes, func(p *Process) bool { return p.name == name }); index >= 0 {
-		return c.processes[index]
-	}
-	return nil
-}
-
-// ListProcesses returns the processes with one of roles, or all processes if roles is empty, in order of creation.
-func (c *Cluster) ListProcesses(roles ...devcluster.Role) []*Process {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool {
-		return len(roles) > 0 && !slices.Contains(roles, p.Role)
-	})
-}
-
-// ListNodes returns the nodes.
-func (c *Cluster) ListNodes() []*Process { return c.ListProcesses(devcluster.RoleNode) }
-
-// ListManagers returns the manager members.
-func (c *Cluster) ListManagers() []*Process { return c.ListProcesses(devcluster.RoleManager) }
-
-// ListWorkers returns the workers.
-func (c *Cluster) ListWorkers() []*Process { return c.ListProcesses(devcluster.RoleWorker) }
-
 // ListEndpoints returns the native address of every node.
 func (c *Cluster) ListEndpoints() []string { return c.dev.ListEndpoints() }
 
 // Exclude returns processes without excluded.
 func Exclude(processes []*Process, excluded ...*Process) []*Process {
 	return slices.DeleteFunc(slices.Clone(processes), func(p *Process) bool { return slices.Contains(excluded, p) })
-}
-
-func (c *Cluster) handleExit(exited *devcluster.Process, err error) {
-	if c.FindProcess(exited.Name).isExitAllowed.Load() {
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.exitErrors = append(c.exitErrors, errors.Join(fmt.Errorf("%s exited unexpectedly at %s; end of its log:\n%s",
-		exited.Name, time.Now().Format("15:04:05.000"), exited.ReadLogTail(logTailLineCount)), err))
-}
-
-// CheckProcesses marks the test as failed if a process has panicked, diverged or exited unexpectedly. Cleanup calls it.
-func (c *Cluster) CheckProcesses() {
-	c.t.Helper()
-	c.mutex.Lock()
-	err := errors.Join(c.exitErrors...)
-	c.mutex.Unlock()
-	for _, process := range c.ListProcesses() {
-		err = errors.Join(err, process.findFatalLogLine())
-	}
-	if err != nil {
-		c.t.Error(err)
-	}
 }
 
 func (c *Cluster) stopProcesses() {

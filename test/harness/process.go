@@ -2,11 +2,9 @@ package harness
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness/faultfs"
@@ -57,82 +55,4 @@ func (p *Process) findFatalLogLine() error {
 		return fmt.Errorf("a scrub found that %s diverged from the other replicas", p)
 	}
 	return nil
-}
-
-// StartProcesses starts those of processes that are not running. It does not wait for them.
-func (c *Cluster) StartProcesses(processes ...*Process) {
-	c.t.Helper()
-	c.Logf("start %v", processes)
-	for _, process := range processes {
-		if !process.IsRunning() {
-			process.isExitAllowed.Store(false)
-			process.isPaused.Store(false)
-			c.requireNoError(process.Start())
-		}
-	}
-}
-
-// Kill sends SIGKILL to all of processes at once and waits for their exit. Unsynced writes survive.
-func (c *Cluster) Kill(processes ...*Process) {
-	c.t.Helper()
-	c.Logf("kill %v", processes)
-	c.killProcesses(processes)
-}
-
-func (c *Cluster) killProcesses(processes []*Process) {
-	for _, process := range processes {
-		process.AllowExit()
-		// The only failure is that the process has already exited.
-		_ = process.Signal(syscall.SIGKILL)
-	}
-	setDetached := func(isDetached bool) {
-		for _, process := range processes {
-			if process.Disk != nil {
-				process.Disk.SetDetached(isDetached)
-			}
-		}
-	}
-	setDetached(true)
-	for _, process := range processes {
-		process.Kill()
-	}
-	setDetached(false)
-}
-
-// Restart kills processes and starts them again.
-func (c *Cluster) Restart(processes ...*Process) {
-	c.t.Helper()
-	c.Kill(processes...)
-	c.StartProcesses(processes...)
-}
-
-// Terminate sends SIGTERM to process and requires a successful exit within RecoveryTimeout.
-func (c *Cluster) Terminate(process *Process) {
-	c.t.Helper()
-	c.Logf("terminate %v", process)
-	ctx, cancel := context.WithTimeout(c.t.Context(), RecoveryTimeout)
-	defer cancel()
-	if err := process.Stop(ctx); err != nil {
-		c.t.Fatalf("%s did not exit successfully after SIGTERM: %v", process, err)
-	}
-}
-
-// Pause sends SIGSTOP to processes.
-func (c *Cluster) Pause(processes ...*Process) {
-	c.t.Helper()
-	c.Logf("pause %v", processes)
-	for _, process := range processes {
-		process.isPaused.Store(true)
-		c.requireNoError(process.Signal(syscall.SIGSTOP))
-	}
-}
-
-// Resume sends SIGCONT to processes.
-func (c *Cluster) Resume(processes ...*Process) {
-	c.t.Helper()
-	c.Logf("resume %v", processes)
-	for _, process := range processes {
-		process.isPaused.Store(false)
-		c.requireNoError(process.Signal(syscall.SIGCONT))
-	}
 }

@@ -20,8 +20,8 @@ func (c *Cluster) createCredentials() credentials {
 	if !c.options.TLS {
 		return credentials{urlScheme: "http://", httpClient: httpClient}
 	}
-	c.runCertificateCommand("ca")
-	files := c.issueCertificate("test", "--grant", "admin")
+	c.certificates.runCertificateCommand("ca")
+	files := c.certificates.issueCertificate("test", "--grant", "admin")
 	config, err := security.Load(files, nil)
 	c.requireNoError(err)
 	return credentials{
@@ -31,30 +31,36 @@ func (c *Cluster) createCredentials() credentials {
 	}
 }
 
-func (c *Cluster) getCertificatePath(name string) string {
-	return filepath.Join(c.Directory, "certs", name)
+// certificateIssuer runs "keelson cert" for a cluster with Options.TLS.
+type certificateIssuer struct {
+	reporter
+	directory string
 }
 
-func (c *Cluster) runCertificateCommand(arguments ...string) {
-	c.t.Helper()
-	_, err := runCommand(c.t.Context(), nil, append(append([]string{"cert"}, arguments...), "--cert-dir", c.getCertificatePath("")))
-	c.requireNoError(err)
+func (i *certificateIssuer) getCertificatePath(name string) string {
+	return filepath.Join(i.directory, name)
 }
 
-func (c *Cluster) issueCertificate(name string, flags ...string) security.Files {
-	c.runCertificateCommand(append([]string{"issue", name}, flags...)...)
+func (i *certificateIssuer) runCertificateCommand(arguments ...string) {
+	i.t.Helper()
+	_, err := runCommand(i.t.Context(), nil, append(append([]string{"cert"}, arguments...), "--cert-dir", i.getCertificatePath("")))
+	i.requireNoError(err)
+}
+
+func (i *certificateIssuer) issueCertificate(name string, flags ...string) security.Files {
+	i.runCertificateCommand(append([]string{"issue", name}, flags...)...)
 	return security.Files{
-		CAFile: c.getCertificatePath("ca.crt"), CertFile: c.getCertificatePath(name + ".crt"), KeyFile: c.getCertificatePath(name + ".key"),
+		CAFile: i.getCertificatePath("ca.crt"), CertFile: i.getCertificatePath(name + ".crt"), KeyFile: i.getCertificatePath(name + ".key"),
 	}
 }
 
 // configureTLS passes a new certificate in the environment, which a test's own worker program can read too.
-func (c *Cluster) configureTLS(spec *devcluster.Spec) {
+func (i *certificateIssuer) configureTLS(spec *devcluster.Spec) {
 	flags := []string{"--grant", "node", "--host", spec.Host}
 	if spec.Role == devcluster.RoleWorker {
 		flags = []string{"--grant", "worker"}
 	}
-	files := c.issueCertificate(spec.Name, flags...)
+	files := i.issueCertificate(spec.Name, flags...)
 	spec.Environment = append(spec.Environment, "KEELSON_TLS_CA="+files.CAFile, "KEELSON_TLS_CERT="+files.CertFile, "KEELSON_TLS_KEY="+files.KeyFile)
 }
 
