@@ -121,6 +121,7 @@ func (c *benchmarkCluster) sendHeartbeats() {
 		c.leader.HandleHeartbeat(c.now, &wire.Heartbeat{
 			NodeId: index + 1, StoreId: index + 1, Incarnation: 1, Active: true, StoreListVersion: version,
 			Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index%benchmarkRackCount),
+			Load: &wire.LoadReport{BusyShare: 0.6},
 		}, func(*wire.HeartbeatResponse) {})
 	}
 	c.exchangeMessages()
@@ -146,6 +147,12 @@ func BenchmarkScale(b *testing.B) {
 					})
 				}
 			}
+			c.runBenchmark(b, "weights", func() {
+				managerTime := c.managerTime
+				c.sendHeartbeats()
+				c.managerTime = managerTime
+				c.measureWork(c.leader.registry.RefreshNodes)
+			})
 			c.runBenchmark(b, "takeover", c.startLeader)
 			var snapshot []byte
 			c.runBenchmark(b, "capture", func() { c.measureWork(func() { c.state.Capture() }) })

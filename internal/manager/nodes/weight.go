@@ -52,10 +52,11 @@ func (rg *Registry) updateWeight(n *view.Node, elapsed time.Duration) {
 			}
 		}
 	}
-	previous := n.PrimaryWeight.GetValue()
+	previous := n.PrimaryWeight
 	n.PrimaryWeight = weight.Update(n.PrimaryWeight, rg.term.Now, elapsed, n.Signals, rg.peers)
-	if value := n.PrimaryWeight.GetValue(); value != previous {
-		rg.term.Options.Logger.Info("primary weight changed", "node", n.GetName(), "weight", value, "reason", n.PrimaryWeight.Reason,
+	if w := n.PrimaryWeight; w.GetValue() != previous.GetValue() || w.GetReplicaShare() != previous.GetReplicaShare() {
+		rg.term.Options.Logger.Info("primary weight changed", "node", n.GetName(), "weight", w.GetValue(),
+			"replica_share", w.GetReplicaShare(), "reason", w.Reason,
 			"busy_share", n.Signals.BusyShare, "queue_delay", n.Signals.QueueDelay, "sync_duration", n.Signals.SyncDuration,
 			"retransmission_share", n.Signals.RetransmissionShare)
 	}

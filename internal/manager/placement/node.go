@@ -121,7 +121,9 @@ func (n *Node) countNewPeers(nodes []*Node, except *Node) int {
 	return count
 }
 
-func (n *Node) getWeight() float64 { return cmp.Or(n.replicaWeight, 1) }
+func (n *Node) getWeight() float64 {
+	return cmp.Or(n.replicaWeight, 1) * n.PrimaryWeight.GetReplicaShare()
+}
 
 func (n *Node) getReplicaLoad() load { return load{n.replicaCount, n.getWeight()} }
 

@@ -48,7 +48,7 @@ func (bl *Balancer) BalanceCluster() {
 		return
 	}
 	bl.repairer.UpdateTopology()
-	var nodes, reachable []*placement.Node
+	var nodes, reachable, overloaded []*placement.Node
 	isCopying := false
 	for _, n := range bl.nodes.All {
 		if n.Condition.IsReachable {
@@ -58,13 +58,15 @@ func (bl *Balancer) BalanceCluster() {
 		if n.Eligible && n.HasHeartbeat && !n.IsInFlapBackoff(bl.term.Now) {
 			nodes = append(nodes, &n.Node)
 			isCopying = isCopying || n.CopyCount > 0
+		} else if n.Eligible && n.PrimaryWeight.GetReplicaShare() < 1 {
+			overloaded = append(overloaded, &n.Node)
 		}
 	}
 	copyLimit := (bl.term.Options.CopiesPerNode + 1) / 2
 	moveCount := placement.EvictReplicas(bl.term.Now, reachable, mover{bl}, copyLimit,
 		int(bl.repairQueue.rateController.credit))
 	moveCount += placement.AdoptStrays(nodes, mover{bl}, copyLimit, int(bl.repairQueue.rateController.credit))
-	moveCount += placement.BalanceReplicas(nodes, mover{bl}, copyLimit,
+	moveCount += placement.BalanceReplicas(slices.Concat(nodes, overloaded), mover{bl}, copyLimit,
 		int(bl.repairQueue.rateController.credit), bl.term.Random)
 	moveCount += bl.movePrimariesToZones()
 	moveCount += bl.balancePrimaries(nodes)

@@ -41,7 +41,11 @@ const (
 	maxRelapseCount = 3
 	relapseMemory   = 20 * time.Minute
 
-	levelCount = 4
+	// ReplicaDelay is the time as a CPU outlier without primaries, or the calm time, that changes the share of replicas.
+	ReplicaDelay = 3 * time.Minute
+
+	// A reduction beyond levelCount lowers the share of replicas, which stays positive.
+	levelCount, maxReduction = 4, 2*4 - 1
 )
 
 // Signals are those of a node's latest heartbeat. A node of release 0.4.0 has only SyncDuration.
@@ -65,15 +69,20 @@ type Weight struct {
 	reduction, relapseCount int
 	// evidence is the recent time as an outlier, and severeDuration and calmDuration are uninterrupted times.
 	evidence, severeDuration, calmDuration time.Duration
+	// overloadDuration is the time for which the node has lacked CPU time at the weight 0, with its present replicas.
+	overloadDuration time.Duration
 	// riseTime is that of the latest rise since the weight last fell, or 0.
 	riseTime time.Duration
 }
 
 // GetValue returns 1, 0.75, 0.5, 0.25 or 0.
-func (w Weight) GetValue() float64 { return 1 - float64(w.reduction)/levelCount }
+func (w Weight) GetValue() float64 { return max(1-float64(w.reduction)/levelCount, 0) }
+
+// GetReplicaShare returns the factor of the node's replicas: 1, or at the weight 0 also 0.75, 0.5 or 0.25.
+func (w Weight) GetReplicaShare() float64 { return min(2-float64(w.reduction)/levelCount, 1) }
 
 // IsZero reports whether the node should have no primary.
-func (w Weight) IsZero() bool { return w.reduction == levelCount }
+func (w Weight) IsZero() bool { return w.reduction >= levelCount }
 
 // IncludesIndex is true for the share of all indexes that GetValue returns.
 func (w Weight) IncludesIndex(index uint32) bool { return int(index%levelCount) >= w.reduction }
@@ -91,7 +100,8 @@ func NeedsPeers(own Signals) bool {
 // partitions, because they process the same writes. A load that slows all of them changes no weight.
 //
 // A slow disk or a lossy network delays each request however few there are, so the weight falls to 0 at once. A lack of
-// CPU time halves it until the node keeps up, unless that lack is severe. It rises in quarters.
+// CPU time halves it until the node keeps up, unless that lack is severe. It rises in quarters. A node that lacks CPU
+// time even without primaries then loses replicas.
 func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) Weight {
 	reason := findOutlierReason(own, peers)
 	if reason != None {
@@ -102,14 +112,18 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 	w.severeDuration = extendDuration(w.severeDuration, elapsed, reason == Disk && own.SyncDuration >= severeSyncDuration)
 	w.calmDuration = extendDuration(w.calmDuration, elapsed, w.reduction > 0 && w.evidence == 0 && isCalm(own, peers))
 	w.HasSurplus = w.HasSurplus && (w.evidence > 0 || w.reduction > 0)
+	w.overloadDuration = extendDuration(w.overloadDuration, elapsed, w.IsZero() && w.Reason == CPU && w.evidence > 0)
 	switch {
+	case w.overloadDuration >= ReplicaDelay:
+		w.overloadDuration = 0
+		w.lowerTo(levelCount-min(w.reduction+1, maxReduction), CPU, now)
 	case w.evidence == VerdictDelay && reason == CPU:
 		w.evidence -= stepInterval
 		hadSurplus := w.HasSurplus
 		w.HasSurplus = exceedsMost(peers, func(p Signals) (bool, bool) {
 			return p.HasLoad, own.Cost*p.BusyShare > p.Cost*own.BusyShare
 		})
-		switch level := (levelCount - w.reduction) / 2; {
+		switch level := max(levelCount-w.reduction, 0) / 2; {
 		case !w.HasSurplus && own.QueueDelay >= severeQueueDelay:
 			w.lowerTo(0, CPU, now)
 		case !w.HasSurplus:
@@ -120,14 +134,22 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 		}
 	case w.evidence == VerdictDelay || w.severeDuration > SevereVerdictDelay:
 		w.lowerTo(0, reason, now)
-	case w.calmDuration >= RecoveryDelay<<(2*w.relapseCount):
+	case w.calmDuration < RecoveryDelay<<(2*w.relapseCount):
+	case w.reduction <= levelCount:
 		w.calmDuration -= 2 * stepInterval
-		w.riseTime = now
-		if w.reduction--; w.reduction == 0 {
-			w.Reason = None
-		}
+		w.raiseLevel(now)
+	case w.calmDuration >= ReplicaDelay:
+		w.calmDuration = 0
+		w.raiseLevel(now)
 	}
 	return w
+}
+
+func (w *Weight) raiseLevel(now time.Duration) {
+	w.riseTime = now
+	if w.reduction--; w.reduction == 0 {
+		w.Reason = None
+	}
 }
 
 func extendDuration(duration, elapsed time.Duration, continues bool) time.Duration {
@@ -165,8 +187,9 @@ func findOutlierReason(own Signals, peers []Signals) Reason {
 func isCalm(own Signals, peers []Signals) bool {
 	return !exceedsSyncs(own, peers, minSyncDuration/2, calmFactor) &&
 		!exceedsRetransmissions(own, peers, minRetransmissionShare/2, calmFactor) &&
-		(own.BusyShare < minBusyShare/2 ||
-			!exceedsMost(peers, func(p Signals) (bool, bool) { return p.HasLoad, own.BusyShare > calmBusyFactor*p.BusyShare }))
+		(own.BusyShare < minBusyShare/2 || !exceedsMost(peers, func(p Signals) (bool, bool) {
+			return p.HasLoad, own.BusyShare > calmBusyFactor*p.BusyShare || own.QueueDelay > max(minQueueDelay, calmFactor*p.QueueDelay)
+		}))
 }
 
 func exceedsSyncs(own Signals, peers []Signals, minimum, factor time.Duration) bool {

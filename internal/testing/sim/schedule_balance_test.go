@@ -86,7 +86,7 @@ func TestBriefSlowdownsMoveNoPrimary(t *testing.T) {
 }
 
 func TestPrimariesLeaveSlowNodeAndReturn(t *testing.T) {
-	for name, slowdown := range map[string]float64{"half": 2.4, "third": 3, "quarter": 4} {
+	for name, slowdown := range map[string]float64{"busy": 2, "saturated": 2.6, "overloaded": 3.4} {
 		t.Run(name, func(t *testing.T) {
 			runBalanceScript(t, 0.4, func(s *script, model *loadModel) {
 				slow := s.nodes[0]
@@ -164,5 +164,28 @@ func TestSingleHotPartitionStays(t *testing.T) {
 		}
 		s.requirePrimaryCount(busy, 1, meanPrimaryCount/3)
 		s.requireNoMove(time.Minute)
+	})
+}
+
+func TestReplicasLeaveNodeThatIsOverloadedWithoutPrimaries(t *testing.T) {
+	runBalanceScript(t, 0.4, func(s *script, model *loadModel) {
+		slow := s.nodes[0]
+		requireReplicaCount := func(minCount, maxCount int) {
+			if count := slow.shards[0].GetStatistics().Replicas; count < minCount || count > maxCount {
+				s.reportViolation("balance: %s has %d replicas, expected %d to %d", slow.name, count, minCount, maxCount)
+			}
+		}
+		const meanCount = 3 * meanPrimaryCount
+		model.slowdowns[slow] = 6
+		s.runFor(2 * time.Minute)
+		requireReplicaCount(meanCount, meanCount)
+		s.runFor(5 * time.Minute)
+		requireReplicaCount(meanCount/2, meanCount*2/3)
+		s.requireNoOverload(model)
+		s.requireNoMove(5 * time.Minute)
+		model.slowdowns[slow] = 1
+		s.runFor(8 * time.Minute)
+		requireReplicaCount(meanCount-1, meanCount)
+		s.requirePrimaryCount(slow, meanPrimaryCount-1, meanPrimaryCount)
 	})
 }

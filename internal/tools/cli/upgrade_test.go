@@ -46,3 +46,38 @@ func TestUpgradeSkipsNodesThatFailAfterItsStart(t *testing.T) {
 		t.Fatalf("exit code %d, stdout %q, stderr %q; expected one restarted and two skipped nodes", exitCode, stdout, stderr)
 	}
 }
+
+func TestUpgradeDrainsNextBatchAfterPrimariesReturn(t *testing.T) {
+	// pendingCount is the number of further listings in which the nodes await their primaries.
+	var listingCount, pendingCount atomic.Int64
+	cluster := fakecluster.Start(t, func(_ int, request *wire.Request) *wire.Response {
+		var response proto.Message = &keelsonv1.UndrainNodeResponse{}
+		switch request.Admin.GetMethod() {
+		case "PlanUpgrade":
+			response = &keelsonv1.PlanUpgradeResponse{Batches: []*keelsonv1.UpgradeBatch{{Nodes: []string{"a"}}, {Nodes: []string{"b"}}}}
+		case "UndrainNode":
+			pendingCount.Store(4)
+		case "DrainNode":
+			if pendingCount.Load() > 0 {
+				return &wire.Response{Code: wire.Code_CODE_INVALID_ARGUMENT, Message: "a node still awaits its primaries"}
+			}
+			response = &keelsonv1.DrainNodeResponse{Complete: true}
+		case "ListNodes":
+			incarnation, awaitsPrimaries := strings.Repeat("1", int(listingCount.Add(1))), pendingCount.Add(-1) > 0
+			response = &keelsonv1.ListNodesResponse{Nodes: []*keelsonv1.NodeInfo{
+				{Name: "a", State: nodeStateUp, Incarnation: incarnation, AwaitsPrimaries: awaitsPrimaries},
+				{Name: "b", State: nodeStateUp, Incarnation: incarnation, AwaitsPrimaries: awaitsPrimaries},
+			}}
+		}
+		body, err := proto.Marshal(response)
+		if err != nil {
+			t.Error(err)
+		}
+		return &wire.Response{Body: body}
+	})
+	exitCode, stdout, stderr := runCommand(t, "node", "upgrade", "--yes", "--restart-command", "true",
+		"--endpoints", strings.Join(cluster.ListEndpoints(), ","), "--timeout", "5m")
+	if exitCode != 0 || !strings.Contains(stdout, "Restarted 2 nodes") {
+		t.Fatalf("exit code %d, stdout %q, stderr %q; expected two restarted nodes", exitCode, stdout, stderr)
+	}
+}

@@ -1,0 +1,97 @@
+package leader
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/manager/weight"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func (c *fakeCluster) reportSyncDuration(duration time.Duration, nodes ...*fakeNode) {
+	for _, n := range nodes {
+		n.heartbeat.SyncDuration = int64(duration)
+		c.sendHeartbeat(n)
+	}
+}
+
+func TestSlowDiskLosesPrimariesUntilItRecovers(t *testing.T) {
+	c := startCluster(t, 5, 5, 20, view.Options{})
+	slow := c.leader.nodes.GetNode(c.nodes[0].getID())
+	replicaCount := len(slow.Partitions)
+	c.reportSyncDuration(2*time.Millisecond, c.nodes...)
+	c.reportSyncDuration(300*time.Millisecond, c.nodes[0])
+	c.runUntil(time.Second, "the slow node has no primary", func() bool { return slow.PrimaryCount == 0 })
+	c.runFor(time.Second)
+	total := c.getStatus().ReconfigurationsTotal
+	c.runFor(time.Minute)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, total)
+	testutil.RequireValue(t, "the slow node's replica count", len(slow.Partitions), replicaCount)
+
+	c.reportSyncDuration(2*time.Millisecond, c.nodes[0])
+	c.runUntil(5*time.Minute, "the node has a primary again", func() bool { return slow.PrimaryCount > 0 })
+}
+
+func TestBusyDisksGetNoVerdict(t *testing.T) {
+	c := startCluster(t, 5, 5, 20, view.Options{})
+	c.runUntilIdle()
+	total := c.getStatus().ReconfigurationsTotal
+	for _, phase := range []struct{ first, others time.Duration }{
+		{400 * time.Millisecond, 0}, // The others are idle, or run an earlier release.
+		{100 * time.Millisecond, time.Millisecond},
+		{400 * time.Millisecond, 150 * time.Millisecond},
+	} {
+		c.reportSyncDuration(phase.first, c.nodes[0])
+		c.runFor(weight.SevereVerdictDelay / 2)
+		c.reportSyncDuration(phase.others, c.nodes[1:]...)
+		c.runFor(5 * time.Second)
+		testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, total)
+	}
+}
+
+func TestPrimariesLeavePrimaryZoneByWeight(t *testing.T) {
+	const partitionCount = 48
+	c := startCluster(t, 3, 3, partitionCount, view.Options{})
+	c.assignZones(3)
+	c.invokeMethod("UpdateTable", makePrimaryZoneRequest("zone-0"), &keelsonv1.UpdateTableResponse{})
+	c.runUntilIdle()
+	for _, n := range c.nodes {
+		n.heartbeat.Load = &wire.LoadReport{BusyShare: 0.4}
+	}
+	busy := c.leader.nodes.GetNode(c.nodes[0].getID())
+	c.nodes[0].heartbeat.Load = &wire.LoadReport{BusyShare: 0.8, QueueDelay: int64(time.Millisecond)}
+	c.runUntil(time.Minute, "the weight falls", func() bool { return busy.PrimaryWeight.GetValue() < 1 })
+	c.nodes[0].heartbeat.Load.BusyShare = 0.5
+	c.runUntilIdle()
+	testutil.RequireValue(t, "the primaries at half the weight", busy.PrimaryCount, partitionCount/2)
+	c.requireQuiet()
+	outlier := c.getStatus().Outliers[0]
+	testutil.RequireValue(t, "the outlier", fmt.Sprintln(outlier.Node, outlier.PrimaryWeight, outlier.WeightReason), "node-0 0.5 cpu\n")
+
+	c.nodes[0].heartbeat.Load = &wire.LoadReport{BusyShare: 0.4}
+	c.runUntil(time.Minute, "all primaries have returned", func() bool { return busy.PrimaryCount == partitionCount })
+}
+
+func TestFailoverAndDrainFollowWeights(t *testing.T) {
+	for _, isDrain := range []bool{false, true} {
+		c := startCluster(t, 3, 3, 90, view.Options{BalanceDelay: time.Hour})
+		for _, n := range c.nodes {
+			n.heartbeat.Load = &wire.LoadReport{BusyShare: 0.4}
+		}
+		busy := c.leader.nodes.GetNode(c.nodes[0].getID())
+		c.nodes[0].heartbeat.Load = &wire.LoadReport{BusyShare: 0.8, QueueDelay: int64(time.Millisecond)}
+		c.runUntil(time.Minute, "the weight falls", func() bool { return busy.PrimaryWeight.GetValue() < 1 })
+		c.nodes[0].heartbeat.Load.BusyShare = 0.5
+		if isDrain {
+			c.drainNode(c.nodes[1], true)
+		} else {
+			c.killNodes(c.nodes[1])
+		}
+		c.runFor(5 * time.Second)
+		testutil.RequireValue(t, "the primaries at half the weight", busy.PrimaryCount, 30)
+	}
+}

@@ -1,0 +1,53 @@
+package main
+
+// These mutants remove the rules by which primaries follow the load.
+var _ = registerMutants([]mutant{
+	{name: "weight-ignores-peers", test: "TestUniformLoadMovesNoPrimary", edits: []edit{
+		{"manager/weight/weight.go", "return 2*exceededCount > reportedCount", "return reportedCount > 0"},
+	}},
+	{name: "weight-ignores-spare-time", test: "TestSlowNodeWithSpareTimeKeepsItsPrimaries", edits: []edit{
+		{"manager/weight/weight.go", "own.BusyShare >= minBusyShare && own.QueueDelay >= minQueueDelay && ", ""},
+	}},
+	{name: "evidence-never-decays", test: "TestBriefSlowdownsMoveNoPrimary", edits: []edit{
+		{"manager/weight/weight.go", "w.evidence = max(w.evidence-2*elapsed, 0)", ""},
+	}},
+	{name: "weight-rises-without-hysteresis", test: "TestPrimariesLeaveSlowNodeAndReturn", edits: []edit{
+		{"manager/weight/weight.go", " && isCalm(own, peers))", ")"},
+	}},
+	{name: "balancing-ignores-weight", test: "TestPrimariesLeaveSlowNodeAndReturn", edits: []edit{
+		{"manager/placement/balance.go", "n.PrimaryCount, n.PrimaryWeight.GetValue()", "n.PrimaryCount, 1"},
+	}},
+	{name: "new-leader-refills-outlier", test: "TestPrimariesLeaveLossyNodeAndReturn", edits: []edit{
+		{"manager/placement/balance.go", " && !target.PrimaryWeight.IsSuspected()", ""},
+	}},
+	{name: "lossy-node-keeps-primaries", focus: "balance", edits: []edit{
+		{"manager/scheduler/maintain.go", " || c.IsSlow && p.HasQuorum(isFast)", " || false && p.HasQuorum(isFast)"},
+	}},
+	{name: "hot-partitions-stay-together", test: "TestHotPartitionsMoveApart", edits: []edit{
+		{"manager/scheduler/primary_balance.go", "if n.PrimaryWeight.HasSurplus {", "if false {"},
+	}},
+	{name: "hot-partition-moves-without-gain", test: "TestSingleHotPartitionStays", edits: []edit{
+		{"manager/scheduler/primary_balance.go", " || target.Signals.Cost+cost > source.Signals.Cost-cost/2", ""},
+	}},
+	{name: "surplus-reaches-weight-zero", test: "TestSingleHotPartitionStays", edits: []edit{
+		{"manager/weight/weight.go", "max(level, 1)", "level"},
+	}},
+	{name: "hot-partition-moves-by-count", test: "TestSingleHotPartitionStays", edits: []edit{
+		{"manager/scheduler/primary_balance.go", "coldMover{mover{bl}, hotCost}", "mover{bl}"},
+	}},
+	{name: "overloaded-node-keeps-replicas", test: "TestReplicasLeaveNodeThatIsOverloadedWithoutPrimaries", edits: []edit{
+		{"manager/placement/node.go", " * n.PrimaryWeight.GetReplicaShare()", ""},
+	}},
+	{name: "restart-awaits-no-primaries", test: "TestRollingRestartKeepsPrimariesNearMean", testPackage: "manager/leader", edits: []edit{
+		{"manager/view/node_set.go", "n.PrimaryReturnDeadline = deadline", ""},
+	}},
+	{name: "successor-ignores-weight", test: "TestFailoverAndDrainFollowWeights", testPackage: "manager/leader", edits: []edit{
+		{"manager/placement/balance.go", "a.getPrimaryLoad().compareTo(b.getPrimaryLoad())", "a.PrimaryCount - b.PrimaryCount"},
+	}},
+	{name: "upgrade-awaits-no-primaries", test: "TestUpgradeDrainsNextBatchAfterPrimariesReturn", testPackage: "tools/cli", edits: []edit{
+		{"tools/cli/upgrade.go", "u.waitUntilPrimariesReturn(undrained)", "nil"},
+	}},
+	{name: "primary-zone-outranks-weight", test: "TestPrimariesLeavePrimaryZoneByWeight", testPackage: "manager/leader", edits: []edit{
+		{"manager/placement/spread.go", " && n.PrimaryWeight.IncludesIndex(partition.GetIndex())", ""},
+	}},
+})
