@@ -88,6 +88,14 @@ func (c *Cluster) LimitBandwidth(bytesPerSecond uint64, queueDelay time.Duration
 	}
 }
 
+// DropRandomPackets drops one in period of the packets that process sends, for the rest of the test.
+func (c *Cluster) DropRandomPackets(period uint32, process *Process) {
+	c.t.Helper()
+	restore, err := sandbox.DropRandomPackets(c.ListAddresses(process)[0], period)
+	c.requireNoError(err)
+	c.t.Cleanup(func() { c.requireNoError(restore()) })
+}
+
 // HealNetwork ends all network faults of the cluster.
 func (c *Cluster) HealNetwork() {
 	c.t.Helper()

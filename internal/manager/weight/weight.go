@@ -192,9 +192,9 @@ func isCalm(own Signals, peers []Signals) bool {
 		}))
 }
 
-func exceedsSyncs(own Signals, peers []Signals, minimum, factor time.Duration) bool {
+func exceedsSyncs(own Signals, peers []Signals, minimum time.Duration, factor int) bool {
 	return own.SyncDuration >= minimum && exceedsMost(peers, func(p Signals) (bool, bool) {
-		return p.SyncDuration != 0, own.SyncDuration >= factor*p.SyncDuration
+		return p.SyncDuration != 0, own.SyncDuration >= time.Duration(factor)*p.SyncDuration
 	})
 }
 

@@ -51,12 +51,12 @@ func TestRetransmissionShareIsThatOfMedianLink(t *testing.T) {
 
 func TestReportListsCostliestPartitions(t *testing.T) {
 	meter := Meter{ThreadCount: 1}
-	for second := range time.Duration(3) {
+	for second := range 3 {
 		for partition := range id.Partition(21) {
 			meter.AddCost(partition, time.Duration(partition)*time.Millisecond)
 		}
 		meter.ForgetPartition(20)
-		report := meter.GetReport((second+1)*time.Second, nil)
+		report := meter.GetReport(time.Duration(second+1)*time.Second, nil)
 		requireNear(t, "the cost", report.Cost, 0.19)
 		testutil.RequireValue(t, "the partition count", len(report.CostliestPartitions), maxReportedPartitionCount)
 		for index, reported := range report.CostliestPartitions {

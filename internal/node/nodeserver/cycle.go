@@ -172,10 +172,10 @@ func (t *loopThread) pollSources(state waiterState, timeout time.Duration) {
 	switch {
 	case state == waiterSleeping:
 		tuning.SleepBriefly(timeout)
-		t.node.metrics.load.RecordBusyTime(max(time.Since(start)-timeout, 0))
 	case state == waiterAbsent || timeout <= 0:
 	case isActive:
-		pollTimeout = min(timeout, tuning.MaxKernelWait)
+		timeout = min(timeout, tuning.MaxKernelWait)
+		pollTimeout = timeout
 	case hasDeadline:
 		t.poller.Park(start.Add(timeout))
 	default:
@@ -190,6 +190,9 @@ func (t *loopThread) pollSources(state waiterState, timeout time.Duration) {
 	}
 	t.pollTime = t.node.getMonotonicTime()
 	t.helpTime = t.pollTime
+	if lateness := t.pollTime - start.Sub(t.node.startTime) - max(timeout, 0); lateness > 0 {
+		t.node.metrics.load.RecordBusyTime(lateness)
+	}
 	t.queueSources(t.sources)
 	t.sources = t.sources[:0]
 }

@@ -26,7 +26,10 @@ func runBalanceScript(t *testing.T, utilization float64, steps func(s *script, m
 }
 
 func (s *script) requireNoMove(duration time.Duration) {
-	s.requireNoNewPrimary(func() { s.runFor(duration) })
+	count := len(s.history.Primaries)
+	if s.runUntil(duration, func() bool { return len(s.history.Primaries) > count }) {
+		s.reportViolation("balance: partition %v has moved without a cause", s.history.Primaries[count].Partition)
+	}
 }
 
 func (s *script) requirePrimaryCount(n *node, minCount, maxCount int) {
@@ -63,6 +66,9 @@ func TestUniformLoadMovesNoPrimary(t *testing.T) {
 	runBalanceScript(t, 0.01, func(s *script, model *loadModel) {
 		for _, model.utilization = range []float64{0.01, 0.5, 0.8, 3} {
 			s.requireNoMove(time.Minute)
+			if outliers := s.operator.status.Outliers; len(outliers) > 0 {
+				s.reportViolation("balance: the status names the outliers %v at the utilization %v", outliers, model.utilization)
+			}
 		}
 	})
 }
@@ -110,10 +116,8 @@ func TestPrimariesLeaveLossyNodeAndReturn(t *testing.T) {
 		s.runFor(reactionTimeout)
 		s.requirePrimaryCount(lossy, 0, 0)
 		// A new leader knows no weight.
-		s.requireNoNewPrimary(func() {
-			s.managers[0].restartAfter(time.Millisecond, false)
-			s.runFor(time.Minute)
-		})
+		s.managers[0].restartAfter(time.Millisecond, false)
+		s.requireNoMove(time.Minute)
 		s.stopNodes(s.nodes[1])
 		s.runFor(5 * time.Second)
 		s.requirePrimaryCount(lossy, 0, 0)

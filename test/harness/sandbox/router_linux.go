@@ -98,3 +98,28 @@ func SetDropped(links []Link, isDropped bool) error {
 	}
 	return firewall.Flush()
 }
+
+// DropRandomPackets drops one in period of the packets that the host with address sends, until restore is called.
+func DropRandomPackets(address netip.Addr, period uint32) (restore func() error, err error) {
+	const sourceOffset, addressBytes = 12, 4
+	firewallMutex.Lock()
+	defer firewallMutex.Unlock()
+	chain := firewall.AddChain(&nftables.Chain{
+		Name: "loss-" + address.String(), Table: firewallTable, Type: nftables.ChainTypeFilter,
+		Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityFilter,
+	})
+	firewall.AddRule(&nftables.Rule{Table: firewallTable, Chain: chain, Exprs: []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: sourceOffset, Len: addressBytes},
+		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: address.AsSlice()},
+		&expr.Numgen{Register: 1, Modulus: period, Type: unix.NFT_NG_RANDOM},
+		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: make([]byte, 4)},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	}})
+	return func() error {
+		firewallMutex.Lock()
+		defer firewallMutex.Unlock()
+		firewall.FlushChain(chain)
+		firewall.DelChain(chain)
+		return firewall.Flush()
+	}, firewall.Flush()
+}

@@ -47,3 +47,6 @@ func SetDropped([]Link, bool) error { return errUnsupported }
 
 // AddLocalAddress fails.
 func (*Host) AddLocalAddress(netip.Addr) error { return errUnsupported }
+
+// DropRandomPackets fails.
+func DropRandomPackets(netip.Addr, uint32) (func() error, error) { return nil, errUnsupported }
