@@ -54,3 +54,16 @@ func TestReadinessAwaitsNoDistantBalancing(t *testing.T) {
 	c.restartGracefully(c.nodes[0])
 	testutil.RequireValue(t, "the readiness within 5 s", c.now < startTime+5*time.Second, true)
 }
+
+func TestCrashedNodeAwaitsPrimariesButIsReady(t *testing.T) {
+	c := startCluster(t, 3, 3, 30, view.Options{})
+	n, viewed := c.nodes[0], c.leader.nodes.GetNode(c.nodes[0].getID())
+	c.restartGracefully(n)
+	c.killNodes(n)
+	c.runUntilAvailable()
+	c.startNodes(n)
+	c.runFor(2 * time.Second)
+	testutil.RequireValue(t, "the reason for unreadiness", n.response.UnreadyReason, "")
+	c.runUntil(15*time.Second, "the node awaits no primaries", func() bool { return !viewed.AwaitsPrimaries(c.now) })
+	testutil.RequireValue(t, "the primary count", c.leader.nodes.CountPrimaries(viewed), 10)
+}

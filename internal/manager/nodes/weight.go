@@ -15,11 +15,11 @@ const (
 	maxSignalAge = 3 * time.Second
 )
 
-func decodeSignals(heartbeat *wire.Heartbeat) weight.Signals {
+func decodeSignals(heartbeat *wire.Heartbeat, previous weight.Signals) weight.Signals {
 	load := heartbeat.Load
 	return weight.Signals{
-		SyncDuration: time.Duration(heartbeat.SyncDuration), HasLoad: load != nil,
-		QueueDelay: time.Duration(load.GetQueueDelay()), BusyShare: float64(load.GetBusyShare()),
+		SyncDuration: time.Duration(heartbeat.SyncDuration), PreviousSyncDuration: previous.SyncDuration,
+		HasLoad: load != nil, QueueDelay: time.Duration(load.GetQueueDelay()), BusyShare: float64(load.GetBusyShare()),
 		RetransmissionShare: float64(load.GetRetransmissionShare()), Cost: float64(load.GetCost()),
 	}
 }

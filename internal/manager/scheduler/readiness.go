@@ -51,7 +51,7 @@ func (ht *HandoverTracker) explainUnreadiness(n *view.Node) string {
 		return fmt.Sprintf("%d replicas of the node are not rebuilt yet", missingCount)
 	case ht.term.IsRebuildStarting():
 		return "a manager rebuild has not found the node's partitions yet"
-	case n.AwaitsPrimaries(ht.term.Now):
+	case n.HasLeftAsPlanned && n.AwaitsPrimaries(ht.term.Now):
 		return "the primaries of the node have not returned yet"
 	default:
 		return ""

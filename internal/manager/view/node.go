@@ -16,8 +16,8 @@ import (
 const (
 	// stallPenalty is the initial time for which a node that failed as a primary is avoided.
 	stallPenalty = 30 * time.Second
-	// primaryReturnTimeout bounds AwaitsPrimaries.
-	primaryReturnTimeout = 30 * time.Second
+	// AwaitsPrimaries applies if balancing includes the node within maxPrimaryReturnDelay, and for primaryReturnTimeout more.
+	maxPrimaryReturnDelay, primaryReturnTimeout = stallPenalty, 15 * time.Second
 	// maxFlapBackoffExponent bounds how often a FlapBackoff's penalty doubles.
 	maxFlapBackoffExponent = 5
 	// flapBackoffMemory is the time after a penalty's end in which the next one is longer.
@@ -54,8 +54,8 @@ type Node struct {
 	CostliestPartitions                      []*wire.PartitionCost
 	// PrimaryReturnDeadline bounds AwaitsPrimaries. HotMoveTime is that of the latest move of a hot partition from or to it.
 	PrimaryReturnDeadline, HotMoveTime time.Duration
-	// hasLeftAsPlanned is true from a drain or SIGTERM until the node can lead again.
-	hasLeftAsPlanned bool
+	// HasLeftAsPlanned is true if the node's latest absence began with a drain or SIGTERM.
+	HasLeftAsPlanned bool
 	// Claims are the processes that contradict the record; see decideClaim.
 	Claims []*Claim
 	// QuarantinedStoreIDs are as in the heartbeat, and QuarantinedStores those that an inventory has described.
@@ -145,8 +145,8 @@ func (n *Node) IsUnreliable(now time.Duration) bool {
 	return n.PrimaryWeight.IsZero() || n.Flaps.exponent > 0 && now < n.Flaps.end || now < n.stalls.end
 }
 
-// AwaitsPrimaries reports whether balancing is about to return the primaries that a drain or SIGTERM has moved away. The
-// next node of a rolling restart waits for that, or the remaining nodes would accumulate primaries.
+// AwaitsPrimaries reports whether balancing is about to return the node's primaries after an absence or a penalty. A
+// rolling restart waits for that, or the remaining nodes would accumulate primaries.
 func (n *Node) AwaitsPrimaries(now time.Duration) bool { return now < n.PrimaryReturnDeadline }
 
 func (n *Node) GetName() string {

@@ -59,6 +59,7 @@ func (ns *NodeSet) ensureNode(nodeID id.Node) *Node {
 func (ns *NodeSet) PenalizeNode(n *Node) {
 	if ns.term.Now >= n.stalls.end {
 		n.stalls.addPenalty(ns.term.Now, stallPenalty)
+		ns.expectPrimaryReturn(n)
 	}
 }
 
@@ -106,7 +107,7 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 		return
 	}
 	n.Condition = next
-	ns.trackPlannedRestart(n)
+	ns.trackPrimaryReturn(n, previous)
 	ns.work.IsRepairDue = true
 	if ns.term.Now > ns.term.LoadTime {
 		ns.term.Options.Logger.Info("node changed", "node", n.GetName(), "state", n.GetState(), "draining",
@@ -118,18 +119,23 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 	}
 }
 
-// trackPlannedRestart follows a change of the condition of n.
-func (ns *NodeSet) trackPlannedRestart(n *Node) {
-	if !n.CanLead() {
-		n.hasLeftAsPlanned = n.hasLeftAsPlanned || n.Condition.IsLeaving
+// trackPrimaryReturn follows a change of the condition of n.
+func (ns *NodeSet) trackPrimaryReturn(n *Node, previous Condition) {
+	switch {
+	case !n.CanLead():
+		n.HasLeftAsPlanned = n.Condition.IsLeaving || n.HasLeftAsPlanned && (!previous.IsReachable || previous.IsLeaving)
 		n.PrimaryReturnDeadline = 0
-		return
+	case !previous.IsReachable || previous.IsLeaving || previous.Incarnation != n.Condition.Incarnation:
+		ns.expectPrimaryReturn(n)
 	}
-	deadline := ns.term.Now + primaryReturnTimeout
-	if n.hasLeftAsPlanned && !n.IsInFlapBackoff(deadline) && ns.work.BalanceTime < deadline {
-		n.PrimaryReturnDeadline = deadline
+}
+
+func (ns *NodeSet) expectPrimaryReturn(n *Node) {
+	n.PrimaryReturnDeadline = 0
+	if startTime := max(ns.term.Now, n.Flaps.end, n.stalls.end, ns.work.BalanceTime); n.CanLead() &&
+		!n.PrimaryWeight.IsZero() && startTime <= ns.term.Now+maxPrimaryReturnDelay {
+		n.PrimaryReturnDeadline = startTime + primaryReturnTimeout
 	}
-	n.hasLeftAsPlanned = false
 }
 
 // IsReachable reports whether the replica m executes commands.

@@ -25,6 +25,9 @@ const (
 	// A reduced weight rises only while the signals are below these factors times those of half of the peers, or below half
 	// of their minimums.
 	calmBusyFactor, calmFactor = 1.1, 2
+	// An outlier has a surplus at surplusFactor times the cost of most peers, unless it needs busyFactor times their time
+	// for the same cost.
+	surplusFactor = 1.2
 	// An outlier with severeQueueDelay is about to shed requests.
 	severeQueueDelay = 20 * time.Millisecond
 
@@ -48,21 +51,24 @@ const (
 	levelCount, maxReduction = 4, 2*4 - 1
 )
 
-// Signals are those of a node's latest heartbeat. A node of release 0.4.0 has only SyncDuration.
+// Signals are those of a node's latest heartbeat. A node of release 0.4.0 has only the sync durations.
 type Signals struct {
-	// SyncDuration is 0 if the node has not synced recently.
-	SyncDuration time.Duration
+	// SyncDuration is 0 if the node has not synced recently. PreviousSyncDuration is that of the heartbeat before.
+	SyncDuration, PreviousSyncDuration time.Duration
 	// HasLoad is true if the remaining fields are known. They are as in wire.LoadReport.
 	HasLoad                              bool
 	QueueDelay                           time.Duration
 	BusyShare, RetransmissionShare, Cost float64
 }
 
+// getSyncDuration takes the longer one, because each is a minimum, and a slow disk has some fast syncs too.
+func (s Signals) getSyncDuration() time.Duration { return max(s.SyncDuration, s.PreviousSyncDuration) }
+
 // Weight is a node's share of primaries relative to that of a healthy peer. The zero value is the full weight.
 type Weight struct {
 	// Reason is None at the full weight.
 	Reason Reason
-	// HasSurplus is true if the node has lacked CPU time although it serves more cost in a busy second than its peers.
+	// HasSurplus is true if the node has lacked CPU time because of its requests, and not because it is slow.
 	HasSurplus bool
 
 	// reduction is in units of 1/levelCount.
@@ -92,7 +98,7 @@ func (w Weight) IsSuspected() bool { return w.evidence > 0 }
 
 // NeedsPeers reports whether the result of Update can depend on its peers.
 func NeedsPeers(own Signals) bool {
-	return own.SyncDuration >= minSyncDuration/2 || own.RetransmissionShare >= minRetransmissionShare/2 ||
+	return own.getSyncDuration() >= minSyncDuration/2 || own.RetransmissionShare >= minRetransmissionShare/2 ||
 		own.BusyShare >= minBusyShare/2
 }
 
@@ -116,24 +122,11 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 	switch {
 	case w.overloadDuration >= ReplicaDelay:
 		w.overloadDuration = 0
-		w.lowerTo(levelCount-min(w.reduction+1, maxReduction), CPU, now)
+		w.lowerLevel(levelCount-min(w.reduction+1, maxReduction), CPU, now)
 	case w.evidence == VerdictDelay && reason == CPU:
-		w.evidence -= stepInterval
-		hadSurplus := w.HasSurplus
-		w.HasSurplus = exceedsMost(peers, func(p Signals) (bool, bool) {
-			return p.HasLoad, own.Cost*p.BusyShare > p.Cost*own.BusyShare
-		})
-		switch level := max(levelCount-w.reduction, 0) / 2; {
-		case !w.HasSurplus && own.QueueDelay >= severeQueueDelay:
-			w.lowerTo(0, CPU, now)
-		case !w.HasSurplus:
-			w.lowerTo(level, CPU, now)
-		case hadSurplus:
-			// Moving hot partitions apart has not sufficed. At 0 the last one would leave too, and overload the next node.
-			w.lowerTo(max(level, 1), CPU, now)
-		}
+		w.applyCPUVerdict(now, own, peers)
 	case w.evidence == VerdictDelay || w.severeDuration > SevereVerdictDelay:
-		w.lowerTo(0, reason, now)
+		w.lowerLevel(0, reason, now)
 	case w.calmDuration < RecoveryDelay<<(2*w.relapseCount):
 	case w.reduction <= levelCount:
 		w.calmDuration -= 2 * stepInterval
@@ -143,6 +136,23 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 		w.raiseLevel(now)
 	}
 	return w
+}
+
+func (w *Weight) applyCPUVerdict(now time.Duration, own Signals, peers []Signals) {
+	w.evidence -= stepInterval
+	hadSurplus := w.HasSurplus
+	w.HasSurplus = exceedsMost(peers, func(p Signals) (bool, bool) {
+		return p.HasLoad, own.Cost > surplusFactor*p.Cost && busyFactor*own.Cost*p.BusyShare > p.Cost*own.BusyShare
+	})
+	switch level := max(levelCount-w.reduction, 0) / 2; {
+	case !w.HasSurplus && own.QueueDelay >= severeQueueDelay:
+		w.lowerLevel(0, CPU, now)
+	case !w.HasSurplus:
+		w.lowerLevel(level, CPU, now)
+	case hadSurplus:
+		// Moving hot partitions apart has not sufficed. At 0 the last one would leave too, and overload the next node.
+		w.lowerLevel(max(level, 1), CPU, now)
+	}
 }
 
 func (w *Weight) raiseLevel(now time.Duration) {
@@ -159,7 +169,8 @@ func extendDuration(duration, elapsed time.Duration, continues bool) time.Durati
 	return duration + elapsed
 }
 
-func (w *Weight) lowerTo(level int, reason Reason, now time.Duration) {
+// lowerLevel never raises the weight. level is in units of 1/levelCount, and negative for a reduced share of replicas.
+func (w *Weight) lowerLevel(level int, reason Reason, now time.Duration) {
 	if levelCount-level <= w.reduction {
 		return
 	}
@@ -193,8 +204,8 @@ func isCalm(own Signals, peers []Signals) bool {
 }
 
 func exceedsSyncs(own Signals, peers []Signals, minimum time.Duration, factor int) bool {
-	return own.SyncDuration >= minimum && exceedsMost(peers, func(p Signals) (bool, bool) {
-		return p.SyncDuration != 0, own.SyncDuration >= time.Duration(factor)*p.SyncDuration
+	return own.getSyncDuration() >= minimum && exceedsMost(peers, func(p Signals) (bool, bool) {
+		return p.getSyncDuration() != 0, own.getSyncDuration() >= time.Duration(factor)*p.getSyncDuration()
 	})
 }
 

@@ -148,9 +148,19 @@ func TestHotPartitionsMoveApart(t *testing.T) {
 		}
 		s.runFor(reactionTimeout)
 		s.requireNoOverload(model)
-		for _, n := range s.nodes {
-			if held := slices.DeleteFunc(slices.Clone(hot), func(p id.Partition) bool { return !slices.Contains(n.primaries, p) }); len(held) > 1 {
-				s.reportViolation("balance: %s is the primary of the hot partitions %v", n.name, held)
+		for _, partitionID := range hot {
+			// The voters of a partition may leave no node without a hot one.
+			var hotCounts []int
+			primaryHotCount := 0
+			for _, voter := range s.oracle.getPartition(partitionID).current.NewVoters {
+				n := s.nodesByID[id.Node(voter.NodeId)]
+				held := slices.DeleteFunc(slices.Clone(hot), func(p id.Partition) bool { return !slices.Contains(n.primaries, p) })
+				if hotCounts = append(hotCounts, len(held)); slices.Contains(held, partitionID) {
+					primaryHotCount = len(held)
+				}
+			}
+			if primaryHotCount > slices.Min(hotCounts)+1 {
+				s.reportViolation("balance: the voters of partition %v have %v hot primaries", partitionID, hotCounts)
 			}
 		}
 		s.runFor(2 * time.Minute)

@@ -26,6 +26,9 @@ const restartOutputTimeout = 100 * time.Millisecond
 // skipDelay is the time for which a node must be down before an upgrade in progress skips it.
 const skipDelay = 30 * time.Second
 
+// primaryReturnTimeout keeps a node that fails repeatedly from stopping an upgrade.
+const primaryReturnTimeout = 45 * time.Second
+
 // rollingUpgrade restarts every node once, in batches that the manager considers safe.
 type rollingUpgrade struct {
 	*commandSession
@@ -41,8 +44,8 @@ func newNodeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 		Long: `Restart all nodes in batches that keep every quorum. Without --restart-command, only print the batches.
 
 For each batch it moves the primaries away, runs the restart command with "sh -c" for each node, waits until each node is
-up in a new process, undrains it, and waits until its primaries have returned. It plans again before each batch, and stops
-at the first failure. It skips nodes that are down or removed.
+up in a new process, and undrains it. Before each batch it waits up to 45 s until the nodes have their primaries back, and
+plans again. It stops at the first failure, and skips nodes that are down or removed.
 The restart command gets the variables NODE_NAME, NODE_ZONE, NODE_RACK and NODE_ADDRESS.`,
 		Example: `  keelson node upgrade
   keelson node upgrade --target-version v1.1.0 --restart-command 'ssh "$NODE_NAME" sudo systemctl restart keelson-node'`,
@@ -113,6 +116,9 @@ func (s *commandSession) getNodesByName() (map[string]*keelsonv1.NodeInfo, error
 func (u rollingUpgrade) restartNodes(nodes map[string]*keelsonv1.NodeInfo) (*keelsonv1.PlanUpgradeResponse, error) {
 	executed := &keelsonv1.PlanUpgradeResponse{}
 	for pending := maps.Clone(nodes); len(pending) > 0; {
+		if err := u.waitUntilPrimariesReturn(); err != nil {
+			return nil, err
+		}
 		batch, err := u.waitForSafeBatch(pending)
 		if err != nil {
 			return nil, err
@@ -196,16 +202,19 @@ func (u rollingUpgrade) restartBatch(names []string) error {
 			return err
 		}
 	}
-	return u.waitUntilPrimariesReturn(undrained)
+	return nil
 }
 
-// waitUntilPrimariesReturn needs no timeout, because the manager bounds AwaitsPrimaries.
-func (u rollingUpgrade) waitUntilPrimariesReturn(names []string) error {
+// waitUntilPrimariesReturn includes the nodes that have failed by themselves, whose peers have extra primaries too.
+func (u rollingUpgrade) waitUntilPrimariesReturn() error {
+	deadline := time.Now().Add(primaryReturnTimeout)
 	return u.waitUntil(func() (waitState, error) {
 		nodes, err := u.getNodesByName()
-		doneCount := len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return nodes[name].GetAwaitsPrimaries() }))
+		totalCount := len(nodes)
+		maps.DeleteFunc(nodes, func(_ string, node *keelsonv1.NodeInfo) bool { return node.AwaitsPrimaries })
 		return waitState{
-			done: doneCount == len(names), description: "Nodes whose primaries have returned", doneCount: doneCount, totalCount: len(names),
+			done: len(nodes) == totalCount || time.Now().After(deadline), description: "Nodes that have their primaries",
+			doneCount: len(nodes), totalCount: totalCount,
 		}, err
 	})
 }

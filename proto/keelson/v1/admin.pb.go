@@ -1599,7 +1599,7 @@ type NodeInfo struct {
 	PrimaryWeight float64 `protobuf:"fixed64,30,opt,name=primary_weight,json=primaryWeight,proto3" json:"primary_weight,omitempty"`
 	// Why primary_weight is below 1: "cpu", "disk" or "network".
 	WeightReason string `protobuf:"bytes,31,opt,name=weight_reason,json=weightReason,proto3" json:"weight_reason,omitempty"`
-	// The node has restarted after a drain or SIGTERM, and its primaries are about to return.
+	// Balancing is about to return the node's primaries, after a restart, a drain or a failure.
 	AwaitsPrimaries bool `protobuf:"varint,32,opt,name=awaits_primaries,json=awaitsPrimaries,proto3" json:"awaits_primaries,omitempty"`
 	// The share of the time in which the node worked or waited for a processor, from 0 to 1.
 	BusyShare float64 `protobuf:"fixed64,33,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
