@@ -10,4 +10,9 @@
 If its log starts within that of the best survivor, it becomes a voter. The new primary fetches its entries, as in any failover, so the recovery now keeps acknowledged
 writes that it used to quarantine. Otherwise its log is of no use without its data. The plan then lists it in `incomplete_nodes`, and the command warns instead of refusing.
 
-**Tests.** `TestRecoveryPlanOmitsRunningLearnerWithoutData`, `TestRecoveryKeepsLogOfIncompleteCopy` and `TestRecoveryPlanNamesCopyThatNoSurvivorCanContinue`.
+**Third fix.** The second compared only indexes. A former primary can reach beyond the start of the copy's log with entries that a failover has replaced. The recovery
+then made the copy a voter and the source, which the survivor could never fetch from: on real processes, 37 promotions failed in a minute, and the partition stayed without a primary.
+The survivor's last entry must now have the number of the copy's base or last entry. That is sufficient but not necessary, so after two failovers during one copy the command may only warn.
+
+**Tests.** On real processes, `TestRecoveryKeepsWritesInLogOfIncompleteCopy` and `TestRecoveryNamesIncompleteCopyThatDivergentSurvivorCannotContinue`. In the manager,
+`TestRecoveryPlanOmitsRunningLearnerWithoutData`, `TestRecoveryKeepsLogOfIncompleteCopy` and `TestRecoveryPlanNamesCopyThatNoSurvivorCanContinue`.

@@ -40,6 +40,7 @@ func (s *responder) makeResponse(responseType wire.ResponseType, number id.Confi
 		Type: responseType, Partition: uint64(r.partition), Number: uint64(number), ReplicaId: uint64(r.id),
 		Promised:   uint64(r.promised),
 		LastNumber: uint64(r.log.GetLastNumber()), LastIndex: uint64(last), BaseIndex: r.log.GetBase().Index,
+		BaseNumber: r.log.GetBase().Number,
 		Consistent: !r.data.IsCopying() && r.role != roleTombstone, Promotable: number != 0 && r.promotable == number,
 		Tombstone: r.role == roleTombstone, TableDropped: r.isTableDropped, InDoubt: r.restart.doubt != nil,
 		Quarantine: r.quarantine,

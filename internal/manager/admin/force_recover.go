@@ -132,7 +132,7 @@ func (rh *RecoveryHandler) recoverFromSurvivors(call *Call, p *view.Partition, r
 func prependLongestLog(survivors, answers []view.Answer) []view.Answer {
 	first, best := survivors[0].Response, survivors[0]
 	for _, s := range answers {
-		if r := s.Response; isIncompleteCopy(r) && view.CompareLogs(r, best.Response) > 0 && r.BaseIndex <= first.LastIndex &&
+		if r := s.Response; isIncompleteCopy(r) && view.CompareLogs(r, best.Response) > 0 && hasBaseEntry(first, r) &&
 			r.Configuration.GetRecoveryCount() == first.Configuration.GetRecoveryCount() {
 			best = s
 		}
@@ -141,6 +141,12 @@ func prependLongestLog(survivors, answers []view.Answer) []view.Answer {
 		return survivors
 	}
 	return slices.Insert(survivors, 0, best)
+}
+
+// hasBaseEntry reports whether the log of target certainly has the base entry of source. The indexes alone do not show
+// that, because target may end with entries that a failover has replaced.
+func hasBaseEntry(target, source *wire.ReplicaResponse) bool {
+	return source.BaseIndex <= target.LastIndex && (source.BaseNumber == target.LastNumber || source.LastNumber == target.LastNumber)
 }
 
 // isIncompleteCopy accepts nil.

@@ -266,3 +266,31 @@ func TestRecoveryPlanNamesCopyThatNoSurvivorCanContinue(t *testing.T) {
 	testutil.RequireValue(t, "the count of abandoned nodes", len(plan.AbandonedNodes), 3)
 	requireText(t, plan.Warning, "incomplete copy")
 }
+
+// The survivor's log reaches beyond the start of the copy's, but only with entries that a failover has replaced.
+func TestRecoveryPlanNamesCopyThatDivergentSurvivorCannotContinue(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, view.Options{BootstrapReplicaCount: 5})
+	p, survivor := c.getPartition(0), c.listVoters(0)[0]
+	survivor.isCutOff = true
+	for range 20 {
+		c.writeEntry(p.ID)
+	}
+	c.runFor(100 * time.Millisecond)
+	c.killNodes(survivor)
+	c.runUntil(10*time.Second, "another voter is the primary", func() bool { return p.Primary != survivor.getID() })
+	c.runUntilAvailable()
+	others := slices.DeleteFunc(c.listVoters(0), func(n *fakeNode) bool { return n == survivor })
+	copying := others[3]
+	c.startCopyInPlace(0, copying)
+	c.requireWrite(0)
+	c.killNodes(others[:3]...)
+	survivor.isCutOff = false
+	c.startNodes(survivor)
+	c.runFor(time.Second)
+	overlapsLog := copying.getReplicaStatus(p.ID).BaseIndex <= survivor.getReplicaStatus(p.ID).LastIndex
+	testutil.RequireValue(t, "whether the survivor's log reaches the copy's", overlapsLog, true)
+	plan := &keelsonv1.ForceRecoverResponse{}
+	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{}, plan)
+	testutil.RequireValue(t, "the survivors", strings.Join(plan.SurvivingNodes, ","), survivor.heartbeat.Name)
+	testutil.RequireValue(t, "the incomplete nodes", strings.Join(plan.IncompleteNodes, ","), copying.heartbeat.Name)
+}

@@ -463,6 +463,8 @@ type ReplicaResponse struct {
 	LastIndex  uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The log holds the entries after this index. A primary needs the source's base entry in its own log.
 	BaseIndex uint64 `protobuf:"varint,8,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	// The number of the entry at base_index. Release 0.4.0 does not set it.
+	BaseNumber uint64 `protobuf:"fixed64,190,opt,name=base_number,json=baseNumber,proto3" json:"base_number,omitempty"`
 	// The latest configuration entry: ConfigChange if old_voters is not empty, otherwise ConfigFinal.
 	// Set in SEALED, STATUS and ABSENT.
 	Configuration *Configuration `protobuf:"bytes,9,opt,name=configuration,proto3" json:"configuration,omitempty"`
@@ -587,6 +589,13 @@ func (x *ReplicaResponse) GetLastIndex() uint64 {
 func (x *ReplicaResponse) GetBaseIndex() uint64 {
 	if x != nil {
 		return x.BaseIndex
+	}
+	return 0
+}
+
+func (x *ReplicaResponse) GetBaseNumber() uint64 {
+	if x != nil {
+		return x.BaseNumber
 	}
 	return 0
 }
@@ -1208,7 +1217,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\ris_sole_voter\x18< \x01(\bR\visSoleVoterJ\x04\b \x10!\"V\n" +
 	"\x0eStoreAdmission\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12)\n" +
-	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xaa\b\n" +
+	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xcc\b\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1221,7 +1230,9 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x1d\n" +
 	"\n" +
-	"base_index\x18\b \x01(\x04R\tbaseIndex\x12D\n" +
+	"base_index\x18\b \x01(\x04R\tbaseIndex\x12 \n" +
+	"\vbase_number\x18\xbe\x01 \x01(\x06R\n" +
+	"baseNumber\x12D\n" +
 	"\rconfiguration\x18\t \x01(\v2\x1e.keelson.wire.v1.ConfigurationR\rconfiguration\x12\x1e\n" +
 	"\n" +
 	"consistent\x18\n" +

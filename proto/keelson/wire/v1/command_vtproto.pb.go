@@ -323,6 +323,14 @@ func (m *ReplicaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BaseNumber))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.IntactIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntactIndex))
 		i--
@@ -1219,6 +1227,9 @@ func (m *ReplicaResponse) SizeVT() (n int) {
 	}
 	if m.IntactIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntactIndex))
+	}
+	if m.BaseNumber != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2594,6 +2605,16 @@ func (m *ReplicaResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseNumber", wireType)
+			}
+			m.BaseNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4850,6 +4871,16 @@ func (m *ReplicaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseNumber", wireType)
+			}
+			m.BaseNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
