@@ -29,7 +29,7 @@ const manifestReadTimeout = 30 * time.Second
 // backupJob is a job that creates a backup.
 type backupJob struct {
 	*job
-	// claim is nil at cluster version 4, once the job has its summary.
+	// At cluster version 4, claim has the number 0, and is nil for a runner whose job already has its summary.
 	claim     *wire.BackupClaim
 	backupID  repository.BackupID
 	manifests repository.Directory
@@ -58,17 +58,8 @@ func (j *job) createBackup(ctx context.Context) error {
 	return err
 }
 
-// writeSummary completes the backup, unless another writer has come between or has deleted the inherited objects.
 func (b *backupJob) writeSummary(ctx context.Context) error {
-	err := b.confirmClaim(ctx)
-	parent := repository.BackupID{Table: b.backupID.Table, Sequence: b.record.ParentSequence}
-	if err == nil && parent.Sequence != 0 {
-		// The retention of an earlier runner of this job may have deleted the parent.
-		if err = b.repository.RequireBackup(ctx, parent); err != nil && b.repository.RequireBackup(ctx, b.backupID) == nil {
-			err = nil
-		}
-	}
-	if err != nil {
+	if err := b.confirmClaim(ctx); err != nil {
 		return err
 	}
 	return b.repository.WriteSummary(ctx, b.record.Summary)
@@ -103,7 +94,7 @@ func (b *backupJob) loadManifest(ctx context.Context, deadline time.Time) (err e
 }
 
 func (b *backupJob) writeManifest(ctx context.Context) (reference *wire.ObjectReference, _ error) {
-	if pass := b.manifest.Verification; !b.service.hasVersion5() {
+	if pass := b.manifest.Verification; b.claim.Number == 0 {
 		b.manifest.Verification = &wire.VerificationPass{StartAge: pass.StartAge, VerifiedAge: pass.VerifiedAge}
 		defer func() { b.manifest.Verification = pass }()
 	}
@@ -122,6 +113,11 @@ func (b *backupJob) prepareCut(ctx context.Context) error {
 		return err
 	}
 	start := coordinator.Instant{Age: b.claim.Age, Time: b.claim.Time}
+	if pass := b.manifest.Verification; pass != nil && pass.SegmentAges == nil && b.claim.Number != 0 {
+		// A pass of cluster version 4 has no times. Ages begin at the cluster's time, so their lag bounds its outages.
+		lag := max(start.Time-start.Age, 0)
+		pass.StartAge, pass.VerifiedAge = pass.StartAge-lag, pass.VerifiedAge-lag
+	}
 	coordinator.PlanScrub(b.manifest, b.record, start, coordinator.GetVerifyInterval(state.Control, b.record))
 	for isLast := false; err == nil && !isLast; {
 		var target float64
@@ -252,7 +248,7 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 		summary.Backup.TotalBytes += uploaded.TotalBytes
 	}
 	unreadDuration := b.claim.Age - coordinator.GetVerifiedAge(b.manifest)
-	if b.service.hasVersion5() {
+	if b.claim.Number != 0 {
 		// The sum of the transfers, which is all that a primary of release 0.4.0 reports, can count a task twice.
 		b.transferredBytes.Store(addedBytes.Load() + summary.Manifest.SizeBytes)
 		summary.Backup.VerifiedSince = timestamppb.New(time.UnixMicro(max(b.claim.Time-unreadDuration, 0)))
@@ -264,7 +260,7 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 		if !record.NeedsCut && !needsCut.Load() {
 			record.Summary = summary
 		}
-		if coordinator.FindSchedule(control, record) != nil && b.service.hasVersion5() {
+		if coordinator.FindSchedule(control, record) != nil && b.claim.Number != 0 {
 			control.IsScrubOverdue = unreadDuration > coordinator.GetVerifyInterval(control, record)
 		}
 	})

@@ -28,10 +28,16 @@ func (s *Service) deleteBackups(
 	if err != nil {
 		return nil, markFinal(err)
 	}
-	backups, err := s.listDeletableBackups(ctx, target, last, request.IgnorePins)
-	if err == nil {
-		last.Sequence, err = fenceTable(ctx, target, last)
+	if _, err := s.listDeletableBackups(ctx, target, last, request.IgnorePins); err != nil {
+		return nil, err
 	}
+	lastSequence, err := fenceTable(ctx, target, last)
+	if err != nil {
+		return nil, err
+	}
+	// A job may have stored a backup between the first listing and the claim.
+	backups, err := s.listDeletableBackups(ctx, target, last, request.IgnorePins)
+	last.Sequence = lastSequence
 	deadline := time.Now().Add(sliceDuration)
 	for ; err == nil && len(backups) > 0; backups = backups[1:] {
 		if err = target.DeleteSummary(ctx, backups[0]); err == nil && time.Now().After(deadline) {

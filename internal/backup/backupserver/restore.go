@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -30,9 +29,6 @@ func (s *Service) requestRestore(ctx context.Context, invocation *wire.Invocatio
 	if err := decodeRequest(invocation.Body, request); err != nil {
 		return nil, err
 	}
-	if err := s.requireCurrentVersion(ctx); err != nil {
-		return nil, err
-	}
 	source, repositoryID, err := s.connectRepository(ctx, request.Location, false)
 	if err != nil {
 		return nil, markFinal(err)
@@ -49,15 +45,16 @@ func (s *Service) requestRestore(ctx context.Context, invocation *wire.Invocatio
 	return response, err
 }
 
-// requireCurrentVersion fails on a node that has not stored the cluster's version yet, such as one that has just started empty.
-func (s *Service) requireCurrentVersion(ctx context.Context) error {
+// requireClusterVersion asks the manager if the node's stored version is too low, as it is after a start with an empty disk.
+func (s *Service) requireClusterVersion(ctx context.Context, backupID repository.BackupID, needed id.ClusterVersion) error {
 	connected, err := s.config.GetClient()
-	if err != nil || s.config.GetClusterVersion() == id.NewestClusterVersion {
+	if err != nil || s.config.GetClusterVersion() >= needed {
 		return err
 	}
 	status, err := connected.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
-	if stored := s.config.GetClusterVersion(); stored < id.ClusterVersion(status.GetClusterVersion()) {
-		return fmt.Errorf("the node has stored cluster version %d, expected %d", stored, status.ClusterVersion)
+	if err == nil && id.ClusterVersion(status.ClusterVersion) < needed {
+		err = repository.NewError(client.ErrConditionFailed, "backup %s needs cluster version %d, but it is %d; "+
+			"upgrade every server, and run `keelson cluster finalize-upgrade`", backupID, needed, status.ClusterVersion)
 	}
 	return err
 }
@@ -66,12 +63,11 @@ func (s *Service) restoreSelected(ctx context.Context, invocation *wire.Invocati
 	source *repository.Repository, repositoryID uint64, backupID repository.BackupID,
 ) ([]byte, error) {
 	summary, manifest, err := source.ReadBackup(ctx, backupID)
+	if err == nil {
+		err = s.requireClusterVersion(ctx, backupID, repository.FindClusterVersion(manifest))
+	}
 	if err != nil {
 		return nil, err
-	}
-	if version, needed := s.config.GetClusterVersion(), repository.FindClusterVersion(manifest); version < needed {
-		return nil, repository.NewError(client.ErrConditionFailed, "backup %s needs cluster version %d, but it is %d; "+
-			"upgrade every server, and run `keelson cluster finalize-upgrade`", backupID, needed, version)
 	}
 	creation := &keelsonv1.CreateTableRequest{
 		Name: cmp.Or(request.Table, summary.Backup.Table), PartitionCount: summary.Backup.PartitionCount,

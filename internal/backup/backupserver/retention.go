@@ -60,8 +60,6 @@ func (b *backupJob) releasePartitions(ctx context.Context) error {
 		for _, predecessor := range s.predecessors {
 			err = cmp.Or(err, b.repository.DeleteDirectory(ctx, getLastBackupID(predecessor), repository.ManifestDirectoryName))
 		}
-		// A store that permits no deletion only collects claims.
-		_ = b.repository.DeleteOldClaims(ctx, b.getChainID())
 		return err
 	}))
 }

@@ -216,6 +216,8 @@ func (c *Chain) ConfirmClaim(control *wire.BackupControl, record *wire.BackupJob
 	isClaimed := c.ClaimNumber == 0 || c.Claim.GetSequence() == sequence && hasToken(control, c.Claim.GetToken(), sequence)
 	if !isClaimed || c.NewestSequence > record.GetPrecedingSequence() && c.NewestSequence != sequence {
 		return fmt.Errorf("a backup or a claim of another job was added to %s while this job ran", c.URL)
+	} else if c.NewestSequence < record.ParentSequence {
+		return fmt.Errorf("the backup that this job continues was deleted from %s while it ran", c.URL)
 	}
 	return nil
 }

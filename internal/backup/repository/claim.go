@@ -65,15 +65,9 @@ func (r *Repository) WriteClaim(ctx context.Context, chainID ChainID, claim *wir
 	err := r.writePlainMessage(ctx, chainID.formatName(claim.Number), claim, true)
 	if errors.Is(err, errExists) {
 		return fmt.Errorf("%s already has claim %d", r.url, claim.Number)
-	}
-	return err
-}
-
-// DeleteOldClaims keeps the last two claims of a chain, so that a concurrent listing finds one.
-func (r *Repository) DeleteOldClaims(ctx context.Context, chainID ChainID) error {
-	numbersByChain, err := r.ListClaims(ctx)
-	for numbers := numbersByChain[chainID]; err == nil && len(numbers) > 2; numbers = numbers[1:] {
-		err = r.deleteObject(ctx, chainID.formatName(numbers[0]))
+	} else if err == nil && claim.Number > 2 {
+		// Two claims stay, so that a concurrent listing finds one. A store that permits no deletion only collects them.
+		_ = r.deleteObject(ctx, chainID.formatName(claim.Number-2))
 	}
 	return err
 }

@@ -69,6 +69,32 @@ func TestDeleteResumesAndFencesRunningJobOfOtherCluster(t *testing.T) {
 	original.requireRestoredItems(url, "restored", items)
 }
 
+// The job of the other cluster stores its backup after the command has listed the backups, and before its claim.
+func TestDeleteSparesObjectsOfBackupThatPrecedesItsClaim(t *testing.T) {
+	t.Parallel()
+	server, original, c, items := startS3Mock(t), startCluster(t, 1, 3), startCluster(t, 1, 3), make(itemSet, 50)
+	url := server.makeURL("repository")
+	items.changeItems(t, original.client, 1, 64)
+	firstID := original.createBackup(url).BackupID
+	server.refuseRequests(http.MethodPut, "repository/tables/")
+	original.createBackup(url, "--wait=false")
+	original.waitForJob("default", "retries an upload", isAccessDenied)
+	server.setHook(func(method, key string) s3Error {
+		isClaim := method == http.MethodPut && strings.Contains(key, "/claims/")
+		if isClaim {
+			server.clearHook()
+		} else if method == http.MethodPut {
+			return accessDenied
+		}
+		for isClaim && len(server.listKeys("repository/backups/")) < 2 && t.Context().Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		return s3Error{}
+	})
+	c.requireFailure("may still be backed up", "backup", "delete", url, "--yes", "--newest-backup", firstID)
+	c.requireRestoredItems(url, "restored", items)
+}
+
 // The store executes the runner's deletion only after the command has returned.
 func TestNoBackupDisappearsAfterUnschedule(t *testing.T) {
 	t.Parallel()

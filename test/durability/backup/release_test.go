@@ -45,6 +45,7 @@ func TestChainContinuesAcrossUpgradeAndRollback(t *testing.T) {
 	itemsByBackupID := map[string]itemSet{full.BackupID: slices.Clone(items)}
 	continueBackups := func() {
 		items.changeItems(t, c.client, 90+len(itemsByBackupID), 1024)
+		items.changeItems(t, c.client, 190+len(itemsByBackupID), 0)
 		incremental := c.createBackup(store.url, "--keep", "1h")
 		if incremental.TransferredBytes*20 > full.TransferredBytes {
 			t.Fatalf("backup %+v does not continue %+v", incremental, full)
@@ -75,6 +76,7 @@ func TestChainContinuesAcrossUpgradeAndRollback(t *testing.T) {
 	for backupID, expected := range itemsByBackupID {
 		c.requireRestoredItems(store.url, backupID, expected, "--backup", backupID, "--replicas", "1")
 	}
+	testutil.RequireValue(t, "the pins of complete restores", len(store.listObjects(t, "pins/")), 0)
 	c.runShortRetention(store.url)
 	c.createBackup(store.url, "--keep", "1s")
 	c.requireFailure("has no backup", "backup", "verify", store.url, "--backup", droppedID)

@@ -107,21 +107,42 @@ func TestScheduleReplacesDecayedObjectWithinVerifyInterval(t *testing.T) {
 	b.requireFailure("the limit is", "backup", "schedule", b.url, "--table", "orders", "--verify-every", "15d")
 }
 
-// The parent's manifest stands for a backup whose objects were last read 8 days ago.
-func TestStatusWarnsWhileScrubIsOverdue(t *testing.T) {
-	t.Parallel()
-	b := createLargeBackup(t)
-	opened := openRepository(t, b.url)
+// storeVersion4Pass gives the only backup the pass that cluster version 4 stores, with its last reads unreadDuration earlier.
+func (b *largeBackup) storeVersion4Pass(unreadDuration time.Duration) {
+	t, opened := b.t, openRepository(b.t, b.url)
 	backupID, err := opened.SelectBackup(t.Context(), "", "")
 	testutil.RequireNoError(t, err)
 	summary, manifest, err := opened.ReadBackup(t.Context(), backupID)
 	testutil.RequireNoError(t, err)
-	age := manifest.Verification.StartAge - (8 * 24 * time.Hour).Microseconds()
+	age := manifest.Verification.StartAge - unreadDuration.Microseconds()
 	manifest.Verification = &wire.VerificationPass{StartAge: age, VerifiedAge: age}
 	summary.Manifest, err = opened.GetManifestDirectory(backupID.Table).WriteMessage(t.Context(), backupID.Sequence, manifest)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, opened.DeleteSummary(t.Context(), backupID))
 	testutil.RequireNoError(t, opened.WriteSummary(t.Context(), summary))
+}
+
+// The age of partition 0 omits both outages. The first precedes the first job at cluster version 5.
+func TestOutageDoesNotAdvanceVerifiedSince(t *testing.T) {
+	t.Parallel()
+	b := createLargeBackup(t)
+	// The cluster's time is within a second of this clock.
+	limit := time.Now().Add(time.Second)
+	b.storeVersion4Pass(0)
+	for range 2 {
+		b.Kill(b.ListProcesses()...)
+		time.Sleep(10 * time.Second)
+		b.StartProcesses(b.ListProcesses()...)
+		if verifiedSince, _ := b.createCheckedBackup(); verifiedSince.After(limit) {
+			t.Fatalf("verified_since is %v, but some objects were last read before %v", verifiedSince, limit)
+		}
+	}
+}
+
+func TestStatusWarnsWhileScrubIsOverdue(t *testing.T) {
+	t.Parallel()
+	b := createLargeBackup(t)
+	b.storeVersion4Pass(8 * 24 * time.Hour)
 	waitForWarning := func(isExpected bool) {
 		testutil.WaitUntil(t, harness.RecoveryTimeout, fmt.Sprint("the presence of the warning is ", isExpected), func() bool {
 			return strings.Contains(b.GetStatus().String(), "not read within --verify-every") == isExpected
@@ -155,15 +176,19 @@ func TestJobReadsItsShareAndListsNoPartition(t *testing.T) {
 	for round := range 2 {
 		readKeys, listedPrefixes = nil, nil
 		firstSummaryKey := b.server.listKeys("repository/backups/")[0]
+		distinctCount := 0
 		for range 5 {
 			b.items.changeItems(t, b.newTableClient("orders"), 100, 64)
 			time.Sleep(time.Second)
+			earlierCount := len(readKeys)
 			b.createBackup(b.url, "--table", "orders", "--keep", "1s")
+			distinctCount += len(slices.Compact(slices.Sorted(slices.Values(readKeys[earlierCount:]))))
 		}
 		testutil.RequireValue(t, "whether the oldest backup exists", b.server.getObject(firstSummaryKey) != nil, false)
 		// Five shares are two passes. The table is slightly larger than largeTableBytes, and a task may be repeated.
-		if count := len(b.chunkKeys); len(readKeys) > 2*count*11/10 || len(readKeys) < 2*count*9/10 {
-			t.Fatalf("five jobs have read %d inherited chunks, expected two passes over %d", len(readKeys), count)
+		if count := len(b.chunkKeys); distinctCount > 2*count || distinctCount < 2*count*9/10 || len(readKeys) > distinctCount*11/10 {
+			t.Fatalf("five jobs have read %d inherited chunks in %d requests, expected two passes over %d",
+				distinctCount, len(readKeys), count)
 		}
 		for _, prefix := range listedPrefixes {
 			if round > 0 && strings.Contains(prefix, "/tables/") && !strings.HasSuffix(prefix, "/manifests/") {
