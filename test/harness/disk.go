@@ -145,7 +145,7 @@ func (c *Cluster) FlipBit(path string, offset int64) {
 func (c *Cluster) RequireFileIdentity() {
 	c.t.Helper()
 	identity, err := wal.DirectFS{}.IdentifyFile(c.Directory)
-	if err == nil && identity == 0 {
+	if err == nil && identity.BirthTime == 0 {
 		err = errors.New("statx reports no birth time")
 	}
 	RequireFeature(c.t, "a file system with birth times", err)

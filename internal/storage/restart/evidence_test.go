@@ -105,3 +105,40 @@ func TestJudgeLog(t *testing.T) {
 		})
 	}
 }
+
+// remountedDisk reports identity for every file.
+type remountedDisk struct {
+	*memdisk.Disk
+	identity wal.FileIdentity
+}
+
+func (d remountedDisk) IdentifyFile(string) (wal.FileIdentity, error) { return d.identity, nil }
+
+func TestOnlyCopyChangesFileIdentity(t *testing.T) {
+	recorded := wal.FileIdentity{BirthTime: 1000, Inode: 20}
+	for name, test := range map[string]struct {
+		identity wal.FileIdentity
+		isCopy   bool
+	}{
+		"inode renumbered by resize2fs":   {wal.FileIdentity{BirthTime: 1000, Inode: 12}, false},
+		"birth time hidden by FUSE":       {wal.FileIdentity{Inode: 20}, false},
+		"statx refused by seccomp":        {wal.FileIdentity{}, false},
+		"copy with the same inode number": {wal.FileIdentity{BirthTime: 2000, Inode: 20}, true},
+		"copy without a birth time":       {wal.FileIdentity{Inode: 12}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := memdisk.New()
+			openLog := func(identity wal.FileIdentity) *wal.Log {
+				options := wal.Options{FS: remountedDisk{disk, identity}, SegmentSize: 16 * wal.PageSize}
+				log, err := wal.Open("wal", options, func(id.Position, []byte) error { return nil })
+				testutil.RequireNoError(t, err)
+				return log
+			}
+			testutil.RequireNoError(t, openLog(recorded).MarkAsOriginal())
+			log := openLog(test.identity)
+			testutil.RequireValue(t, "IsCopy", log.IsCopy(), test.isCopy)
+			testutil.RequireNoError(t, log.MarkAsCopy())
+			testutil.RequireValue(t, "IsCopy after MarkAsCopy", openLog(test.identity).IsCopy(), true)
+		})
+	}
+}

@@ -36,7 +36,7 @@ type boundsFile struct {
 	file File
 	page []byte
 	// fileIdentity is that of file, and origin selects what the page records about it.
-	fileIdentity uint64
+	fileIdentity FileIdentity
 	origin       fileOrigin
 }
 

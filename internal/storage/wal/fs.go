@@ -20,8 +20,7 @@ type FS interface {
 	OpenFile(path string) (file File, size int64, err error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
-	// IdentifyFile returns a value that differs in every copy of the file, or 0 if the file system has none.
-	IdentifyFile(path string) (uint64, error)
+	IdentifyFile(path string) (FileIdentity, error)
 }
 
 // File is a segment file. Its content and size are durable after Sync. The offset, the length and the memory address

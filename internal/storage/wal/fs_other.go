@@ -12,4 +12,4 @@ func enableDirectIO(*os.File) bool { return false }
 
 func getDirectAlignment(*os.File) int { return PageSize }
 
-func (systemFS) IdentifyFile(string) (uint64, error) { return 0, nil }
+func (systemFS) IdentifyFile(string) (FileIdentity, error) { return FileIdentity{}, nil }

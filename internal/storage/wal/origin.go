@@ -11,12 +11,29 @@ import (
 const (
 	// originOffset is the offset of the record with the identity in the page. Release 0.4.0 ignores and clears it.
 	originOffset = 64
-	originSize   = 8
+	originSize   = 16
 	// originChecksumSeed replaces the log's identity, which a log without segments lacks.
 	originChecksumSeed identity = 0
-	// foreignIdentity is recorded for originCopy.
-	foreignIdentity = 1
 )
+
+// FileIdentity tells a file from its copies. A field is 0 if the file system does not report it.
+type FileIdentity struct {
+	// BirthTime is in nanoseconds. It survives a rename, a new owner and a new mount. Without it, no identity is recorded.
+	BirthTime uint64
+	// Inode decides only where BirthTime is hidden. A new file can get the number of a deleted one, and resize2fs and some
+	// network file systems renumber files.
+	Inode uint64
+}
+
+// foreignIdentity is recorded for originCopy.
+var foreignIdentity = FileIdentity{BirthTime: 1}
+
+func (i FileIdentity) isCopyOf(recorded FileIdentity) bool {
+	if i.BirthTime != 0 || recorded == foreignIdentity {
+		return i.BirthTime != recorded.BirthTime
+	}
+	return i.Inode != 0 && i.Inode != recorded.Inode
+}
 
 // fileOrigin tells whether the bounds file is the one that has recorded its identity.
 type fileOrigin int
@@ -61,7 +78,7 @@ func (s *segmentSet) findOrigin(page []byte) (fileOrigin, error) {
 		return originUnknown, nil
 	}
 	fileIdentity, err := s.fs.IdentifyFile(s.getPath(boundsName))
-	if binary.LittleEndian.Uint64(payload) != fileIdentity {
+	if fileIdentity.isCopyOf(FileIdentity{binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:])}) {
 		return originCopy, err
 	}
 	return originOriginal, err
@@ -74,8 +91,9 @@ func (b *boundsFile) encodeOriginLocked() {
 	}
 	frame := b.page[originOffset:][:recordHeaderSize+originSize]
 	clear(frame)
-	if b.origin != originUnknown && recorded != 0 {
-		binary.LittleEndian.PutUint64(frame[recordHeaderSize:], recorded)
+	if b.origin != originUnknown && recorded.BirthTime != 0 {
+		binary.LittleEndian.PutUint64(frame[recordHeaderSize:], recorded.BirthTime)
+		binary.LittleEndian.PutUint64(frame[recordHeaderSize+8:], recorded.Inode)
 		originChecksumSeed.encodeRecordHeader(frame, boundsPosition)
 	}
 }

@@ -151,7 +151,9 @@ func (d *Disk) OpenFile(path string) (wal.File, int64, error) {
 }
 
 // IdentifyFile implements wal.FS.
-func (d *Disk) IdentifyFile(string) (uint64, error) { return 1<<63 | d.CopyCount, nil }
+func (d *Disk) IdentifyFile(string) (wal.FileIdentity, error) {
+	return wal.FileIdentity{BirthTime: 1<<63 | d.CopyCount}, nil
+}
 
 // Rename implements wal.FS.
 func (d *Disk) Rename(oldPath, newPath string) error {
