@@ -23,6 +23,9 @@ const (
 	markSuffix = ".mark"
 	// markFileSize bytes hold a markFile, and are followed by the absolute path of the store.
 	markFileSize = 1024
+	// keptMarkCount marks take 512 KiB. Up to that number none is removed, because a store that looks deleted may be on an
+	// unmounted volume, or belong to a crashed container that shares the runtime directory.
+	keptMarkCount = 128
 )
 
 // markFile is the mapped part of a file. bootID voids it after a reboot, even outside a tmpfs.
@@ -123,6 +126,9 @@ func openLocked(root *os.Root, name string, flags int) (*os.File, error) {
 // because a lock on any other could refuse a process that is starting.
 func removeOrphanedMarks(root *os.Root) {
 	entries, _ := os.ReadDir(root.Name())
+	if len(entries) < keptMarkCount {
+		return
+	}
 	for _, entry := range entries {
 		content, _ := root.ReadFile(entry.Name())
 		if !strings.HasSuffix(entry.Name(), markSuffix) || len(content) <= markFileSize {

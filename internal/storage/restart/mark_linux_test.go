@@ -43,15 +43,26 @@ func TestMarkOutlivesProcessButNotBoot(t *testing.T) {
 	testutil.RequireValue(t, "the position after a reboot", mark.position.Load(), 0)
 }
 
-func TestStartRemovesOnlyUnusedMarksOfDeletedStores(t *testing.T) {
-	runtimeDirectory, deletedPath, hiddenPath := t.TempDir(), t.TempDir(), t.TempDir()
-	for _, storePath := range []string{t.TempDir(), deletedPath} {
-		_, exitProcess := mustMapMark(t, runtimeDirectory, storePath)
+// The store of a crashed container does not exist in the mount namespace of the one that starts.
+func TestStartKeepsMarkOfInvisibleStore(t *testing.T) {
+	runtimeDirectory, invisiblePath := t.TempDir(), filepath.Join(t.TempDir(), "store")
+	mark, exitProcess := mustMapMark(t, runtimeDirectory, invisiblePath)
+	mark.position.Store(4096)
+	exitProcess()
+	mustMapMark(t, runtimeDirectory, t.TempDir())
+	mark, _ = mustMapMark(t, runtimeDirectory, invisiblePath)
+	testutil.RequireValue(t, "the position after the start of another server", mark.position.Load(), 4096)
+}
+
+func TestStartAtLimitRemovesOnlyUnusedMarksOfDeletedStores(t *testing.T) {
+	runtimeDirectory, parentPath := t.TempDir(), t.TempDir()
+	mustMapMark(t, runtimeDirectory, filepath.Join(parentPath, "invisible"))
+	_, exitProcess := mustMapMark(t, runtimeDirectory, parentPath)
+	exitProcess()
+	for index := range keptMarkCount - 2 {
+		_, exitProcess := mustMapMark(t, runtimeDirectory, filepath.Join(parentPath, fmt.Sprint("deleted-", index)))
 		exitProcess()
 	}
-	mustMapMark(t, runtimeDirectory, hiddenPath)
-	testutil.RequireNoError(t, os.Remove(deletedPath))
-	testutil.RequireNoError(t, os.Remove(hiddenPath))
 	mustMapMark(t, runtimeDirectory, t.TempDir())
 	entries, err := os.ReadDir(getPrivatePath(runtimeDirectory))
 	testutil.RequireNoError(t, err)
