@@ -57,14 +57,11 @@ func (h *Host) AdmitReplicas(
 ) {
 	h.doubtToken = token
 	getLevel := func(partitionID id.Partition, savedLevel wire.DoubtLevel) wire.DoubtLevel {
-		switch cleanStop := admission.GetCleanStop(); {
-		case cleanStop == nil:
-			return max(storeLevel, savedLevel)
-		case slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID)):
-			return max(storeLevel, savedLevel, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN)
-		default:
+		// A listed doubt can have ended between the clean stop and the exit, so only the local evidence decides about it.
+		if cleanStop := admission.GetCleanStop(); cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID)) {
 			return wire.DoubtLevel_DOUBT_LEVEL_NONE
 		}
+		return max(storeLevel, savedLevel)
 	}
 	numbers := map[id.Partition]id.ConfigurationNumber{}
 	for index, encoded := range admission.GetPartitions() {

@@ -9,7 +9,7 @@ var _ = registerMutants([]mutant{
 		"node/agent/heartbeat.go", "min(now-m.contactTime, liveness.MaxContactGap)", "now - m.contactTime",
 	}}},
 	{name: "clean-stop-ends-doubt", test: "TestCleanStopDoesNotEndDoubt", edits: []edit{{
-		"dataplane/replica/doubt.go", "case slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID)):", "case false:",
+		"dataplane/replica/doubt.go", " && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))", "",
 	}}},
 	{name: "clean-stop-ignored", test: "TestFailoverAfterCleanStopsRecordsNoFork", edits: []edit{{
 		"manager/nodes/restart.go", "if n.HasStopped() && n.Record.StoreId == heartbeat.StoreId {", "if false {",
