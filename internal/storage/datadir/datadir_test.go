@@ -196,3 +196,17 @@ func TestReserveIsHeldUntilDiskStopsFilling(t *testing.T) {
 		}
 	}
 }
+
+func TestStartRemovesProbeOfCrashedProcess(t *testing.T) {
+	directory := t.TempDir()
+	probePath := filepath.Join(directory, probeName)
+	_, err := createEmptyFiles(probePath, 1)
+	testutil.RequireNoError(t, err)
+	// A disk below its reserve gets no further probe.
+	disk := &fixedDisk{availableBytes: 8 << 20}
+	_, err = newSpaceMonitor(directory, disk.measureUsage).Check(0, false)
+	testutil.RequireNoError(t, err)
+	if _, err := os.Stat(probePath); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("the result of stat for %s is %v, expected no such directory", probePath, err)
+	}
+}

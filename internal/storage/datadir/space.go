@@ -59,6 +59,8 @@ func (d *Directory) NewSpaceMonitor() *SpaceMonitor {
 }
 
 func newSpaceMonitor(directory string, measureUsage func(path string) (medium.Usage, error)) *SpaceMonitor {
+	// A crash can leave a probe as large as the reserve, which would keep the disk full. The next probe reports a failure.
+	_ = os.RemoveAll(filepath.Join(directory, probeName))
 	return &SpaceMonitor{directory: directory, measureUsage: measureUsage, inodes: openInodeReserve(directory, measureUsage)}
 }
 
