@@ -80,6 +80,7 @@ func (n *node) serveGateway(ctx context.Context, listener net.Listener) error {
 		AllowedHosts: append([]string{n.config.HTTPAddress}, n.config.AllowedHosts...),
 		CheckReady:   n.core.CheckReady, GetClient: n.getClient, Dashboard: dashboard.NewHandler(), Worker: n.hub,
 		BodyMemoryBytes: n.config.getClientBytes(),
+		GetClusterID:    n.core.GetClusterID,
 		OnCall:          n.countGatewayCall,
 	})
 }

@@ -59,6 +59,8 @@ type Config struct {
 	// GetClient returns the client that executes calls. It runs for each call, so it can create the client on first
 	// use. If it is nil, as on a manager member, the API is not served.
 	GetClient func() (*client.Client, error)
+	// GetClusterID returns 0 until the process has joined a cluster.
+	GetClusterID func() uint64
 	// OnCall runs before each call that is forwarded to a partition of table.
 	OnCall func(table string)
 	// BodyMemoryBytes bounds the bodies of all calls in progress, beyond a small allowance for each. Default 128 MiB.

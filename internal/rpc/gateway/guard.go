@@ -13,11 +13,16 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
 
-const profilePath = "/debug/pprof/"
+const (
+	profilePath = "/debug/pprof/"
+	// clusterIDHeader names the only cluster that may execute a request.
+	clusterIDHeader = "Keelson-Cluster-Id"
+)
 
 var (
 	errorWriter = connect.NewErrorWriter()
@@ -102,6 +107,20 @@ func (g *gateway) requireIdentity(next http.Handler, authorize func(*security.Id
 			}
 		}
 		next.ServeHTTP(writer, request.WithContext(security.WithIdentity(request.Context(), identity)))
+	})
+}
+
+// requireCluster refuses a request for another cluster. The code is one after which a client tries its next endpoint.
+func (g *gateway) requireCluster(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch expected, err := id.ParseClusterID(request.Header.Get(clusterIDHeader)); {
+		case err != nil:
+			g.refuseRequest(writer, request, connect.CodeInvalidArgument, err)
+		case expected != 0 && (g.GetClusterID == nil || g.GetClusterID() != expected):
+			g.refuseRequest(writer, request, connect.CodeUnavailable, fmt.Errorf("the node does not belong to cluster %016x", expected))
+		default:
+			next.ServeHTTP(writer, request)
+		}
 	})
 }
 

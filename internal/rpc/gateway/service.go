@@ -32,7 +32,7 @@ func (g *gateway) mountServices(router *http.ServeMux) []string {
 		connect.WithCompression("gzip", nil, nil),
 	)
 	mountUnary := func(path string, handler http.Handler) {
-		router.Handle(path, g.requireIdentity(g.limitCall(handler), nil))
+		router.Handle(path, g.requireIdentity(g.requireCluster(g.limitCall(handler)), nil))
 	}
 	mountUnary(keelsonv1connect.NewStoreServiceHandler(g, options))
 	mountUnary(keelsonv1connect.NewWorkflowServiceHandler(g, options))
@@ -45,7 +45,7 @@ func (g *gateway) mountServices(router *http.ServeMux) []string {
 	if g.Worker != nil {
 		services = append(services, keelsonv1connect.WorkerServiceName)
 		path, handler := keelsonv1connect.NewWorkerServiceHandler(g.Worker, options)
-		router.Handle(path, g.requireIdentity(g.serveStream(handler), func(identity *security.Identity) error {
+		router.Handle(path, g.requireIdentity(g.requireCluster(g.serveStream(handler)), func(identity *security.Identity) error {
 			return identity.AuthorizeConnection(wire.Role_ROLE_WORKER)
 		}))
 	}

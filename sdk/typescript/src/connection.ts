@@ -27,6 +27,8 @@ export interface ConnectionOptions {
   tls?: Pick<TlsOptions, "ca" | "cert" | "key" | "checkServerIdentity">;
   /** A bearer token. It requires `tls`. */
   token?: string;
+  /** The ID that `keelson status` shows. A node of another cluster then refuses every call. */
+  clusterId?: string;
 }
 
 /**
@@ -78,9 +80,12 @@ export class Connection {
   #openStream(headers: OutgoingHttpHeaders): ClientHttp2Stream {
     if (!this.#session || this.#session.http2.closed || this.#session.http2.destroyed) this.#session = this.#dial();
     const session = this.#session;
-    const stream = session.http2.request(
-      this.options.token ? { ...headers, authorization: `Bearer ${this.options.token}` } : headers,
-    );
+    const { token, clusterId } = this.options;
+    const stream = session.http2.request({
+      ...headers,
+      ...(token && { authorization: `Bearer ${token}` }),
+      ...(clusterId && { "keelson-cluster-id": clusterId }),
+    });
     // An idle connection does not keep the process alive.
     if (session.streamCount++ === 0) session.http2.ref();
     stream.once("close", () => {
@@ -137,7 +142,10 @@ function checkNodeIdentity(host: string, certificate: PeerCertificate): Error | 
 }
 
 /** Validates options and returns their endpoints. */
-export function getEndpoints({ endpoints = DEVELOPMENT_ENDPOINTS, tls, token }: ConnectionOptions): string[] {
+export function getEndpoints(options: ConnectionOptions): string[] {
+  const { endpoints = DEVELOPMENT_ENDPOINTS, tls, token, clusterId } = options;
+  if (clusterId && !/^(?!0+$)[0-9a-f]{16}$/i.test(clusterId))
+    throw new TypeError(`clusterId is ${JSON.stringify(clusterId)}, expected the 16 hexadecimal digits of the status`);
   if (endpoints.length === 0) throw new TypeError("endpoints is empty");
   if (token && !tls) throw new TypeError("token requires tls, because it would travel in plaintext");
   const invalid = endpoints.find((endpoint) => !/^[^/\s]+:\d+$/.test(endpoint));

@@ -47,6 +47,19 @@ test("items", async () => {
   await assert.rejects(client.put("shipment-1", "large", new Uint8Array(2 ** 20 + 1)), { code: Code.InvalidArgument });
 });
 
+test("a node executes only calls with its own cluster ID", async () => {
+  const { endpoints } = cluster;
+  assert.throws(() => new Client({ endpoints, clusterId: "production" }), /clusterId is "production"/);
+  const foreign = new Client({ endpoints, clusterId: "0123456789abcdef", timeoutMs: 3000 });
+  await assert.rejects(foreign.put("cluster-id", "", "foreign"), /does not belong to cluster 0123456789abcdef/);
+  foreign.close();
+  const clusterId = JSON.parse(cluster.runCommand("status", "--json")).cluster_id;
+  assert.match(clusterId, /^[0-9a-f]{16}$/);
+  const own = new Client({ endpoints, clusterId, timeoutMs: 30_000 });
+  assert.equal(await own.get("cluster-id", ""), undefined);
+  own.close();
+});
+
 test("expiry and purge", async () => {
   const expireTime = new Date("2200-01-31T00:00:00Z");
   await client.put("customer-1", "dated", "", { expireTime });
