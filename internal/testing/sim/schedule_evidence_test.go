@@ -126,6 +126,31 @@ func TestCrashAfterResolvedRebootNeedsNoWait(t *testing.T) {
 	})
 }
 
+// The voter's clean stop lists a doubt, which the delayed sync ends before the exit.
+func TestDoubtThatEndsAfterCleanStopStaysEnded(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		stopped := s.secondaries[0]
+		s.dropMessages(func(from, to *machine, _ any) bool { return from == s.primary.machine && to == stopped.machine })
+		stopped.stopProcess(true)
+		s.startWithManager(stopped)
+		s.stopNodes(s.primary)
+		s.dropMessages(func(_, to *machine, message any) bool {
+			if peerMessage, _ := message.(*wire.PeerMessage); to == stopped.machine && len(peerMessage.GetEntries()) > 0 {
+				stopped.device.stalledUntil = s.now + 500*time.Millisecond
+			}
+			return false
+		})
+		s.startWithManager(s.primary)
+		s.waitUntil("the voter syncs an entry of the next term", func() bool { return stopped.device.stalledUntil > s.now })
+		s.dropMessages()
+		stopped.process.runAction(func() { stopped.agent.BeginHandover(stopped.process.getTime()) })
+		s.runFor(3 * time.Second)
+		s.stopNodes(s.primary, stopped)
+		s.startNodes(stopped)
+		s.requireWriteWithin(s.now, 2*time.Second)
+	})
+}
+
 // The copy acknowledges a write, and the manager gets none of its heartbeats after the activation.
 func TestOriginalLacksNoWriteOfUnreportedCopy(t *testing.T) {
 	runScript(t, 3, func(s *script) {

@@ -64,6 +64,19 @@ func TestCrashTogetherWithLeaderNeedsNoWait(t *testing.T) {
 	})
 }
 
+// The restart wait overlaps the election, so only the time for the promotion is added to its 20 s.
+func TestPowerLossOfLeadersRackBesideDeadVoterWaitsOnce(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		s.stopNodes(s.secondaries[1])
+		s.runFor(3 * time.Second)
+		s.findLeader().stopProcess(true)
+		s.primary.stopProcess(true)
+		s.runFor(5 * time.Second)
+		s.startNodes(s.primary)
+		s.requireWriteWithin(s.now, 22*time.Second)
+	})
+}
+
 func TestOverlappingCrashesNeedNoWait(t *testing.T) {
 	runScriptWithThreeMembers(t, 3, func(s *script) {
 		s.stopNodes(s.primary, s.secondaries[0])

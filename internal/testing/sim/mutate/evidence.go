@@ -26,6 +26,10 @@ var _ = registerMutants([]mutant{
 	{name: "crash-leaves-doubt", edits: []edit{{
 		"manager/nodes/restart.go", "MarkIsCurrent = isMarkCurrent(n.Record, heartbeat)", "MarkIsCurrent = false",
 	}}},
+	{name: "clean-stop-revives-doubt", test: "TestDoubtThatEndsAfterCleanStopStaysEnded", edits: []edit{{
+		replicaDoubtPath, "return max(storeLevel, savedLevel)\n",
+		"if admission.GetCleanStop() != nil {\nsavedLevel = max(savedLevel, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN)\n}\nreturn max(storeLevel, savedLevel)\n",
+	}}},
 	{name: "no-admission-number", test: "TestPrimaryIgnoresProcessBeforeOneThatItHasHeard", testPackage: "manager/leader", edits: []edit{{
 		replicaDoubtPath, "f.admissionNumber = max(f.admissionNumber, message.AdmissionNumber)", "f.admissionNumber = message.AdmissionNumber",
 	}}},
