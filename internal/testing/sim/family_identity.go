@@ -191,26 +191,51 @@ func replaceByCopy(i *injector, s *identityFaults) bool {
 			return
 		}
 		w.counters["path: outdated copy ran instead of the original"]++
+		// A suspected directory needs the manager and all other voters, and a stopping node does not restart
+		// while faults are suspended.
+		mayBeSuspected := w.oracle.canLoseStore(target.storeID) && !i.hasLostManager &&
+			!slices.ContainsFunc(w.nodes, func(n *node) bool { return n.isStopping })
+		for _, store := range w.oracle.stores {
+			mayBeSuspected = mayBeSuspected && !store.isDamaged
+		}
+		// No high-water mark exposes a complete copy on the same machine, and the original finds its memory mark.
+		isComplete := mayBeSuspected && target.isActive && w.drawChance(0.3)
+		if isComplete {
+			copied, _ = copyVolume(target)
+			copied.files.CopyCount++
+			copied.hostPrefix, copied.wasDamaged = target.hostPrefix, false
+		}
 		target.stopProcess(w.drawChance(0.5))
 		original := s.swapVolume(target, copied)
 		returnTime := w.now + w.drawDelay(4*time.Second)
+		awaitsEndOfDoubts := false
 		i.suspendFaults(func() bool {
-			if target.isActive && target.storeID == original.storeID {
+			isOnStore := target.storeID == original.storeID
+			switch {
+			case awaitsEndOfDoubts:
+				return target.isActive && target.countDoubts() == 0
+			case target.isActive && isOnStore:
 				// The copy has the writes of a running sync too, and so is complete. The node has moved.
 				s.detached = slices.DeleteFunc(s.detached, func(other *volume) bool { return other == original })
-				return true
-			}
-			if w.now < returnTime || target.hasPassedPeerCheck && target.storeID == original.storeID {
+				awaitsEndOfDoubts = isComplete
+				return !awaitsEndOfDoubts
+			case target.hasPassedPeerCheck && isOnStore:
+				if awaitsEndOfDoubts = mayBeSuspected; !awaitsEndOfDoubts {
+					return false
+				}
+				w.counters["path: original returned during the activation of its copy"]++
+			case w.now < returnTime:
 				return false
 			}
 			target.stopProcess(false)
-			if target.storeID == original.storeID {
+			if isOnStore {
 				s.attachVolume(original)
 			} else {
 				s.swapVolume(target, original)
 			}
 			target.startMachine()
-			return true
+			awaitsEndOfDoubts = awaitsEndOfDoubts || isComplete
+			return !awaitsEndOfDoubts
 		})
 	})
 	return true

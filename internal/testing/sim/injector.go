@@ -191,6 +191,7 @@ func runOnNode(action func(*node)) func(*injector) bool {
 func (i *injector) restartGracefully() bool {
 	w := i.world
 	return runOnNode(func(target *node) {
+		target.isStopping = true
 		target.agent.BeginHandover(target.process.getTime())
 		deadline := w.now + time.Second
 		var poll func()

@@ -44,6 +44,8 @@ type nodeProcess struct {
 	primaries []id.Partition
 	// hasPassedPeerCheck is true once a suspected process has asked for its activation.
 	hasPassedPeerCheck bool
+	// isStopping is true once restartGracefully has begun the handover of this process.
+	isStopping bool
 	// stopCause is the error with which the process is stopping.
 	stopCause        error
 	queues           [nodecore.QueueCount]taskQueue

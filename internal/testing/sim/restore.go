@@ -76,15 +76,18 @@ func (r *rollbackRecord) permitsLoss() bool {
 	return r != nil && !r.isRecorded && !r.isShownByMark() && r.owner.world.now >= r.time+minRestartWait
 }
 
+func (n *node) countDoubts() (count int) {
+	for _, s := range n.shards {
+		count += s.GetStatistics().InDoubt
+	}
+	return count
+}
+
 // recordProof precedes the end of n's process.
 func (n *node) recordProof(losesPower bool) {
 	if n.isActive && n.device.log != nil {
 		n.provenFiles = nil
-		doubtCount := 0
-		for _, s := range n.shards {
-			doubtCount += s.GetStatistics().InDoubt
-		}
-		if log := n.device.log; doubtCount == 0 && log.GetDurable() == log.GetEnd() && n.evidence.GetDoubtLevel() == 0 {
+		if log := n.device.log; n.countDoubts() == 0 && log.GetDurable() == log.GetEnd() && n.evidence.GetDoubtLevel() == 0 {
 			n.provenFiles = n.device.files
 		}
 	}
