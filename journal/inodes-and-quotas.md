@@ -40,3 +40,9 @@ A program that takes each inode as soon as it is free drains the reserve in 8 ch
 
 The WAL aligns its batches to 4 KiB, and a node on a device with 8 KiB sectors exited at its first write with "invalid argument". Buffered
 writes would run there, but a torn sector could then hold a batch that was already synced. A server now refuses the directory, and names both sizes.
+
+## Second reading
+
+Under load, all six servers lost every free inode, and crashed three times while another program took what they had freed. Gets succeeded within 0.6 s of each start, and puts 1.2 s after the inodes were freed.
+
+The code had one defect. A crash during a probe left its file, as large as the reserve. A disk below its reserve gets no further probe, so that file could keep it full. A start now removes it.

@@ -65,3 +65,39 @@ and confirmation. Its throughput was not measured.
 
 The simulator permitted a loss after any rollback with silent holders. It now requires that the rollback has left no evidence and that 20 s have passed, or that a node was removed. It also fails if a replica
 is in doubt after a crash alone. Tests of the 6 s rule, of heartbeat dating and of inherited observations went with that code, and tests that needed a doubt now reboot.
+
+## Second reading
+
+**On real processes,** four clients wrote unique keys, and a scan after each round compared them with the acknowledgements. No write was lost.
+
+| Event | Rounds | Result |
+|---|---|---|
+| All six servers crash and two stay down: alone, in loops of up to 12 starts, with a cut, a torn tail or `chown` | 12 | Writes after 0.4 to 1.8 s |
+| The same with reboots, a renamed directory, or a cleaned or stale tmpfs | 10 | 19 to 21 s, no suspicion |
+| A copy or an overwrite of one of 3 or two of 5 voters, then crash loops, reboots or SIGTERM; the holder stays down for 30 s | 27, of which 5 at version 4 | Writes within 1 s of its return |
+| An overwrite on a disk without blocks or inodes, then a reboot | 4 | The suspicion lasts |
+| A copy beside its original, which runs or is cut off | 9 | The original keeps its name |
+| A rolling return to 0.4.0 and a second upgrade | 4 | No suspicion |
+| One or two manager members from before the replacement of the third | 2 | One rejoins. Two need `manager rebuild`, which finds the later table |
+| A whole cluster from copies of running servers, 1.5 s apart | 2 | Needs `manager rebuild`. The manual now says so |
+
+| Defect | Fix |
+|---|---|
+| `resize2fs` renumbered the inode, and a FUSE mount of the same files hid the birth time. Both were suspected | The birth time decides, and the inode number only where that is hidden |
+| A starting server removed the marks of stores that it could not see, as in containers that share `/dev/shm`. A crash then cost 20.2 s instead of 0.4 s, and an overwrite left no evidence | No mark is removed below 128 |
+| A doubt that ended between a clean stop and the exit came back (seed 952226 of 5d71c24c) | A clean stop only ends doubts. Those that it lists are judged as after a crash |
+
+The first fix has a price. A copy onto a file system without birth times is missed if it gets the same inode number, as it did on a new ext4 with 128-byte inodes.
+That is indistinguishable from the FUSE mount, and no later restore on such a file system is recognized either.
+A copy that starts on its original's machine and path leaves its suspicion in the mark, so the returning original is suspected too, until it has matched a primary.
+
+**The changed checks.**
+
+- The tests of heartbeat dating and the mutant `inherited-verdict-ends-wait` guarded deleted code. `new-leader-skips-doubt-wait` and `TestHolderThatIsLongDownGetsTimeToAnswer` guard the remaining rule.
+- The test of a lost rack had become one of a crash. `TestPowerLossOfLeadersRackBesideDeadVoterWaitsOnce` has the power loss again, with 22 s where it had 2 s: the price above also applies beside a voter that is long dead.
+- `TestStoreWithMoreVotesDisplacesRunningNode` rightly needs a clean stop. After a crash, the volume takes the name only if a quorum needs it, and both outcomes have a test.
+- The simulator swaps the original back during its copy's activation again. That had not happened once in 2,000 focused seeds, so the fault now also starts complete copies.
+- The copy epoch changes only where a replica discards its rows, so [the model's exemption](bugs/model-misses-start-of-rebuild.md) is no wider than intended.
+
+**The three assumptions** on rollbacks, clones and `init` were not refuted. The first omitted an overwrite in place before a reboot, and now names it.
+Only ctime could show that, and it has the same value after `chown`.
