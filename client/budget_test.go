@@ -18,7 +18,7 @@ func TestThrottleTimeRestartsAfterProgress(t *testing.T) {
 			defer o.stopWaiting()
 			o.recordFailedAttempt(nil, retry.AccountShed)
 			testutil.RequireValue(t, "whether the first retry is allowed", o.waitAfterShedding(), true)
-			// The retry waits for a slot, and is shed again when the budget is empty.
+			// The retry waits for a permit, and is shed again when the budget is empty.
 			time.Sleep(5 * retry.MaxThrottleTime)
 			if hasProgress {
 				c.successCount.Add(1)

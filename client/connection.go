@@ -69,37 +69,37 @@ func newConnection(conn *transport.Conn, previous *connection) *connection {
 	return &connection{conn: conn, window: window}
 }
 
-// slotUse is the relation of a call to the connection's window.
-type slotUse uint8
+// permitUse is the relation of a call to the connection's window.
+type permitUse uint8
 
 const (
-	// slotUnneeded is for locate and routing requests, which have their own bounds, and for admin calls, which an
+	// permitUnneeded is for locate and routing requests, which have their own bounds, and for admin calls, which an
 	// operator needs during an overload.
-	slotUnneeded slotUse = iota
-	slotNeeded
-	// slotGranted follows waitForWindow.
-	slotGranted
+	permitUnneeded permitUse = iota
+	permitNeeded
+	// permitGranted follows waitForWindow.
+	permitGranted
 )
 
 // callStart holds the arguments of startCall.
 type callStart struct {
 	// deadline may be zero. After it, the request is not written.
 	now, deadline time.Time
-	slot          slotUse
+	permit        permitUse
 }
 
 // startCall sets request.Id and sends request. After an error nothing was sent and no event follows.
 func (c *connection) startCall(ctx context.Context, request *wire.Request, events chan callEvent, start callStart) error {
 	call := pendingCall{
 		events: events, callerContext: ctx, startTime: start.now.Sub(clockOrigin),
-		isLarge: request.SizeVT() > maxSmallRequestBytes, hasSlot: start.slot != slotUnneeded,
+		isLarge: request.SizeVT() > maxSmallRequestBytes, hasPermit: start.permit != permitUnneeded,
 	}
 	c.mutex.Lock()
 	if c.closed {
 		c.mutex.Unlock()
 		return c.conn.Err()
 	}
-	if start.slot == slotNeeded && !c.window.tryAcquireSlot(call.startTime) {
+	if start.permit == permitNeeded && !c.window.tryAcquirePermit(call.startTime) {
 		c.mutex.Unlock()
 		return errWindowFull
 	}
@@ -133,10 +133,10 @@ func (c *connection) startMonitoringLocked() {
 	}
 }
 
-func (c *connection) releaseSlotLocked(call *pendingCall) {
-	if call.hasSlot {
-		call.hasSlot = false
-		c.window.slotCount--
+func (c *connection) releasePermitLocked(call *pendingCall) {
+	if call.hasPermit {
+		call.hasPermit = false
+		c.window.permitCount--
 	}
 }
 
@@ -147,9 +147,9 @@ func (c *connection) cancelCall(requestID uint64, events <-chan callEvent) (even
 	call := c.pending.findCall(requestID)
 	wasPending := call != nil
 	if wasPending {
-		c.releaseSlotLocked(call)
+		c.releasePermitLocked(call)
 		c.pending.removeCall(call)
-		c.window.grantSlots()
+		c.window.grantPermits()
 	}
 	c.mutex.Unlock()
 	for event.kind == callDelayed && (!wasPending || len(events) != 0) {
@@ -217,12 +217,12 @@ func (c *connection) deliverResponses(frames []transport.Frame) {
 		} else if call := c.pending.findCall(requestID); call != nil {
 			events = call.events
 			c.window.recordResponse(now, call, frame.Payload)
-			c.releaseSlotLocked(call)
+			c.releasePermitLocked(call)
 			c.pending.removeCall(call)
 		}
 		receivers = append(receivers, events)
 	}
-	c.window.grantSlots()
+	c.window.grantPermits()
 	c.mutex.Unlock()
 	for index, events := range receivers {
 		if events != nil {
@@ -250,7 +250,7 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 			c.pending.slots = nil // After a burst, this frees the memory and shortens the next scans.
 		}
 		c.limiters.advanceTick(false)
-		c.window.grantSlots()
+		c.window.grantPermits()
 		c.idleTickCount++
 		c.monitored = (c.idleTickCount < idleTicks || !c.window.queue.isEmpty()) && !c.closed
 		return c.monitored
@@ -265,8 +265,8 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 	for index := range c.pending.slots {
 		waiting := &c.pending.slots[index]
 		// A call that waits in the node, for a worker or a quorum, must not stop the others.
-		if waiting.hasSlot && c.tick-waiting.startTick > silenceTicks && waiting.startTime < c.window.deliveredTime {
-			c.releaseSlotLocked(waiting)
+		if waiting.hasPermit && c.tick-waiting.startTick > silenceTicks && waiting.startTime < c.window.deliveredTime {
+			c.releasePermitLocked(waiting)
 		}
 		if waiting.id == 0 || waiting.delayed {
 			continue
@@ -281,7 +281,7 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 		c.window.pingTime = time.Since(clockOrigin)
 	}
 	c.window.setSilent(isSilent)
-	c.window.grantSlots()
+	c.window.grantPermits()
 	c.mutex.Unlock()
 	c.limiters.advanceTick(isSilent)
 	if needsPing {

@@ -24,7 +24,7 @@ const (
 // CPU on refusals, and an open loop accumulates goroutines until every call misses its deadline. journal/overload.md
 // has the measurements.
 type callLimiter struct {
-	// isActive changes under mutex. While it is false, calls take neither a slot nor the mutex.
+	// isActive changes under mutex. While it is false, calls take neither a permit nor the mutex.
 	isActive        atomic.Bool
 	isForLargeCalls bool
 	// shedCause is the node's latest.
@@ -34,10 +34,10 @@ type callLimiter struct {
 	// A node sheds until its queue is empty, which takes limit to its minimum. Below threshold, which is about half
 	// of the limit before that, each accepted call adds 1, as in TCP's slow start.
 	limit, threshold float64
-	slotCount        int
+	permitCount      int
 	// ticksSinceShed counts the monitor's ticks since the last shed call.
 	ticksSinceShed uint64
-	queue          slotQueue
+	queue          permitQueue
 }
 
 type shedCause struct {
@@ -54,12 +54,12 @@ const (
 	resultShed
 )
 
-// acquireSlot reports whether it took a slot, which the caller must pass to finishCall. remaining is the time from now
+// acquirePermit reports whether it took a permit, which the caller must pass to finishCall. remaining is the time from now
 // to the operation's deadline.
-func (l *callLimiter) acquireSlot(ctx context.Context, now time.Time, remaining time.Duration) bool {
+func (l *callLimiter) acquirePermit(ctx context.Context, now time.Time, remaining time.Duration) bool {
 	l.mutex.Lock()
-	if l.queue.isEmpty() && l.hasFreeSlotLocked() {
-		l.slotCount++
+	if l.queue.isEmpty() && l.hasFreePermitLocked() {
+		l.permitCount++
 		l.mutex.Unlock()
 		return true
 	}
@@ -83,15 +83,15 @@ func (l *callLimiter) acquireSlot(ctx context.Context, now time.Time, remaining 
 	return l.queue.removeWaiter(waiter)
 }
 
-// finishCall adjusts the limit for result, and releases the call's slot if hasSlot is set.
-func (l *callLimiter) finishCall(hasSlot bool, result callResult) {
-	if !hasSlot && result != resultShed && !l.isActive.Load() {
+// finishCall adjusts the limit for result, and releases the call's permit if hasPermit is set.
+func (l *callLimiter) finishCall(hasPermit bool, result callResult) {
+	if !hasPermit && result != resultShed && !l.isActive.Load() {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if hasSlot {
-		l.slotCount--
+	if hasPermit {
+		l.permitCount--
 	}
 	switch {
 	case result == resultShed:
@@ -106,16 +106,16 @@ func (l *callLimiter) finishCall(hasSlot bool, result callResult) {
 			l.threshold = max(l.limit/2, l.threshold*thresholdDecay)
 		}
 		l.ticksSinceShed = 0
-		if hasSlot {
+		if hasPermit {
 			l.limit = max(l.limit-1, minLimit)
 		}
-	case result == resultAccepted && hasSlot && l.limit >= l.threshold:
+	case result == resultAccepted && hasPermit && l.limit >= l.threshold:
 		l.limit += limitIncrement
 	case result == resultAccepted:
-		// A call without a slot began before the limit did, so the limit starts at the number that the node had accepted.
+		// A call without a permit began before the limit did, so the limit starts at the number that the node had accepted.
 		l.limit++
 	}
-	l.grantSlotsLocked()
+	l.grantPermitsLocked()
 }
 
 // advanceTick removes the limit if the node no longer sheds. It also does so if isSilent is set, because waiters would
@@ -129,17 +129,17 @@ func (l *callLimiter) advanceTick(isSilent bool) {
 	l.ticksSinceShed++
 	if isSilent || l.ticksSinceShed > limitTicks {
 		l.isActive.Store(false)
-		l.grantSlotsLocked()
+		l.grantPermitsLocked()
 	}
 }
 
-func (l *callLimiter) hasFreeSlotLocked() bool {
-	return l.slotCount < int(l.limit) || !l.isActive.Load()
+func (l *callLimiter) hasFreePermitLocked() bool {
+	return l.permitCount < int(l.limit) || !l.isActive.Load()
 }
 
-func (l *callLimiter) grantSlotsLocked() {
-	for !l.queue.isEmpty() && l.hasFreeSlotLocked() {
-		l.slotCount++
+func (l *callLimiter) grantPermitsLocked() {
+	for !l.queue.isEmpty() && l.hasFreePermitLocked() {
+		l.permitCount++
 		l.queue.grantOldest()
 	}
 }

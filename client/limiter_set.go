@@ -12,7 +12,7 @@ import (
 const (
 	// maxSmallRequestBytes is the size above which receiving a request costs a node much more than refusing it.
 	maxSmallRequestBytes = 16 << 10
-	// A large request that was shed keeps its slot for shedDelayPerByte times its size, which is 2 MB/s.
+	// A large request that was shed keeps its permit for shedDelayPerByte times its size, which is 2 MB/s.
 	shedDelayPerByte = 500 * time.Nanosecond
 	maxShedDelay     = 500 * time.Millisecond
 )
@@ -48,7 +48,7 @@ func (s *limiterSet) findLimiter(o *operation) *callLimiter {
 	return nil
 }
 
-// finishCall passes the result of an attempt to its limiter. If the attempt has a slot, held is that limiter.
+// finishCall passes the result of an attempt to its limiter. If the attempt has a permit, held is that limiter.
 func (s *limiterSet) finishCall(o *operation, held *callLimiter, result callResult) {
 	limiter := held
 	if limiter == nil {

@@ -11,23 +11,23 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// makeFullLimiter returns an active limiter whose minCallLimit slots are taken.
+// makeFullLimiter returns an active limiter whose minCallLimit permits are taken.
 func makeFullLimiter(t *testing.T) *callLimiter {
 	t.Helper()
 	l := &callLimiter{}
 	l.finishCall(false, resultShed)
 	for index := range minCallLimit {
-		if !l.acquireSlot(t.Context(), time.Now(), time.Second) {
-			t.Fatalf("slot %d was refused", index)
+		if !l.acquirePermit(t.Context(), time.Now(), time.Second) {
+			t.Fatalf("permit %d was refused", index)
 		}
 	}
 	return l
 }
 
-// startWaiter returns the channel that receives the result of acquireSlot.
+// startWaiter returns the channel that receives the result of acquirePermit.
 func startWaiter(ctx context.Context, l *callLimiter, remaining time.Duration) <-chan bool {
 	results := make(chan bool, 1)
-	go func() { results <- l.acquireSlot(ctx, time.Now(), remaining) }()
+	go func() { results <- l.acquirePermit(ctx, time.Now(), remaining) }()
 	synctest.Wait()
 	return results
 }
@@ -60,8 +60,8 @@ func TestLimiterRejectsByRemainingTime(t *testing.T) {
 		checkWaiter(t, second, "waiting")
 		cancel()
 		checkWaiter(t, second, "refused")
-		if l.queue.waiters.Len() != 0 || l.slotCount != minCallLimit {
-			t.Fatalf("%d waiters and %d slots remain, expected 0 and %d", l.queue.waiters.Len(), l.slotCount, minCallLimit)
+		if l.queue.waiters.Len() != 0 || l.permitCount != minCallLimit {
+			t.Fatalf("%d waiters and %d permits remain, expected 0 and %d", l.queue.waiters.Len(), l.permitCount, minCallLimit)
 		}
 	})
 }
@@ -70,7 +70,7 @@ func TestLimiterBoundsWaitersAndReleasesThemOnSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := makeFullLimiter(t)
 		for range maxWaitingCount - 1 {
-			go l.acquireSlot(t.Context(), time.Now(), time.Minute)
+			go l.acquirePermit(t.Context(), time.Now(), time.Minute)
 		}
 		synctest.Wait()
 		last := startWaiter(t.Context(), l, time.Minute)
@@ -111,7 +111,7 @@ func TestLimitReturnsToHalfAfterShedding(t *testing.T) {
 		{resultAccepted, 160, limitBefore/2 + 160*limitIncrement},
 	} {
 		for range step.callCount {
-			l.finishCall(l.acquireSlot(t.Context(), time.Now(), time.Second), step.result)
+			l.finishCall(l.acquirePermit(t.Context(), time.Now(), time.Second), step.result)
 		}
 		if l.limit != step.expectedLimit {
 			t.Fatalf("limit = %v after %d calls with result %d, expected %v", l.limit, step.callCount, step.result, step.expectedLimit)

@@ -134,7 +134,7 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 		return false, nil
 	}
 	if limiter := connected.limiters.findLimiter(o); limiter != nil && limiter.isActive.Load() && !o.retry.IsUncertain() {
-		return o.sendWithSlot(target, connected, now, limiter)
+		return o.sendWithPermit(target, connected, now, limiter)
 	}
 	return o.sendAttempt(target, connected, now, nil)
 }
@@ -145,15 +145,15 @@ func (o *operation) isLimited() bool {
 	return o.request.Call == nil && o.request.Workflow == nil && o.request.Admin == nil
 }
 
-// sendWithSlot is sendAttempt for a node that sheds load.
-func (o *operation) sendWithSlot(target *peer, connected *connection, now time.Time, limiter *callLimiter) (finished bool, _ error) {
-	hasSlot := limiter.acquireSlot(o.ctx, now, o.deadline.Sub(now))
+// sendWithPermit is sendAttempt for a node that sheds load.
+func (o *operation) sendWithPermit(target *peer, connected *connection, now time.Time, limiter *callLimiter) (finished bool, _ error) {
+	hasPermit := limiter.acquirePermit(o.ctx, now, o.deadline.Sub(now))
 	now = time.Now()
 	if o.isInterrupted(now) {
-		limiter.finishCall(hasSlot, resultUnanswered)
+		limiter.finishCall(hasPermit, resultUnanswered)
 		return true, o.makeInterruptionError()
 	}
-	if !hasSlot {
+	if !hasPermit {
 		cause := limiter.shedCause.Load()
 		failure := o.makeError(ErrResourceExhausted, "not sent: node "+target.address+" is overloaded: "+cause.message)
 		failure.reason = cause.reason
@@ -166,16 +166,16 @@ func (o *operation) isInterrupted(now time.Time) bool {
 	return !now.Before(o.deadline) || o.ctx.Err() != nil || o.cluster.lifetime.Err() != nil
 }
 
-// sendAttempt is the part of runAttempt that has a connection. It releases a slot of limiter, unless that is nil.
+// sendAttempt is the part of runAttempt that has a connection. It releases a permit of limiter, unless that is nil.
 func (o *operation) sendAttempt(target *peer, connected *connection, now time.Time, limiter *callLimiter) (finished bool, _ error) {
-	slot := slotNeeded
+	permit := permitNeeded
 	if o.partition == 0 {
-		slot = slotUnneeded
+		permit = permitUnneeded
 	}
-	err := o.startCall(connected, now, slot)
+	err := o.startCall(connected, now, permit)
 	if errors.Is(err, errWindowFull) {
-		hasSlot, isRejected := o.waitForWindow(target, connected, now)
-		if !hasSlot {
+		hasPermit, isRejected := o.waitForWindow(target, connected, now)
+		if !hasPermit {
 			connected.limiters.finishCall(o, limiter, resultUnanswered)
 			if isRejected {
 				return true, o.makeError(ErrResourceExhausted, "not sent to "+target.address+": "+err.Error())
@@ -183,7 +183,7 @@ func (o *operation) sendAttempt(target *peer, connected *connection, now time.Ti
 			return false, nil
 		}
 		now = time.Now()
-		err = o.startCall(connected, now, slotGranted)
+		err = o.startCall(connected, now, permitGranted)
 	}
 	if err != nil {
 		connected.limiters.finishCall(o, limiter, resultUnanswered)
@@ -205,12 +205,12 @@ func (o *operation) sendAttempt(target *peer, connected *connection, now time.Ti
 	return o.handleFailure(target)
 }
 
-func (o *operation) startCall(connected *connection, now time.Time, slot slotUse) error {
+func (o *operation) startCall(connected *connection, now time.Time, permit permitUse) error {
 	o.request.Partition = uint64(o.partition)
 	o.request.TimeoutMs = uint32(min(max(o.deadline.Sub(now), 0)/time.Millisecond+1, math.MaxUint32))
 	o.applyPartitionLead()
 	o.retry.PrepareAttempt(&o.request, o.cluster.getLocalTime(now))
-	return connected.startCall(o.ctx, &o.request, o.events, callStart{now: now, deadline: o.deadline, slot: slot})
+	return connected.startCall(o.ctx, &o.request, o.events, callStart{now: now, deadline: o.deadline, permit: permit})
 }
 
 // resetResponse presets the embedded messages, which UnmarshalVT then fills instead of allocating.

@@ -32,8 +32,8 @@ func (globalSource) Uint64() uint64 { return rand.Uint64() }
 type peer struct {
 	address    string
 	connection atomic.Pointer[connection]
-	// searchSlots has an element for each search that polls because of this node.
-	searchSlots chan struct{}
+	// searchPermits has an element for each search that polls because of this node.
+	searchPermits chan struct{}
 
 	// cluster.mutex guards these fields. dial is the latest one, or nil.
 	dial         *dial
@@ -54,7 +54,7 @@ type dial struct {
 
 func (c *cluster) getPeerLocked(address string) *peer {
 	if c.peers[address] == nil {
-		c.peers[address] = &peer{address: address, searchSlots: make(chan struct{}, retry.MaxPollingSearches)}
+		c.peers[address] = &peer{address: address, searchPermits: make(chan struct{}, retry.MaxPollingSearches)}
 	}
 	return c.peers[address]
 }

@@ -18,8 +18,8 @@ type pendingCall struct {
 	// startTime is relative to clockOrigin.
 	startTime        time.Duration
 	delayed, isLarge bool
-	// hasSlot is true while the call counts against the connection's window.
-	hasSlot bool
+	// hasPermit is true while the call counts against the connection's window.
+	hasPermit bool
 }
 
 // pendingTable assigns request IDs and holds the call with ID i at index i modulo its power-of-two capacity. It skips

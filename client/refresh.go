@@ -132,7 +132,7 @@ func (c *cluster) fetchRouting() error {
 	sources := c.listServers()
 	sources = sources[:min(len(sources), maxRefreshSources)]
 	results := make(chan error, len(sources))
-	downloadSlot := make(chan struct{}, 1)
+	downloadPermit := make(chan struct{}, 1)
 	var lastError, refusal error
 	c.mutex.Lock()
 	hedgeDelay := c.scaleDelayLocked(firstHedgeDelay)
@@ -141,7 +141,7 @@ func (c *cluster) fetchRouting() error {
 		var hedge <-chan time.Time
 		if startedCount < len(sources) {
 			source := sources[startedCount]
-			requests.Go(func() { results <- c.fetchRoutingFrom(ctx, source, downloadSlot) })
+			requests.Go(func() { results <- c.fetchRoutingFrom(ctx, source, downloadPermit) })
 			startedCount++
 			hedge = time.After(hedgeDelay)
 		}
@@ -166,21 +166,21 @@ func (c *cluster) fetchRouting() error {
 	return lastError
 }
 
-// fetchRoutingFrom holds downloadSlot during a request for the whole table, until it ends or downloadHedgeDelay ends.
-func (c *cluster) fetchRoutingFrom(ctx context.Context, source *peer, downloadSlot chan struct{}) error {
+// fetchRoutingFrom holds downloadPermit during a request for the whole table, until it ends or downloadHedgeDelay ends.
+func (c *cluster) fetchRoutingFrom(ctx context.Context, source *peer, downloadPermit chan struct{}) error {
 	connected, err := c.connectPeer(ctx, source)
 	if err != nil {
 		return err
 	}
 	if c.makeRoutingRequest().Version == 0 {
 		select {
-		case downloadSlot <- struct{}{}:
+		case downloadPermit <- struct{}{}:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		releaseSlot := sync.OnceFunc(func() { <-downloadSlot })
-		defer releaseSlot()
-		defer time.AfterFunc(downloadHedgeDelay, releaseSlot).Stop()
+		releasePermit := sync.OnceFunc(func() { <-downloadPermit })
+		defer releasePermit()
+		defer time.AfterFunc(downloadHedgeDelay, releasePermit).Stop()
 	}
 	request := c.makeRoutingRequest()
 	response, err := connected.exchangeRequest(ctx, &wire.Request{Routing: request})

@@ -64,19 +64,19 @@ func (c *cluster) leaveSearch(left *search, watcher *operation) {
 	}
 }
 
-// runSearch polls once it has one of the suspect's slots, and until then asks only rarely. A node's partitions fail
-// over together, so when the polling searches end, the others take their slots and find their answers at once.
+// runSearch polls once it has one of the suspect's permits, and until then asks only rarely. A node's partitions fail
+// over together, so when the polling searches end, the others take their permits and find their answers at once.
 func (c *cluster) runSearch(ctx context.Context, active *search) {
-	var slots chan struct{}
+	var permits chan struct{}
 	if active.suspect != nil {
-		slots = active.suspect.searchSlots
+		permits = active.suspect.searchPermits
 	}
 	for {
 		select {
-		case slots <- struct{}{}:
+		case permits <- struct{}{}:
 			for wait.Sleep(ctx, c.runRound(ctx, active)) {
 			}
-			<-slots
+			<-permits
 			return
 		case <-time.After(retry.MaxLocateInterval):
 			c.askReplicas(ctx, active, false)

@@ -20,28 +20,28 @@ var clockOrigin = time.Now()
 // callWindow applies a retry.Window to the operations on one connection. The connection's mutex guards it.
 type callWindow struct {
 	control retry.Window
-	// slotCount is the number of calls that hold a slot, and of waiters that were granted one.
-	slotCount int
+	// permitCount is the number of calls that hold a permit, and of waiters that were granted one.
+	permitCount int
 	// Calls from before deliveredTime are in the node, because it has answered a later request. pingTime is that of the
 	// oldest unanswered ping, or 0.
 	deliveredTime, pingTime time.Duration
-	queue                   slotQueue
+	queue                   permitQueue
 	// silent is closed while the node is silent, so that the waiters take part in a failover.
 	silent   chan struct{}
 	isSilent bool
 }
 
-func (w *callWindow) tryAcquireSlot(now time.Duration) bool {
-	if !w.queue.isEmpty() || !w.control.HasRoom(now, w.slotCount) {
+func (w *callWindow) tryAcquirePermit(now time.Duration) bool {
+	if !w.queue.isEmpty() || !w.control.HasRoom(now, w.permitCount) {
 		return false
 	}
-	w.slotCount++
+	w.permitCount++
 	return true
 }
 
-func (w *callWindow) grantSlots() {
-	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.slotCount) {
-		w.slotCount++
+func (w *callWindow) grantPermits() {
+	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.permitCount) {
+		w.permitCount++
 		w.queue.grantOldest()
 	}
 }
@@ -55,7 +55,7 @@ func (w *callWindow) setSilent(isSilent bool) {
 	w.isSilent = isSilent
 }
 
-// recordResponse runs before the slot of call is released.
+// recordResponse runs before the permit of call is released.
 func (w *callWindow) recordResponse(now time.Duration, call *pendingCall, payload []byte) {
 	w.deliveredTime = max(w.deliveredTime, call.startTime)
 	if !w.control.NeedsSample(now, call.startTime) {
@@ -68,7 +68,7 @@ func (w *callWindow) recordResponse(now time.Duration, call *pendingCall, payloa
 	}
 	w.control.AddSample(now, retry.RoundSample{
 		StartTime: call.startTime, NetworkDelay: max(now-call.startTime-reported.nodeDuration, 0),
-		QuorumDelay: reported.quorumDelay, Backlog: reported.backlog, InFlightCount: w.slotCount,
+		QuorumDelay: reported.quorumDelay, Backlog: reported.backlog, InFlightCount: w.permitCount,
 		IsLarge: call.isLarge || len(payload) > maxSmallRequestBytes,
 	})
 }
@@ -102,14 +102,14 @@ func readDelays(payload []byte) (reported reportedDelays) {
 }
 
 // joinWindowQueue returns nil if mayReject is set and the wait would be too long.
-func (c *connection) joinWindowQueue(now time.Time, remaining time.Duration, mayReject bool) *slotWaiter {
+func (c *connection) joinWindowQueue(now time.Time, remaining time.Duration, mayReject bool) *permitWaiter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if mayReject && !c.window.isSilent && c.window.queue.isTooLong(now, remaining) {
 		return nil
 	}
 	waiter := c.window.queue.addWaiter(now)
-	c.window.grantSlots()
+	c.window.grantPermits()
 	c.startMonitoringLocked()
 	return waiter
 }
@@ -121,19 +121,19 @@ func (c *connection) getSilence() (isSilent bool, silent <-chan struct{}) {
 	return c.window.isSilent, c.window.silent
 }
 
-// leaveWindowQueue passes a slot that waiter has been granted to the next one.
-func (c *connection) leaveWindowQueue(waiter *slotWaiter) {
+// leaveWindowQueue passes a permit that waiter has been granted to the next one.
+func (c *connection) leaveWindowQueue(waiter *permitWaiter) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.window.queue.removeWaiter(waiter) {
-		c.window.slotCount--
-		c.window.grantSlots()
+		c.window.permitCount--
+		c.window.grantPermits()
 	}
 }
 
-// waitForWindow reports whether the operation has a slot of the connection's window, which it must pass to startCall.
+// waitForWindow reports whether the operation has a permit of the connection's window, which it must pass to startCall.
 // Without one it either fails with isRejected, or selects its target again.
-func (o *operation) waitForWindow(target *peer, connected *connection, now time.Time) (hasSlot, isRejected bool) {
+func (o *operation) waitForWindow(target *peer, connected *connection, now time.Time) (hasPermit, isRejected bool) {
 	// An operation that may have been applied gains nothing from an early failure.
 	mayReject, remaining := !o.retry.IsUncertain(), o.deadline.Sub(now)
 	waiter := connected.joinWindowQueue(now, remaining, mayReject)

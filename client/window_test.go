@@ -75,7 +75,7 @@ func TestCallsBeyondWindowFailUnsent(t *testing.T) {
 	}
 }
 
-func TestCallThatWaitsInNodeFreesItsSlot(t *testing.T) {
+func TestCallThatWaitsInNodeFreesItsPermit(t *testing.T) {
 	isHeld := make(chan struct{})
 	_, c := startCongestedCluster(t, func(_ int, request *wire.Request) *wire.Response {
 		if request.Get != nil {

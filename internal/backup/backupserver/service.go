@@ -63,11 +63,11 @@ type Config struct {
 
 // Service is safe for concurrent use.
 type Service struct {
-	config        Config
-	chunkBytes    int
-	requestSlots  *semaphore.Weighted
-	transferSlots *transferSlots
-	bufferPool    sync.Pool
+	config          Config
+	chunkBytes      int
+	requestSlots    *semaphore.Weighted
+	transferLimiter *transferLimiter
+	bufferPool      sync.Pool
 	// schedulers maps an id.Table to its *scheduler.
 	schedulers sync.Map
 	// restoringPartitions has the id.Partition of each running restore task.
@@ -85,7 +85,7 @@ func New(config Config) *Service {
 	slotCount := max(min(budgetBytes/maxChunkBytes, int64(config.CoreCount)), 2)
 	return &Service{
 		config: config, chunkBytes: int(min(budgetBytes/slotCount, maxChunkBytes)),
-		requestSlots: semaphore.NewWeighted(maxRequestCount), transferSlots: newTransferSlots(int(slotCount)),
+		requestSlots: semaphore.NewWeighted(maxRequestCount), transferLimiter: newTransferLimiter(int(slotCount)),
 		bufferPool:   sync.Pool{New: func() any { return &transferBuffers{} }},
 		repositories: map[locationKey]*repository.Repository{},
 	}
@@ -182,7 +182,7 @@ type transferBuffers struct {
 func (s *Service) runTransfers(
 	ctx context.Context, owner transferOwner, transfer func(buffers *transferBuffers, deadline time.Time) error,
 ) error {
-	release, err := s.transferSlots.acquireSlot(ctx, owner)
+	release, err := s.transferLimiter.acquirePermit(ctx, owner)
 	if err != nil {
 		return err
 	}

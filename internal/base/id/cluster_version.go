@@ -20,11 +20,3 @@ const (
 	OldestClusterVersion = ClusterVersion4
 	NewestClusterVersion = ClusterVersion5
 )
-
-// EncodeField returns the value of a protobuf field for v. Version 1 leaves the field unset.
-func (v ClusterVersion) EncodeField() uint32 {
-	if v <= ClusterVersion1 {
-		return 0
-	}
-	return uint32(v)
-}

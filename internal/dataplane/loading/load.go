@@ -207,7 +207,7 @@ func (l *load) releaseReference() {
 				loader.unpinRange(part.keyRange)
 			}
 		}
-		loader.host.GetRangePool().loads.releaseValue(released)
+		loader.host.GetRangePool().loads.ReleaseObject(released, maxFreeCount)
 		released.sparePuts = sparePuts
 		released = parent
 	}

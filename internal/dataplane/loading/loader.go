@@ -174,7 +174,7 @@ func (l *Loader) LoadMisses(done partition.LoadCompletion) {
 	if l.isStopped || !l.HasMisses() {
 		panic("LoadMisses on a stopped primary or without a miss")
 	}
-	started := l.host.GetRangePool().loads.takeValue()
+	started := l.host.GetRangePool().loads.TakeObject()
 	*started = load{
 		loader: l, done: done, err: l.missError, parent: l.current, referenceCount: 1, runningIndex: len(l.running),
 		sparePuts: started.sparePuts,

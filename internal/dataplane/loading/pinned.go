@@ -42,7 +42,7 @@ func (l *Loader) pinRow(key []byte) *pinnedRow {
 		if l.rows == nil {
 			l.rows = map[string]*pinnedRow{}
 		}
-		row = l.host.GetRangePool().rows.takeValue()
+		row = l.host.GetRangePool().rows.TakeObject()
 		row.key = key
 		l.rows[string(key)] = row
 	}
@@ -54,7 +54,7 @@ func (l *Loader) unpinRow(row *pinnedRow) {
 	row.referenceCount--
 	if row.referenceCount == 0 {
 		delete(l.rows, string(row.key))
-		l.host.GetRangePool().rows.releaseValue(row)
+		l.host.GetRangePool().rows.ReleaseObject(row, maxFreeCount)
 	}
 }
 

@@ -16,29 +16,8 @@ type RangePool struct {
 	ranges    []*pinnedRange
 	byteCount int
 	sparePuts partition.SpareBuffer
-	loads     freeList[load]
-	rows      freeList[pinnedRow]
-}
-
-// freeList holds up to maxFreeCount zero values.
-type freeList[T any] []*T
-
-func (l *freeList[T]) takeValue() *T {
-	last := len(*l) - 1
-	if last < 0 {
-		return new(T)
-	}
-	taken := (*l)[last]
-	(*l)[last] = nil
-	*l = (*l)[:last]
-	return taken
-}
-
-func (l *freeList[T]) releaseValue(released *T) {
-	if len(*l) < maxFreeCount {
-		*released = *new(T)
-		*l = append(*l, released)
-	}
+	loads     partition.FreeList[load]
+	rows      partition.FreeList[pinnedRow]
 }
 
 func (p *RangePool) takeRange() *pinnedRange {

@@ -140,7 +140,7 @@ func (r *replica) makeMessage(
 	r.host.message = wire.PeerMessage{
 		Type: messageType, Partition: uint64(r.partition), Number: uint64(number),
 		FromReplica: uint64(r.id), ToReplica: uint64(to.Replica), ToStore: uint64(to.Store),
-		ClusterVersion: r.host.environment.GetClusterVersion().EncodeField(),
+		ClusterVersion: uint32(r.host.environment.GetClusterVersion()),
 	}
 	if carriesAdmissionNumber(messageType) {
 		r.host.message.AdmissionNumber = r.host.admissionNumber

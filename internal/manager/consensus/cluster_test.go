@@ -332,7 +332,7 @@ func (c *testCluster) runUntil(timeout time.Duration, description string, isDone
 		if c.now >= end {
 			for _, p := range c.processes {
 				if p.member != nil {
-					c.t.Log(p.address, p.member.CheckReady(), p.member.raft.Status(), p.member.ListSlots())
+					c.t.Log(p.address, p.member.CheckReady(), p.member.raft.Status(), p.member.ListMembers())
 				}
 			}
 			c.t.Fatalf("not within %v of simulated time: %s", timeout, description)

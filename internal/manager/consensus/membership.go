@@ -31,8 +31,8 @@ func (e NoAnswerError) Error() string {
 
 func (NoAnswerError) Unwrap() error { return ErrInProgress }
 
-// SlotStatus describes a member as the leader sees it.
-type SlotStatus struct {
+// MemberInfo describes a member as the leader sees it.
+type MemberInfo struct {
 	// Zone is empty if it is unknown.
 	Zone                     string
 	Address                  string
@@ -40,12 +40,12 @@ type SlotStatus struct {
 	Voter, Leader, Reachable bool
 }
 
-// ListSlots returns the members.
-func (m *Member) ListSlots() []SlotStatus {
+// ListMembers returns the members.
+func (m *Member) ListMembers() []MemberInfo {
 	lead := m.raft.BasicStatus().Lead
-	statuses := make([]SlotStatus, len(m.membership.Slots))
+	statuses := make([]MemberInfo, len(m.membership.Slots))
 	for index, slot := range m.membership.Slots {
-		statuses[index] = SlotStatus{
+		statuses[index] = MemberInfo{
 			Address: slot.Address, Zone: m.peers.getZone(slot), MemberID: slot.MemberId, Voter: slot.Voter,
 			Leader: slot.MemberId != 0 && slot.MemberId == lead, Reachable: m.peers.isReachable(slot),
 		}

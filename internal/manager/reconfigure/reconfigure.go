@@ -67,7 +67,7 @@ func (rc *Reconfigurer) ProposeRecord(p *view.Partition, next state.PartitionRec
 	number := rc.term.TakeNumber(&next)
 	next.EditChange().PendingNumber = number
 	t := rc.work.GetTask(p)
-	rc.window.slots = append(rc.window.slots, windowSlot{p, a})
+	rc.window.entries = append(rc.window.entries, windowEntry{p, a})
 	a.StartTime = rc.term.Now
 	t.Attempt = a
 	t.Status = nil

@@ -32,7 +32,7 @@ type Window struct {
 	work  *view.WorkQueue
 	nodes *view.NodeSet
 
-	slots []windowSlot
+	entries []windowEntry
 	// Waiting lists the partitions that need a slot, by their failure rank and then oldest first.
 	Waiting [MaxFailureRank + 1][]*view.Partition
 	// timeoutCounts holds the number of promotions of each nodePair that have timed out since one was finalized.
@@ -49,7 +49,7 @@ type nodePair struct{ source, primary id.Node }
 // getNodePair returns the zero value before the promotion.
 func getNodePair(a *view.Attempt) nodePair { return nodePair{a.Source.Node, a.Primary.Node} }
 
-type windowSlot struct {
+type windowEntry struct {
 	partition *view.Partition
 	attempt   *view.Attempt
 }
@@ -58,7 +58,7 @@ func (wd *Window) getWindowCapacity() int {
 	return max(MinWindowCapacity, attemptsPerNode*len(wd.nodes.All))
 }
 
-func (wd *Window) countFreeSlots() int { return wd.getWindowCapacity() - len(wd.slots) }
+func (wd *Window) countFreeSlots() int { return wd.getWindowCapacity() - len(wd.entries) }
 
 // countUsableSlots returns the number of free slots that partitions of a failure rank may take. It can be negative.
 func (wd *Window) countUsableSlots(rank int) int {
@@ -83,7 +83,7 @@ func (wd *Window) enqueueForSlot(p *view.Partition) {
 
 // AdvanceWindow frees the slots of finished attempts and passes them on.
 func (wd *Window) AdvanceWindow() {
-	wd.slots = slices.DeleteFunc(wd.slots, func(s windowSlot) bool {
+	wd.entries = slices.DeleteFunc(wd.entries, func(s windowEntry) bool {
 		p := s.partition
 		a := s.attempt
 		age := wd.term.Now - a.StartTime
@@ -104,7 +104,7 @@ func (wd *Window) AdvanceWindow() {
 	}
 }
 
-func (wd *Window) CountUsedSlots() int { return len(wd.slots) }
+func (wd *Window) CountUsedSlots() int { return len(wd.entries) }
 
 // HasSpareSlots reports whether no failover waits, and work that no client waits for may take count slots.
 func (wd *Window) HasSpareSlots(count int) bool {

@@ -188,14 +188,14 @@ func eraseTwoMembers(i *injector) bool {
 	i.hasLostManager = true
 	first.restartAfter(w.drawTailDelay(time.Second), true)
 	first.eraseDisk()
-	isReplaced := func(slot consensus.SlotStatus) bool {
+	isReplaced := func(slot consensus.MemberInfo) bool {
 		return slot.Address == first.address && slot.MemberID != oldID && (slot.Voter || !awaitsVote)
 	}
 	var poll func()
 	poll = func() {
 		switch leader := w.findLeader(); {
 		case !i.isActive():
-		case leader == nil || !slices.ContainsFunc(leader.member.GetConsensus().ListSlots(), isReplaced):
+		case leader == nil || !slices.ContainsFunc(leader.member.GetConsensus().ListMembers(), isReplaced):
 			w.runAfter(time.Millisecond, poll)
 		default:
 			w.writeTrace("FAULT the disk of %s is lost too", second.name)

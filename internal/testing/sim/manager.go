@@ -62,10 +62,10 @@ func (w *world) findLeader() *managerMachine {
 // areManagersIntact reports whether every member has an undamaged log and is a voter under its present ID.
 func (w *world) areManagersIntact() bool {
 	leader := w.findLeader()
-	if leader == nil || w.operator.isRemovalInFlight() || len(leader.member.GetConsensus().ListSlots()) != len(w.managers) {
+	if leader == nil || w.operator.isRemovalInFlight() || len(leader.member.GetConsensus().ListMembers()) != len(w.managers) {
 		return false
 	}
-	for _, slot := range leader.member.GetConsensus().ListSlots() {
+	for _, slot := range leader.member.GetConsensus().ListMembers() {
 		m := w.managersByAddress[slot.Address]
 		if m.isDamaged || !slot.Voter || len(w.managers) > 1 && slot.MemberID != m.memberID ||
 			!w.isKnownVoter(slot, leader) || m.member == nil || m.member.GetConsensus().CheckReady() != nil {
@@ -77,10 +77,10 @@ func (w *world) areManagersIntact() bool {
 
 // isKnownVoter reports whether every member but the leader has synced its log and lists slot as a voter. Until then the
 // loss of the leader also loses the commit of the promotion.
-func (w *world) isKnownVoter(slot consensus.SlotStatus, leader *managerMachine) bool {
+func (w *world) isKnownVoter(slot consensus.MemberInfo, leader *managerMachine) bool {
 	return !slices.ContainsFunc(w.managers, func(m *managerMachine) bool {
 		return m != leader && (m.member == nil || m.device.syncStart != 0 ||
-			!slices.ContainsFunc(m.member.GetConsensus().ListSlots(), func(known consensus.SlotStatus) bool {
+			!slices.ContainsFunc(m.member.GetConsensus().ListMembers(), func(known consensus.MemberInfo) bool {
 				return known.Voter && known.MemberID == slot.MemberID
 			}))
 	})

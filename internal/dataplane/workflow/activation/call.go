@@ -50,7 +50,7 @@ func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responde
 	if err := record.ValidateMessage(body.Type, body.Id, body.Method, body.Input); err != nil {
 		return err
 	}
-	added := t.engine.freeCalls.takeObject()
+	added := t.engine.freeCalls.TakeObject()
 	*added = call{
 		respond: respond, method: body.Method, input: body.Input, timeout: time.Duration(request.TimeoutMs) * time.Millisecond,
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -61,9 +62,9 @@ type Engine struct {
 
 	// prefetchSum keeps the compiler from removing the reads of prefetchTasks.
 	prefetchSum uint64
-	freeCalls   freeList[call]
-	freeTasks   freeList[task]
-	freeReplies freeList[callReply]
+	freeCalls   partition.FreeList[call]
+	freeTasks   partition.FreeList[task]
+	freeReplies partition.FreeList[callReply]
 	// Scratch space that is reused between calls.
 	response     wire.Response
 	callResponse keelsonv1.CallResponse

@@ -10,31 +10,8 @@ import (
 // The objects of a step that ends normally are reused, so that it allocates little and works in memory that the processor
 // has cached. Those of any other outcome are left to the garbage collector.
 
-// maxFreeObjects bounds each freeList.
+// maxFreeObjects bounds each free list.
 const maxFreeObjects = 512
-
-// freeList holds objects that nothing refers to.
-type freeList[T any] []*T
-
-// takeObject returns a new or a released object.
-func (l *freeList[T]) takeObject() *T {
-	last := len(*l) - 1
-	if last < 0 {
-		return new(T)
-	}
-	taken := (*l)[last]
-	(*l)[last] = nil // The object may never be released.
-	*l = (*l)[:last]
-	return taken
-}
-
-// releaseObject clears released, so that it keeps nothing else alive.
-func (l *freeList[T]) releaseObject(released *T) {
-	if len(*l) < maxFreeObjects {
-		*released = *new(T)
-		*l = append(*l, released)
-	}
-}
 
 // callReply is the response to a call that waits for its step's commit.
 type callReply struct {
@@ -57,7 +34,7 @@ func (e *Engine) makeScratchResponse(output []byte, number uint64) *wire.Respons
 
 // respondAfterCommit is kv.RespondAfter for a result of makeScratchResponse.
 func (e *Engine) respondAfterCommit(result *wire.Response, respond partition.Responder) partition.Completion {
-	reply := e.freeReplies.takeObject()
+	reply := e.freeReplies.TakeObject()
 	if reply.done == nil {
 		reply.engine = e
 		reply.done = reply.sendResponse

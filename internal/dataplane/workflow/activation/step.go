@@ -45,7 +45,7 @@ func (e *Engine) handleResult(sender *dispatch.Worker, result *keelsonv1.TaskRes
 		workflow.step = nil
 		finished.chargeResult(result)
 		finished.finishStep(result)
-		e.freeTasks.releaseObject(finished)
+		e.freeTasks.ReleaseObject(finished, maxFreeObjects)
 	}
 	workflow.Advance()
 }
@@ -261,7 +261,7 @@ func (t *task) answerCall(batch *partition.Batch, output []byte) partition.Compl
 		engine.items.RecordResult(w.Partition.Primary, batch, &t.call.operation, response)
 	}
 	done := engine.respondAfterCommit(response, w.calls.popCall().respond)
-	engine.freeCalls.releaseObject(t.call)
+	engine.freeCalls.ReleaseObject(t.call, maxFreeObjects)
 	t.call = nil
 	return done
 }

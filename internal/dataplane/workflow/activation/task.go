@@ -44,7 +44,7 @@ type task struct {
 func (t *task) isClientCall() bool { return t.call != nil && t.call.stepRequestID == 0 }
 
 func startStep(workflow *Instance, next work) {
-	step := workflow.table.engine.freeTasks.takeObject()
+	step := workflow.table.engine.freeTasks.TakeObject()
 	*step = task{
 		instance: workflow, method: next.getMethod(), call: next.call, timer: next.timer,
 		cause: next.message.GetCause(), messageTime: id.Time(next.message.GetTime()),

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// The slots count as stalled if none has been acquired for stallTimeout.
+	// The permits count as stalled if none has been acquired for stallTimeout.
 	stallTimeout      = 3 * sliceDuration
 	stallPollInterval = 100 * time.Millisecond
-	// These bound the reserve slots in use, in all and for one URL.
+	// These bound the reserve permits in use, in all and for one URL.
 	maxReserveCount, maxReserveCountPerURL = 4, 2
 )
 
@@ -23,9 +23,9 @@ type transferOwner struct {
 	table id.Table
 }
 
-// transferSlots bounds a node's transfers, and thereby their memory. While all slots are stalled, an owner that has none
-// of them gets one reserve slot.
-type transferSlots struct {
+// transferLimiter bounds a node's transfers, and thereby their memory. While all permits are stalled, an owner that has none
+// of them gets one reserve permit.
+type transferLimiter struct {
 	semaphore chan struct{}
 
 	mutex                                sync.Mutex
@@ -33,11 +33,11 @@ type transferSlots struct {
 	owners, reserveOwners, waitingOwners []transferOwner
 }
 
-func newTransferSlots(slotCount int) *transferSlots {
-	return &transferSlots{semaphore: make(chan struct{}, slotCount)}
+func newTransferLimiter(permitCount int) *transferLimiter {
+	return &transferLimiter{semaphore: make(chan struct{}, permitCount)}
 }
 
-func (s *transferSlots) acquireSlot(ctx context.Context, owner transferOwner) (release func(), _ error) {
+func (s *transferLimiter) acquirePermit(ctx context.Context, owner transferOwner) (release func(), _ error) {
 	s.mutex.Lock()
 	s.waitingOwners = append(s.waitingOwners, owner)
 	s.mutex.Unlock()
@@ -65,8 +65,8 @@ func (s *transferSlots) acquireSlot(ctx context.Context, owner transferOwner) (r
 	}
 }
 
-// tryAddOwner fails if owner has at least half of the slots while another owner waits.
-func (s *transferSlots) tryAddOwner(owner transferOwner) bool {
+// tryAddOwner fails if owner has at least half of the permits while another owner waits.
+func (s *transferLimiter) tryAddOwner(owner transferOwner) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isOther := func(other transferOwner) bool { return other != owner }
@@ -77,7 +77,7 @@ func (s *transferSlots) tryAddOwner(owner transferOwner) bool {
 	return true
 }
 
-func (s *transferSlots) tryAcquireReserve(owner transferOwner) bool {
+func (s *transferLimiter) tryAcquireReserve(owner transferOwner) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	countForURL := 0
@@ -94,7 +94,7 @@ func (s *transferSlots) tryAcquireReserve(owner transferOwner) bool {
 	return true
 }
 
-func (s *transferSlots) removeOwner(owners *[]transferOwner, owner transferOwner) {
+func (s *transferLimiter) removeOwner(owners *[]transferOwner, owner transferOwner) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := slices.Index(*owners, owner)

@@ -9,12 +9,12 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 )
 
-func TestLongTransfersLeaveSlotsForOtherTable(t *testing.T) {
+func TestLongTransfersLeavePermitsForOtherTable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const transferCount = 10 * tasksPerNode
-		slots, ctx := newTransferSlots(2), t.Context()
+		limiter, ctx := newTransferLimiter(2), t.Context()
 		runTransfer := func(owner transferOwner, duration time.Duration) {
-			if release, err := slots.acquireSlot(ctx, owner); err == nil {
+			if release, err := limiter.acquirePermit(ctx, owner); err == nil {
 				wait.Sleep(ctx, duration)
 				release()
 			}
