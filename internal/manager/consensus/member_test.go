@@ -9,6 +9,8 @@ import (
 	"time"
 
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
 func startCluster(t *testing.T, memberCount int) *testCluster {
@@ -314,7 +316,7 @@ func TestRemovalCountsNoContactFromEarlierTerm(t *testing.T) {
 }
 
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range testutil.ScaleCount[uint64](40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, seed, 3+2*int(seed%2))

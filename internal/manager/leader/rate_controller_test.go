@@ -11,6 +11,7 @@ import (
 )
 
 func TestAddedNodesReceiveReplicasInLargeCluster(t *testing.T) {
+	testutil.SkipIfShort(t, "it simulates 2,600 nodes")
 	t.Parallel()
 	// At this size the rate controller's burst is over twice MinBurstCredit.
 	const nodeCount = 2600

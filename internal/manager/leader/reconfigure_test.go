@@ -179,6 +179,7 @@ func TestUnreachableQuorumIsNotSealed(t *testing.T) {
 }
 
 func TestCutOffPrimaryIsReplacedOnce(t *testing.T) {
+	testutil.SkipIfShort(t, "it simulates 10 minutes")
 	c := startCluster(t, 3, 3, 9, view.Options{})
 	c.nodes[0].isCutOff = true
 	for range 1200 {
@@ -246,7 +247,7 @@ func TestWipedLearnerIsNotMadeVoter(t *testing.T) {
 
 func TestRandomFaultsLoseNoWriteAndEndHealthy(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(150) {
+	for seed := range testutil.ScaleCount[uint64](150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed)

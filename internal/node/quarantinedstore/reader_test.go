@@ -173,6 +173,7 @@ func TestIntactLogYieldsItsLastEntry(t *testing.T) {
 }
 
 func TestLogWithGapsYieldsStateThatReplicaOnceHad(t *testing.T) {
+	testutil.SkipIfShort(t, "it reads 20,000 logs")
 	advancedCount := 0
 	for seed := range uint64(20000) {
 		r := newRandomReplica(seed)

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
 func writeText(t *testing.T, path, content string) {
@@ -153,6 +155,7 @@ func TestExpiringCertificateHasWarning(t *testing.T) {
 
 // About one certificate in 500 has a base64 line that starts like a comment.
 func TestEveryAuthorityIsParsed(t *testing.T) {
+	testutil.SkipIfShort(t, "it creates 20,000 certificates")
 	_, key, _ := ed25519.GenerateKey(nil)
 	slashLineCount := 0
 	for range 20_000 {

@@ -36,7 +36,7 @@ var (
 
 func runSeeds(t *testing.T, seedCount int, test func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	for index := range seedCount * *seedFactor {
+	for index := range testutil.ScaleCount(seedCount) * *seedFactor {
 		seed := *firstSeed + uint64(index)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

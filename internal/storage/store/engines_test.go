@@ -32,6 +32,9 @@ func runOnEngines(t *testing.T, budgets []int64, test func(t *testing.T, disk te
 			if name == "runs-on-disk" && index < len(budgets)-1 {
 				continue
 			}
+			if testing.Short() && (name != "concurrent-runs" || index != 0 && index != len(budgets)-1) {
+				continue
+			}
 			t.Run(name+"/"+humanize.IBytes(uint64(memoryBytes)), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(uint64(index), *testSeed))

@@ -3,9 +3,11 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
-// quickSeedCount seeds run in every test run. Change neither the range nor the faults to make a failure go away.
+// quickSeedCount seeds run in every full test run. Change neither the range nor the faults to make a failure go away.
 const quickSeedCount = 150
 
 func TestQuickSeeds(t *testing.T) { runQuickSeeds(t, Selection{}, "") }
@@ -14,7 +16,7 @@ func TestQuickOutageSeeds(t *testing.T) { runQuickSeeds(t, Selection{Outages: tr
 
 // runQuickSeeds needs the flags with which the simulate command makes the same selection.
 func runQuickSeeds(t *testing.T, selection Selection, flags string) {
-	for seed := range uint64(quickSeedCount) {
+	for seed := range testutil.ScaleCount[uint64](quickSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := Run(seed, selection, nil).Violation; err != nil {
@@ -26,7 +28,7 @@ func runQuickSeeds(t *testing.T, selection Selection, flags string) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(22) {
+	for seed := range testutil.ScaleCount[uint64](22) {
 		selection := Selection{Outages: seed%3 == 2}
 		if first, second := Run(seed, selection, nil), Run(seed, selection, nil); first.Digest != second.Digest || first.EventCount != second.EventCount {
 			t.Errorf("seed %d: digests %x and %x after %d and %d events", seed, first.Digest, second.Digest, first.EventCount, second.EventCount)

@@ -36,7 +36,7 @@ type randomRun struct {
 var sourceIDs = []string{"a", "b", "c"}
 
 func TestRandomFaultsKeepEffectsExactlyOnce(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range testutil.ScaleCount[uint64](300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := &randomRun{
 				fixture: newFixture(t), random: rand.New(rand.NewPCG(seed, 0)), faultsEnabled: true,
