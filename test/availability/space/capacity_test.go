@@ -1,6 +1,8 @@
 package space
 
 import (
+	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -28,27 +30,63 @@ func waitForReplicaCount(cluster *harness.Cluster, node *harness.Process, lowest
 	})
 }
 
-// One disk has a third of the size of the four others. Another program then fills it.
-func TestReplicasFollowDiskSizeAndLeaveFilledDisk(t *testing.T) {
+const smallBytes = 256 << 20
+
+// startWithSmallDisk gives the first node a file system of smallBytes, and the others one of factor times that.
+func startWithSmallDisk(t *testing.T, shape devcluster.Shape, factor int) *harness.Cluster {
 	t.Parallel()
-	const smallBytes = 256 << 20
-	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{PartitionCount: 26}, Configure: func(spec *devcluster.Spec) {
+	return harness.Start(t, harness.Options{Shape: shape, Configure: func(spec *devcluster.Spec) {
 		if spec.Role != devcluster.RoleNode {
 			return
 		}
-		options := fmt.Sprint("size=", smallBytes*(1+2*min(spec.Index, 1)))
+		size := smallBytes
+		if spec.Index > 0 {
+			size *= factor
+		}
 		testutil.RequireNoError(t, os.MkdirAll(spec.DataDirectory, 0o700))
-		harness.RequireFeature(t, "tmpfs", syscall.Mount("tmpfs", spec.DataDirectory, "tmpfs", 0, options))
+		harness.RequireFeature(t, "tmpfs", syscall.Mount("tmpfs", spec.DataDirectory, "tmpfs", 0, fmt.Sprint("size=", size)))
 		t.Cleanup(func() { testutil.RequireNoError(t, syscall.Unmount(spec.DataDirectory, syscall.MNT_DETACH)) })
 	}})
+}
+
+func measureFileSystem(t *testing.T, node *harness.Process) (totalBytes, freeBytes int64) {
+	var usage syscall.Statfs_t
+	testutil.RequireNoError(t, syscall.Statfs(node.DataDirectory, &usage))
+	return int64(usage.Blocks) * usage.Bsize, int64(usage.Bavail) * usage.Bsize
+}
+
+// With equal replica counts, the small disk would be full at 54% of all space. The WAL and the merges of such small
+// disks take too large a part for a limit of 80%.
+func TestUnequalDisksTakeWritesUpTo70Percent(t *testing.T) {
+	cluster := startWithSmallDisk(t, devcluster.Shape{NodeCount: 4, PartitionCount: 56}, 2)
+	waitForReplicaCount(cluster, cluster.ListNodes()[0], 23, 25)
+	database, value := cluster.NewClient(), make([]byte, 128<<10)
+	for index, usedBytes := 0, int64(0); usedBytes < 7*smallBytes*70/100; index++ {
+		rand.Read(value)
+		ctx, cancel := context.WithTimeout(t.Context(), harness.RecoveryTimeout)
+		_, err := database.Put(ctx, fmt.Sprint("key-", index), "value", value)
+		cancel()
+		if err != nil {
+			t.Fatalf("a put failed at %d%% of all space: %v", usedBytes*100/(7*smallBytes), err)
+		}
+		usedBytes = 0
+		for _, node := range cluster.ListNodes() {
+			totalBytes, freeBytes := measureFileSystem(t, node)
+			usedBytes += totalBytes - freeBytes
+		}
+	}
+}
+
+// One disk has a third of the size of the four others. Another program then fills it.
+func TestReplicasFollowDiskSizeAndLeaveFilledDisk(t *testing.T) {
+	cluster := startWithSmallDisk(t, devcluster.Shape{PartitionCount: 26}, 3)
 	small := cluster.ListNodes()[0]
 	waitForReplicaCount(cluster, small, 5, 7)
 	load := cluster.StartLoad(verify.Options{KeyCount: 64})
 	load.WaitForProgress()
-	var usage syscall.Statfs_t
-	testutil.RequireNoError(t, syscall.Statfs(small.DataDirectory, &usage))
+	_, freeBytes := measureFileSystem(t, small)
 	path := filepath.Join(small.DataDirectory, "other")
-	testutil.RequireNoError(t, os.WriteFile(path, make([]byte, int64(usage.Bavail)*usage.Bsize-smallBytes/100), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, make([]byte, freeBytes-smallBytes/100), 0o600))
 	waitForReplicaCount(cluster, small, 0, 4)
 	testutil.RequireNoError(t, os.Remove(path))
 	load.WaitForProgress()
