@@ -49,3 +49,5 @@ property test for the repair of a rack found 65 peers.
 ## Smaller cells
 
 Cells have since shrunk from 48 nodes to between 5 and 8. [Packets on small machines](packets.md) has the gain and the price.
+
+Later changes: [zones](zones.md), [unequal disks](disk-balance.md) and [replacements that keep cells](cell-repair.md).
