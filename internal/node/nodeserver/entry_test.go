@@ -21,7 +21,7 @@ func (timelessEnvironment) GetClusterClock() *clustertime.Clock { return nil }
 
 // newTestNode returns a node with one empty shard, and a loop that is not started.
 func newTestNode(t *testing.T) *node {
-	n := &node{startTime: time.Now().Add(-time.Second), coreCount: 1}
+	n := &node{startTime: time.Now().Add(-time.Second), coreCount: 1, metrics: &metrics{}}
 	config := shard.Config{Host: replica.Config{Environment: timelessEnvironment{}}}
 	n.shards = []*shardRunner{{node: n, shard: &nodecore.Shard{Shard: shard.New(config)}}}
 	var err error
