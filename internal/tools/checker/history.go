@@ -63,6 +63,8 @@ type Operation struct {
 	// Partition holds Key. If it is 0, the order across keys is not checked.
 	Partition id.Partition `json:"partition,omitempty"`
 	Outcome   Outcome      `json:"outcome"`
+	// Error is the message of the latest failed attempt. No check depends on it.
+	Error string `json:"error,omitempty"`
 	// Final marks a read that started after the load ended: a scan of the whole key, or a read-only call.
 	Final bool `json:"final,omitempty"`
 

@@ -66,7 +66,11 @@ func executeOperation[Request any, Response proto.Message](
 		ctx, cancel := context.WithTimeout(context.Background(), c.options.OperationTimeout)
 		defer cancel()
 		response, err := method(ctx, request)
-		return response, c.classifyError(operation, err)
+		outcome := c.classifyError(operation, err)
+		if !hasResult(outcome) {
+			operation.Error = err.Error()
+		}
+		return response, outcome
 	}
 	operation.Start = c.GetTime()
 	response, outcome := attempt()

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,8 @@ type Summary struct {
 	// ResultCount counts successes and failed conditions, and ErrorCount all other outcomes.
 	ResultCount int `json:"result_count"`
 	ErrorCount  int `json:"error_count"`
+	// FirstError is the message of the first of those outcomes.
+	FirstError string `json:"first_error,omitempty"`
 	// The latencies include errors.
 	MedianLatency time.Duration `json:"median_latency_ns"`
 	P99Latency    time.Duration `json:"p99_latency_ns"`
@@ -32,6 +35,7 @@ func Summarize(operations []checker.Operation, kinds ...checker.Kind) Summary {
 			summary.ResultCount++
 		} else {
 			summary.ErrorCount++
+			summary.FirstError = cmp.Or(summary.FirstError, operation.Error)
 		}
 	}
 	if count := len(latencies); count > 0 {
@@ -44,6 +48,10 @@ func Summarize(operations []checker.Operation, kinds ...checker.Kind) Summary {
 }
 
 func (s Summary) String() string {
-	return fmt.Sprintf("%d results, %d errors, latency p50 %v, p99 %v, max %v", s.ResultCount, s.ErrorCount,
+	text := fmt.Sprintf("%d results, %d errors, latency p50 %v, p99 %v, max %v", s.ResultCount, s.ErrorCount,
 		s.MedianLatency.Round(time.Microsecond), s.P99Latency.Round(time.Microsecond), s.MaxLatency.Round(time.Microsecond))
+	if s.FirstError != "" {
+		text += "; first error: " + s.FirstError
+	}
+	return text
 }
