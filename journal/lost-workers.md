@@ -38,8 +38,40 @@ and a notice in the worker protocol. A `Run` function that ended its worker afte
 
 ## Costs
 
-- A link that flaps for a time T delays work by up to about 1.5 T afterwards, unless an operator retries it.
+- Workers that are killed or stall again and again for a time T delay work by up to about 1.7 T afterwards, unless an operator retries it. So does a flapping link to a worker of 0.4.0.
 - A message that ends its worker is never parked. It causes about 14 exits in its first hour, and one more for each doubling of the time.
 - A call that ends its worker gets no final error, only its deadline.
-- A step of 25 s beside a sink that ends the worker after 3 s waits until the jitter separates them. That took over 10 minutes for at least one of 20 seeds, so that test now runs for an hour.
+- A step of 25 s beside a sink that ends the worker after 3 s has up to six backoffs. Release 0.4.0 gave it none.
 - A `Run` function that ends its worker after over 30 s gets no backoff.
+
+## Independent test and second reading
+
+A random application ran on four nodes and three workers, and a checker replayed every step, message, timer and effect. No run had a violation or left a parked workflow. Each row is one run, at a load average of 400.
+
+| Fault | Steps | Last backoff ends, after the fault |
+|---|---|---|
+| Flapping link for 70 s, workers of 0.4.0 | 11,675 | **52 s** |
+| The same with the rule below | 10,626 | 2.5 s |
+| Crash loops of workers of 0.4.0, crashes and moves of primaries, for 50 s | 23,207 | **50 s** |
+| Crash loops, while nodes alternate between both releases | 19,037 | 2.3 s |
+
+**A flapping link is an ordinary fault, and missed the 30 s.** A worker now registers with `follows_link_failure` if its previous stream to the node ended while the process ran.
+The loss of such a stream counts against nothing. A culprit ends that process once without being counted, and is counted on the next.
+
+| Option | Verdict |
+|---|---|
+| Cap the backoff at 30 s | A culprit would end a worker twice a minute for ever |
+| Take `retired_task_count` as the evidence, which old workers send too | It is 0 while the work waits in a backoff, so the doubling would continue |
+| Any surviving process | A TypeScript handler that blocks the event loop ends the stream and survives. It would never be isolated |
+| A process that survived without a stall of 600 ms | Chosen |
+
+Workers that are killed from outside remain equal to a culprit's.
+
+**The late-exit tests had been weakened** from 10 minutes to an hour. The cause was a real tail: the healthy step and the culprit drew from the same range, so each doubling separated them only by chance.
+A step now waits 1.625 to 1.656 times the base, between two consecutive ranges of the others. The tests run for 10 minutes again, with 100 seeds instead of 20, and allow six backoffs.
+A first choice of 1.75 to 1.875 needed seven or more, because the step's count can be one behind the culprit's. The old check of no failed step cannot return without suspects.
+
+**One effect in the first retry** costs about one more round trip for each doubling, and no effect or order. Accepted.
+
+**Assumptions.** Neither was refuted. In Go, storing every zero on any change would freeze a default that a step has only read, which is the same error in the other direction. TypeScript can observe
+assignments, and does, outside the exceptions in the guide. For business keys, the evidence of an earlier use is only in the sink.

@@ -151,15 +151,16 @@ func (c *connector) followDirections(ctx context.Context, batch *keelsonv1.NodeB
 // tasks that its last stream retired.
 func (c *connector) maintainStream(ctx context.Context, address string) {
 	const reportAttemptCount = int(10 * time.Second / redialInterval)
-	for retiredCount, failureCount := 0, 0; ; {
+	var previous streamEnd
+	for failureCount := 0; ; {
 		if stream, err := dialStream(ctx, address, c.transport); err == nil {
-			retiredCount = c.serveStream(ctx, stream, address, retiredCount)
+			previous = c.serveStream(ctx, stream, address, previous)
 			failureCount = 0
 		} else {
 			failureCount++
 		}
 		c.mutex.Lock()
-		isNeeded := c.assigned[address] || retiredCount > 0 && failureCount < reportAttemptCount
+		isNeeded := c.assigned[address] || previous.retiredCount > 0 && failureCount < reportAttemptCount
 		if !isNeeded {
 			delete(c.maintained, address)
 		}
@@ -170,11 +171,17 @@ func (c *connector) maintainStream(ctx context.Context, address string) {
 	}
 }
 
-func (c *connector) serveStream(ctx context.Context, stream Stream, address string, retiredCount int) int {
+// streamEnd is what the next registration at a node reports about a stream.
+type streamEnd struct {
+	retiredCount  int
+	isLinkFailure bool
+}
+
+func (c *connector) serveStream(ctx context.Context, stream *nativeStream, address string, previous streamEnd) streamEnd {
 	c.addOpenCount(1)
 	defer c.addOpenCount(-1)
 	registration := c.worker.makeRegistration()
-	registration.RetiredTaskCount = uint32(retiredCount)
+	registration.RetiredTaskCount, registration.FollowsLinkFailure = uint32(previous.retiredCount), previous.isLinkFailure
 	served := &streamSession{worker: c.worker, stream: stream, follow: func(batch *keelsonv1.NodeBatch) { c.followDirections(ctx, batch) }}
 	retiredCount, err := served.serveStream(ctx, registration)
 	if errors.Is(err, ErrRefused) {
@@ -182,7 +189,7 @@ func (c *connector) serveStream(ctx context.Context, stream Stream, address stri
 	} else if !errors.Is(err, errDrained) {
 		c.worker.config.Logger.Info("connection to a node ended", "address", address, "retired_tasks", retiredCount, "reason", err)
 	}
-	return retiredCount
+	return streamEnd{retiredCount: retiredCount, isLinkFailure: !stream.hasStalled && !errors.Is(err, errDrained)}
 }
 
 func (c *connector) addOpenCount(delta int) {

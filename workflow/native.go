@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// A node sends at least one batch a second. maxSilentChecks checks without input close the stream.
 	silenceCheckInterval = 200 * time.Millisecond
 	maxSilentChecks      = 15
+	// minStallDuration between two checks is a stall of this process, for which the node may end the stream.
+	minStallDuration = 600 * time.Millisecond
 )
 
 // nativeStream is a Stream on the native transport.
@@ -26,6 +29,8 @@ type nativeStream struct {
 	hasSent     atomic.Bool
 	// isBatching is true if the last read had several tasks, whose results should then share a system call.
 	isBatching atomic.Bool
+	// hasStalled is valid once Receive has returned.
+	hasStalled bool
 }
 
 func dialStream(ctx context.Context, address string, config transport.Config) (*nativeStream, error) {
@@ -61,7 +66,10 @@ func (s *nativeStream) Send(batch *keelsonv1.WorkerBatch) {
 }
 
 func (s *nativeStream) Receive(handle func(*keelsonv1.NodeBatch)) error {
-	go s.runBackground()
+	var background sync.WaitGroup
+	defer background.Wait()
+	startTime := time.Now()
+	background.Go(func() { s.runBackground(startTime) })
 	batch := &keelsonv1.NodeBatch{}
 	return s.conn.ReadFrames(func(frames []transport.Frame) {
 		for _, frame := range frames {
@@ -85,7 +93,12 @@ func (s *nativeStream) Receive(handle func(*keelsonv1.NodeBatch)) error {
 
 // runBackground flushes batched results and detects a silent node. It counts checks, so a pause of this process is not
 // taken for silence.
-func (s *nativeStream) runBackground() {
+func (s *nativeStream) runBackground(checkTime time.Time) {
+	detectStall := func() {
+		s.hasStalled = s.hasStalled || time.Since(checkTime) >= minStallDuration
+		checkTime = time.Now()
+	}
+	defer detectStall()
 	ticker := time.NewTicker(silenceCheckInterval)
 	defer ticker.Stop()
 	for silentCount := 0; ; {
@@ -96,6 +109,7 @@ func (s *nativeStream) runBackground() {
 			runtime.Gosched() // The other handlers that are ready run first.
 			s.conn.Flush()
 		case <-ticker.C:
+			detectStall()
 			silentCount++
 			hasSent := s.hasSent.Swap(false)
 			if s.conn.GetInputProgress().TakeProgress() {

@@ -353,8 +353,11 @@ type Registration struct {
 	Tables []string `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
 	// The worker applies concurrency limits. Otherwise a task that ends the worker delays all that run with it.
 	SupportsConcurrencyLimits bool `protobuf:"varint,7,opt,name=supports_concurrency_limits,json=supportsConcurrencyLimits,proto3" json:"supports_concurrency_limits,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// This process had a stream to this node that ended, although the process neither exited nor stalled for 600 ms. The
+	// node attributes the end of this stream to the link too, and not to its tasks.
+	FollowsLinkFailure bool `protobuf:"varint,8,opt,name=follows_link_failure,json=followsLinkFailure,proto3" json:"follows_link_failure,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -432,6 +435,13 @@ func (x *Registration) GetTables() []string {
 func (x *Registration) GetSupportsConcurrencyLimits() bool {
 	if x != nil {
 		return x.SupportsConcurrencyLimits
+	}
+	return false
+}
+
+func (x *Registration) GetFollowsLinkFailure() bool {
+	if x != nil {
+		return x.FollowsLinkFailure
 	}
 	return false
 }
@@ -1606,7 +1616,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x04ping\x18\b \x01(\bR\x04ping\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x14\n" +
 	"\x05error\x18\n" +
-	" \x01(\tR\x05error\"\x97\x02\n" +
+	" \x01(\tR\x05error\"\xc9\x02\n" +
 	"\fRegistration\x12\x1f\n" +
 	"\vworker_name\x18\x01 \x01(\tR\n" +
 	"workerName\x12\x1a\n" +
@@ -1615,7 +1625,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05sinks\x18\x04 \x03(\tR\x05sinks\x12,\n" +
 	"\x12retired_task_count\x18\x05 \x01(\rR\x10retiredTaskCount\x12\x16\n" +
 	"\x06tables\x18\x06 \x03(\tR\x06tables\x12>\n" +
-	"\x1bsupports_concurrency_limits\x18\a \x01(\bR\x19supportsConcurrencyLimits\"\xf3\x01\n" +
+	"\x1bsupports_concurrency_limits\x18\a \x01(\bR\x19supportsConcurrencyLimits\x120\n" +
+	"\x14follows_link_failure\x18\b \x01(\bR\x12followsLinkFailure\"\xf3\x01\n" +
 	"\fWorkflowType\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x02 \x03(\tR\amethods\x12,\n" +

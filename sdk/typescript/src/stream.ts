@@ -13,6 +13,9 @@ import {
 const RECEIVE_TIMEOUT_MS = 3000;
 /** While input arrives, a batch is sent at least this often, because the node's ping can be far behind that input. */
 const KEEP_ALIVE_INTERVAL_MS = 200;
+/** This much time between two checks is a stall of the event loop, for which the node may end the stream. */
+const MIN_STALL_MS = 600;
+const STALL_CHECK_INTERVAL_MS = 200;
 /**
  * A batch holds what became ready in one turn of the event loop up to this size, or one larger message. A field has at
  * least 2 bytes, so this also keeps it within the node's limit of 131,072 fields.
@@ -31,6 +34,8 @@ export class Stream {
   #outgoing: WorkerBatch[] = [];
   #wakeSender: (() => void) | undefined;
   #sendTime = 0;
+  /** It is valid once receiveBatches has ended. */
+  hasStalled = false;
 
   constructor(
     private readonly address: string,
@@ -62,6 +67,12 @@ export class Stream {
       () => this.close(new Error(`${this.address} sent nothing for ${RECEIVE_TIMEOUT_MS} ms`)),
       RECEIVE_TIMEOUT_MS,
     );
+    let checkTime = performance.now();
+    const detectStall = () => {
+      this.hasStalled ||= performance.now() - checkTime >= MIN_STALL_MS;
+      checkTime = performance.now();
+    };
+    const stallTimer = setInterval(detectStall, STALL_CHECK_INTERVAL_MS);
     // A connection attempt does not observe the signal of the call.
     this.#closed.signal.addEventListener("abort", () => connection.close());
     try {
@@ -74,6 +85,8 @@ export class Stream {
       }
     } finally {
       clearTimeout(watchdog);
+      clearInterval(stallTimer);
+      detectStall();
       this.close();
     }
   }

@@ -19,6 +19,9 @@ const RECONNECT_DELAY_MS = 250;
 const MAX_TIMER_MS = 2 ** 31 - 1;
 const DEFAULT_DRAIN_TIMEOUT_MS = 10_000;
 
+/** What the next registration at a node reports about a stream. */
+type StreamEnd = Pick<Registration, "retiredTaskCount" | "followsLinkFailure">;
+
 export interface WorkerOptions extends ConnectionOptions {
   /** Unique among the running workers. The default is the host name with a random suffix. */
   name?: string;
@@ -165,17 +168,16 @@ class Worker {
   }
 
   async #attachRepeatedly(address: string): Promise<void> {
-    let retiredTaskCount = 0;
+    let previous: StreamEnd = { retiredTaskCount: 0, followsLinkFailure: false };
     do {
-      retiredTaskCount = await this.#serveStream(address, retiredTaskCount);
+      previous = await this.#serveStream(address, previous);
       await this.#waitBeforeReconnect();
     } while (this.#assigned.has(address) && !this.#stopping.aborted);
     this.#attachments.delete(address);
   }
 
-  /** Returns the number of cancelled tasks that the node has not been told about. */
-  async #serveStream(address: string, retiredTaskCount: number): Promise<number> {
-    const stream = new Stream(address, this.options, { ...this.#registration, retiredTaskCount });
+  async #serveStream(address: string, previous: StreamEnd): Promise<StreamEnd> {
+    const stream = new Stream(address, this.options, { ...this.#registration, ...previous });
     const executor = new Executor(stream, this.#registry);
     const status = { address, isOpen: false };
     this.#streams.set(stream, status);
@@ -193,7 +195,8 @@ class Worker {
     this.#streams.delete(stream);
     const cleanup: Promise<void> = executor.waitForRunFunctions().finally(() => this.#cleanups.delete(cleanup));
     this.#cleanups.add(cleanup);
-    return executor.cancelAll() + (status.isOpen ? 0 : retiredTaskCount);
+    const retiredTaskCount = executor.cancelAll();
+    return status.isOpen ? { retiredTaskCount, followsLinkFailure: !stream.hasStalled } : previous;
   }
 
   #handleFailure(address: string, error: unknown): void {

@@ -28,3 +28,17 @@ test("a stream sends an empty batch while it receives an incomplete one", async 
   const [data] = await once(remote, "data", { signal: AbortSignal.timeout(10_000) });
   assert.deepEqual([...data.subarray(0, 5)], [0, 0, 0, 0, 0]);
 });
+
+test("a stream detects a stall of the event loop just before its end", async (context) => {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => server.close());
+  const stream = new Stream(`127.0.0.1:${(server.address() as AddressInfo).port}`, {}, create(RegistrationSchema));
+  const closed = assert.rejects(stream.receiveBatches().next());
+  const [remote] = (await once(server, "stream")) as [ServerHttp2Stream];
+  remote.on("error", () => {});
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 700);
+  stream.close();
+  await closed;
+  assert.equal(stream.hasStalled, true);
+});

@@ -63,23 +63,43 @@ func TestEveryPrimaryFindsWorkerWithoutManager(t *testing.T) {
 }
 
 func TestFlappingLinkParksNothingAndAbortsNoCall(t *testing.T) {
-	const cycleCount, downTime, upTime, recoveryTimeout = 6, 1200 * time.Millisecond, 800 * time.Millisecond, 30 * time.Second
 	f := startFixture(t, harness.Options{NetworkFaults: true})
 	worker := f.addWorker()
+	// Backoffs that double for this long would exceed the recovery timeout.
+	f.expectRecoveryFromFlaps(36, func() { f.Isolate(worker) }, func() { f.HealNetwork() })
+	if f.readMetric(`keelson_workflow_deactivations_total{reason="worker_lost"}`, f.ListNodes()...) == 0 {
+		t.Error("no workflow has lost its worker, expected at least one")
+	}
+}
+
+// A handler can cause a stall, so these losses count.
+func TestStallsOfWorkerParkNothingAndAbortNoCall(t *testing.T) {
+	f := startFixture(t, harness.Options{})
+	worker := f.addWorker()
+	f.expectRecoveryFromFlaps(6, func() { f.Pause(worker) }, func() { f.Resume(worker) })
+	if f.readMetric("keelson_workflow_failed_steps_total", f.ListNodes()...) == 0 {
+		t.Error("no loss has started a backoff, expected at least one")
+	}
+}
+
+// expectRecoveryFromFlaps repeats a fault of the only worker during a call and 50 Run functions.
+func (f *fixture) expectRecoveryFromFlaps(cycleCount int, startFault, endFault func()) {
+	const downTime, upTime, recoveryTimeout = 1200 * time.Millisecond, 800 * time.Millisecond, 30 * time.Second
+	t := f.t
 	workflowIDs := f.makeIDs("biller", 50, nil)
 	f.startResidents(workflowIDs)
 	callResult := make(chan error, 1)
 	go func() {
-		ctx, cancel := context.WithTimeout(t.Context(), cycleCount*(downTime+upTime)+recoveryTimeout)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(cycleCount)*(downTime+upTime)+recoveryTimeout)
 		defer cancel()
 		input := billInput{BlockThrough: math.MaxUint64}
 		_, err := makeBillMethod(accountType).Call(ctx, f.client, "healthy", input, workflow.WithRequestID("request"))
 		callResult <- err
 	}()
 	for range cycleCount {
-		f.Isolate(worker)
+		startFault()
 		time.Sleep(downTime)
-		f.HealNetwork()
+		endFault()
 		time.Sleep(upTime)
 	}
 	healTime := time.Now()
@@ -91,7 +111,4 @@ func TestFlappingLinkParksNothingAndAbortsNoCall(t *testing.T) {
 	}
 	testutil.RequireNoError(t, <-callResult)
 	testutil.RequireValue(t, "the parked workflows", f.readMetric("keelson_workflows_parked_total", f.ListNodes()...), 0)
-	if f.readMetric("keelson_workflow_failed_steps_total", f.ListNodes()...) == 0 {
-		t.Error("no loss has started a backoff, expected at least one")
-	}
 }

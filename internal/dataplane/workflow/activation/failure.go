@@ -153,7 +153,11 @@ func (f *failureTracker) getBackoffEnd(isRun bool) id.Time {
 		return wakeAge
 	}
 	jitter := byte(xxh3.HashStringSeed(f.workflow.Key.ID, uint64(wakeAge)))
-	return wakeAge + clustertime.ConvertDuration(dispatch.ComputeLossBackoff(int(current.GetFailureCount(isRun)), jitter))
+	computeBackoff := dispatch.ComputeStepLossBackoff
+	if isRun {
+		computeBackoff = dispatch.ComputeLossBackoff
+	}
+	return wakeAge + clustertime.ConvertDuration(computeBackoff(int(current.GetFailureCount(isRun)), jitter))
 }
 
 func (f *failureTracker) getStuckReason() keelsonv1.StuckReason {

@@ -134,7 +134,7 @@ func (l *lostCalls) addLoss(key record.Key, lost *call, jitter byte) {
 	hash := hashCall(key, lost)
 	losses := callLosses{l.calls[hash].lossCount + 1, l.jobs.GetTime()}
 	if backoffCount := (dispatch.LossCounts{Early: losses.lossCount}).CountBackoffs(); backoffCount > 0 {
-		losses.backoffEnd += dispatch.ComputeLossBackoff(backoffCount, jitter)
+		losses.backoffEnd += dispatch.ComputeStepLossBackoff(backoffCount, jitter)
 	}
 	l.calls[hash] = losses
 }

@@ -38,7 +38,15 @@ func ComputeBackoff(failureCount uint32, limit time.Duration) time.Duration {
 	return retry.DoubleDelay(InitialBackoff, int(failureCount-1), limit)
 }
 
-// ComputeLossBackoff returns the backoff with number backoffCount, from 1 on. jitter adds up to half as much again.
+// ComputeStepLossBackoff is ComputeLossBackoff for a step. It ends between the ranges of two consecutive backoffs of Run
+// functions and deliveries, whose late losses have no isolation. Each loss therefore doubles a minimum distance from them.
+func ComputeStepLossBackoff(backoffCount int, jitter byte) time.Duration {
+	backoff := ComputeLossBackoff(backoffCount, 0)
+	return backoff/8*13 + backoff/8192*time.Duration(jitter)
+}
+
+// ComputeLossBackoff returns the backoff of a Run function or a delivery with number backoffCount, from 1 on. jitter adds up
+// to half as much again.
 func ComputeLossBackoff(backoffCount int, jitter byte) time.Duration {
 	backoff := retry.DoubleDelay(InitialLossBackoff, backoffCount-1, math.MaxInt64)
 	return backoff + backoff/512*time.Duration(jitter)
@@ -76,8 +84,12 @@ func (t *Task) SetWorker(worker *Worker, lossCount int) {
 	}
 }
 
-// MayHaveEndedWorker is false for a task that has not started, and for a worker that had announced its exit.
-func (t *Task) MayHaveEndedWorker() bool { return !t.IsWaitingToStart && !t.Worker.isDraining }
+// MayHaveEndedWorker is false for a task that has not started, and for a worker that had announced its exit. It is also
+// false after a failure of the worker's link, so a flapping link causes one loss for each process, and no backoff. A task
+// that does end such a process is counted from the next process on.
+func (t *Task) MayHaveEndedWorker() bool {
+	return !t.IsWaitingToStart && !t.Worker.isDraining && !t.Worker.registration.FollowsLinkFailure
+}
 
 // StartLimitedTask answers a worker's request to start a task that has a concurrency limit, and returns that task's owner.
 // It returns nil if request is another kind.

@@ -94,11 +94,16 @@ func (f *fixture) storeLateCulpritSink() {
 }
 
 func (f *fixture) expectLateCulpritSinkToBlockNoStep(stepDuration time.Duration) {
+	// After the sixth backoff, the step starts at least 8 s after the culprit or 22 s before it.
+	const maxStepBackoffCount = 6
 	f.storeLateCulpritSink()
-	exitCount := f.runWorkersWithLateExit(time.Hour, stepDuration)
+	exitCount := f.runWorkersWithLateExit(10*time.Minute, stepDuration)
 	testutil.RequireValue(f, "the count of parked workflows", f.service.GetStats().ParkedWorkflows, 0)
 	testutil.RequireValue(f, "the step count", f.service.GetStats().Steps, 2)
-	f.expectBackoffExits(exitCount, time.Hour)
+	if failedCount := f.service.GetStats().FailedSteps; failedCount > maxStepBackoffCount {
+		f.Fatalf("the step has had %d backoffs, expected at most %d", failedCount, maxStepBackoffCount)
+	}
+	f.expectBackoffExits(exitCount, 10*time.Minute)
 	f.expectStuckWorkflows(culpritID + " RUNNING FAILING_EFFECTS sink")
 }
 
@@ -110,13 +115,13 @@ func newFixtureWithFixedJitter(t *testing.T, seed byte) *fixture {
 }
 
 func TestSinkThatEndsItsWorkerLateParksNoSlowWorkflow(t *testing.T) {
-	for seed := range byte(20) {
+	for seed := range byte(100) {
 		newFixtureWithFixedJitter(t, seed).expectLateCulpritSinkToBlockNoStep(25 * time.Second)
 	}
 }
 
 func TestSinkThatEndsItsWorkerLateParksNoWorkflow(t *testing.T) {
-	for seed := range byte(20) {
+	for seed := range byte(100) {
 		newFixtureWithFixedJitter(t, seed).expectLateCulpritSinkToBlockNoStep(5 * time.Second)
 	}
 }

@@ -129,8 +129,8 @@ func TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks(t *testing.T) {
 			f.expectStuckWorkflows("a RUNNING LOST_WORKERS")
 			f.expectCode(f.submitRequest(makeCall("a", "")), wire.Code_CODE_UNAVAILABLE)
 			sent, backoff := f.waitForTask(), dispatch.InitialLossBackoff<<(lossCount-dispatch.BackoffLossCount)
-			if delay := f.now - lossTime; delay < backoff || delay > backoff*3/2+time.Second {
-				t.Fatalf("the delay after loss %d is %v, expected %v to %v", lossCount, delay, backoff, backoff*3/2)
+			if delay := f.now - lossTime; delay < backoff*13/8 || delay > backoff*53/32+time.Second {
+				t.Fatalf("the delay after loss %d is %v, expected %v to %v", lossCount, delay, backoff*13/8, backoff*53/32)
 			}
 			if lossCount == dispatch.BackoffLossCount+9 {
 				// MaxAttempts is 3, and the losses do not count for it.
@@ -174,7 +174,7 @@ func TestCallThatLosesItsWorkersStoresNoError(t *testing.T) {
 	f.expectCode(submitCall(), wire.Code_CODE_UNAVAILABLE)
 	f.expectCode(f.runCall(culpritID, makeState("another input")), wire.Code_CODE_OK)
 
-	f.advanceTime(dispatch.InitialLossBackoff * 3 / 2)
+	f.advanceTime(dispatch.InitialLossBackoff * 53 / 32)
 	response = submitCall()
 	sent := f.waitForTask()
 	testutil.RequireValue(t, "the concurrency limit", sent.ConcurrencyLimit, dispatch.IsolatedLimit)

@@ -33,6 +33,12 @@ var _ = registerMutants([]mutant{
 	{name: "late-losses-ignored", testPackage: workflowTests, test: "TestRunFunctionThatEndsItsWorkerLateBacksOffAlone", edits: []edit{{
 		"dataplane/workflow/dispatch/isolation.go", "c.Late + 1", "c.Late",
 	}}},
+	{name: "link-failure-counts-as-loss", testPackage: workflowTests, test: "TestFlappingLinkStartsNoBackoff", edits: []edit{{
+		"dataplane/workflow/dispatch/isolation.go", " && !t.Worker.registration.FollowsLinkFailure", "",
+	}}},
+	{name: "step-shares-backoff-range", testPackage: workflowTests, test: "TestSinkThatEndsItsWorkerLateParksNoSlowWorkflow", edits: []edit{{
+		"dataplane/workflow/dispatch/isolation.go", "backoff/8*13 + backoff/8192*", "backoff + backoff/512*",
+	}}},
 	{name: "retry-takes-first-permit", testPackage: workflowTests, test: "TestHangingRetriesDelayNoFirstDeliveryAfterFailover", edits: []edit{{
 		outboxPath + "outbox.go", "o.mayBeRetry && o.deferRetry() || ", "",
 	}}},
