@@ -32,7 +32,7 @@ type callWindow struct {
 }
 
 func (w *callWindow) tryAcquirePermit(now time.Duration) bool {
-	if !w.queue.isEmpty() || !w.control.HasRoom(now, w.permitCount) {
+	if !w.queue.isEmpty() || !w.control.HasRoom(now, w.permitCount, 0) {
 		return false
 	}
 	w.permitCount++
@@ -40,7 +40,7 @@ func (w *callWindow) tryAcquirePermit(now time.Duration) bool {
 }
 
 func (w *callWindow) grantPermits() {
-	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.permitCount) {
+	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.permitCount, w.queue.waiters.Len()) {
 		w.permitCount++
 		w.queue.grantOldest()
 	}

@@ -138,10 +138,16 @@ func TestFlappingDiesDown(t *testing.T) {
 
 // The node gets a primary before each pause, as on move-primary, and reports the previous pause as its lag.
 func TestVerdictAfterRepeatedPausesTakesUnderOneSecond(t *testing.T) {
+	// The damping of flaps outlasts the shorter interval, so the node is then still dead at some pauses.
+	expectVerdictsAfterPauses(t, 3*time.Second, false)
+	expectVerdictsAfterPauses(t, 6*time.Second, true)
+}
+
+func expectVerdictsAfterPauses(t *testing.T, interval time.Duration, mustReturn bool) {
 	rig := newDetectorRig()
 	rig.hasPrimaries = true
 	for index := range 7 {
-		if !rig.IsAlive(subjectID) {
+		if mustReturn && !rig.IsAlive(subjectID) {
 			t.Fatalf("the node is dead before pause %d", index+1)
 		}
 		watcher := newWatcherRig()
@@ -154,7 +160,7 @@ func TestVerdictAfterRepeatedPausesTakesUnderOneSecond(t *testing.T) {
 			t.Errorf("pause %d has no verdict after 900 ms", index+1)
 		}
 		rig.silent[subjectID] = false
-		rig.runFor(6 * time.Second)
+		rig.runFor(interval)
 	}
 }
 

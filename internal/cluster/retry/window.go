@@ -23,6 +23,10 @@ const (
 	minUnconfirmedLimit = 4
 	minConfirmingDelay  = 45 * time.Millisecond
 	confirmationMemory  = 30 * time.Second
+	// Without a confirmation, the limit yields so that a call waits for at most maxWaitRoundCount round trips. If the delay
+	// has another cause, a lower limit only divides the throughput. If it is a queue, that stays below a sixteenth of the
+	// timeout times the overload factor, because calls are rejected after a wait of an eighth.
+	maxWaitRoundCount = 2
 	// reconnectLimit bounds the burst of the calls that have waited for a new connection.
 	reconnectLimit = 256
 	// A round above the target multiplies the limit by minCutFactor to maxCutFactor.
@@ -90,9 +94,10 @@ func (w *Window) MakeSuccessor() Window {
 	return Window{limit: min(w.limit, reconnectLimit), base: w.base, saturatedUntil: w.saturatedUntil, confirmedUntil: w.confirmedUntil}
 }
 
-// HasRoom reports whether another call may start.
-func (w *Window) HasRoom(now time.Duration, inFlightCount int) bool {
-	return float64(inFlightCount) < w.limit && (w.limit >= 1 || now >= w.resumeTime)
+// HasRoom reports whether another call may start. waitingCount calls wait for that.
+func (w *Window) HasRoom(now time.Duration, inFlightCount, waitingCount int) bool {
+	return float64(inFlightCount) < w.limit && (w.limit >= 1 || now >= w.resumeTime) ||
+		now >= w.confirmedUntil && waitingCount > maxWaitRoundCount*inFlightCount
 }
 
 // IsCongested reports whether a queue has recently held the limit down. Silence then suggests lost packets, not a failure.

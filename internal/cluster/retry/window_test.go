@@ -15,6 +15,8 @@ type linkModel struct {
 	pathDelay, jitter time.Duration
 	// isUnlimited makes the clients ignore their windows.
 	isUnlimited bool
+	// isClientLink hides the queue from the node's kernel.
+	isClientLink bool
 
 	random       *rand.Rand
 	now, idleAt  time.Duration
@@ -91,14 +93,18 @@ func (m *linkModel) sendCalls(c *modelClient) (failureCount int) {
 			failureCount++
 			continue
 		}
-		if !m.isUnlimited && !c.window.HasRoom(m.now, c.inFlightCount) {
+		if !m.isUnlimited && !c.window.HasRoom(m.now, c.inFlightCount, len(c.waiting)) {
 			break
 		}
 		c.inFlightCount++
 		m.idleAt = max(m.idleAt, m.now) + time.Duration(float64(time.Second)/m.capacity)
 		c.lastResponse = max(c.lastResponse, m.idleAt+m.pathDelay+time.Duration(m.random.Int64N(int64(m.jitter)+1)))
 		step := c.lastResponse.Truncate(time.Millisecond) + time.Millisecond
-		m.responses[step] = append(m.responses[step], modelCall{c, c.waiting[0], c.lastResponse, m.now, m.idleAt - m.now})
+		call := modelCall{c, c.waiting[0], c.lastResponse, m.now, m.idleAt - m.now}
+		if m.isClientLink {
+			call.queueDelay = 0
+		}
+		m.responses[step] = append(m.responses[step], call)
 	}
 	return failureCount
 }
@@ -125,10 +131,26 @@ func TestOverloadOfLinkEndsWithItsCause(t *testing.T) {
 			m.runPhase(0.5, 3*time.Second)
 			after := m.runPhase(0.5, 5*time.Second)
 			t.Logf("during: %+v; after: %+v", overloaded, after)
-			if overloaded.goodput < 0.9*test.capacity || overloaded.maxQueueDelay > 500*time.Millisecond || after.failureRate != 0 {
-				t.Error("expected 90% of the capacity with a queue below 500 ms, and no failure 3 s later")
+			if overloaded.goodput < 0.9*test.capacity || overloaded.maxQueueDelay > 250*time.Millisecond || after.failureRate != 0 {
+				t.Error("expected 90% of the capacity with a queue below 250 ms, and no failure 3 s later")
 			}
 		})
+	}
+}
+
+func TestOverloadOfClientLinkEndsWithItsCause(t *testing.T) {
+	for _, clientCount := range []int{1, 6, 32} {
+		m := newLinkModel(clientCount, 1000)
+		m.isClientLink = true
+		m.runPhase(0.5, 5*time.Second)
+		onset := m.runPhase(3, 10*time.Second)
+		overloaded := m.runPhase(3, 5*basePeriod)
+		m.runPhase(0.5, 3*time.Second)
+		after := m.runPhase(0.5, 5*time.Second)
+		t.Logf("onset: %+v; during: %+v; after: %+v", onset, overloaded, after)
+		if min(onset.goodput, overloaded.goodput) < 0.9*m.capacity || after.failureRate != 0 {
+			t.Errorf("%d clients: expected 90%% of the capacity, and no failure 3 s later", clientCount)
+		}
 	}
 }
 
@@ -142,16 +164,15 @@ func TestLinkModelCollapsesWithoutWindow(t *testing.T) {
 }
 
 func TestLongerPathIsNoQueue(t *testing.T) {
-	for _, test := range []struct{ pathDelay, jitter, recoveryTime time.Duration }{
-		{90 * time.Millisecond, 0, 0}, {10 * time.Millisecond, 80 * time.Millisecond, 0},
-		{200 * time.Millisecond, 0, 4 * time.Second}, {200 * time.Millisecond, 100 * time.Millisecond, 8 * time.Second},
+	for _, test := range []struct{ pathDelay, jitter time.Duration }{
+		{90 * time.Millisecond, 0}, {10 * time.Millisecond, 80 * time.Millisecond},
+		{200 * time.Millisecond, 0}, {200 * time.Millisecond, 100 * time.Millisecond},
 	} {
 		m := newLinkModel(4, 100_000)
 		m.runPhase(0.01, 5*time.Second)
 		m.pathDelay, m.jitter = test.pathDelay, test.jitter
-		m.runPhase(0.01, test.recoveryTime)
 		if after := m.runPhase(0.01, 3*basePeriod); after.failureRate != 0 {
-			t.Errorf("%+v: %+v after the recovery time", test, after)
+			t.Errorf("%+v: %+v", test, after)
 		}
 	}
 }
@@ -161,7 +182,7 @@ func TestSingleDelayHardlyLimitsConnection(t *testing.T) {
 	for _, delay := range []time.Duration{time.Millisecond, time.Second} {
 		w.AddSample(time.Second, RoundSample{StartTime: time.Second, NetworkDelay: delay, InFlightCount: 1})
 	}
-	if !w.HasRoom(time.Second, 1) || w.IsCongested(time.Second) {
+	if !w.HasRoom(time.Second, 1, 0) || w.IsCongested(time.Second) {
 		t.Errorf("the limit is %v", w.limit)
 	}
 }
@@ -171,8 +192,21 @@ func TestLackOfProcessorTimeNeverPausesConnection(t *testing.T) {
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
 		delay := time.Duration(random.Int64N(int64(time.Second)))
 		w.AddSample(now, RoundSample{StartTime: now, NetworkDelay: delay, QuorumDelay: 40 * time.Millisecond, InFlightCount: 1})
-		if !w.HasRoom(now, minUnconfirmedLimit-1) || w.IsCongested(now) {
+		if !w.HasRoom(now, minUnconfirmedLimit-1, 0) || w.IsCongested(now) {
 			t.Fatalf("the limit is %v at %v", w.limit, now)
+		}
+	}
+}
+
+// Each round trip waits 20 to 280 ms for a processor, however many calls are in flight.
+func TestLackOfProcessorTimeFailsNoCall(t *testing.T) {
+	for _, rate := range []float64{20, 200, 2000} {
+		m := newLinkModel(1, 100_000)
+		m.runPhase(rate/m.capacity, 5*time.Second)
+		// The jitter exceeds what the Window adopts as a longer path.
+		m.pathDelay, m.jitter = 20*time.Millisecond, 260*time.Millisecond
+		if result := m.runPhase(rate/m.capacity, 3*basePeriod); result.failureRate != 0 {
+			t.Errorf("at %v calls a second: %+v", rate, result)
 		}
 	}
 }

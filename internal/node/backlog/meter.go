@@ -89,7 +89,8 @@ func (m *linkMeter) addSample(now time.Duration, state transport.OutputState) (d
 		m.marks = append(m.marks, mark{now, state.SentBytes + state.UnsentBytes})
 	}
 	if len(m.marks) != 0 {
-		delay.Backlog = now - m.marks[0].time
+		// Only the time until the latest acknowledgement counts. The rest would delay the verdict on a silent peer.
+		delay.Backlog = max(m.activeUntil-ShedDelay-m.marks[0].time, 0)
 	}
 	if state.QueueDelay >= minNetworkDelay {
 		delay.Network = state.QueueDelay

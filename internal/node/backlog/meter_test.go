@@ -33,11 +33,23 @@ func TestBacklogIsAgeOfOldestUnsentByte(t *testing.T) {
 		{"half of the capacity", 500, 1000, 0, true},
 		{"twice the capacity", 2000, 1000, 19 * sampleInterval, true},
 		{"a drained queue", 0, 1000, 0, true},
-		{"a cut link", 1000, 0, 39 * sampleInterval, false},
+		{"a cut link", 1000, 0, 0, false},
 	} {
 		delay, isInUse := runLink(40, step.addedBytes, step.capacityBytes)
 		testutil.RequireValue(t, "the backlog of "+step.name, delay.Backlog, step.expectedBacklog)
 		testutil.RequireValue(t, "the use of "+step.name, isInUse, step.isInUse)
+	}
+}
+
+// A watcher adds three times the backlog to its timeout, and the manager to that of its probe.
+func TestSilentPeerNeverHasBacklog(t *testing.T) {
+	var meter linkMeter
+	meter.addSample(0, transport.OutputState{SentBytes: 1, AcknowledgedBytes: 1})
+	state := transport.OutputState{SentBytes: 2, AcknowledgedBytes: 2}
+	for now := sampleInterval; now < time.Second; now += sampleInterval {
+		delay, _ := meter.addSample(now, state)
+		testutil.RequireValue(t, "the backlog at "+now.String(), delay.Backlog, 0)
+		state.UnsentBytes += 1000
 	}
 }
 

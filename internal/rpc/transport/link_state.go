@@ -11,7 +11,7 @@ import (
 type OutputState struct {
 	// SentBytes and AcknowledgedBytes count each byte once, from the start of the connection.
 	SentBytes, AcknowledgedBytes uint64
-	// UnsentBytes wait in the send queue or in the kernel.
+	// UnsentBytes wait in the kernel, or behind those in the send queue.
 	UnsentBytes uint64
 	// QueueDelay is the part of TCP's recent round-trip time that exceeds its minimum.
 	QueueDelay time.Duration
@@ -22,7 +22,8 @@ type OutputState struct {
 // ReadOutputState makes a system call.
 func (c *Conn) ReadOutputState() OutputState {
 	state := c.socket.direct.readOutputState()
-	if state.SentBytes != 0 {
+	// While the kernel has nothing to send, the send queue waits for a processor and not for the network.
+	if state.UnsentBytes != 0 {
 		state.UnsentBytes += uint64(c.GetQueuedBytes())
 	}
 	return state

@@ -99,9 +99,8 @@ func TestOverloadOfLinksEndsWithItsCause(t *testing.T) {
 
 			successCount := overloaded.successCount.Load()
 			t.Logf("%d puts succeeded in the overload, of at most %d", successCount, maxRate*overloadSeconds)
-			// A collapse leaves about 2%. BenchmarkOverloadOfLinks measures the goodput.
-			if successCount < maxRate*overloadSeconds/5 || overloaded.failureCount.Load() == 0 {
-				t.Error("expected at least a fifth of that, and failures")
+			if successCount < maxRate*overloadSeconds/2 || overloaded.failureCount.Load() == 0 {
+				t.Error("expected at least half of that, and failures")
 			}
 			testutil.RequireValue(t, "the failed puts after the overload", after.failureCount.Load(), 0)
 			testutil.RequireValue(t, "the verdicts of death", cluster.GetStatus().NodeFailuresTotal, deathCount)

@@ -26,6 +26,12 @@ var _ = registerMutants([]mutant{
 	{name: "first-cut-waits-for-round", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
 		"cluster/retry/window.go", " || w.streak.count == 0 && now-startTime > idleTarget", "",
 	}}},
+	{name: "unconfirmed-limit-never-yields", testPackage: "cluster/retry", test: "TestLackOfProcessorTimeFailsNoCall", edits: []edit{{
+		"cluster/retry/window.go", "waitingCount > maxWaitRoundCount*inFlightCount", "false",
+	}}},
+	{name: "silence-counts-as-backlog", testPackage: "node/backlog", test: "TestSilentPeerNeverHasBacklog", edits: []edit{{
+		"node/backlog/meter.go", "m.activeUntil-ShedDelay-m.marks[0].time", "now-m.marks[0].time",
+	}}},
 	{name: "cut-link-has-backlog", testPackage: "node/backlog", test: "TestBacklogIsAgeOfOldestUnsentByte", edits: []edit{{
 		"node/backlog/meter.go", "now < m.activeUntil", "true",
 	}}},
