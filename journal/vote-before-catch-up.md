@@ -86,7 +86,58 @@ If one voter has lost its rows and the other lags beyond the first one's log, th
 If only the two manifests are lost, the runs still hold the rows, but not their order, their clipped ranges or the applied index. A third manifest would cover the removal of two files and
 no real fault. Runs that describe their partition would fix it, now that a replica can continue from an older applied index; that was not built.
 
+A second look compared three ways to keep that information. Each is a third copy of it, because the rows do not imply it.
+
+| Option | Why it was not built |
+|---|---|
+| A third manifest | A further serial sync in each flush, and the same fault with one more file name. It would pass the reproduction and help no user |
+| The manifest's records in the WAL | It is safe without a wait, because the WAL's order puts a record before the release that it permits. But each checkpoint releases the old snapshot and must write a new one. 500 replicas of 20 GB have 320,000 segments, about 25 MB for each 100 MB of WAL by estimate. A full disk's round has 256 KiB |
+| Extents that name their partition and run | Not safe alone. Nothing shows that a small run is missing too, or that a range was deleted, so old rows would be served as current |
+| A descriptor for each version in the run files, which points to one for each run | Safe, and the right design. It needs descriptors that are counted and moved like extents, a scan of all files for the newest, and a rewrite of existing data. That is a new format of the engine, for a fault that costs time and no data |
+
 ## A quiet node kept its WAL
 
 The same bound on a checkpoint's copies closed another fault. A quiet node ran a checkpoint only if its WAL had grown since the last one. If that one had kept the log for a lagging
 replica, nothing released it later. It now runs one as soon as the logs can be truncated (`TestSpaceOfDeletedItemsAndOfTheLogReturnsOnQuietCluster`).
+
+## Second reading
+
+**No acknowledged write can be lost while a quorum remains.** A voter skips only to a stable index that it does not hold, so a quorum without it does. That quorum's members can skip only
+to a later stable index, and no log is truncated beyond one. Every read quorum therefore has a consistent voter that continues the longest log, with four and five voters too. An outgoing
+primary needs both quorums like any other, and is never finalized.
+
+**The price** appears only beyond the promises. If both other voters are lost during a gap, the writes after it survive as suffix files and not as rows; release 0.4.0 would have
+refused them until the catch-up had ended. A voter that has skipped a backup's hold uploads a new base if it becomes the primary.
+
+| Found by reading | Consequence | Now |
+|---|---|---|
+| A voter reported its applied index as the start of its gap, but those entries are in no local WAL | A crash during the backfill returned to the last flush, behind the others' logs. A whole copy then overwrote the rows | It reports the gap's start until the final flush (`TestCrashDuringBackfillCausesNoCopy`) |
+| The vote does not wait for the flush after a skip | The same, for a crash within that flush, which is long on a slow disk | Recovery applies the replaced log, whose records are still in the WAL (`TestCrashBeforeFlushOfSkipCausesNoCopy`). A wait was rejected: a full disk may never flush |
+| `force-recover` took any consistent survivor before one with a gap | With five voters it discarded later rows that 0.4.0 would have kept | The later rows win (`TestForcedRecoveryPrefersLaterRowsBeforeGap`) |
+| One flag of a SEAL made a voter drop its log | No path to it was found, but it held for every seal of a once recovered partition with one voter | The seal must belong to a recovery that the log has not seen |
+| The dropped log became one file | It was in memory as a whole, and each page of `suffix read` reads its whole file | Files of 4 MiB |
+
+A copy is still possible after a crash within two skips without a flush in between, or when a checkpoint that began before the skip releases the replaced log.
+
+**Reaching gaps.** A limit of one byte raised the share of seeds only from 4% to 11%: a new primary takes a dead voter for responsive for 750 ms, and a simulated catch-up ends before that. The family
+now also loses missed entries and gap requests, and begins with a gap under `-focus`.
+
+**Real processes.** `TestFaultsDuringGapLoseNothing` and `TestForcedRecoveryDuringGapKeepsRowsAndSavesLog` keep a gap open with slow reads. In one run each, on a shared machine:
+
+| Case | Result |
+|---|---|
+| 12 s of missed puts of 100 bytes, while 26,000 a second continue | consistent after 5 s, without a copy |
+| The same with 1,100 puts of 16 KiB a second | after 8 s |
+| 10 failovers of 32 partitions that need a full voter without a reserve file, under a recorded load | 1.0 to 1.9 s each, no copy and no violation |
+
+The outgoing primary ran only in the simulator, because it needs a seal that is held back while heartbeats pass.
+
+| Changed test or oracle | Verdict |
+|---|---|
+| `TestFailoverWithRebuildingAndLaggingVoters`, divided | Right. Its cluster had lost the rows, so no primary is the only correct outcome. The case with intact runs stays an expected failure |
+| The assumption on lost rows | Not refuted: with a bounded log, the writes in between are only on the voter that is down. It does not cover lost manifests |
+| `TestRepeatedFailoversWithFullVoter` | A disk does free released records. The test missed the peak during a checkpoint, and now bounds it by the original capacity |
+| `TestFailoverWithCopyingAndFullLaggingVoters` | The manager does retry, the 30 s hold, and `TestCopyTakesOlderRowsOfFullVoter` has the real one |
+| Counts of resets instead of copies | They had lost version 4, and did not tell a gap from a copy. They now check both counts at both versions |
+| The damage waiver for a gap that no log continues | It hid the first two finds. It now needs a WAL that has reached the retention limit |
+| Lost writes of a forced recovery's source | The exception applied to every source and every base. It now needs a log that was abandoned |

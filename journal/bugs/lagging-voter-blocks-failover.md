@@ -1,7 +1,7 @@
 # A lagging voter delays or blocks a failover (partly open)
 
 The slow disk was fixed later, by [a vote before the catch-up](../vote-before-catch-up.md). The lost manifests are open, with the test
-`TestFailoverWithLostManifestsAndLaggingVoter`. The rest of this page describes release 0.4.0.
+`TestFailoverWithLostManifestsAndLaggingVoter`; that page compares the possible fixes. The rest of this page describes release 0.4.0.
 
 **Found by** the promise check, which saw a failover of 38 s, and by the simulator (deletion-oracle.md). Both cases are limits in docs/guarantees.md,
 and both tests are expected to fail.

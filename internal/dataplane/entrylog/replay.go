@@ -34,6 +34,9 @@ type Replayer struct {
 	State          *wire.ReplicaState
 	StatePosition  id.Position
 	Commit, Stable id.Index
+	// Skipped is the log that the latest skip has replaced, or nil. Its entries through SkippedCommit precede those of Log.
+	Skipped       *Log
+	SkippedCommit id.Index
 	// rewrite is the incomplete rewrite that the latest records belong to, or nil.
 	rewrite *Log
 }
@@ -80,6 +83,10 @@ func (r *Replayer) replayState(position id.Position, record *wire.LogRecord) {
 	base := record.State.Base
 	switch index := id.Index(base.Index); {
 	case record.ClearLog:
+		r.Skipped, r.SkippedCommit = nil, min(r.Commit, r.Log.GetLastIndex())
+		if record.State.HasGap && index > r.SkippedCommit {
+			r.Skipped = new(r.Log)
+		}
 		r.Log = MakeLog(base)
 		r.Commit = 0
 	case index >= r.Log.GetLastIndex():

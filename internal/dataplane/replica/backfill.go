@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -22,11 +21,13 @@ import (
 
 const (
 	gapRequestTimeout = 3 * time.Second
-	// maxBackfillEntries bounds one read of the replica's own log. The reads must outpace the writes of a busy partition.
+	// maxBackfillEntries bounds one read of a log. The reads must outpace the writes of a busy partition.
 	maxBackfillEntries = 1024
 	// maxBackfillDistance is the number of entries from which a backfill lets committed entries leave the cache. Below it
 	// they stay, or the backfill would never reach the cache under load.
 	maxBackfillDistance = 4 * maxBackfillEntries
+	// maxSuffixBytes bounds one file of an abandoned log, which is in memory as a whole when it is written or read.
+	maxSuffixBytes = 4 << 20
 )
 
 // backfill applies the committed entries that precede the cache.
@@ -38,11 +39,20 @@ type backfill struct {
 	deadline time.Duration
 	// failureCount selects the source.
 	failureCount int
+	// startIndex is the applied index to which a crash can return while replica.hasGap is true. It is 0 once a copy has
+	// replaced the backfill.
+	startIndex id.Index
 }
 
 // skipTo restarts the log at base, which continues the applied entries.
 func (b *backfill) skipTo(base *wire.LogBase) {
 	r := b.replica
+	if b.getRetainedIndex() == 0 {
+		b.startIndex = r.getApplied()
+	}
+	if r.commit > r.log.GetBaseIndex() {
+		r.writeState(false) // The record has the commit index, which recoverSkippedEntries needs.
+	}
 	r.restartLog(base, true)
 	r.data.BeginGap()
 	b.deadline, b.failureCount = 0, 0
@@ -61,6 +71,15 @@ func (b *backfill) getGapIndex() id.Index {
 	return 0
 }
 
+// getRetainedIndex returns the index after which the other voters should keep their logs, or 0. The entries of a gap are in
+// no local WAL, so they are needed until their rows are flushed.
+func (b *backfill) getRetainedIndex() id.Index {
+	if !b.replica.hasGap {
+		return 0
+	}
+	return b.startIndex
+}
+
 // getIntactIndex is getGapIndex if the rows are complete at that index, and otherwise 0.
 func (b *backfill) getIntactIndex() id.Index {
 	if !b.replica.data.IsCompleteAtAppliedIndex() {
@@ -70,34 +89,42 @@ func (b *backfill) getIntactIndex() id.Index {
 }
 
 // abandonLog makes the rows before a gap consistent, for a forced recovery that has no other survivor. The log may be the
-// last copy of acknowledged writes, so it is saved as a suffix first. The manager seals again until that has succeeded.
+// last copy of acknowledged writes, so it is saved in suffix files first. The manager seals again until that has succeeded.
 func (b *backfill) abandonLog() {
+	if r := b.replica; b.getIntactIndex() != 0 && !b.isLoading && r.durableIndex == r.log.GetLastIndex() {
+		b.saveLog(r.log.GetBaseIndex() + 1)
+	}
+}
+
+// saveLog saves the entries from first on, in files of maxSuffixBytes, and then drops the log.
+func (b *backfill) saveLog(first id.Index) {
 	r, log, environment := b.replica, &b.replica.log, b.replica.host.environment
-	if b.getIntactIndex() == 0 || b.isLoading || r.durableIndex < log.GetLastIndex() {
+	replicaID, base, last := r.id, log.GetBase(), log.GetLastIndex()
+	if first > last {
+		// The number of the applied entry is unknown. That of the base is not lower, so no log of another history has the
+		// resulting entry.
+		older := log.MakeBase(log.GetBaseIndex())
+		older.Index = uint64(r.getApplied())
+		r.leaveTerm()
+		b.skipTo(older)
 		return
 	}
-	replicaID, base, last := r.id, log.GetBase(), log.GetLastIndex()
-	read := log.PrepareRead(environment, r.partition, log.GetBaseIndex()+1, log.CountEntries(), math.MaxInt)
-	suffix, isSaved := &wire.Suffix{Partition: uint64(r.partition)}, false
+	read := log.PrepareRead(environment, r.partition, first, maxSuffixBytes/entrylog.OverheadBytes, maxSuffixBytes)
+	isSaved := false
 	b.isLoading = true
 	environment.StartLoad(partition.FunctionLoad{
 		Class: partition.LoadBackground,
 		OnRead: func() {
 			read.Execute()
-			suffix.Entries = read.Entries
-			isSaved = id.Index(base.Index)+id.Index(len(read.Entries)) == last &&
+			suffix := &wire.Suffix{Partition: uint64(r.partition), Entries: read.Entries}
+			isSaved = len(read.Entries) > 0 &&
 				(!slices.ContainsFunc(read.Entries, entrylog.ChangesRows) || environment.SaveSuffix(suffix))
 		},
 		OnFinish: func() {
 			b.isLoading = false
 			if isSaved && r.canAnswerAs(replicaID) && log.GetBase() == base && log.GetLastIndex() == last &&
 				b.getIntactIndex() != 0 {
-				// The number of the applied entry is unknown. That of the base is not lower, so no log of another history
-				// has the resulting entry.
-				older := log.MakeBase(log.GetBaseIndex())
-				older.Index = uint64(r.getApplied())
-				r.leaveTerm()
-				b.skipTo(older)
+				b.saveLog(first + id.Index(len(read.Entries)))
 			}
 			b.requestEntries()
 		},
@@ -183,6 +210,7 @@ func (b *backfill) handleResponse(from partition.Address, response *wire.PeerMes
 		b.applyEntries(response.Entries, r.log.GetBaseIndex())
 	case from == r.secondary.primaryAddress && r.resetEnd <= r.host.durable:
 		// The primary has truncated the gap, so only a copy remains.
+		b.startIndex = 0
 		r.data.Reset(r.copyEpoch)
 		r.data.StartCopy()
 		r.applyCommitted()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,29 @@ func newClusterWithLaggingVoter(t *testing.T, entryCount int) *testCluster {
 	}
 	c.nodes[0].isCutOff, c.nodes[2].isCutOff = true, false
 	return c
+}
+
+// runWithLaggingVoter runs steps on newClusterWithLaggingVoter, at the version that copies and at the one that leaves a gap.
+func runWithLaggingVoter(t *testing.T, entryCount int, steps func(*testing.T, *testCluster)) {
+	t.Helper()
+	for _, version := range []id.ClusterVersion{id.ClusterVersion4, id.ClusterVersion5} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			c := newClusterWithLaggingVoter(t, entryCount)
+			c.version = version
+			steps(t, c)
+		})
+	}
+}
+
+// requireResets also requires that a reset starts a copy at cluster version 4, and none from version 5 on.
+func (n *testNode) requireResets(expectedCount int) {
+	t, expectedCopyCount := n.cluster.t, 0
+	t.Helper()
+	if n.cluster.version == id.ClusterVersion4 {
+		expectedCopyCount = expectedCount
+	}
+	testutil.RequireValue(t, "the count of resets", n.resetCount, expectedCount)
+	testutil.RequireValue(t, "the count of started copies", int(n.host.GetStatistics().CopiesStarted), expectedCopyCount)
 }
 
 func (n *testNode) checkServing() error {
@@ -75,16 +99,17 @@ func (n *testNode) freeDisk() {
 }
 
 func TestFailoverWithFullLaggingVoter(t *testing.T) {
-	c := newClusterWithLaggingVoter(t, 2*reserveRecordCount)
-	full := c.nodes[2]
-	full.fillDisk()
-	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
-	c.advanceTime(30 * time.Second)
-	testutil.RequireNoError(t, c.nodes[1].checkServing())
-	c.requireOutcome(c.confirmRead(1), outcomeSucceeded)
-	full.freeDisk()
-	c.advanceTime(5 * time.Second)
-	c.requireSameData(1, 2)
+	runWithLaggingVoter(t, 2*reserveRecordCount, func(t *testing.T, c *testCluster) {
+		full := c.nodes[2]
+		full.fillDisk()
+		c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+		c.advanceTime(30 * time.Second)
+		testutil.RequireNoError(t, c.nodes[1].checkServing())
+		c.requireOutcome(c.confirmRead(1), outcomeSucceeded)
+		full.freeDisk()
+		c.advanceTime(5 * time.Second)
+		c.requireSameData(1, 2)
+	})
 }
 
 func TestFailoverWithSlowLaggingVoter(t *testing.T) {
@@ -244,8 +269,88 @@ func TestRestartDoesNotWidenGap(t *testing.T) {
 	c := newClusterWithGap(t)
 	lagging := c.nodes[2]
 	applied := lagging.getReplica().getApplied()
+	// Without the records of the skipped log, only the flush has kept the rows.
+	lagging.releasedCount = int(lagging.host.FindNeededPosition())
 	lagging.restartHost()
 	testutil.RequireValue(t, "the applied index", lagging.getReplica().getApplied(), applied)
+}
+
+// The other voters have truncated the entries that the voter had acknowledged before its skip.
+func TestCrashBeforeFlushOfSkipCausesNoCopy(t *testing.T) {
+	c := newTestCluster(t)
+	lagging := c.nodes[2]
+	c.requireOutcome(c.putValue(0, "unflushed", "1"), outcomeSucceeded)
+	lagging.isCutOff, lagging.isCopyFlushBlocked = true, true
+	for range 4 {
+		c.requireOutcome(c.putValue(0, "a", strings.Repeat("v", maxAppendBytes)), outcomeSucceeded)
+	}
+	c.nodes[1].runCheckpoint(false)
+	c.nodes[0].isCutOff, lagging.isCutOff, lagging.diskState = true, false, partition.DiskFull
+	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+	c.advanceTime(time.Second)
+	testutil.RequireValue(t, "the count of resets", lagging.resetCount, 1)
+	c.requireRestartWithoutCopy(2)
+}
+
+func TestCrashDuringBackfillCausesNoCopy(t *testing.T) {
+	c := newClusterWithGap(t)
+	lagging := c.nodes[2]
+	lagging.diskState, lagging.isCopyFlushBlocked = partition.DiskReady, true
+	c.advanceTime(time.Second)
+	c.requireSameData(1, 2)
+	// The returning voter no longer holds the primary's log.
+	c.nodes[0].isCutOff = false
+	c.advanceTime(5 * time.Second)
+	c.requireOutcome(c.putValue(1, "b", "1"), outcomeSucceeded)
+	c.nodes[1].runCheckpoint(false)
+	c.requireRestartWithoutCopy(2)
+}
+
+// requireRestartWithoutCopy takes a secondary of node 1.
+func (c *testCluster) requireRestartWithoutCopy(index int) {
+	c.t.Helper()
+	node := c.nodes[index]
+	node.diskState, node.isCopyFlushBlocked = partition.DiskReady, false
+	node.restartHost()
+	c.putValue(1, "b", "2")
+	c.advanceTime(10 * time.Second)
+	c.requireSameData(1, index)
+	testutil.RequireValue(c.t, "the count of started copies", node.host.GetStatistics().CopiesStarted, 0)
+	testutil.RequireValue(c.t, "the count of inconsistent replicas", node.host.GetStatistics().Copying, 0)
+}
+
+func TestLogAfterGapIsAbandonedOnlyForNewRecovery(t *testing.T) {
+	for recoveryCount, expectedSuffixCount := range []int{0, 1} {
+		c := newClusterWithGap(t)
+		c.requireOutcome(c.putValue(1, "b", ""), outcomeSucceeded)
+		c.number++
+		c.sendCommand(2, &wire.ReplicaCommand{
+			Type: wire.CommandType_COMMAND_TYPE_SEAL, IsSoleVoter: true, RecoveryCount: uint32(recoveryCount),
+		})
+		testutil.RequireValue(t, "the count of suffixes", len(c.nodes[2].suffixes), expectedSuffixCount)
+		testutil.RequireValue(t, "the count of resets", c.nodes[2].resetCount, 1+expectedSuffixCount)
+	}
+}
+
+func TestAbandonedLogIsSavedInBoundedFiles(t *testing.T) {
+	c := newClusterWithGap(t)
+	lagging := c.nodes[2]
+	lagging.spareBytes = 1 << 30
+	for range 2 * maxSuffixBytes / maxAppendBytes {
+		c.requireOutcome(c.putValue(1, "b", strings.Repeat("v", maxAppendBytes)), outcomeSucceeded)
+	}
+	log := &lagging.getReplica().log
+	next, last := log.GetBaseIndex()+1, log.GetLastIndex()
+	c.number++
+	c.sendCommand(2, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, IsSoleVoter: true, RecoveryCount: 1})
+	for _, suffix := range lagging.suffixes {
+		testutil.RequireValue(t, "the first index of the file", id.Index(suffix.Entries[0].Index), next)
+		if size := suffix.SizeVT(); size > maxSuffixBytes+2*maxAppendBytes {
+			t.Fatalf("a file has %d bytes, expected about %d at most", size, maxSuffixBytes)
+		}
+		next += id.Index(len(suffix.Entries))
+	}
+	testutil.RequireValue(t, "the last saved index", next-1, last)
 }
 
 func TestGapTakesNoEntriesOfAnotherHistory(t *testing.T) {
@@ -312,14 +417,15 @@ func TestFullLaggingVoterKeepsItsData(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newClusterWithLaggingVoter(t, 4)
-			full := c.nodes[2]
-			full.diskState = partition.DiskFull
-			prepareCluster(c)
-			c.reconfigurePartition(1, 1, initialVoters, initialVoters)
-			c.advanceTime(5 * time.Second)
-			testutil.RequireNoError(t, c.nodes[1].checkServing())
-			testutil.RequireValue(t, "the count of resets", full.resetCount, 0)
+			runWithLaggingVoter(t, 4, func(t *testing.T, c *testCluster) {
+				full := c.nodes[2]
+				full.diskState = partition.DiskFull
+				prepareCluster(c)
+				c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+				c.advanceTime(5 * time.Second)
+				testutil.RequireNoError(t, c.nodes[1].checkServing())
+				full.requireResets(0)
+			})
 		})
 	}
 }
@@ -377,32 +483,34 @@ func TestFullVoterFetchesEntriesThatFit(t *testing.T) {
 }
 
 func TestResetOfFullVoterPrecedesMissedEntries(t *testing.T) {
-	c := newClusterWithLaggingVoter(t, 10)
-	full := c.nodes[2]
-	full.diskState, full.spareBytes = partition.DiskFull, 5*maxAppendBytes
-	recordCount := len(full.records)
-	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
-	c.advanceTime(5 * time.Second)
-	testutil.RequireNoError(t, c.nodes[1].checkServing())
-	testutil.RequireValue(t, "the count of resets", full.resetCount, 1)
-	full.requireNoDiscardedWrite(recordCount)
+	runWithLaggingVoter(t, 10, func(t *testing.T, c *testCluster) {
+		full := c.nodes[2]
+		full.diskState, full.spareBytes = partition.DiskFull, 5*maxAppendBytes
+		recordCount := len(full.records)
+		c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+		c.advanceTime(5 * time.Second)
+		testutil.RequireNoError(t, c.nodes[1].checkServing())
+		full.requireResets(1)
+		full.requireNoDiscardedWrite(recordCount)
+	})
 }
 
 // Other partitions take the space between the voter's acknowledgement and the primary's next APPEND.
 func TestFullVoterRejectsEntriesBeyondReportedSpace(t *testing.T) {
-	c := newClusterWithLaggingVoter(t, 4)
-	full := c.nodes[2]
-	full.diskState, full.spareBytes = partition.DiskFull, 5*maxAppendBytes
-	c.nodes[1].onSend = func(message *wire.PeerMessage) {
-		if full.host.replicas[testPartition].secondary.reportedSpareBytes != 0 && len(message.Entries) > 0 {
-			full.spareBytes = 0
+	runWithLaggingVoter(t, 4, func(t *testing.T, c *testCluster) {
+		full := c.nodes[2]
+		full.diskState, full.spareBytes = partition.DiskFull, 5*maxAppendBytes
+		c.nodes[1].onSend = func(message *wire.PeerMessage) {
+			if full.host.replicas[testPartition].secondary.reportedSpareBytes != 0 && len(message.Entries) > 0 {
+				full.spareBytes = 0
+			}
 		}
-	}
-	recordCount := len(full.records)
-	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
-	c.advanceTime(5 * time.Second)
-	testutil.RequireNoError(t, c.nodes[1].checkServing())
-	full.requireNoDiscardedWrite(recordCount)
+		recordCount := len(full.records)
+		c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+		c.advanceTime(5 * time.Second)
+		testutil.RequireNoError(t, c.nodes[1].checkServing())
+		full.requireNoDiscardedWrite(recordCount)
+	})
 }
 
 // requireNoDiscardedWrite fails if the records from firstRecord on hold a write that precedes the log's base.
@@ -417,54 +525,57 @@ func (n *testNode) requireNoDiscardedWrite(firstRecord int) {
 }
 
 func TestLearnerReplacesVoterBesideResetFullVoter(t *testing.T) {
-	c := newClusterWithLaggingVoter(t, 4)
-	full, learner := c.nodes[2], c.nodes[3]
-	full.diskState = partition.DiskFull
-	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
-	c.advanceTime(time.Second)
-	c.finalizeConfiguration(1)
-	testutil.RequireValue(t, "the count of resets", full.resetCount, 1)
-	c.sendCommand(1, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SET_LEARNERS, Learners: []*wire.Member{learner.member}})
-	c.advanceTime(5 * time.Second)
-	c.requireSameData(1, 3)
+	runWithLaggingVoter(t, 4, func(t *testing.T, c *testCluster) {
+		full, learner := c.nodes[2], c.nodes[3]
+		full.diskState = partition.DiskFull
+		c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+		c.advanceTime(time.Second)
+		c.finalizeConfiguration(1)
+		full.requireResets(1)
+		c.sendCommand(1, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SET_LEARNERS, Learners: []*wire.Member{learner.member}})
+		c.advanceTime(5 * time.Second)
+		c.requireSameData(1, 3)
 
-	c.reconfigurePartition(1, 1, initialVoters, []int{1, 2, 3})
-	c.advanceTime(time.Second)
-	c.finalizeConfiguration(1)
-	code, _ := c.nodes[1].getPrimary().CheckCapacity()
-	testutil.RequireValue(t, "the code of a write", code, wire.Code_CODE_OK)
-	c.requireOutcome(c.putValue(1, "b", "1"), outcomeSucceeded)
+		c.reconfigurePartition(1, 1, initialVoters, []int{1, 2, 3})
+		c.advanceTime(time.Second)
+		c.finalizeConfiguration(1)
+		code, _ := c.nodes[1].getPrimary().CheckCapacity()
+		testutil.RequireValue(t, "the code of a write", code, wire.Code_CODE_OK)
+		c.requireOutcome(c.putValue(1, "b", "1"), outcomeSucceeded)
+	})
 }
 
 func TestSecondFullVoterDoesNotExhaustDiskOfFirst(t *testing.T) {
-	c := newClusterWithLaggingVoter(t, 2*reserveRecordCount)
-	full := c.nodes[2]
-	full.fillDisk()
-	c.nodes[0].isCutOff, c.nodes[1].diskState = false, partition.DiskFull
-	c.advanceTime(5 * time.Second)
-	outcome := c.putValue(0, "a", "")
-	c.advanceTime(5 * time.Second)
-	c.requireOutcome(outcome, outcomeSucceeded)
-	testutil.RequireValue(t, "whether the disk is exhausted", full.isSyncBlocked, false)
-	testutil.RequireValue(t, "the count of resets", full.resetCount, 0)
-	full.freeDisk()
-	c.advanceTime(5 * time.Second)
-	c.requireSameData(0, 2)
+	runWithLaggingVoter(t, 2*reserveRecordCount, func(t *testing.T, c *testCluster) {
+		full := c.nodes[2]
+		full.fillDisk()
+		c.nodes[0].isCutOff, c.nodes[1].diskState = false, partition.DiskFull
+		c.advanceTime(5 * time.Second)
+		outcome := c.putValue(0, "a", "")
+		c.advanceTime(5 * time.Second)
+		c.requireOutcome(outcome, outcomeSucceeded)
+		testutil.RequireValue(t, "whether the disk is exhausted", full.isSyncBlocked, false)
+		full.requireResets(0)
+		full.freeDisk()
+		c.advanceTime(5 * time.Second)
+		c.requireSameData(0, 2)
+	})
 }
 
 func TestReplicasOfShardDivideAllowanceOfFullVoter(t *testing.T) {
 	for replicaCount, expectedResetCount := range map[uint32]int{1: 0, 64: 1} {
-		c := newClusterWithLaggingVoter(t, 4)
-		primaryHost, full := c.nodes[1].host, c.nodes[2]
-		primaryHost.config.ChunkBytes = 32 * maxAppendBytes
-		for index := range replicaCount - 1 {
-			primaryHost.addReplica(id.MakePartition(9, index))
-		}
-		full.diskState = partition.DiskFull
-		c.reconfigurePartition(1, 1, initialVoters, initialVoters)
-		c.advanceTime(5 * time.Second)
-		testutil.RequireNoError(t, c.nodes[1].checkServing())
-		testutil.RequireValue(t, "the count of resets", full.resetCount, expectedResetCount)
+		runWithLaggingVoter(t, 4, func(t *testing.T, c *testCluster) {
+			primaryHost, full := c.nodes[1].host, c.nodes[2]
+			primaryHost.config.ChunkBytes = 32 * maxAppendBytes
+			for index := range replicaCount - 1 {
+				primaryHost.addReplica(id.MakePartition(9, index))
+			}
+			full.diskState = partition.DiskFull
+			c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+			c.advanceTime(5 * time.Second)
+			testutil.RequireNoError(t, c.nodes[1].checkServing())
+			full.requireResets(expectedResetCount)
+		})
 	}
 }
 
@@ -473,6 +584,7 @@ func TestRepeatedFailoversWithFullVoter(t *testing.T) {
 	c := newTestCluster(t)
 	full := c.nodes[2]
 	full.diskState = partition.DiskFull
+	capacity := len(full.records) + reserveRecordCount
 	for count := 1; count <= 2*reserveRecordCount; count++ {
 		survivor := count % 2
 		for range 2 {
@@ -482,13 +594,19 @@ func TestRepeatedFailoversWithFullVoter(t *testing.T) {
 		c.reconfigurePartition(survivor, survivor, initialVoters, initialVoters)
 		c.advanceTime(2 * time.Second)
 		c.finalizeConfiguration(survivor)
+		testutil.RequireNoError(t, c.nodes[survivor].checkServing())
 		if recordCount := len(full.records) - full.releasedCount; recordCount > reserveRecordCount {
 			t.Fatalf("after failover %d the full voter has %d records, expected at most %d", count, recordCount, reserveRecordCount)
 		}
 		c.nodes[1-survivor].isCutOff = false
 		c.advanceTime(3 * time.Second)
+		// A checkpoint writes its own records before it releases any.
+		releasedCount := full.releasedCount
 		if full.host.BoundRewriteBytes() == 0 {
 			full.runCheckpoint(false)
+		}
+		if recordCount := len(full.records) - releasedCount; recordCount > capacity {
+			t.Fatalf("a checkpoint after failover %d needs %d records, expected at most %d", count, recordCount, capacity)
 		}
 	}
 }

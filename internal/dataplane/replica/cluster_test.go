@@ -43,8 +43,8 @@ type testNode struct {
 	// onSend, if not nil, observes each message that the node sends.
 	onSend func(*wire.PeerMessage)
 
-	isCheckpointBlocked bool
-	syncDuration        time.Duration
+	isCheckpointBlocked, isCopyFlushBlocked bool
+	syncDuration                            time.Duration
 	// resetCount is the number of times that the node has restarted its log after its creation.
 	resetCount int
 	// hasLostProgress makes the next restart find damage to the progress record.
@@ -219,7 +219,7 @@ func (c *testCluster) runUntilIdle() {
 	for isActive := true; isActive; {
 		isActive = false
 		for _, node := range c.nodes {
-			if node.host.NeedsCopyFlush() {
+			if node.host.NeedsCopyFlush() && !node.isCopyFlushBlocked {
 				finishFlush := node.host.BeginCopyFlush()
 				node.flushedStore = node.store.Clone()
 				finishFlush()

@@ -98,7 +98,8 @@ func (r *replica) handleSealCommand(command *wire.ReplicaCommand) {
 	if command.Source != nil {
 		r.startPrefetch(command)
 	}
-	if command.IsSoleVoter && number == r.promised {
+	// Only a forced recovery that the log has not seen accepts the loss of its entries.
+	if command.IsSoleVoter && number == r.promised && command.RecoveryCount > r.getConfiguration().GetRecoveryCount() {
 		r.backfill.abandonLog()
 	}
 }

@@ -74,7 +74,7 @@ type follower struct {
 	bulkIndex id.Index
 	// syncDuration is that of its latest sync, or 0 unless that was slow.
 	syncDuration time.Duration
-	// gapIndex is its applied index while that precedes its log, and otherwise 0.
+	// gapIndex is its backfill.getRetainedIndex.
 	gapIndex id.Index
 	// resetIndex is the base of the last RESET.
 	resetIndex id.Index

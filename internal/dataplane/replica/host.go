@@ -63,6 +63,9 @@ type Config struct {
 	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
 	// so that it does not lose its log to sustained overload. 0 means unlimited.
 	MaxLagBytes id.Position
+	// MaxCatchUpBytes is the size of the missed entries above which needed voters skip them. The replicas of the Host
+	// divide it. 0 selects catchUpChunkCount chunks.
+	MaxCatchUpBytes int
 	// LoadBytes bounds the memory of the loads of services. 0 selects loading.DefaultBudgetBytes.
 	LoadBytes int
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -14,8 +15,8 @@ import (
 // quorum needs it later, it takes the missed entries only if they are few and fit. Otherwise it votes from the stable index
 // on, and catches up afterwards: by backfill.go, or at cluster version 4 by a copy, which only a full voter is worth.
 
-// lagLimitFactor makes the missed entries of a shard's replicas 2 MiB, which even a slow disk syncs in about a second.
-const lagLimitFactor = 32
+// catchUpChunkCount makes the missed entries of a shard's replicas 2 MiB, which even a slow disk syncs in about a second.
+const catchUpChunkCount = 8
 
 // fullVoterCatchUpTimeout is the time without a commit for which a full voter takes missed entries that fit. It could not
 // fill a gap, and their deletes may free its space.
@@ -82,7 +83,11 @@ func (f *follower) exceedsLagLimit(minBytes uint64) bool {
 	r := f.primary.replica
 	isWaiting := f.isDiskFull && r.host.now < f.primary.writeWaitStart+fullVoterCatchUpTimeout
 	return f.next <= r.stable && r.host.canSkipEntries() && !f.isLearner() && !isWaiting &&
-		max(r.log.EstimateBytes(f.next, r.stable), minBytes) > lagLimitFactor*r.host.getExcessLimit()
+		max(r.log.EstimateBytes(f.next, r.stable), minBytes) > r.host.getCatchUpLimit()
+}
+
+func (h *Host) getCatchUpLimit() uint64 {
+	return uint64(cmp.Or(h.config.MaxCatchUpBytes, catchUpChunkCount*h.config.ChunkBytes) / max(len(h.replicas), 1))
 }
 
 func (h *Host) canSkipEntries() bool { return h.environment.GetClusterVersion() >= id.ClusterVersion5 }

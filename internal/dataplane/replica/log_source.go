@@ -90,7 +90,7 @@ func (s *logSource) handleGapRequest(from partition.Address, request *wire.PeerM
 	case previous+1 >= r.log.GetFirstCachedIndex():
 		sendEntries(r.log.GetCachedEntries(previous+1, maxAppendBytes))
 	default:
-		s.loadEntries(previous+1, maxLoadedEntries, partition.LoadBackground, func(entries []*wire.Entry, byteCount int) {
+		s.loadEntries(previous+1, maxBackfillEntries, partition.LoadBackground, func(entries []*wire.Entry, byteCount int) {
 			// A request that gets no answer is resent.
 			if len(entries) > 0 && r.canAnswerAs(replicaID) && r.log.ContainsEntry(baseNumber, baseIndex) {
 				sendEntries(entries, byteCount)

@@ -70,9 +70,10 @@ func (h *Host) Recover(walEnd id.Position) error {
 		}
 		h.restoreReplica(partitionID, h.replayers[partitionID])
 	}
+	replayers := h.replayers
 	h.replayers = nil
 	for _, r := range h.listReplicas() {
-		if err := r.recoverState(lost); err != nil {
+		if err := r.recoverState(replayers[r.partition], lost); err != nil {
 			return fmt.Errorf("%w: partition %v: %w", ErrInconsistent, r.partition, err)
 		}
 		r.compactTombstone()
@@ -81,7 +82,7 @@ func (h *Host) Recover(walEnd id.Position) error {
 }
 
 // recoverState takes the ranges that the store has lost, and that the saved progress may not list.
-func (r *replica) recoverState(lost keys.RangeSet) error {
+func (r *replica) recoverState(replayed *entrylog.Replayer, lost keys.RangeSet) error {
 	if r.role == roleTombstone {
 		r.data.RecoverTombstone(lost)
 		return nil
@@ -98,11 +99,30 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 	r.hasGap = r.hasGap && r.data.IsCopying()
 	r.commit = min(max(r.commit, r.getApplied(), r.log.GetBaseIndex()), r.durableIndex)
 	r.stable = max(min(r.stable, r.commit), r.log.GetBaseIndex())
+	if r.backfill.getGapIndex() != 0 {
+		r.recoverSkippedEntries(replayed.Skipped, replayed.SkippedCommit)
+		r.backfill.startIndex = r.getApplied()
+	}
 	r.recoverEntries()
 	if r.role == roleQuarantined {
 		r.data.RecoverSizeEstimate()
 	}
 	return nil
+}
+
+// recoverSkippedEntries applies the entries through commit of the log that a skip has replaced, which may be nil. The other
+// voters do not retain what this one had acknowledged, so a crash before the flush would otherwise cost a copy.
+func (r *replica) recoverSkippedEntries(skipped *entrylog.Log, commit id.Index) {
+	for skipped != nil && r.getApplied() >= skipped.GetBaseIndex() && r.getApplied() < commit {
+		count := min(int(commit-r.getApplied()), maxLoadedEntries)
+		read := skipped.PrepareRead(r.host.environment, r.partition, r.getApplied()+1, count, maxAppendBytes)
+		read.Execute()
+		skipped.AssertNotReleased(read)
+		for _, entry := range read.Entries {
+			r.applyEntry(entry)
+			r.host.config.Store.WaitForCapacity()
+		}
+	}
 }
 
 // recoverEntries applies the committed entries that the store lacks, and caches the others.

@@ -107,7 +107,7 @@ func (s *secondary) sendAcknowledgement() {
 		message.SyncMicros = uint64(duration.Microseconds())
 	}
 	message.Copying = r.data.IsCopying()
-	message.HintIndex = uint64(r.backfill.getGapIndex())
+	message.HintIndex = uint64(r.backfill.getRetainedIndex())
 	diskState := h.environment.GetDiskState()
 	message.DiskFull, message.AcceptsDeletes = diskState >= partition.DiskFull, diskState == partition.DiskFull
 	message.SpareBytes = h.getSpareBytes()

@@ -48,8 +48,8 @@ func (d *Data) continueCopy() {
 	d.startFetcher()
 }
 
-// BeginGap follows a skip of the log. The rows stay, and count as a copy that only lacks entries. They are flushed at once:
-// the log no longer has their entries, so a crash would widen the gap beyond what the other voters retain.
+// BeginGap follows a skip of the log. The rows stay, and count as a copy that only lacks entries. They are flushed at once,
+// because recovery has the entries of the latest skip only, and the other voters do not retain them.
 func (d *Data) BeginGap() {
 	d.stopFetcher()
 	d.continueCopy()

@@ -105,15 +105,11 @@ func (rh *RecoveryHandler) recoverFromSurvivors(call *Call, p *view.Partition, r
 			"a replica of partition %s is up but did not answer within %s; repeat the call, or name a source", p.GetName(), inspectionTimeout)
 		return
 	}
-	survivors := selectSurvivors(slices.DeleteFunc(slices.Clone(call.answers), func(s view.Answer) bool {
+	selected := slices.DeleteFunc(slices.Clone(call.answers), func(s view.Answer) bool {
 		isSelected := request.Source == "" || rh.nodes.GetNode(s.Node) == rh.nodes.FindNode(request.Source)
 		return !isSelected || s.Response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS
-	}))
-	if request.Source != "" && len(survivors) == 0 {
-		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-			"node %q has not reported a consistent replica of partition %s", request.Source, p.GetName())
-		return
-	}
+	})
+	survivors := slices.DeleteFunc(slices.Clone(selected), func(s view.Answer) bool { return !s.Response.Consistent })
 	slices.SortStableFunc(survivors, func(a, b view.Answer) int { return view.CompareLogs(b.Response, a.Response) })
 	if len(p.Voters) == 0 && len(survivors) > 0 {
 		// After a rebuild the replicas can belong to several histories. Those of the others would only be quarantined.
@@ -123,6 +119,12 @@ func (rh *RecoveryHandler) recoverFromSurvivors(call *Call, p *view.Partition, r
 	}
 	if request.Source == "" && len(survivors) > 0 {
 		survivors = prependLongestLog(survivors, call.answers)
+	}
+	survivors = preferRowsBeforeGap(survivors, selected)
+	if request.Source != "" && len(survivors) == 0 {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"node %q has not reported a consistent replica of partition %s", request.Source, p.GetName())
+		return
 	}
 	rh.recoverPartition(call, p, request, survivors[:min(len(survivors), int(id.MaxInitialReplica))])
 }
@@ -154,21 +156,25 @@ func isIncompleteCopy(response *wire.ReplicaResponse) bool {
 	return response.GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS && !response.Consistent && response.Quarantine == nil
 }
 
-// selectSurvivors returns the consistent replicas. Without one, it returns the replica with the latest rows before a gap,
-// with the log that it will have as the sole voter.
-func selectSurvivors(answers []view.Answer) []view.Answer {
-	consistent := slices.DeleteFunc(slices.Clone(answers), func(s view.Answer) bool { return !s.Response.Consistent })
-	if len(consistent) > 0 || len(answers) == 0 {
-		return consistent
+// preferRowsBeforeGap returns survivors, the most advanced first, unless one of answers has later rows before a gap. It
+// then returns that replica alone, with the log that it will have as the sole voter.
+func preferRowsBeforeGap(survivors, answers []view.Answer) []view.Answer {
+	for _, s := range answers {
+		if s.Response.IntactIndex == 0 {
+			continue
+		}
+		if len(survivors) > 0 {
+			best := survivors[0].Response
+			if cmp.Or(cmp.Compare(s.Response.Configuration.GetRecoveryCount(), best.Configuration.GetRecoveryCount()),
+				cmp.Compare(s.Response.IntactIndex, best.LastIndex)) <= 0 {
+				continue
+			}
+		}
+		s.Response = proto.CloneOf(s.Response)
+		s.Response.LastIndex = s.Response.IntactIndex
+		survivors = []view.Answer{s}
 	}
-	best := slices.MaxFunc(answers,
-		func(a, b view.Answer) int { return cmp.Compare(a.Response.IntactIndex, b.Response.IntactIndex) })
-	if best.Response.IntactIndex == 0 {
-		return nil
-	}
-	best.Response = proto.CloneOf(best.Response)
-	best.Response.LastIndex = best.Response.IntactIndex
-	return []view.Answer{best}
+	return survivors
 }
 
 // recoverFromObsoleteReplica recovers from a replaced voter, if the partition is unavailable or has lost a key range.

@@ -19,8 +19,8 @@ type Limits struct {
 	BacklogBytes uint64
 	// LoadBytes bounds the memory of the loads of all shards. 0 selects a default for each.
 	LoadBytes int
-	// ChunkBytes and MaxChunkBytes are those of replica.Config.
-	ChunkBytes, MaxChunkBytes int
+	// ChunkBytes, MaxChunkBytes and MaxCatchUpBytes are those of replica.Config.
+	ChunkBytes, MaxChunkBytes, MaxCatchUpBytes int
 	// CopyBytesPerSecond limits the data that all copies to this node transfer. 0 leaves that to the clients' latency.
 	CopyBytesPerSecond int64
 	// ScrubBytesPerSecond limits the rows that this node's primaries have compared. 0 selects one pass in scrubPeriod.

@@ -34,7 +34,8 @@ func (n *Node) newShard(index int) *Shard {
 			Node: n.id, StoreID: n.storeID, Environment: replicaEnvironment{s}, Store: s.store, DamageLog: s.store,
 			ChunkBytes: n.config.Limits.ChunkBytes, MaxChunkBytes: n.config.Limits.MaxChunkBytes,
 			EncoderPool: &n.encoderPool, MaxLagBytes: n.config.Limits.RetentionBytes / 2,
-			LoadBytes: n.config.Limits.LoadBytes / n.config.ShardCount,
+			MaxCatchUpBytes: n.config.Limits.MaxCatchUpBytes,
+			LoadBytes:       n.config.Limits.LoadBytes / n.config.ShardCount,
 		},
 		Workflows: workflowcore.Config{ShardIndex: uint8(index)},
 	}

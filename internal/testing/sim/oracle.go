@@ -66,8 +66,10 @@ type replicaRecord struct {
 	entries map[id.Index][]writtenValue
 	// bases and promises hold the log bases and the promised numbers that were appended, oldest first.
 	bases, promises []writtenValue
-	// gapNumbers holds the numbers of the entries that it has received for a gap, which never reach its WAL.
+	// gapNumbers holds the number of the latest entry at each index that it has appended, or has received for a gap.
 	gapNumbers map[id.Index]id.ConfigurationNumber
+	// abandonedBase is the base that the replica had before it returned to the start of a gap, or 0.
+	abandonedBase id.Index
 	// importedBase is the last entry of the log from which the replica was imported. It need not have committed.
 	importedBase entryID
 }
@@ -136,12 +138,17 @@ func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position)
 		if record.ClearLog && state.Quarantine.GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED {
 			written.importedBase = entryID{id.ConfigurationNumber(state.Base.Number), id.Index(state.Base.Index)}
 		}
+		if count := len(written.bases); record.ClearLog && state.HasGap && state.Base.Index < written.bases[count-1].value {
+			written.abandonedBase = max(written.abandonedBase, id.Index(written.bases[count-1].value))
+			o.world.counters["path: log after a gap abandoned"]++
+		}
 		if !state.Tombstone {
 			written.bases = append(written.bases, writtenValue{state.Base.GetIndex(), end})
 		}
 	}
 	if entry := record.Entry; entry != nil {
 		written.entries[id.Index(entry.Index)] = append(written.entries[id.Index(entry.Index)], writtenValue{entry.Number, end})
+		written.gapNumbers[id.Index(entry.Index)] = id.ConfigurationNumber(entry.Number)
 	}
 }
 

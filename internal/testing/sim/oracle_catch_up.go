@@ -21,11 +21,15 @@ func (w *world) omitUnreachableLogs(query livenessQuery) []*machine {
 			lowestBase = min(lowestBase, id.Index(findDurableValue(store.getReplica(record.id).bases, store.durable)))
 		}
 	}
+	// Only the retention limit may cost a voter the entries of its gap.
+	isRetentionReached := slices.ContainsFunc(voters, func(voter *wire.Member) bool {
+		return w.oracle.getStore(id.Store(voter.StoreId)).durable > w.retentionBytes
+	})
 	machines := slices.Clone(query.majority)
 	for _, voter := range voters {
 		n := w.nodesByID[id.Node(voter.NodeId)]
 		if _, isKnown := record.entries[lowestBase]; isKnown && n.storeID == id.Store(voter.StoreId) &&
-			(!w.oracle.hasWrittenEntry(record, voter, lowestBase) || w.hasGapBefore(n, record.id, lowestBase)) {
+			(!w.oracle.hasWrittenEntry(record, voter, lowestBase) || isRetentionReached && w.hasGapBefore(n, record.id, lowestBase)) {
 			machines = slices.DeleteFunc(machines, func(m *machine) bool { return m == n.machine })
 		}
 	}

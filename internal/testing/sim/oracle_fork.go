@@ -303,19 +303,17 @@ func (o *forkOracle) protectCopies(record *partitionRecord, command *wire.Replic
 			continue
 		}
 		protection := protectedCopy{replica: id.Replica(member.ReplicaId)}
-		// The source of a recovery has a lost entry only after a gap. It must save those that it had not skipped before.
-		isSource, skippedIndex := isRecovery && member.StoreId == command.Source.StoreId, id.Index(0)
-		if isSource {
-			for _, base := range o.world.oracle.getStore(key.store).getReplica(record.id).bases {
-				skippedIndex = max(skippedIndex, id.Index(base.value))
-			}
+		// The source of a recovery may have returned to the start of a gap. It must have saved the log after that gap.
+		skippedIndex := id.Index(0)
+		if isRecovery && member.StoreId == command.Source.StoreId {
+			skippedIndex = o.world.oracle.getStore(key.store).getReplica(record.id).abandonedBase
 		}
 		for index := record.lastIndex; record.entries[index].number != 0 && index > skippedIndex; index-- {
 			entry := entryID{record.entries[index].number, index}
 			isLost := uint64(entry.number) > command.LastNumber || uint64(entry.number) == command.LastNumber && uint64(index) > command.LastIndex
 			if isLost && record.entries[index].isWrite && o.holdsEntry(n, member, record, entry) {
 				protection.lost = cmp.Or(protection.lost, entry)
-				if !isRecovery || isSource {
+				if !isRecovery || skippedIndex != 0 {
 					protection.lostWrites = append(protection.lostWrites, entry)
 				}
 			}

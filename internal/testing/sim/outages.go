@@ -12,7 +12,7 @@ import (
 // between two outages, no check is waived, and the operator only creates the cluster and reads its status.
 
 // outageFamilies inject the short faults between two outages.
-var outageFamilies = []string{"checkpoint", "network", "process"}
+var outageFamilies = []string{"backfill", "checkpoint", "network", "process"}
 
 const (
 	maxOutageCount = 5

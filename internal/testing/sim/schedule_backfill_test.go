@@ -90,6 +90,36 @@ func TestForcedRecoveryKeepsRowsOfVoterWithGap(t *testing.T) {
 	})
 }
 
+// Two of five voters survive. The consistent one has been down for longer than the one with the gap.
+func TestForcedRecoveryPrefersLaterRowsBeforeGap(t *testing.T) {
+	runScriptWith(t, 5, func(p *parameters) { p.replicaCount, p.chunkBytes = 5, 1<<10 }, func(s *script) {
+		outdated, lagging := s.secondaries[0], s.secondaries[1]
+		s.stopNodes(outdated)
+		s.writeLargeItems(20)
+		s.stopNodes(lagging)
+		s.writeLargeItems(20)
+		s.stopNodes(s.secondaries[2])
+		s.sendPut(s.primary, 1, map[wire.Code]int{})
+		s.runFor(2 * time.Second)
+		s.dropMessages(matchPeerMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_GAP_REQUEST))
+		s.startNodes(lagging)
+		s.commitWrite()
+		s.requireStatistics(lagging, 1, 0)
+		s.stopNodes(s.primary, s.secondaries[3])
+		s.startNodes(outdated)
+		s.runFor(5 * time.Second)
+		record := s.oracle.partitions[0]
+		for deadline := s.now + primaryTimeout; record.forks.firstNumber == 0 && s.now < deadline; {
+			s.requestRecovery(record, "", false)
+			s.runFor(statusInterval)
+		}
+		s.commitWrite()
+		if primary := s.findLatestPrimary(); primary != lagging {
+			s.reportViolation("the recovery has continued the rows of %s, expected %s", primary.name, lagging.name)
+		}
+	})
+}
+
 func TestTruncatedGapIsCopied(t *testing.T) {
 	runWithGap(t, func(s *script, lagging *node) {
 		s.retentionBytes = 64 << 10
@@ -129,8 +159,9 @@ func TestCopyTakesOlderRowsOfFullVoter(t *testing.T) {
 	})
 }
 
-// Only the outgoing voter and the primary have the ConfigChange entry. The other new voters are behind the outgoing one's log.
-func TestRebuildWithNewVotersBehindRetainedLog(t *testing.T) {
+// runWithOutgoingPrimary rebuilds the manager when only the outgoing voter and the stopped primary have the ConfigChange
+// entry. The other new voters are behind the outgoing one's log.
+func runWithOutgoingPrimary(t *testing.T, steps func(s *script, outgoing *node)) {
 	runScriptWith(t, 4, func(p *parameters) { p.checkpointBytes, p.retentionBytes = 32<<10, 32<<10 }, func(s *script) {
 		outgoing, staying, joining := s.secondaries[0], s.secondaries[1], s.spares[0]
 		var seal capturedMessage
@@ -147,11 +178,37 @@ func TestRebuildWithNewVotersBehindRetainedLog(t *testing.T) {
 		s.dropMessages(matchChunkRequestTo())
 		s.rebuildManagerWith(outgoing, staying, joining)
 		s.commitWrite()
+		steps(s, outgoing)
 		s.dropMessages()
 		s.waitUntil("the change is finalized", func() bool { return !listsStore(s.getCurrentVoters(), outgoing.storeID) })
 		if s.findLatestPrimary() == outgoing {
 			s.reportViolation("the configuration was finalized with the outgoing voter %s as its primary", outgoing.name)
 		}
+	})
+}
+
+func TestRebuildWithNewVotersBehindRetainedLog(t *testing.T) {
+	runWithOutgoingPrimary(t, func(*script, *node) {})
+}
+
+func TestWritesOfOutgoingPrimarySurvivePowerLoss(t *testing.T) {
+	runWithOutgoingPrimary(t, func(s *script, outgoing *node) {
+		for _, target := range []*machine{outgoing.machine, s.spares[0].machine, s.secondaries[1].machine, s.findLeader().machine} {
+			s.writeLargeItems(3)
+			target.restartAfter(s.drawDelay(time.Second), true)
+			s.runFor(3 * time.Second)
+			s.commitWrite()
+		}
+	})
+}
+
+// The former primary lacks those writes, and the voters that have them are still copying.
+func TestWritesOfOutgoingPrimarySurviveItsCrash(t *testing.T) {
+	runWithOutgoingPrimary(t, func(s *script, outgoing *node) {
+		s.writeLargeItems(3)
+		s.stopNodes(outgoing)
+		s.startNodes(s.primary)
+		s.commitWrite()
 	})
 }
 

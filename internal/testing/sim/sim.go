@@ -55,6 +55,8 @@ type parameters struct {
 	// largeValueRate is the probability that a blind put exceeds the size of one APPEND.
 	largeValueRate     float64
 	copyBytesPerSecond int64
+	// maxCatchUpBytes is that of replica.Config.
+	maxCatchUpBytes int
 	// creationVersion is the version of the new cluster, or 0 for the newest.
 	creationVersion id.ClusterVersion
 	storeParameters

@@ -15,10 +15,25 @@ var _ = registerMutants([]mutant{
 		{"dataplane/replica/commands.go", "r.backfill.abandonLog()", ""},
 	}},
 	{name: "log-after-gap-not-saved", test: "TestForcedRecoveryKeepsRowsOfVoterWithGap", edits: []edit{
-		{"dataplane/replica/backfill.go", "environment.SaveSuffix(suffix)", "true"},
+		{"dataplane/replica/backfill.go", "environment.SaveSuffix(suffix)", "suffix != nil"},
 	}},
 	{name: "rows-before-gap-not-flushed", test: "TestRestartDoesNotWidenGap", testPackage: "dataplane/replica", edits: []edit{
 		{"dataplane/transfer/copy.go", "d.host.unflushedCopies = append(d.host.unflushedCopies, d.copy)", ""},
+	}},
+	{name: "skipped-entries-not-recovered", test: "TestCrashBeforeFlushOfSkipCausesNoCopy", testPackage: "dataplane/replica", edits: []edit{
+		{"dataplane/replica/recovery.go", "r.recoverSkippedEntries(replayed.Skipped, replayed.SkippedCommit)", ""},
+	}},
+	{name: "skip-loses-commit-index", test: "TestCrashBeforeFlushOfSkipCausesNoCopy", testPackage: "dataplane/replica", edits: []edit{
+		{"dataplane/replica/backfill.go", "r.writeState(false)", ""},
+	}},
+	{name: "unflushed-gap-not-retained", test: "TestCrashDuringBackfillCausesNoCopy", testPackage: "dataplane/replica", edits: []edit{
+		{"dataplane/replica/backfill.go", "return b.startIndex", "return b.getGapIndex()"},
+	}},
+	{name: "any-seal-abandons-log", test: "TestLogAfterGapIsAbandonedOnlyForNewRecovery", testPackage: "dataplane/replica", edits: []edit{
+		{"dataplane/replica/commands.go", " && command.RecoveryCount > r.getConfiguration().GetRecoveryCount()", ""},
+	}},
+	{name: "recovery-prefers-older-rows", test: "TestForcedRecoveryPrefersLaterRowsBeforeGap", edits: []edit{
+		{"manager/admin/force_recover.go", "best.LastIndex)) <= 0", "best.LastIndex)) <= 1"},
 	}},
 	{name: "gap-lost-at-restart", test: "TestGapSurvivesPowerLossAndCheckpoints", edits: []edit{
 		{"dataplane/replica/replica.go", "r.hasGap,", "false,"},

@@ -1352,7 +1352,7 @@ type PeerMessage struct {
 	// APPEND_ACCEPTED: the sender's copy is incomplete.
 	Copying bool `protobuf:"varint,16,opt,name=copying,proto3" json:"copying,omitempty"`
 	// APPEND_REJECTED: the highest index that may match. FETCH: the sender's last index. GAP_REQUEST, CHUNK_REQUEST: its
-	// base. APPEND_ACCEPTED: its applied index, if that precedes its base.
+	// base. APPEND_ACCEPTED: the start of its gap, until the rows of that are flushed.
 	HintIndex uint64 `protobuf:"varint,17,opt,name=hint_index,json=hintIndex,proto3" json:"hint_index,omitempty"`
 	// RESET
 	Base *LogBase `protobuf:"bytes,18,opt,name=base,proto3" json:"base,omitempty"`
