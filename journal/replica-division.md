@@ -25,6 +25,9 @@ A loop of one write and one read confirmation on three hosts, without sockets or
 time of 1,000 samples rose from 1.43 to 1.62 µs. Validating and applying a write without the general decoder brought that to 1.53 µs; the rest is 30 ns for each replica.
 Those runs include the checks for a gap, and shared the machine with other load.
 
+A second loop, without allocations, did not repeat that difference: 834 ns before and 819 ns after, at best. It did count 4% more instructions under callgrind (561 and 584 million), spread over
+many calls between packages. A tenth of all went into sorting three indexes, so `quorum` now takes their median directly: 527 million, and 727 ns.
+
 ## One replay
 
 The recovery and the reader of a quarantined store each replayed the WAL. They are not the same problem: the reader also bridges gaps. It now runs `entrylog.Replayer` on each section

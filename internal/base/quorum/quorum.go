@@ -41,6 +41,10 @@ func FindAgreed[T cmp.Ordered](j Joint, values []T) T {
 }
 
 func findMajorityValue[T cmp.Ordered](voters Set, values []T) T {
+	// Each acknowledgement needs several results, and most partitions have three voters and no change of them.
+	if voters == 0b111 {
+		return max(min(values[0], values[1]), min(max(values[0], values[1]), values[2]))
+	}
 	var buffer [8]T
 	sorted := buffer[:0]
 	for member, value := range values {

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -56,4 +57,13 @@ func TestFindAgreedReturnsHighestValueOfQuorum(t *testing.T) {
 			t.Fatalf("FindAgreed = %d, expected %d", actual, expected)
 		}
 	})
+}
+
+func TestFindAgreedReturnsMedianOfThreeVoters(t *testing.T) {
+	for digits := range 27 {
+		values := []int{digits % 3, digits / 3 % 3, digits / 9}
+		if actual, expected := FindAgreed(Joint{New: 0b111}, values), slices.Sorted(slices.Values(values))[1]; actual != expected {
+			t.Errorf("FindAgreed(%v) = %d, expected %d", values, actual, expected)
+		}
+	}
 }
