@@ -39,7 +39,8 @@ A zone is stored in the node's record, and only from cluster version 5 on. Relea
 
 The runs on processes used 8 cores of a machine with a load average of 70 to 570, and so did the last row, whose first number is too high for that reason.
 In the sixth run at 30 ms, 72% of the calls failed for one step of 8 s, and the next step, with the same placement, took 32 ms. A cluster of 96 nodes was starting
-on the same cores as the user-space relay between the zones. That is the likely cause, but it was not traced.
+on the same cores as the user-space relay between the zones. A round trip of 300 ms for 1 s has the same effect by itself: 70% of the calls of 8 s fail.
+Whether the clients, the primaries or the relay sustain that was not traced.
 
 Watchers are in the two other zones. Their gain was not measured by itself. When the lost zone also had every primary and the manager leader,
 the slowest call took 0.41 s (`TestLostZoneFailsOverAndGetsItsPrimariesBack`, one run).

@@ -168,3 +168,12 @@ func TestReplacementInheritsCell(t *testing.T) {
 		t.Errorf("the peer counts are %v, expected at most 14", peerCounts)
 	}
 }
+
+func TestEvictionKeepsSpread(t *testing.T) {
+	c := startCluster(t, 5, 5, 20, view.Options{})
+	c.assignZones(3)
+	copyCount := c.getStatus().CopiesTotal
+	// The last node is the only one of its zone.
+	c.runWithDisks(time.Minute, []fakeDisk{{1000, 0}, {1000, 0}, {1000, 0}, {1000, 0}, {1000, 930}}, getOneByte)
+	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesTotal, copyCount)
+}

@@ -30,7 +30,7 @@ var _ = registerMutants([]mutant{
 	{name: "no-replica-is-evicted", focus: "placement", edits: []edit{{
 		"manager/placement/space.go", "case now >= n.evictionTime:", "case false:",
 	}}},
-	{name: "eviction-ignores-spread", focus: "placement", edits: []edit{{
+	{name: "eviction-ignores-spread", test: "TestEvictionKeepsSpread", testPackage: "manager/leader", edits: []edit{{
 		"manager/placement/space.go", " || !keepsSpread(replicas, source, target)", "",
 	}}},
 	{name: "evicting-node-is-refilled", test: "TestLargeReplicasDoNotMoveBackAndForth", testPackage: "manager/leader", edits: []edit{{
