@@ -100,6 +100,7 @@ func (rc *Reconfigurer) promotePair(p *view.Partition, a *view.Attempt, choice p
 			"silent_nodes", rc.nodes.ListNames(choice.Wait.Holders))
 	}
 	a.Source = *source
+	a.SuspectedNumber = rc.getSuspectedNumber(p, a)
 	a.Table = p.Table.GetCommittedInfo()
 	a.Primary = primary.Member
 	a.PromoteTime = rc.term.Now
@@ -160,21 +161,24 @@ func (rc *Reconfigurer) makePromotion(p *view.Partition, a *view.Attempt) *wire.
 			Number: uint64(p.PendingNumber), OldVoters: state.EncodeMembers(p.Voters),
 			NewVoters:     state.EncodeMembers(p.GetNewVoters()),
 			PrimaryNodeId: uint64(a.Primary.Node), Table: a.Table, RecoveryCount: getRecoveryCount(a, p),
-			SuspectedNumber: rc.getSuspectedNumber(p, a),
+			SuspectedNumber: a.SuspectedNumber,
 		},
 	}
 }
 
 // getSuspectedNumber returns wire.Configuration.SuspectedNumber.
 func (rc *Reconfigurer) getSuspectedNumber(p *view.Partition, a *view.Attempt) uint64 {
+	inherited := a.Source.Response.Configuration.GetSuspectedNumber()
+	// A higher number shows that only an interrupted promotion among the copies has ended a replica's suspicion.
 	isUnsuspected := func(answer view.Answer) bool {
-		return answer.Response.GetConfiguration() != nil && !answer.Response.Suspected
+		configuration := answer.Response.GetConfiguration()
+		return configuration != nil && !answer.Response.Suspected && configuration.SuspectedNumber <= inherited
 	}
 	if p.ID.GetIndex() == 0 && rc.term.State.GetClusterVersion() >= id.ClusterVersion5 && a.Source.Response.Suspected &&
 		!slices.ContainsFunc(a.Answers, isUnsuspected) {
 		return uint64(p.PendingNumber)
 	}
-	return a.Source.Response.Configuration.GetSuspectedNumber()
+	return inherited
 }
 
 // listAdmissions returns the committed admission numbers of the voters. A primary would ignore the running process for a

@@ -112,6 +112,8 @@ type Attempt struct {
 	IsReady      bool
 	// IsUnverified is true if the log of source may lack committed entries.
 	IsUnverified bool
+	// SuspectedNumber is that of the promoted wire.Configuration. It depends on Answers, which the promotion clears.
+	SuspectedNumber uint64
 }
 
 // Answer is a replica and its answer.

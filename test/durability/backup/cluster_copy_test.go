@@ -199,6 +199,30 @@ func TestFileCopyOfAllVotersDoesNotWriteFirst(t *testing.T) {
 	c.createBackup(url)
 }
 
+// The third voter is gone, so only the two others decide whether the partition is a copy.
+func TestRemovedVoterNeitherDiscardsNorKeepsTokens(t *testing.T) {
+	t.Parallel()
+	for _, copyCount := range []int{1, 2} {
+		url, c := openDirectory(t).url, startCluster(t, 1, 4)
+		c.createBackup(url)
+		voters := c.ListVoters(0)
+		c.Kill(c.ListProcesses()...)
+		for _, voter := range voters[:copyCount] {
+			c.RollBackData(voter, c.SnapshotData(voter))
+		}
+		c.StartProcesses(harness.Exclude(c.ListProcesses(), voters[2])...)
+		c.WaitUntil(timeout, "the third voter is removed", func() error {
+			_, err := c.runCommand("node", "remove", voters[2].Name, "--yes")
+			return err
+		})
+		if copyCount == 1 {
+			c.createBackup(url)
+		} else {
+			c.requireFailure("which this table did not create", "backup", "create", url)
+		}
+	}
+}
+
 // This is the boundary of the assumption that a volume's clone gets no access to the URL.
 func TestOriginalFailsVisiblyAfterVolumeCloneHasWrittenFirst(t *testing.T) {
 	t.Parallel()
