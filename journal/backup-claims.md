@@ -31,8 +31,10 @@ stop other tables until their first claim. The alternative was the open bug.
 
 ## Wrong guesses
 
-- The code was expected to shrink, and grew: `internal/backup` has 5,470 lines without tests, against 5,012. The claims take about 450 lines, where the inference took 310, because a chain
+- The code was expected to shrink, and grew: `internal/backup` has 5,462 lines without tests, against 5,012. The claims take about 450 lines, where the inference took 310, because a chain
   without claims needs rules of its own while 0.4.0 is supported. `backup delete` (about 140), the queue, and retention without listings are new.
+  A second reading found three redundancies, of about 20 lines: a read of the parent's summary, a listing to delete old claims, and a second version check. The next candidates
+  each fix a reproduced bug or meet a goal: the runner that outlasts its term, progress objects, retention without listings, reserve slots, and the retried deletion of a pin.
 - The random model first expected every job with the newest claim to succeed. A copy from between the commit of a token and its claim shares that token, and
   the check of the preceding backup is what separates the two.
 - `backup delete` first deleted the manifests together with the partitions. After one refused deletion, its repetition found no trace of the table and failed.
@@ -41,7 +43,28 @@ stop other tables until their first claim. The alternative was the open bug.
 
 The script for a restore that misses a rolled-back partition rolls a voter back with a file copy, and waits for a failover onto it. That voter is now suspected, so
 the failover correctly waits for the former primary, and the set-up times out. With that primary started after 25 s, the restore has all 800 items.
-`TestRestoreRefillsRolledBackPartition` still covers the refill.
+`TestRestoreRefillsRolledBackPartition` still covers the refill. A second reading repeated that run, and confirmed that the script rejects a correct design.
+
+## Independent test
+
+Unchanged programs ran as separate processes, with 24 writers, a schedule of 1 s, and a `--keep` of 6 or 20 s. The checker verified listed backups at random, and compared restores with the acknowledged writes.
+
+| Run | Faults | Verified | Restored | Result |
+|---|---|---|---|---|
+| SeaweedFS | 34 kills, pauses, cuts, moves and restarts of all processes, with and without their memory marks | 259 | 51 | No job failed. The next backup was listed within 22 s |
+| 0.4.0, upgrade, rollback, upgrade and finalization, in a directory and on SeaweedFS | Those, also between any two nodes' upgrades | 1,475 | 134 | No job failed |
+| A cluster and its file copy, running at once at one URL | 80 takeovers, most with a paused or killed coordinator | 1,645 | 69 | The copy wrote nothing before its `--full`. No listed backup was incomplete or mixed |
+
+None of them found the bugs. Reading and aimed tests did:
+
+- **One moved directory could discard the tokens.** The manager looked for an unsuspected answer after it had cleared the answers, so any suspected source sufficed. The first test passed because its
+  failover took another source (`TestRemovedVoterNeitherDiscardsNorKeepsTokens`).
+- **`backup delete` listed the backups only before its claim.** A backup that ended in between stayed listed, without objects. It now lists them again
+  (`TestDeleteSparesObjectsOfBackupThatPrecedesItsClaim`). A job of a live table that is between its last check and its summary can still list such a backup, so the manual says to unschedule first.
+
+The changed tests were read too. Those that expect a refusal and one `--full` follow the changed promise, and still check the restored data. Two tests of copies give the original a long
+`--keep`, because a takeover now expires a running original's backups, also those without one. That is weaker than 0.4.0, and the manual and the changelog now say so.
+The deleted tests were of intermediate backups, preemption, listings of modified objects and programs of 0.3.0. The upgrade test had lost its deletes and its check of pins, and has them again.
 
 ## Admin calls
 

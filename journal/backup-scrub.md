@@ -21,6 +21,8 @@ segment needs to meet its deadline. In the model a job then reads 1.008 times th
 After an outage of 8 days, 168 jobs catch up with the share of an hour each.
 
 An age omits an outage, so the scrub shifts its ages by the difference from the cluster's time. Otherwise `verified_since` would be too late.
+An independent test found that it still was for a pass from cluster version 4, which stores no time. The first job at version 5 now subtracts the age's whole lag
+(`TestOutageDoesNotAdvanceVerifiedSince`). That is too much for a restored table, whose scrub may then be reported as overdue for one pass.
 
 Measured with a backup of 860 MB on three nodes, in one run on a busy machine: a backup after one put read 79 MB in 0.2 s, where it had read 861 MB. In a minute
 with a schedule of 10 s, the nodes read 686 MB in all, which includes their load of 200 operations a second.
@@ -35,6 +37,12 @@ buckets take only prefixes that end with a slash. Retention also read every summ
 
 A base is replaced at 29 days, less the verification interval and three backup intervals. The model erases a row after 30.0 days plus `--keep` with an interval of
 20 minutes, 28.0 with a day, and 19.0 with a week. A job no longer waits for a pass, so the bound has no condition on its duration beyond a schedule that is on time.
+
+## Second reading
+
+The assumption that no object decays after its last read stands. A checksum that the store reports moves the last read to the store, and parity tolerates some decay, but neither
+tells a job about decay that follows. The erasure bound counts ages, so outages add to it, and the manual now says so. The test of a job's share allowed 10% for repeated tasks.
+It keeps that for requests, and again bounds the objects of each job exactly.
 
 ## Rejected
 

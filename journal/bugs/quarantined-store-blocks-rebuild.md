@@ -34,4 +34,5 @@ loses the store without gaining a repair.
 ## Tests
 
 `TestStoreThatBlocksRepairIsDeleted`, `TestStoreOnFullDiskOfOnlyTargetIsDeleted` in the simulator, and `TestQuarantinedStoreMakesRoomForItsOwnRepair`
-on real processes. Four mutants remove one condition each.
+on real processes. Four mutants remove one condition each. An independent test filled and freed the disks of the holder and of a spare node at random for 70 s. The store stayed
+while it had a table's only replica or another voter was down, and went without a loss otherwise.
