@@ -35,6 +35,8 @@ type Reading struct {
 	PendingStep id.Time
 	// Items expire by ExpiryTime, the earliest date that may be right. A time to live starts at LifetimeStart, the latest.
 	ExpiryTime, LifetimeStart id.Time
+	// Revision is that of StepTotal.
+	Revision Revision
 }
 
 // GetBackupStepTotal returns the StepTotal that a backup stores. It belongs to the latest date that may be right,
@@ -43,13 +45,15 @@ func (r Reading) GetBackupStepTotal() id.Time { return r.StepTotal + max(r.Lifet
 
 // stepState is the part of the time that only the leader changes. wire.ClusterTime describes its fields.
 type stepState struct {
-	revision                              uint64
+	revision                              Revision
 	total, pending, unsettled, settleTime id.Time
 }
 
 // decodeTime returns the steady time of encoded minus now. isCurrent is false if that is only a lower bound.
 func decodeTime(now time.Duration, encoded *wire.ClusterTime) (offset id.Time, steps stepState, isCurrent bool) {
-	steps = stepState{revision: encoded.Revision, total: id.Time(encoded.StepTotal), settleTime: id.Time(encoded.SettleTime)}
+	steps = stepState{
+		revision: Revision(encoded.Revision), total: id.Time(encoded.StepTotal), settleTime: id.Time(encoded.SettleTime),
+	}
 	if !encoded.HasGap {
 		steps.pending = id.Time(encoded.PendingStep)
 	}
@@ -64,7 +68,7 @@ func decodeTime(now time.Duration, encoded *wire.ClusterTime) (offset id.Time, s
 // encodeTime is the inverse of decodeTime.
 func encodeTime(now time.Duration, offset id.Time, steps stepState, isCurrent bool) *wire.ClusterTime {
 	encoded := &wire.ClusterTime{
-		Time: int64(ConvertDuration(now) + offset + steps.total), HasGap: !isCurrent, Revision: steps.revision,
+		Time: int64(ConvertDuration(now) + offset + steps.total), HasGap: !isCurrent, Revision: uint64(steps.revision),
 		StepTotal: int64(steps.total), UnsettledStep: int64(steps.unsettled), SettleTime: int64(steps.settleTime),
 	}
 	if isCurrent {
@@ -100,7 +104,7 @@ func (c *Clock) makeReading(now time.Duration, wallTime id.Time, isKnown bool) R
 		return Reading{Time: date}
 	}
 	return Reading{
-		IsKnown: true, Time: date, StepTotal: c.steps.total, PendingStep: c.steps.pending,
+		IsKnown: true, Time: date, StepTotal: c.steps.total, PendingStep: c.steps.pending, Revision: c.steps.revision,
 		ExpiryTime: date - max(c.steps.unsettled, 0), LifetimeStart: date + max(c.steps.pending, -c.steps.unsettled, 0),
 	}
 }

@@ -108,17 +108,20 @@ func (e *Estimator) AddStoredTime(now time.Duration, reported *wire.ClusterTime)
 	if reported == nil {
 		return
 	}
-	switch offset, steps, _ := decodeTime(now, reported); {
-	case e.hasTime:
-		if steps.revision > e.steps.revision {
-			// A rebuild has missed a step. The date stays, and the higher sum shortens the delays of neither history.
-			missedStep := max(steps.total-e.steps.total, 0)
-			e.bounds, e.steps.total = e.bounds.addOffset(-missedStep), e.steps.total+missedStep
-			e.steps.revision = steps.revision + 1
-		}
-	case !e.hasStoredTime || steps.revision > e.steps.revision:
+	offset, steps, _ := decodeTime(now, reported)
+	own, missedStep := e.steps.revision, max(steps.total-e.steps.total, 0)
+	isLater, hasMissedStep := steps.revision > own, missedStep > 0 && steps.revision.getStepCount() >= own.getStepCount()
+	switch {
+	case !e.hasStoredTime || isLater && !e.hasTime:
 		e.bounds.lower, e.steps, e.hasStoredTime, e.isStoredTimeCurrent = offset, steps, true, false
-	case e.isRebuilt && steps.revision == e.steps.revision:
+	case steps.revision.getTimeline() != own.getTimeline() && (isLater || hasMissedStep):
+		// The date stays, and the higher sum shortens the delays of neither timeline.
+		e.bounds, e.steps.total = e.bounds.addOffset(-missedStep), e.steps.total+missedStep
+		e.steps.revision = own.makeNextTimeline(steps.revision, e.leaderID)
+	case isLater:
+		// The steady time is right, and the missed step is pending again.
+		e.steps.revision = steps.revision + 1
+	case e.isRebuilt && steps.revision == own:
 		e.bounds.lower = max(e.bounds.lower, offset)
 	}
 }
@@ -141,9 +144,9 @@ func (e *Estimator) UpdateTime(now time.Duration, nodes []id.Node, hasTables boo
 		e.followWallClocks(now, elapsed, votes, len(nodes), hasTables)
 		return
 	case hasTrusted && (len(votes.runningOffsets) >= quorum.CountMajority(len(nodes)) || e.isOutagePlausible(trusted, votes)):
-		e.startClock(trusted)
+		e.startClock(trusted, votes)
 	case found && (!hasTables || !e.hasStoredTime && !e.isRebuilt):
-		e.startClock(median)
+		e.startClock(median, votes)
 	case found && e.candidate.addMedian(median, elapsed) >= e.config.StepDelay:
 		e.acceptOutage(now, median, votes)
 	default:
@@ -161,7 +164,10 @@ func (e *Estimator) isOutagePlausible(median interval, votes ballot) bool {
 	return !e.hasStoredTime || -stepThreshold <= outage && outage <= ConvertDuration(e.config.MaxOutage)
 }
 
-func (e *Estimator) startClock(median interval) {
+func (e *Estimator) startClock(median interval, votes ballot) {
+	if e.isRebuilt && len(votes.runningOffsets) == 0 {
+		e.steps.revision = e.steps.revision.makeNextTimeline(0, e.leaderID)
+	}
 	e.bounds, e.candidate = median, candidate{}
 	e.hasTime, e.hasStoredTime, e.isRebuilt = true, true, false
 }
@@ -179,7 +185,7 @@ func (e *Estimator) acceptOutage(now time.Duration, median interval, votes ballo
 		step = median.lower - e.bounds.lower
 		e.applyStep(now, step)
 	}
-	e.startClock(median.addOffset(-step))
+	e.startClock(median.addOffset(-step), votes)
 }
 
 func (e *Estimator) followWallClocks(now, elapsed time.Duration, votes ballot, nodeCount int, hasTables bool) {

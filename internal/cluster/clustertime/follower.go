@@ -100,7 +100,8 @@ func (f *Follower) HandleResponse(now time.Duration, wallTime id.Time, response 
 		f.minSendTime = sendTime
 		f.leaderID = response.LeaderClock.LeaderId
 		f.leaderOffset = id.Time(response.LeaderClock.MonotonicTime) - ConvertDuration(now)
-		f.isOutdated = f.isOutdated || max(response.LeaderClock.Revision, response.ClusterTime.GetRevision()) > f.steps.revision
+		revision := Revision(max(response.LeaderClock.Revision, response.ClusterTime.GetRevision()))
+		f.isOutdated = f.isOutdated || revision > f.steps.revision
 		if response.ClusterTime != nil {
 			f.takeReading(now, wallTime, response)
 		}
@@ -123,7 +124,7 @@ func (f *Follower) takeReading(now time.Duration, wallTime id.Time, response *wi
 	if !isCurrent || steps.revision < f.steps.revision || roundTrip > MaxRoundTrip {
 		return
 	}
-	if !f.isRunning {
+	if !f.isRunning || !steps.revision.Continues(f.steps.revision) {
 		// The wall clock only chooses within the interval. If it is right, the delay of the response costs no precision.
 		f.offset = wallOffset
 	}
@@ -135,7 +136,7 @@ func (f *Follower) takeReading(now time.Duration, wallTime id.Time, response *wi
 // HandleRevision takes the revision of the time in the leader's commands, so that a promoted replica does not use the
 // date from before a step that its predecessor has followed.
 func (f *Follower) HandleRevision(now time.Duration, revision uint64) {
-	if f.clock != nil && revision > f.steps.revision {
+	if f.clock != nil && Revision(revision) > f.steps.revision {
 		f.isOutdated = true
 		f.publishClock(now)
 	}

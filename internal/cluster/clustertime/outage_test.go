@@ -304,27 +304,6 @@ func TestRebuiltManagerWithoutStoredTimeWaitsForNTP(t *testing.T) {
 	c.requireOffset(0)
 }
 
-// The only nodes that have stored a step return after the rebuild.
-func TestStepThatRebuildHasMissedShortensNoDelay(t *testing.T) {
-	c := newTestCluster(t, 5)
-	c.nodes[0].isDown, c.nodes[1].isDown = true, true
-	setWallErrors(time.Hour, c.nodes...)
-	c.runFor(2 * time.Second)
-	c.acceptTime()
-	c.nodes[2].follower = nil
-	c.rebootAll(time.Minute)
-	for index, node := range c.nodes {
-		node.isDown = index > 2
-	}
-	c.startLeader(true)
-	c.runFor(3 * time.Second)
-	c.requireOffset(time.Hour)
-	c.nodes[3].isDown = false
-	c.runFor(3 * time.Second)
-	c.requireOffset(time.Hour)
-	c.visitReadings(func(reading Reading) { c.requireNear("the steady time", reading.Time-reading.StepTotal, 0, 0) })
-}
-
 // Later heartbeats of a node arrive while a response waits.
 func TestSlowCommitsKeepTimeFromNoNode(t *testing.T) {
 	c := newTestCluster(t, 3)

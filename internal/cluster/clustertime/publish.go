@@ -20,7 +20,7 @@ func (e *Estimator) TakeProposal(now time.Duration) *wire.ClusterTime {
 
 // matchesSteps reports whether encoded, which may be nil, has the latest step and its settling.
 func (e *Estimator) matchesSteps(encoded *wire.ClusterTime) bool {
-	return encoded != nil && encoded.Revision == e.steps.revision && id.Time(encoded.SettleTime) == e.steps.settleTime
+	return encoded != nil && Revision(encoded.Revision) == e.steps.revision && id.Time(encoded.SettleTime) == e.steps.settleTime
 }
 
 // EncodeTime returns the time for a node, or nil unless the leader has it and committed has its steps.

@@ -49,12 +49,17 @@ func (s sample) getWallVote(stepTotal id.Time) interval {
 	return s.makeInterval(id.Time(s.report.WallTime) - stepTotal - ConvertDuration(s.receiveTime))
 }
 
-// findRunningVote returns the steady time according to the node's running clock.
-func (s sample) findRunningVote() (vote interval, found bool) {
+// findRunningVote returns the steady time according to the node's running clock. A clock of another timeline than
+// leaderSteps shares only the date, and only if it has missed no step.
+func (s sample) findRunningVote(leaderSteps stepState) (vote interval, found bool) {
 	if s.report.ClusterTime == nil {
 		return interval{}, false
 	}
-	offset, _, isCurrent := decodeTime(s.receiveTime, s.report.ClusterTime)
+	offset, steps, isCurrent := decodeTime(s.receiveTime, s.report.ClusterTime)
+	if steps.revision.getTimeline() != leaderSteps.revision.getTimeline() {
+		offset += steps.total - leaderSteps.total
+		isCurrent = isCurrent && steps.revision.getStepCount() == leaderSteps.revision.getStepCount()
+	}
 	return s.makeInterval(offset), isCurrent
 }
 
@@ -114,7 +119,7 @@ func (e *Estimator) collectVotes(now time.Duration, nodes []id.Node) (b ballot) 
 			continue
 		}
 		b.wallVotes = append(b.wallVotes, latest.getWallVote(e.steps.total))
-		if vote, isRunning := latest.findRunningVote(); !isRunning {
+		if vote, isRunning := latest.findRunningVote(e.steps); !isRunning {
 			rebootedNodes = append(rebootedNodes, node)
 		} else if b.allVotes = append(b.allVotes, vote); vote.isNarrow() {
 			b.runningOffsets = append(b.runningOffsets, vote.lower)

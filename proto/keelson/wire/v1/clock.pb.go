@@ -26,7 +26,8 @@ type ClusterTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The date, in Unix microseconds.
 	Time int64 `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
-	// The number of steps that the manager has accepted. A higher revision replaces a lower one.
+	// The low half counts the steps that the manager has accepted, and the high half names their timeline.
+	// A higher revision replaces a lower one.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The sender does not have the time, and time is only a lower bound.
 	HasGap bool `protobuf:"varint,3,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
