@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -38,7 +39,7 @@ func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responde
 	if !t.TryReadRequest(key, &operation) {
 		return record.ErrNotLoaded
 	}
-	if !items.AdmitOperation(t.records.Primary, &operation, respond) || delay > 0 && t.refuseWithoutTime(respond) {
+	if !items.AdmitOperation(t.records.Primary, &operation, respond) || t.refuseMessage(delay > 0, respond) {
 		return nil
 	}
 	t.sweep.recordTimeOffset()
@@ -59,6 +60,11 @@ func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responde
 	}
 	workflow.Retain()
 	return nil
+}
+
+// refuseMessage is RefuseWithoutTime for a message that needs the time. Release 0.4.0 does not read an arrival's age.
+func (t *LiveTable) refuseMessage(hasDelay bool, respond partition.Responder) (isRefused bool) {
+	return (hasDelay || t.records.GetClusterVersion() < id.ClusterVersion5) && t.RefuseWithoutTime(respond)
 }
 
 // setSendHash makes an omitted delay equal to a delay of 0. Releases up to 0.3.0 stored the hash of the encoding.
@@ -83,7 +89,7 @@ func (t *LiveTable) HandleTransfer(request *wire.TransferRequest, respond partit
 		return nil
 	}
 	hasDelay := slices.ContainsFunc(request.Messages, func(message *wire.StoredMessage) bool { return message.DelayMs > 0 })
-	if hasDelay && t.refuseWithoutTime(respond) {
+	if t.refuseMessage(hasDelay, respond) {
 		return nil
 	}
 	key := record.Key{Type: request.Type, ID: request.Id}
@@ -159,7 +165,6 @@ func (i *inbox) storeMessage(
 	batch *partition.Batch, next *record.Control, message *wire.StoredMessage, delay time.Duration, index int,
 ) error {
 	w, records := i.workflow, i.workflow.Partition
-	message.Time = int64(records.ReadClock().Time)
 	if delay > 0 {
 		if next.TimerCount >= record.MaxTimers {
 			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.TimerCount,
@@ -172,6 +177,7 @@ func (i *inbox) storeMessage(
 	if count := next.CountMessages(); count >= record.MaxInboxMessages {
 		return fmt.Errorf("the inbox has %d messages; the limit is %d", count, record.MaxInboxMessages)
 	}
+	records.ReadClocks().SetArrival(message)
 	batch.Put(w.MakeInboxKey(next.InboxTail), records.EncodeRecord(message))
 	next.InboxTail++
 	return nil
@@ -217,6 +223,7 @@ func (i *inbox) selectMessage() (next work, isLoaded bool) {
 	return next, isLoaded
 }
 
+// findOldestMessage needs the cluster's time.
 func (i *inbox) findOldestMessage() (next work, isLoaded bool) {
 	w := i.workflow
 	next, isLoaded = w.timers.selectTimer()
@@ -230,6 +237,12 @@ func (i *inbox) findOldestMessage() (next work, isLoaded bool) {
 	if first == nil {
 		i.skipDiscardedMessage()
 		return i.findOldestMessage()
+	}
+	if w.Partition.ReadClocks().ResolveArrival(first) {
+		// A later outage must not move a timer before a message that has failed.
+		var batch partition.Batch
+		batch.Put(w.MakeInboxKey(w.Control.InboxHead), w.Partition.EncodeRecord(first))
+		w.Partition.Propose(batch, nil)
 	}
 	if next.message == nil || first.Time <= next.message.Time {
 		return work{message: first}, true

@@ -124,8 +124,8 @@ func (t *LiveTable) countUncommitted(size int, done partition.Completion) partit
 	}
 }
 
-// refuseWithoutTime answers a request that starts a delay, if the node does not have the time.
-func (t *LiveTable) refuseWithoutTime(respond partition.Responder) (isRefused bool) {
+// RefuseWithoutTime answers a request with an error if the node does not have the time.
+func (t *LiveTable) RefuseWithoutTime(respond partition.Responder) (isRefused bool) {
 	if isRefused = !t.records.ReadClock().IsKnown; isRefused {
 		respond(kv.MakeError(kv.ErrTimeUnknown.Code, kv.ErrTimeUnknown.Message))
 	}

@@ -137,7 +137,9 @@ func (o *Operator) changeWorkflow(request *wire.Request, body changeRequest, res
 	if !o.instances.TryReadRequest(key, &operation) {
 		return record.ErrNotLoaded
 	}
-	if !o.items.AdmitOperation(o.records.Primary, &operation, respond) {
+	retry, _ := body.(*keelsonv1.RetryRequest)
+	if !o.items.AdmitOperation(o.records.Primary, &operation, respond) ||
+		retry.GetSkipMessage() && o.instances.RefuseWithoutTime(respond) {
 		return nil
 	}
 	workflow := o.instances.LoadInstance(key)

@@ -129,6 +129,22 @@ func (r Clocks) SetIndex(timer *wire.StoredMessage, indexTime id.Time) {
 	r.encodeCondition(timer, r.decodeTimer(timer), indexTime)
 }
 
+// SetArrival stamps a new inbox message. Without the time, it also stores the age, for ResolveArrival.
+func (r Clocks) SetArrival(message *wire.StoredMessage) {
+	if message.Time = int64(r.Time); !r.IsKnown {
+		message.MinAge = int64(r.Age)
+	}
+}
+
+// ResolveArrival replaces the age in an inbox message by a date, which is late by the downtime since the arrival, and
+// never early. r must be known.
+func (r Clocks) ResolveArrival(message *wire.StoredMessage) (isChanged bool) {
+	if isChanged = message.MinAge != 0; isChanged {
+		message.Time, message.MinAge = int64(r.Time-r.Age)+message.MinAge, 0
+	}
+	return isChanged
+}
+
 // TimeOffset is the content of the KindTimeOffset record: the highest values from which a stored timer may have been
 // computed.
 type TimeOffset struct {

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
@@ -157,4 +158,67 @@ func TestNewTimerAtPastDateOvertakesNoDueTimer(t *testing.T) {
 	f.finishTask(step, makeState(""))
 	f.finishTask(f.takeTask(), setDate("past", -time.Hour))
 	testutil.RequireValue(t, "the next timer", string(f.takeTask().Input), "due")
+}
+
+func TestMessageWithoutTimeKeepsOrderWithTimers(t *testing.T) {
+	for _, estimateError := range []time.Duration{-time.Hour, year} {
+		f := newFixture(t)
+		f.addWorker(1)
+		f.expectCode(f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{
+			f.makeTimer("earlier", time.Minute), f.makeTimer("later", time.Hour+time.Minute),
+		}}), wire.Code_CODE_OK)
+		f.primary.LacksTime = true
+		f.failOver(true)
+		f.passOutage(time.Hour + estimateError)
+		f.expectCode(f.submitRequest(makeSend("a", "message")), wire.Code_CODE_OK)
+		f.advanceTime(2 * time.Minute)
+		f.passOutage(-estimateError)
+		f.primary.LacksTime = false
+		f.failOver(true)
+		var inputs []string
+		for f.advanceTime(schedule.TimePollInterval); len(f.tasks) > 0; {
+			sent := f.takeTask()
+			inputs = append(inputs, string(sent.Input))
+			f.finishTask(sent, makeState(""))
+		}
+		testutil.RequireValue(t, fmt.Sprint("the steps after an error of ", estimateError), fmt.Sprint(inputs), "[earlier message later]")
+	}
+}
+
+// Release 0.4.0 would order the message by the estimate.
+func TestMessageWaitsForTimeBeforeClusterVersion5(t *testing.T) {
+	f := newFixture(t)
+	f.primary.ClusterVersion, f.primary.LacksTime = id.ClusterVersion4, true
+	f.expectCode(f.submitRequest(makeSend("a", "message")), wire.Code_CODE_UNAVAILABLE)
+	f.primary.LacksTime = false
+	f.expectCode(f.submitRequest(makeSend("a", "message")), wire.Code_CODE_OK)
+}
+
+func TestFailedMessageWithoutTimeStaysFirstAfterOutage(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.setTimer("a", time.Minute, true)
+	f.primary.LacksTime = true
+	f.expectCode(f.submitRequest(makeSend("a", "message")), wire.Code_CODE_OK)
+	f.primary.LacksTime = false
+	f.advanceTime(schedule.TimePollInterval)
+	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Error: "failure"})
+	f.passOutage(time.Hour)
+	f.failOver(true)
+	f.advanceTime(time.Second)
+	testutil.RequireValue(t, "the next step", string(f.takeTask().Input), "message")
+}
+
+// No timer is due without the time, so the failed one would appear to be cancelled.
+func TestSkipOfFailedTimerWaitsForTime(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.setTimer("a", time.Second, true)
+	f.finishTask(f.expectTaskAfter(time.Second), &keelsonv1.TaskResult{Error: "failure"})
+	skip := &keelsonv1.RetryRequest{Type: testType, Id: "a", SkipMessage: true}
+	f.primary.LacksTime = true
+	f.failOver(true)
+	f.expectCode(f.invokeMethod(MethodRetry, skip), wire.Code_CODE_UNAVAILABLE)
+	f.primary.LacksTime = false
+	f.expectCode(f.invokeMethod(MethodRetry, skip), wire.Code_CODE_OK)
 }

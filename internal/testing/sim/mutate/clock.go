@@ -93,6 +93,27 @@ var _ = registerMutants([]mutant{
 	{name: "rebuild-loses-missed-step", test: "TestStepThatRebuildHasMissedShortensNoDelay", testPackage: "cluster/clustertime", edits: []edit{
 		{estimatorPath, "max(steps.total-e.steps.total, 0)", "id.Time(0)"},
 	}},
+	{name: "rebuild-continues-timeline", test: "TestSteadyTimeContinuesUnlessRebuildLacksRunningClocks", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "e.isRebuilt && len(votes.runningOffsets) == 0", "false"},
+	}},
+	{name: "step-is-restored-within-timeline", test: "TestRebuildWithRunningClocksKeepsSteadyTime", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "steps.revision.getTimeline() != own.getTimeline() && ", ""},
+	}},
+	{name: "other-timeline-votes-with-steady-time", test: "TestRestoredStepMovesNoDate", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, "offset += steps.total - leaderSteps.total", ""},
+	}},
+	{name: "other-timeline-votes-with-outdated-date", test: "TestStepRightAfterRestoredStepShortensNoDelay", testPackage: "cluster/clustertime", edits: []edit{
+		{samplePath, " && steps.revision.getStepCount() == leaderSteps.revision.getStepCount()", " && true"},
+	}},
+	{name: "node-keeps-clock-of-other-timeline", test: "TestRestoredStepMovesNoDate", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, " || !steps.revision.Continues(f.steps.revision)", ""},
+	}},
+	{name: "message-ordered-by-estimate", test: "TestMessageWithoutTimeKeepsOrderWithTimers", testPackage: workflowTests, edits: []edit{
+		{timeStepPath, "message.MinAge = int64(r.Age)", ""},
+	}},
+	{name: "arrival-time-not-stored", test: "TestFailedMessageWithoutTimeStaysFirstAfterOutage", testPackage: workflowTests, edits: []edit{
+		{activationPath + "inbox.go", "w.Partition.Propose(batch, nil)", ""},
+	}},
 	{name: "step-accepted-at-once", test: "TestStepOfAllClocksFiresNoTimer", edits: []edit{
 		{estimatorPath, "\tcase !hasTables:\n", "\tcase true:\n"},
 	}},

@@ -240,6 +240,7 @@ type StoredMessage struct {
 	IdempotencyKey []byte `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The partition's age at which the delay of a relative timer ends. The maximum value marks a timer at a date that
 	// differs from time; latest_time is that date. Format 2 also has other values for dates, which are ignored.
+	// From cluster version 5 on, also the age at which an inbox message has arrived, if time is only an estimate.
 	MinAge int64 `protobuf:"varint,9,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
 	// Set if the cluster's time may have been behind when time was computed. The timer then waits for min_age, but not
 	// beyond this time.
