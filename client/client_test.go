@@ -17,7 +17,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/testing/fakecluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -39,7 +39,7 @@ func startCluster(t testing.TB, handle fakecluster.Handler, options ...client.Op
 // findKey returns a key of partition 0, whose first primary is node 0.
 func findKey() string {
 	for index := 0; ; index++ {
-		if key := fmt.Sprint("key-", index); keys.FindPartitionIndex(key, fakecluster.PartitionCount) == 0 {
+		if key := fmt.Sprint("key-", index); layout.New(fakecluster.PartitionCount).FindKey(key) == 0 {
 			return key
 		}
 	}
@@ -58,7 +58,7 @@ func checkError(t *testing.T, err error, code client.Code, outcomeUnknown bool, 
 
 func TestConcurrentCallsReceiveTheirOwnResponses(t *testing.T) {
 	_, c := startCluster(t, func(node int, request *wire.Request) *wire.Response {
-		index := keys.FindPartitionIndex(request.Get.PartitionKey, fakecluster.PartitionCount)
+		index := layout.New(fakecluster.PartitionCount).FindKey(request.Get.PartitionKey)
 		if id.Partition(request.Partition) != id.MakePartition(fakecluster.TableID, index) || int(index)%fakecluster.NodeCount != node {
 			t.Errorf("node %d received key %q as partition %x", node, request.Get.PartitionKey, request.Partition)
 		}

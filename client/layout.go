@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 )
 
 // Layout is a node's view of where the partitions of a table are. It is a hint and may be out of date.
@@ -26,7 +26,7 @@ type Route struct {
 
 // FindPartitionIndex returns the index of the partition that holds partitionKey.
 func (l Layout) FindPartitionIndex(partitionKey string) int {
-	return int(keys.FindPartitionIndex(partitionKey, uint32(len(l.Routes))))
+	return int(layout.New(uint32(len(l.Routes))).FindKey(partitionKey))
 }
 
 // GetLayout fetches the current routing of the client's table from a node. It does not need the manager.
@@ -45,28 +45,28 @@ func (c *Client) GetLayout(ctx context.Context) (Layout, error) {
 	if table == nil || o.ctx.Err() != nil {
 		return Layout{}, o.makeInterruptionError()
 	}
-	layout := Layout{TableID: table.Id, Routes: make([]Route, table.PartitionCount)}
-	for index := range table.PartitionCount {
+	result := Layout{TableID: table.Id, Routes: make([]Route, table.GetLayout().GetIndexLimit())}
+	for index := range table.GetLayout().IterateLeaves() {
 		route, _ := routes.GetRoute(id.MakePartition(id.Table(table.Id), index))
-		layout.Routes[index] = Route{Number: uint64(route.Number), Primary: routes.GetNode(route.Primary).GetName()}
+		result.Routes[index] = Route{Number: uint64(route.Number), Primary: routes.GetNode(route.Primary).GetName()}
 		for _, voter := range route.ListVoters() {
-			layout.Routes[index].Voters = append(layout.Routes[index].Voters, routes.GetNode(voter).GetName())
+			result.Routes[index].Voters = append(result.Routes[index].Voters, routes.GetNode(voter).GetName())
 		}
 	}
-	return layout, nil
+	return result, nil
 }
 
 // Connect fetches the routing of the client's table and connects to the nodes of its primaries, which the first
 // operations would otherwise do. It is optional. A node that cannot be reached is not an error.
 func (c *Client) Connect(ctx context.Context) error {
-	layout, err := c.GetLayout(ctx)
+	result, err := c.GetLayout(ctx)
 	if err != nil {
 		return err
 	}
 	primaries := map[*peer]bool{}
 	c.cluster.mutex.Lock()
-	for index := range layout.Routes {
-		primaries[c.cluster.findPrimaryLocked(id.MakePartition(id.Table(layout.TableID), uint32(index)))] = true
+	for index := range result.Routes {
+		primaries[c.cluster.findPrimaryLocked(id.MakePartition(id.Table(result.TableID), uint32(index)))] = true
 	}
 	c.cluster.mutex.Unlock()
 	delete(primaries, nil)

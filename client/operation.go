@@ -235,14 +235,14 @@ func (o *operation) selectTarget() (*peer, error) {
 	if cache == nil {
 		return nil, o.waitForTable()
 	}
-	index := o.destination.index
+	index, tableLayout := o.destination.index, cache.table.GetLayout()
 	if o.destination.position != nil {
-		index = o.destination.position.FindPartitionIndex(cache.table.PartitionCount)
+		index = tableLayout.FindHash(o.destination.position.GetHash())
 	} else if !o.destination.byIndex {
-		index = keys.FindPartitionIndex(o.destination.key, cache.table.PartitionCount)
-	} else if index >= cache.table.PartitionCount {
+		index = tableLayout.FindKey(o.destination.key)
+	} else if !tableLayout.HasLeaf(index) {
 		return nil, o.makeError(ErrInvalidArgument,
-			fmt.Sprintf("partition index %d is out of range: table %q has %d partitions", index, cache.table.Name, cache.table.PartitionCount))
+			fmt.Sprintf("partition index %d is out of range: table %q has %d partitions", index, cache.table.Name, tableLayout.CountLeaves()))
 	}
 	if partition := id.MakePartition(id.Table(cache.table.Id), index); partition != o.partition {
 		if o.retry.IsUncertain() {

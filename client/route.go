@@ -27,7 +27,7 @@ func (c *cluster) findTable(name string) *tableCache {
 	table := c.router.GetTable().FindTable(name)
 	if tables[name] == nil && table != nil {
 		tables = maps.Clone(tables)
-		tables[name] = &tableCache{table, make([]atomic.Pointer[peer], table.PartitionCount)}
+		tables[name] = &tableCache{table, make([]atomic.Pointer[peer], table.GetLayout().GetIndexLimit())}
 		c.tables.Store(&tables)
 	}
 	return tables[name]

@@ -18,6 +18,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
@@ -114,7 +115,7 @@ func loadPartitionCounts(walPath string) (map[id.Table]uint32, error) {
 // findRange returns an empty range if the partition's table is unknown.
 func (c *storeCopy) findRange(partitionID id.Partition) keys.Range {
 	if count := c.partitionCounts[partitionID.GetTable()]; partitionID.GetIndex() < count {
-		return keys.MakePartitionRange(partitionID, count)
+		return keys.MakePartitionRange(partitionID, layout.New(count))
 	}
 	return keys.Range{}
 }

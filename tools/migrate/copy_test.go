@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
@@ -15,7 +16,7 @@ func TestVerificationFindsAnyOtherRow(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer target.Close()
 	partitionID := id.MakePartition(1, 0)
-	keyRange, prefix := keys.MakePartitionRange(partitionID, 1), string(keys.AppendKeyPrefix(nil, 1, "key", keys.KindItem))
+	keyRange, prefix := keys.MakePartitionRange(partitionID, layout.New(1)), string(keys.AppendKeyPrefix(nil, 1, "key", keys.KindItem))
 	var stored partition.Batch
 	stored.Put([]byte(prefix+"a"), []byte("1"))
 	stored.Put([]byte(prefix+"b"), []byte("2"))

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -116,7 +116,7 @@ func (m *machine) preloadPartitions(ctx context.Context, data dataSet) error {
 	for _, index := range indexes {
 		isAssigned[index] = true
 	}
-	data.isInShare = func(key string) bool { return isAssigned[keys.FindPartitionIndex(key, partitionCount)] }
+	data.isInShare = func(key string) bool { return isAssigned[layout.New(partitionCount).FindKey(key)] }
 	data.plan.Options = loadgen.Options{Concurrency: machinePreloadConcurrency, Duration: m.phaseTimeout}
 	return data.preloadShare(ctx, m.output)
 }

@@ -87,7 +87,7 @@ func (b *backupJob) loadManifest(ctx context.Context, deadline time.Time) (err e
 		BackupId: repository.FormatManifestID(b.backupID), Settings: b.table.Settings, Partitions: b.manifest.GetPartitions(),
 		Verification: b.manifest.GetVerification(),
 	}
-	for len(b.manifest.Partitions) < int(b.table.PartitionCount) {
+	for len(b.manifest.Partitions) < b.table.GetLayout().GetIndexLimit() {
 		b.manifest.Partitions = append(b.manifest.Partitions, &wire.PartitionBackup{})
 	}
 	return err
@@ -131,7 +131,7 @@ func (b *backupJob) prepareCut(ctx context.Context) error {
 // saves a checkpoint after each round. If too many partitions have an unreadable object, it fails once the others are complete.
 func (b *backupJob) runRounds(ctx context.Context, target float64, maxBaseAge int64) error {
 	const baseShare = 0.95
-	count := b.table.PartitionCount
+	count := b.table.GetLayout().GetIndexLimit()
 	isComplete, mayReplace, errs := make([]bool, count), make([]bool, count), make([]error, count)
 	logInterval := min(time.Duration(count)*logIntervalPerPartition, maxLogInterval)
 	for round, logTime := 0, time.Now(); slices.Contains(isComplete, false); round++ {
@@ -152,7 +152,7 @@ func (b *backupJob) runRounds(ctx context.Context, target float64, maxBaseAge in
 			if err != nil {
 				return err
 			}
-			if limit := coordinator.GetMaxReplacementCount(count); result.UnreadableError != "" {
+			if limit := coordinator.GetMaxReplacementCount(b.table.GetLayout().CountLeaves()); result.UnreadableError != "" {
 				if mayReplace[index] = b.replacementCount.Add(1) <= limit; !mayReplace[index] {
 					errs[index] = fmt.Errorf("partition %d: %s; one job replaces such objects in at most %d partitions",
 						index, result.UnreadableError, limit)
@@ -221,7 +221,7 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	}
 	var needsCut atomic.Bool
 	var addedBytes atomic.Uint64
-	epochs := make([]uint64, b.table.PartitionCount)
+	epochs := make([]uint64, b.table.GetLayout().GetIndexLimit())
 	err = b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
 		result, err := b.runTask(ctx, index, &wire.BackupTask{
 			Type: wire.BackupTask_TYPE_CUT, Partition: b.manifest.Partitions[index], CutEpoch: epoch,

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -273,7 +274,7 @@ func (j *job) readRestoredManifest(ctx context.Context, backupID repository.Back
 func (j *job) applyMissingObjects(ctx context.Context, manifest *wire.BackupManifest) (_ bool, err error) {
 	var hasApplied atomic.Bool
 	// Each round groups the partitions by their present primaries.
-	for isComplete := make([]bool, j.table.PartitionCount); err == nil && slices.Contains(isComplete, false); {
+	for isComplete := make([]bool, j.table.GetLayout().GetIndexLimit()); err == nil && slices.Contains(isComplete, false); {
 		j.waitForPlacement(ctx)
 		err = j.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
 			if isComplete[index] {
@@ -294,9 +295,10 @@ func (j *job) applyMissingObjects(ctx context.Context, manifest *wire.BackupMani
 
 // waitForPlacement waits until the routing has the last partition, which the manager places after all others.
 func (j *job) waitForPlacement(ctx context.Context) {
+	lastIndex := j.table.GetLayout().FindHash(math.MaxUint64)
 	for isPlaced := false; !isPlaced && ctx.Err() == nil; {
 		j.service.config.ReadRouting(func(table *routing.Table) {
-			route, _ := table.GetRoute(id.MakePartition(id.Table(j.table.Id), j.table.PartitionCount-1))
+			route, _ := table.GetRoute(id.MakePartition(id.Table(j.table.Id), lastIndex))
 			isPlaced = len(route.ListVoters()) > 0
 		})
 		if !isPlaced {

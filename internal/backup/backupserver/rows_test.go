@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
@@ -91,7 +92,7 @@ func TestPatchesHoldExactlyTheDifferences(t *testing.T) {
 
 func TestMoveReplacesEveryTableID(t *testing.T) {
 	makeBatch := func(table id.Table) (batch partition.Batch) {
-		keyRange := keys.MakePartitionRange(id.MakePartition(table, 0), 1)
+		keyRange := keys.MakePartitionRange(id.MakePartition(table, 0), layout.New(1))
 		requestKey := append(keys.AppendKeyPrefix(nil, table, "key", keys.KindRequest), "request"...)
 		batch.Put(requestKey, makeItemKey(0))
 		batch.Put(slices.Concat(keys.AppendPartitionPrefix(nil, keyRange, keys.KindRequestExpiry), []byte("any age."), requestKey))
@@ -104,7 +105,7 @@ func TestMoveReplacesEveryTableID(t *testing.T) {
 }
 
 func TestRangeDeletionBeyondSessionsIsBackedUp(t *testing.T) {
-	keyRange := keys.MakePartitionRange(id.MakePartition(1, 0), 1)
+	keyRange := keys.MakePartitionRange(id.MakePartition(1, 0), layout.New(1))
 	deletion := partition.Mutation{
 		Operation: partition.OperationDeleteRange, Key: keys.AppendPartitionPrefix(nil, keyRange, keys.KindSession),
 	}

@@ -200,7 +200,7 @@ func (s *scheduler) runJob(ctx context.Context, record *wire.BackupJobRecord) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	j := &job{
-		scheduler: s, number: record.Job.Number, cancel: cancel, record: record, partitionProgress: make([]int64, s.table.PartitionCount),
+		scheduler: s, number: record.Job.Number, cancel: cancel, record: record, partitionProgress: make([]int64, s.table.GetLayout().GetIndexLimit()),
 		runnerToken: record.RunnerToken,
 	}
 	j.transferredBytes.Store(record.Job.TransferredBytes)
@@ -258,7 +258,7 @@ func (j *job) executeRecord(ctx context.Context) error {
 }
 
 func (j *job) describeProgress(described *keelsonv1.BackupJob) {
-	described.Progress = max(described.Progress, float64(j.progressSum.Load())/progressScale/float64(j.table.PartitionCount))
+	described.Progress = max(described.Progress, float64(j.progressSum.Load())/progressScale/float64(j.table.GetLayout().CountLeaves()))
 	described.TransferredBytes = j.transferredBytes.Load()
 	described.Error = *cmp.Or(j.retriedError.Load(), new(string))
 }
@@ -315,7 +315,7 @@ func (j *job) setProgress(index uint32, fraction float64) {
 func (j *job) visitPartitions(ctx context.Context, visit func(ctx context.Context, index uint32) error) error {
 	indexesByNode := map[id.Node][]uint32{}
 	j.service.config.ReadRouting(func(table *routing.Table) {
-		for index := range j.table.PartitionCount {
+		for index := range j.table.GetLayout().IterateLeaves() {
 			route, _ := table.GetRoute(id.MakePartition(id.Table(j.table.Id), index))
 			indexesByNode[route.Primary] = append(indexesByNode[route.Primary], index)
 		}

@@ -153,7 +153,8 @@ func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error)
 		u.result.Progress = min(u.verifiedFraction/u.request.TargetFraction, maxIncompleteProgress)
 	}
 	if err == nil && u.list.Base == nil {
-		fraction := keys.MeasurePartitionFraction(u.list.NextBase.Cursor, u.table.PartitionCount)
+		hashes := u.table.GetLayout().GetRange(u.partitionID.GetIndex())
+		fraction := hashes.MeasureFraction(keys.GetHash(u.list.NextBase.Cursor))
 		u.result.Progress = min(u.result.Progress, fraction, maxIncompleteProgress)
 	}
 	return err

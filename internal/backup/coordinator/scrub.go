@@ -138,4 +138,4 @@ func AdvanceScrub(manifest *wire.BackupManifest) (target float64, isLast bool) {
 }
 
 // GetMaxReplacementCount returns the number of partitions that one job uploads again for an object that the store refuses.
-func GetMaxReplacementCount(partitionCount uint32) int64 { return max(int64(partitionCount)/100, 1) }
+func GetMaxReplacementCount(partitionCount int) int64 { return max(int64(partitionCount)/100, 1) }

@@ -10,11 +10,10 @@ package keys
 
 import (
 	"encoding/binary"
-	"math/bits"
-
-	"github.com/zeebo/xxh3"
+	"math"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 )
 
 // Kind separates the record types under one partition or one partition key.
@@ -38,32 +37,17 @@ const (
 // Range is the half-open key range [Start, End).
 type Range struct{ Start, End []byte }
 
-// FindPartitionIndex returns the index of the partition that holds partitionKey.
-func FindPartitionIndex(partitionKey string, partitionCount uint32) uint32 {
-	index, _ := bits.Mul64(xxh3.HashString(partitionKey), uint64(partitionCount))
-	return uint32(index)
+// MakePartitionRange returns the range of all keys of a partition of a table with the layout tableLayout.
+func MakePartitionRange(partition id.Partition, tableLayout layout.Layout) Range {
+	return makeHashRange(partition.GetTable(), tableLayout.GetRange(partition.GetIndex()))
 }
 
-// MakePartitionRange returns the range of all keys of a partition.
-func MakePartitionRange(partition id.Partition, partitionCount uint32) Range {
-	return makeHashRange(partition.GetTable(), partition.GetIndex(), partitionCount)
-}
-
-func makeHashRange(table id.Table, index, partitionCount uint32) Range {
-	start := appendRangePrefix(nil, table, findFirstHash(index, partitionCount))
-	if index+1 == partitionCount {
+func makeHashRange(table id.Table, hashes layout.HashRange) Range {
+	start := appendRangePrefix(nil, table, hashes.First)
+	if hashes.Last == math.MaxUint64 {
 		return Range{start, appendRangePrefix(nil, table+1, 0)}
 	}
-	return Range{start, appendRangePrefix(nil, table, findFirstHash(index+1, partitionCount))}
-}
-
-// findFirstHash returns the lowest hash that FindPartitionIndex maps to index.
-func findFirstHash(index, partitionCount uint32) uint64 {
-	quotient, remainder := bits.Div64(uint64(index), 0, uint64(partitionCount))
-	if remainder != 0 {
-		quotient++
-	}
-	return quotient
+	return Range{start, appendRangePrefix(nil, table, hashes.Last+1)}
 }
 
 func appendRangePrefix(key []byte, table id.Table, hash uint64) []byte {
@@ -77,7 +61,7 @@ func AppendPartitionPrefix(key []byte, partitionRange Range, kind Kind) []byte {
 
 // AppendKeyPrefix appends the prefix of the records of a kind under partitionKey, which is shorter than 64 KiB.
 func AppendKeyPrefix(key []byte, table id.Table, partitionKey string, kind Kind) []byte {
-	key = append(appendRangePrefix(key, table, xxh3.HashString(partitionKey)), partitionKeyScope)
+	key = append(appendRangePrefix(key, table, layout.HashKey(partitionKey)), partitionKeyScope)
 	key = binary.BigEndian.AppendUint16(key, uint16(len(partitionKey)))
 	return append(append(key, partitionKey...), byte(kind))
 }

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 )
 
 func containsKey(keyRange Range, key []byte) bool {
@@ -19,14 +20,14 @@ func TestKeysLieInTheRangeOfTheirPartition(t *testing.T) {
 		table := id.Table(rapid.Uint64Range(1, 1<<id.TableBits-1).Draw(t, "table"))
 		count := rapid.Uint32Range(1, 1<<id.PartitionIndexBits).Draw(t, "count")
 		partitionKey := rapid.String().Draw(t, "partitionKey")
-		index := FindPartitionIndex(partitionKey, count)
-		keyRange := MakePartitionRange(id.MakePartition(table, index), count)
+		index := layout.New(count).FindKey(partitionKey)
+		keyRange := MakePartitionRange(id.MakePartition(table, index), layout.New(count))
 		for _, key := range [][]byte{AppendKeyPrefix(nil, table, partitionKey, KindItem), AppendPartitionPrefix(nil, keyRange, KindSession)} {
 			if suffixed := append(bytes.Clone(key), rapid.String().Draw(t, "suffix")...); !containsKey(keyRange, suffixed) || MeasurePrefix(suffixed) != len(key) {
 				t.Fatalf("key %x with prefix %x: range %x, measured prefix length %d", suffixed, key, keyRange, MeasurePrefix(suffixed))
 			}
 		}
-		if index+1 < count && !bytes.Equal(keyRange.End, MakePartitionRange(id.MakePartition(table, index+1), count).Start) {
+		if index+1 < count && !bytes.Equal(keyRange.End, MakePartitionRange(id.MakePartition(table, index+1), layout.New(count)).Start) {
 			t.Fatalf("partitions %d and %d are not adjacent", index, index+1)
 		}
 	})
@@ -64,7 +65,7 @@ func TestOnlyCompleteItemKeysHaveAnItemPrefix(t *testing.T) {
 			}
 		}
 	}
-	partitionRange := MakePartitionRange(id.MakePartition(1, 0), 1)
+	partitionRange := MakePartitionRange(id.MakePartition(1, 0), layout.New(1))
 	for _, key := range [][]byte{AppendKeyPrefix(nil, 1, "I", KindSession), AppendPartitionPrefix(nil, partitionRange, KindItem)} {
 		if actual := FindItemPrefix(key); actual != nil {
 			t.Errorf("item prefix of %x = %x, expected nil", key, actual)

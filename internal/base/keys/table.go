@@ -23,7 +23,5 @@ func ReplaceTable(key []byte, source, target id.Table) {
 	}
 }
 
-// MeasurePartitionFraction returns the part of a partition's hash range that is below key, which is inside the range.
-func MeasurePartitionFraction(key []byte, partitionCount uint32) float64 {
-	return float64(binary.BigEndian.Uint64(key[tableBytes:])*uint64(partitionCount)) / (1 << 64)
-}
+// GetHash returns the hash in a key of a table.
+func GetHash(key []byte) uint64 { return binary.BigEndian.Uint64(key[tableBytes:]) }

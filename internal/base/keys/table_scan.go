@@ -4,9 +4,9 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 )
 
 // maxTableTokenBytes is above the encoding of any storage key.
@@ -36,26 +36,27 @@ func ParseTablePosition(segment, segmentCount uint32, pageToken string) (TablePo
 	if len(pageToken) <= maxTableTokenBytes {
 		position.key, err = base64.RawURLEncoding.DecodeString(pageToken)
 	}
-	if err != nil || len(position.key) < rangePrefixLength || position.FindPartitionIndex(position.segmentCount) != segment {
+	if err != nil || len(position.key) < rangePrefixLength || position.getSegments().FindHash(position.GetHash()) != segment {
 		return position, fmt.Errorf("page token %.64q did not come from a table scan of segment %d of %d",
 			pageToken, segment, position.segmentCount)
 	}
 	return position, nil
 }
 
-// FindPartitionIndex returns the index of the partition in which the page starts.
-func (p TablePosition) FindPartitionIndex(partitionCount uint32) uint32 {
-	hash := findFirstHash(p.segment, p.segmentCount)
+// GetHash returns the hash at which the page starts.
+func (p TablePosition) GetHash() uint64 {
 	if p.key != nil {
-		hash = binary.BigEndian.Uint64(p.key[rangePrefixLength/2:])
+		return GetHash(p.key)
 	}
-	index, _ := bits.Mul64(hash, uint64(partitionCount))
-	return uint32(index)
+	return p.getSegments().GetRange(p.segment).First
 }
+
+// getSegments divides the hashes into segments, as a new table divides them into partitions.
+func (p TablePosition) getSegments() layout.Layout { return layout.New(p.segmentCount) }
 
 // MakeRemainingRange returns the keys from the position to the end of its segment.
 func (p TablePosition) MakeRemainingRange(table id.Table) (Range, error) {
-	remaining := makeHashRange(table, p.segment, p.segmentCount)
+	remaining := makeHashRange(table, p.getSegments().GetRange(p.segment))
 	if p.key == nil {
 		return remaining, nil
 	}

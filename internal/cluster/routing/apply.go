@@ -77,7 +77,7 @@ func (t *Table) dropTable(table id.Table) {
 		return
 	}
 	delete(t.tables, table)
-	t.partitionCount -= int(entry.table.PartitionCount)
+	t.partitionCount -= entry.table.GetLayout().CountLeaves()
 	if t.tablesByName[entry.table.Name] == entry.table {
 		delete(t.tablesByName, entry.table.Name)
 	}
@@ -86,13 +86,13 @@ func (t *Table) dropTable(table id.Table) {
 func (t *Table) putTable(table *wire.Table) {
 	entry := t.tables[id.Table(table.Id)]
 	t.dropTable(id.Table(table.Id))
-	if entry == nil || entry.table.PartitionCount != table.PartitionCount {
+	if entry == nil || entry.table.GetLayout() != table.GetLayout() {
 		entry = newTableRoutes(table)
 	}
 	t.tables[id.Table(table.Id)] = entry
 	entry.table = table
 	t.tablesByName[table.Name] = table
-	t.partitionCount += int(table.PartitionCount)
+	t.partitionCount += table.GetLayout().CountLeaves()
 }
 
 func (t *Table) putRoute(route *wire.PartitionRoute) {

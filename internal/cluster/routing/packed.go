@@ -30,7 +30,8 @@ type tableRoutes struct {
 }
 
 func newTableRoutes(table *wire.Table) *tableRoutes {
-	return &tableRoutes{table: table, blocks: make([]*routeBlock, (table.PartitionCount+blockLength-1)/blockLength)}
+	blockCount := (table.GetLayout().GetIndexLimit() + blockLength - 1) / blockLength
+	return &tableRoutes{table: table, blocks: make([]*routeBlock, blockCount)}
 }
 
 func (r *tableRoutes) getPackedBlock(blockIndex int) []byte {
@@ -77,7 +78,7 @@ func (t *Table) makeFullUpdate() *wire.RoutingUpdate {
 }
 
 func (r *tableRoutes) packRoutes() *wire.PackedRoutes {
-	packed := make([]byte, 0, r.table.PartitionCount*typicalPackedRouteBytes)
+	packed := make([]byte, 0, r.table.GetLayout().CountLeaves()*typicalPackedRouteBytes)
 	sizes := make([]uint32, len(r.blocks))
 	for index, block := range r.blocks {
 		start := len(packed)

@@ -130,7 +130,7 @@ func (t *Table) GetRoute(partition id.Partition) (route Route, found bool) {
 // findRoutes returns nil if no table has partition.
 func (t *Table) findRoutes(partition id.Partition) *tableRoutes {
 	entry := t.tables[partition.GetTable()]
-	if entry == nil || partition.GetIndex() >= entry.table.PartitionCount {
+	if entry == nil || !entry.table.GetLayout().HasLeaf(partition.GetIndex()) {
 		return nil
 	}
 	return entry

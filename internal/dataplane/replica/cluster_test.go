@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
@@ -363,7 +364,7 @@ func (c *testCluster) requireValue(index int, name, expected string) {
 
 func (c *testCluster) requireSameData(first, second int) {
 	c.t.Helper()
-	keyRange := keys.MakePartitionRange(testPartition, 1)
+	keyRange := keys.MakePartitionRange(testPartition, layout.New(1))
 	firstRows := c.nodes[first].store.Rows.List(keyRange)
 	secondRows := c.nodes[second].store.Rows.List(keyRange)
 	if !reflect.DeepEqual(firstRows, secondRows) {

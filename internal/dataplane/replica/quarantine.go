@@ -99,7 +99,7 @@ const (
 // interrupted starts again with its first chunk. The replica is consistent after its flush.
 func (h *Host) ImportChunk(chunk *ImportedChunk) ImportResult {
 	r := h.findReplica(chunk.Partition)
-	keyRange := keys.MakePartitionRange(chunk.Partition, chunk.Base.Configuration.Table.PartitionCount)
+	keyRange := keys.MakePartitionRange(chunk.Partition, chunk.Base.Configuration.Table.GetLayout())
 	if bytes.Equal(chunk.Range.Start, keyRange.Start) && (r == nil || r.canRestartImport()) {
 		r = h.startImport(r, chunk)
 	}

@@ -84,7 +84,7 @@ func (d *Data) Initialize(host *Host, replica Replica, partitionID id.Partition,
 
 func (d *Data) updateKeyRange() {
 	if table := d.log.GetBase().Configuration.GetTable(); table != nil {
-		d.keyRange = keys.MakePartitionRange(d.partition, table.PartitionCount)
+		d.keyRange = keys.MakePartitionRange(d.partition, table.GetLayout())
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
@@ -71,7 +70,7 @@ func listKnownReplicas(p *view.Partition) []state.Member {
 func (ph *PartitionHandler) handleDescribePartition(call *Call, request *keelsonv1.DescribePartitionRequest) {
 	index := request.Partition
 	if t := ph.tables.FindTable(request.Table); t != nil && request.PartitionKey != "" {
-		index = keys.FindPartitionIndex(request.PartitionKey, t.Info.PartitionCount)
+		index = t.Info.GetLayout().FindKey(request.PartitionKey)
 	}
 	if p := call.requirePartition(request.Table, "", index); p != nil {
 		ph.calls.inspectReplicas(call, p, func() { call.respondWithResult(ph.describePartition(p, call.answers)) })

@@ -82,7 +82,7 @@ func (re *Reporter) MakeStatus() *keelsonv1.GetStatusResponse {
 		}
 	}
 	for _, t := range re.tables.All {
-		status.PartitionCount += t.Info.PartitionCount
+		status.PartitionCount += uint32(t.Info.GetLayout().CountLeaves())
 		status.PartitionsWithoutPrimary += uint32(t.UnavailableCount)
 		status.PartitionsUnderReplicated += uint32(t.UnderReplicatedCount)
 		status.PartitionsOnTooFewRacks += uint32(t.RackDependentCount)

@@ -165,7 +165,7 @@ func (s *State) applyTables(command *wire.ManagerCommand, update *wire.RoutingUp
 			continue
 		}
 		if s.Tables[tableID] == nil {
-			s.Tables[tableID] = &TableState{Records: slices.Repeat([]PartitionRecord{{Change: NoChange}}, int(encoded.Table.GetPartitionCount()))}
+			s.Tables[tableID] = &TableState{Records: slices.Repeat([]PartitionRecord{{Change: NoChange}}, encoded.Table.GetLayout().GetIndexLimit())}
 		}
 		s.Tables[tableID].TableRecord = encoded
 		update.Tables = append(update.Tables, encoded.Table)
@@ -214,7 +214,7 @@ func (s Snapshot) Encode() ([]byte, error) {
 	encoded := &wire.PartitionRecord{}
 	for tableIndex, table := range command.Tables {
 		info := table.Table
-		snapshot = slices.Grow(snapshot, int(info.PartitionCount)*(recordBytes+memberBytes*int(info.ReplicaCount)))
+		snapshot = slices.Grow(snapshot, info.GetLayout().CountLeaves()*(recordBytes+memberBytes*int(info.ReplicaCount)))
 		for index, r := range s.records[tableIndex] {
 			size := r.EncodeRecord(id.MakePartition(id.Table(info.Id), uint32(index)), encoded).SizeVT()
 			snapshot = protowire.AppendVarint(protowire.AppendTag(snapshot, field, protowire.BytesType), uint64(size))

@@ -71,10 +71,10 @@ type Table struct {
 }
 
 func (ts *TableSet) AddTable(encoded *wire.TableRecord) *Table {
-	count := int(encoded.Table.PartitionCount)
+	count := encoded.Table.GetLayout().GetIndexLimit()
 	t := &Table{
 		Info: encoded.Table, IsDiscovered: encoded.Discovered, Partitions: make([]Partition, count),
-		VoterlessCount:   count,
+		VoterlessCount:   encoded.Table.GetLayout().CountLeaves(),
 		UncreatedIndexes: encoded.UncreatedIndexes,
 	}
 	for index := range t.Partitions {

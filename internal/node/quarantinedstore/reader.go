@@ -66,7 +66,7 @@ func NewReader(partitionID id.Partition, data Data, scan LogScanner) (*Reader, e
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
 	}
-	r.unread = keys.MakePartitionRange(partitionID, base.Configuration.Table.PartitionCount)
+	r.unread = keys.MakePartitionRange(partitionID, base.Configuration.Table.GetLayout())
 	r.sortedKeys = slices.Sorted(maps.Keys(r.rows))
 	return r, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -17,7 +18,7 @@ import (
 
 var (
 	testPartition = id.MakePartition(1, 0)
-	testRange     = keys.MakePartitionRange(testPartition, 1)
+	testRange     = keys.MakePartitionRange(testPartition, layout.New(1))
 )
 
 // randomReplica writes the WAL of a secondary whose uncommitted entries are sometimes truncated or rewritten.

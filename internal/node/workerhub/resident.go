@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -25,7 +25,7 @@ func (h *Hub) startResidents(ctx context.Context, definition *keelsonv1.Workflow
 					"type", definition.Name, "table", definition.ResidentTable)
 			}
 		} else if table.Id != startedTableID {
-			h.createResidents(ctx, definition, table.PartitionCount)
+			h.createResidents(ctx, definition, table.GetLayout())
 			startedTableID = table.Id
 		}
 	}
@@ -34,10 +34,10 @@ func (h *Hub) startResidents(ctx context.Context, definition *keelsonv1.Workflow
 func needsWarning(failureCount int) bool { return failureCount%60 == 10 }
 
 // createResidents retries until the residents exist or ctx ends. No partition waits for another.
-func (h *Hub) createResidents(ctx context.Context, definition *keelsonv1.WorkflowType, partitionCount uint32) {
+func (h *Hub) createResidents(ctx context.Context, definition *keelsonv1.WorkflowType, tableLayout layout.Layout) {
 	idsByPartition := map[uint32][]string{}
 	for _, workflowID := range definition.ResidentIds {
-		index := keys.FindPartitionIndex(workflowID, partitionCount)
+		index := tableLayout.FindKey(workflowID)
 		idsByPartition[index] = append(idsByPartition[index], workflowID)
 	}
 	var partitions sync.WaitGroup

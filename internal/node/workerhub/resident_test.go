@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -23,7 +23,7 @@ func TestUnavailableResidentDelaysNoOther(t *testing.T) {
 		for index := range 1000 {
 			workflowID := fmt.Sprint(index)
 			definition.ResidentIds = append(definition.ResidentIds, workflowID)
-			if keys.FindPartitionIndex(workflowID, partitionCount) != 0 {
+			if layout.New(partitionCount).FindKey(workflowID) != 0 {
 				healthyIDs = append(healthyIDs, workflowID)
 			}
 		}
@@ -33,7 +33,7 @@ func TestUnavailableResidentDelaysNoOther(t *testing.T) {
 			Logger:    slog.New(slog.DiscardHandler),
 			FindTable: func(string) *wire.Table { return &wire.Table{Id: 1, PartitionCount: partitionCount} },
 			Invoke: func(ctx context.Context, _, workflowID, _ string, _ []byte) ([]byte, error) {
-				isUnavailable := keys.FindPartitionIndex(workflowID, partitionCount) == 0 || workflowID == healthyIDs[0]
+				isUnavailable := layout.New(partitionCount).FindKey(workflowID) == 0 || workflowID == healthyIDs[0]
 				if isUnavailable && !isRepaired.Load() {
 					<-ctx.Done()
 					return nil, ctx.Err()

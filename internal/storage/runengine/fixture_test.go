@@ -16,6 +16,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
@@ -109,7 +110,7 @@ func newFixture(t testing.TB, seed uint64, keyCount int) *fixture {
 	f.options = Options{Tuning: drawTuning(f.random), MaxOpenFiles: 1 + f.random.IntN(8)}
 	for index := range uint32(testPartitionCount) {
 		model := &partitionModel{id: id.MakePartition(testTable, index), states: []rowMap{nil}}
-		model.keyRange = keys.MakePartitionRange(model.id, testPartitionCount)
+		model.keyRange = keys.MakePartitionRange(model.id, layout.New(testPartitionCount))
 		model.prefixes = [][]byte{keys.AppendPartitionPrefix(nil, model.keyRange, keys.KindSession)}
 		f.models = append(f.models, model)
 	}
@@ -121,7 +122,7 @@ func newFixture(t testing.TB, seed uint64, keyCount int) *fixture {
 		if index%5 == 4 {
 			kind = keys.KindRequest
 		}
-		model := f.models[keys.FindPartitionIndex(key, testPartitionCount)]
+		model := f.models[layout.New(testPartitionCount).FindKey(key)]
 		model.prefixes = append(model.prefixes, keys.AppendKeyPrefix(nil, testTable, key, kind))
 	}
 	return f

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -53,7 +54,7 @@ var (
 func makeScaleChange(index, rowsPerKey, keyCount int) engine.Change {
 	const valueBytes = 200
 	partitionID := id.MakePartition(testTable, uint32(index))
-	keyRange := keys.MakePartitionRange(partitionID, uint32(*scalePartitionCount))
+	keyRange := keys.MakePartitionRange(partitionID, layout.New(uint32(*scalePartitionCount)))
 	rows := func(yield func(partition.Mutation) bool) {
 		random, value := rand.NewChaCha8([32]byte{byte(index)}), make([]byte, valueBytes)
 		step := math.MaxUint64 / uint64(*scalePartitionCount) / uint64(keyCount+1)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
@@ -47,7 +48,7 @@ func TestDroppedPartitionsKeepNoMemory(t *testing.T) {
 	for index := range uint32(partitionCount) {
 		partitionID := id.MakePartition(testTable+1, index)
 		shard.GetCache(partitionID)
-		shard.Drop(partitionID, keys.MakePartitionRange(partitionID, partitionCount))
+		shard.Drop(partitionID, keys.MakePartitionRange(partitionID, layout.New(partitionCount)))
 	}
 	runCleanup(shard)
 	runCleanup(shard)

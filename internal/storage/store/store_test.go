@@ -12,6 +12,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
@@ -35,13 +36,13 @@ type partitionModel struct {
 
 func newPartitionModel(index uint32) *partitionModel {
 	model := &partitionModel{id: id.MakePartition(testTable, index), states: []modelState{newModelState()}}
-	model.keyRange = keys.MakePartitionRange(model.id, testPartitionCount)
+	model.keyRange = keys.MakePartitionRange(model.id, layout.New(testPartitionCount))
 	for _, kind := range []keys.Kind{keys.KindSession, keys.KindRequestExpiry} {
 		model.prefixes = append(model.prefixes, keys.AppendPartitionPrefix(nil, model.keyRange, kind))
 	}
 	kinds := []keys.Kind{keys.KindItem, keys.KindItem, keys.KindRequest, keys.KindItem}
 	for suffix := 0; len(kinds) > 0; suffix++ {
-		if key := fmt.Sprint("key", suffix); keys.FindPartitionIndex(key, testPartitionCount) == index {
+		if key := fmt.Sprint("key", suffix); layout.New(testPartitionCount).FindKey(key) == index {
 			model.prefixes = append(model.prefixes, keys.AppendKeyPrefix(nil, testTable, key, kinds[0]))
 			kinds = kinds[1:]
 		}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -71,7 +71,7 @@ type call struct {
 }
 
 func (w *world) findPartition(partitionKey string) id.Partition {
-	return id.MakePartition(w.oracle.partitions[0].id.GetTable(), keys.FindPartitionIndex(partitionKey, uint32(w.partitionCount)))
+	return id.MakePartition(w.oracle.partitions[0].id.GetTable(), layout.New(uint32(w.partitionCount)).FindKey(partitionKey))
 }
 
 // startCall sends request to the partition in request.Partition, and retries until timeout.

@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
@@ -97,7 +98,7 @@ func continueRestore(w *world, t *extraTable) {
 func proposeExtent(w *world, tableID id.Table, partitionCount uint32) {
 	const sortKeyCount, maxValueBytes = 16, 1 << 10
 	partitionKey := fmt.Sprint("restored-", w.random.IntN(activeKeyCount))
-	partitionID := id.MakePartition(tableID, keys.FindPartitionIndex(partitionKey, partitionCount))
+	partitionID := id.MakePartition(tableID, layout.New(partitionCount).FindKey(partitionKey))
 	makeKey := func(sortKey int) []byte {
 		return append(keys.AppendKeyPrefix(nil, tableID, partitionKey, keys.KindItem), byte('a'+sortKey))
 	}

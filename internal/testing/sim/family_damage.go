@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -132,7 +133,7 @@ func (w *world) findKeyRange(partitionID id.Partition) keys.Range {
 	if !slices.Contains(w.oracle.partitions, w.oracle.getPartition(partitionID)) {
 		return keys.Range{}
 	}
-	return keys.MakePartitionRange(partitionID, uint32(w.partitionCount))
+	return keys.MakePartitionRange(partitionID, layout.New(uint32(w.partitionCount)))
 }
 
 // isVoterCopying reports whether the voter's disk lacks a complete copy, or is in no node.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -227,7 +227,7 @@ func probeTable(w *world, t *extraTable) {
 		return
 	}
 	key := fmt.Sprint(w.random.IntN(100))
-	request := &wire.Request{Partition: uint64(id.MakePartition(t.id, keys.FindPartitionIndex(key, extraPartitionCount)))}
+	request := &wire.Request{Partition: uint64(id.MakePartition(t.id, layout.New(extraPartitionCount).FindKey(key)))}
 	if w.drawChance(0.5) {
 		request.Get = &keelsonv1.GetRequest{Table: extraTableName, PartitionKey: key}
 	} else {

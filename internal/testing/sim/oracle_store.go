@@ -29,7 +29,7 @@ func setUpStoreChecks(w *world) {
 	w.hooks.onRecord.subscribe(func(event recordEvent) {
 		if table := event.record.State.GetBase().GetConfiguration().GetTable(); table != nil {
 			partitionID := id.Partition(event.record.Partition)
-			ranges[partitionID] = keys.MakePartitionRange(partitionID, table.PartitionCount)
+			ranges[partitionID] = keys.MakePartitionRange(partitionID, table.GetLayout())
 		}
 	})
 	w.hooks.onHeal.subscribe(func(*world) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 )
@@ -130,7 +130,7 @@ func (c *caller) beginOperation(s *keyStream) (checker.Operation, int) {
 	for s.key == "" || s.sequence == operationsPerKey {
 		s.candidateCount++
 		key := fmt.Sprintf("keelson.verify-%s-%d-%d", c.runID, s.index, s.candidateCount)
-		if keys.FindPartitionIndex(key, c.table.PartitionCount) == uint32(s.partition) {
+		if layout.New(c.table.PartitionCount).FindKey(key) == uint32(s.partition) {
 			s.key = key
 			s.sequence = 0
 		}
@@ -140,7 +140,7 @@ func (c *caller) beginOperation(s *keyStream) (checker.Operation, int) {
 }
 
 func (c *caller) newOperation(key string) checker.Operation {
-	partition := id.MakePartition(c.table.ID, keys.FindPartitionIndex(key, c.table.PartitionCount))
+	partition := id.MakePartition(c.table.ID, layout.New(c.table.PartitionCount).FindKey(key))
 	return checker.Operation{Clock: c.runID, Client: c.number, Key: key, Partition: partition}
 }
 

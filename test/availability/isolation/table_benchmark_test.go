@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -61,7 +61,7 @@ func findKeyOnPrimary(b *testing.B, cluster *harness.Cluster) string {
 	bulk := harness.CallAdmin(cluster, keelsonv1connect.AdminServiceClient.DescribePartition, &keelsonv1.DescribePartitionRequest{Table: "bulk"})
 	for index := range 100 {
 		key := strconv.Itoa(index)
-		if cluster.FindPrimary(int(keys.FindPartitionIndex(key, 8))).String() == bulk.Primary {
+		if cluster.FindPrimary(int(layout.New(8).FindKey(key))).String() == bulk.Primary {
 			return key
 		}
 	}

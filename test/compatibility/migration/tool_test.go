@@ -16,6 +16,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
@@ -237,7 +238,7 @@ func TestOnlyCompletePartitionsOfRunsTakePrecedence(t *testing.T) {
 	var changes []engine.Change
 	for _, partitionID := range []id.Partition{convertedID, droppedID} {
 		var rows partition.Batch
-		rows.Put(keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, 4), keys.KindSessionBounds), []byte("later"))
+		rows.Put(keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, layout.New(4)), keys.KindSessionBounds), []byte("later"))
 		changes = append(changes, engine.Change{
 			Partition: partitionID, Rows: rows.IterateMutations(), Progress: []byte(laterProgress), IsDropped: partitionID == droppedID,
 		})

@@ -6,6 +6,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -21,7 +22,7 @@ func TestRestoredRangeDeletionSparesJobRecord(t *testing.T) {
 	summary, manifest, err := opened.ReadBackup(t.Context(), backupID)
 	testutil.RequireNoError(t, err)
 	var discard partition.Batch
-	discarded := keys.MakePartitionRange(id.MakePartition(backupID.Table, 0), partitionCount)
+	discarded := keys.MakePartitionRange(id.MakePartition(backupID.Table, 0), layout.New(partitionCount))
 	discard.DeleteRange(discarded.Start, discarded.End)
 	directory := opened.GetPartitionDirectory(backupID.Table, 0)
 	object, err := directory.WriteObject(t.Context(), backupID.Sequence, discard, &repository.Buffers{})

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
@@ -78,7 +79,7 @@ func TestScrubFindsAndRepairsWrongRow(t *testing.T) {
 	nodes := f.ListNodes()
 	node := nodes[0]
 	makeWrongKey := func(partitionID id.Partition) []byte {
-		return keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, partitionCount), 'A')
+		return keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, layout.New(partitionCount)), 'A')
 	}
 	var edited []id.Partition
 	f.waitForFlush(node)

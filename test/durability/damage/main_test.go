@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -109,7 +109,7 @@ func (f *fixture) requireKeys(excludedKeys ...int) {
 }
 
 func (f *fixture) findPartition(key int) int {
-	return int(keys.FindPartitionIndex(formatKey(key), uint32(f.partitionCount)))
+	return int(layout.New(uint32(f.partitionCount)).FindKey(formatKey(key)))
 }
 
 func (f *fixture) movePrimary(partition int, node *harness.Process) {

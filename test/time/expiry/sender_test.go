@@ -10,7 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/examples/freight"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -33,8 +33,8 @@ func TestPurgedMessageLeavesFilesOfItsSender(t *testing.T) {
 		NodeFlags: []string{"--erasure-delay", "1s"},
 	})
 	f := fixture{cluster, t, cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout))}
-	senderPartition, key := keys.FindPartitionIndex(freight.FeedID, partitionCount), "shipment"
-	for keys.FindPartitionIndex(key, partitionCount) == senderPartition {
+	senderPartition, key := layout.New(partitionCount).FindKey(freight.FeedID), "shipment"
+	for layout.New(partitionCount).FindKey(key) == senderPartition {
 		key += "x"
 	}
 	sender, receiver := f.FindPrimary(int(senderPartition)), f.FindPrimary(int(1-senderPartition))

@@ -59,7 +59,7 @@ func (i *Inspector) HandleList(request *keelsonv1.ListRequest, respond partition
 		return fmt.Errorf("list limit is %d workflows; the limit is %d workflows", limit, maxListedEntries)
 	}
 	page := &keelsonv1.ListResponse{}
-	if nextIndex := primary.GetID().GetIndex() + 1; nextIndex < primary.GetTable().GetPartitionCount() {
+	if nextIndex, exists := primary.GetTable().GetLayout().FindNextLeaf(primary.GetID().GetIndex()); exists {
 		page.NextPageToken = fmt.Sprintf("%d.", nextIndex)
 	}
 	fillPage := i.listWorkflows

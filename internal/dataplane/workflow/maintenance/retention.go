@@ -60,7 +60,8 @@ func (r *Retention) getDuration() id.Time {
 func (r *Retention) ScheduleFirstPass() {
 	if duration := r.getDuration(); duration != 0 {
 		maxDelay := min(duration/retentionScanCount, clustertime.ConvertDuration(maxRetentionStartDelay))
-		delay := maxDelay * id.Time(r.records.GetID().GetIndex()+1) / id.Time(r.records.GetTable().PartitionCount)
+		indexLimit := r.records.GetTable().GetLayout().GetIndexLimit()
+		delay := maxDelay * id.Time(r.records.GetID().GetIndex()+1) / id.Time(indexLimit)
 		r.nextPassAge = r.records.GetAge() + delay
 		r.ObserveEnd(1)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
@@ -224,7 +225,7 @@ func TestResidentsSpreadToJoiningWorker(t *testing.T) {
 type otherPrimary struct{ *memprimary.Primary }
 
 func (otherPrimary) GetID() id.Partition    { return id.MakePartition(2, 0) }
-func (p otherPrimary) GetRange() keys.Range { return keys.MakePartitionRange(p.GetID(), 1) }
+func (p otherPrimary) GetRange() keys.Range { return keys.MakePartitionRange(p.GetID(), layout.New(1)) }
 
 func TestPartitionWithoutQuorumBlocksNoOther(t *testing.T) {
 	requireProgressBesidePartition(t, wire.Code_CODE_UNAVAILABLE)

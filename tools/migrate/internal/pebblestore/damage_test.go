@@ -18,6 +18,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
@@ -215,7 +216,7 @@ func TestDamagedManifestOfUnknownSizeIsReported(t *testing.T) {
 func TestDamageThatNodeHasRecordedIsReported(t *testing.T) {
 	t.Parallel()
 	fixture := newDamageFixture(t)
-	lost := keys.MakePartitionRange(id.MakePartition(testTable, 1), 8)
+	lost := keys.MakePartitionRange(id.MakePartition(testTable, 1), layout.New(8))
 	var encoded partition.Batch
 	encoded.DeleteRange(lost.Start, lost.End)
 	for name, test := range map[string]struct {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
@@ -65,7 +66,7 @@ func newDamageFixture(t *testing.T) *damageFixture {
 
 func (f *damageFixture) addLayer(batch *pebble.Batch, layer int, random *rand.Rand) (err error) {
 	partitionID := id.MakePartition(testTable, 0)
-	sessionPrefix := keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, 1), keys.KindSession)
+	sessionPrefix := keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, layout.New(1)), keys.KindSession)
 	for index := range damageItemCount {
 		key := keys.AppendKeyPrefix(nil, testTable, fmt.Sprint("item", index), keys.KindItem)
 		bucketKey := append(bytes.Clone(sessionPrefix), 0, 0, 0, 0, 0, byte(index))
@@ -93,7 +94,7 @@ func (f *damageFixture) addLayer(batch *pebble.Batch, layer int, random *rand.Ra
 		}
 	}
 	if layer == 1 {
-		deleted := keys.MakePartitionRange(id.MakePartition(testTable, 5), 8)
+		deleted := keys.MakePartitionRange(id.MakePartition(testTable, 5), layout.New(8))
 		maps.DeleteFunc(f.rows, func(key, _ string) bool { return deleted.Contains([]byte(key)) })
 		err = errors.Join(err, batch.DeleteRange(deleted.Start, deleted.End, nil))
 	}
