@@ -40,10 +40,10 @@ func truncateFile(files *memdisk.Disk, path string, offset int) {
 }
 
 // chooseOffset avoids the zeroes that pad the pages.
-func (w *world) chooseOffset(content []byte) int {
-	offset := w.random.IntN(len(content))
+func (f *damageFaults) chooseOffset(content []byte) int {
+	offset := f.world.random.IntN(len(content))
 	for attempt := 0; attempt < 100 && content[offset] == 0; attempt++ {
-		offset = w.random.IntN(len(content))
+		offset = f.world.random.IntN(len(content))
 	}
 	return offset
 }
@@ -94,11 +94,11 @@ func damageRunFile(damage fileDamage, stopsNode bool) func(*injector) bool {
 		})
 		for attempt := 1; attempt <= attemptCount && len(paths) > 0; attempt++ {
 			path := chooseValue(w.random, paths...)
-			offset := w.chooseOffset(files.GetContent(path))
+			offset := w.damage.chooseOffset(files.GetContent(path))
 			if target.tryDamage(func(files *memdisk.Disk) { damage(files, path, offset) }, func(lost keys.RangeSet) bool {
 				isLive := len(removeRanges(lost, target.findLostRanges())) > 0
 				// Bytes that hold no live row can be the output of a running merge.
-				return (isLive || attempt == attemptCount && len(target.threads) == 0) && w.admitDamage(target, lost)
+				return (isLive || attempt == attemptCount && len(target.threads) == 0) && w.damage.admitDamage(target, lost)
 			}) {
 				target.scheduleFullRead()
 				return true
@@ -140,7 +140,7 @@ func damageManifest(i *injector) bool {
 			return false
 		}
 		content := target.data.files.GetContent(path)
-		offsets[path] = min(w.chooseOffset(content)|1, len(content)-1)
+		offsets[path] = min(w.damage.chooseOffset(content)|1, len(content)-1)
 	}
 	if !slices.ContainsFunc(target.data.files.ListPaths(), isRunFile) {
 		return false
@@ -149,7 +149,7 @@ func damageManifest(i *injector) bool {
 		for _, path := range slices.Sorted(maps.Keys(offsets)) {
 			damage(files, path, offsets[path])
 		}
-	}, func(lost keys.RangeSet) bool { return w.admitDamage(target, lost) })
+	}, func(lost keys.RangeSet) bool { return w.damage.admitDamage(target, lost) })
 }
 
 // overwriteRange replaces a range and the progress of a partition behind the replica's back, and makes the store report
@@ -192,7 +192,7 @@ func damageProgress(i *injector) bool {
 		return false
 	}
 	partitionID := chooseValue(w.random, partitions...)
-	if !w.admitDamage(target, keys.RangeSet{keys.MakeKeyRange(keys.MakeProgressKey(partitionID))}) {
+	if !w.damage.admitDamage(target, keys.RangeSet{keys.MakeKeyRange(keys.MakeProgressKey(partitionID))}) {
 		return false
 	}
 	target.garbleProgress(partitionID, w.random.Uint64N(3))

@@ -125,7 +125,7 @@ func (d nodeDriver) GetLoad() *wire.LoadReport {
 
 // checkFinalBalance requires that the primaries stop moving, and that a lossy node then has none.
 func checkFinalBalance(w *world) {
-	if w.countUnrecoverablePartitions() > 0 {
+	if w.phases.countUnrecoverablePartitions() > 0 {
 		return
 	}
 	w.waitForStablePrimaries()

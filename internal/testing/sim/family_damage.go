@@ -24,6 +24,7 @@ var _ = registerFamily(family{name: "damage", setUp: setUpDamage, faults: []faul
 }})
 
 type damageFaults struct {
+	world       *world
 	isUnguarded bool
 	// exceeded holds the partitions whose damage was not confined to a minority.
 	exceeded map[id.Partition]bool
@@ -38,29 +39,29 @@ type voterQuery struct {
 }
 
 func setUpDamage(w *world) {
-	state := getState[damageFaults](w)
+	state := &w.damage
 	state.exceeded = map[id.Partition]bool{}
 	state.isUnguarded = w.isSelected("damage") && w.drawChance(0.15)
 	setUpDiscards(w)
-	w.hooks.lacksData.subscribe(func(query voterQuery) bool { return w.isVoterDamaged(query, keys.MakeFullRange()) })
+	w.hooks.lacksData.subscribe(func(query voterQuery) bool { return w.damage.isVoterDamaged(query, keys.MakeFullRange()) })
 	w.hooks.hasDamagedData.subscribe(func(query replicaQuery) bool {
 		// A running node learns of damage when its shards ask the store.
 		d := query.node.database
 		return query.node.data.isGarbled(query.partition, keys.MakeFullRange()) && (d == nil || d.seenSequence == d.markedSequence)
 	})
 	w.hooks.isUnrecoverable.subscribe(func(record *partitionRecord) bool {
-		return w.mayHaveLostRange(record.id) && w.hasIncompleteVoter(record)
+		return w.damage.mayHaveLostRange(record.id) && w.damage.hasIncompleteVoter(record)
 	})
 	w.hooks.isUnrecoverable.subscribe(w.hasLostLastCurrentCopy)
 	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool {
 		// The intact copy of a range may be outside the majority.
 		record := query.partition
 		_, wasDamaged := state.exceeded[record.id]
-		return wasDamaged && w.findIntactVoter(record, keys.MakeFullRange(), w.omitUnreachableLogs(query)) == nil
+		return wasDamaged && w.damage.findIntactVoter(record, keys.MakeFullRange(), w.omitUnreachableLogs(query)) == nil
 	})
 	w.hooks.delaysFinalReads.subscribe(func(*world) bool {
 		return slices.ContainsFunc(w.oracle.partitions, func(record *partitionRecord) bool {
-			return w.hasVoterWithDetectedDamage(record) && !w.hooks.isUnrecoverable.isAnyTrue(record)
+			return w.damage.hasVoterWithDetectedDamage(record) && !w.hooks.isUnrecoverable.isAnyTrue(record)
 		})
 	})
 	w.hooks.onStoreWrite.subscribe(func(query replicaQuery) {
@@ -71,23 +72,24 @@ func setUpDamage(w *world) {
 }
 
 // mayHaveLostRange reports whether the faults so far can have destroyed the last copy of a key.
-func (w *world) mayHaveLostRange(partitionID id.Partition) bool {
-	hasExceeded, wasDamaged := getState[damageFaults](w).exceeded[partitionID]
+func (f *damageFaults) mayHaveLostRange(partitionID id.Partition) bool {
+	w := f.world
+	hasExceeded, wasDamaged := f.exceeded[partitionID]
 	// A forced recovery and a quarantine take intact copies out of the partition.
 	hasSetAside := w.oracle.getPartition(partitionID).forks.isRecoveryRequested || getState[quarantineOracle](w).hasQuarantined[partitionID]
-	return hasExceeded || wasDamaged && (hasSetAside || getState[excessFaults](w).isInjected || w.hasLostStoreBeyondRedundancy(partitionID))
+	return hasExceeded || wasDamaged && (hasSetAside || getState[excessFaults](w).isInjected || f.hasLostStoreBeyondRedundancy(partitionID))
 }
 
 // hasLostStoreBeyondRedundancy reports whether a fault that does not ask canLoseStore has left no intact majority.
-func (w *world) hasLostStoreBeyondRedundancy(partitionID id.Partition) bool {
-	isLost := func(member *wire.Member) bool { return w.oracle.getStore(id.Store(member.StoreId)).isDamaged }
-	return slices.ContainsFunc(w.oracle.getPartition(partitionID).listVoterSets(), func(voters []*wire.Member) bool {
+func (f *damageFaults) hasLostStoreBeyondRedundancy(partitionID id.Partition) bool {
+	isLost := func(member *wire.Member) bool { return f.world.oracle.getStore(id.Store(member.StoreId)).isDamaged }
+	return slices.ContainsFunc(f.world.oracle.getPartition(partitionID).listVoterSets(), func(voters []*wire.Member) bool {
 		// A voter that had fallen behind the retained log is no copy either, although it starts its rebuild only later.
 		hasCompleteVoter := slices.ContainsFunc(voters, func(member *wire.Member) bool {
-			return !isLost(member) && !w.isVoterCopying(voterQuery{member, partitionID})
+			return !isLost(member) && !f.isVoterCopying(voterQuery{member, partitionID})
 		})
 		return slices.ContainsFunc(voters, isLost) && (!hasCompleteVoter || !hasMajority(voters, func(member *wire.Member) bool {
-			return !isLost(member) && !w.isVoterDamaged(voterQuery{member, partitionID}, keys.MakeFullRange())
+			return !isLost(member) && !f.isVoterDamaged(voterQuery{member, partitionID}, keys.MakeFullRange())
 		}))
 	})
 }
@@ -103,14 +105,14 @@ func (w *world) findStoreNode(store id.Store) *node {
 
 // isVoterDamaged reports whether damage, detected or not, has taken a key of keyRange from the voter's disk, or from the
 // source of its copy.
-func (w *world) isVoterDamaged(query voterQuery, keyRange keys.Range) bool {
-	n := w.findStoreNode(id.Store(query.member.StoreId))
+func (f *damageFaults) isVoterDamaged(query voterQuery, keyRange keys.Range) bool {
+	n := f.world.findStoreNode(id.Store(query.member.StoreId))
 	if n == nil {
 		return false
 	}
 	lost := n.findLostRanges()
 	return lost.Contains(keys.MakeProgressKey(query.partition)) || n.data.hasDetectedDamage(query.partition, keyRange) ||
-		hasOverlap(lost, keyRange.Intersect(w.getStoredRange(query.partition)))
+		hasOverlap(lost, keyRange.Intersect(f.world.getStoredRange(query.partition)))
 }
 
 // hasDetectedDamage is true until the repair is durable.
@@ -120,9 +122,9 @@ func (m *storeModel) hasDetectedDamage(partitionID id.Partition, keyRange keys.R
 	})
 }
 
-func (w *world) hasVoterWithDetectedDamage(record *partitionRecord) bool {
+func (f *damageFaults) hasVoterWithDetectedDamage(record *partitionRecord) bool {
 	return slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
-		n := w.findStoreNode(id.Store(member.StoreId))
+		n := f.world.findStoreNode(id.Store(member.StoreId))
 		return n != nil &&
 			(n.data.hasDetectedDamage(record.id, keys.MakeFullRange()) || n.findLostRanges().Contains(keys.MakeProgressKey(record.id)))
 	})
@@ -137,29 +139,30 @@ func (w *world) findKeyRange(partitionID id.Partition) keys.Range {
 }
 
 // isVoterCopying reports whether the voter's disk lacks a complete copy, or is in no node.
-func (w *world) isVoterCopying(query voterQuery) bool {
-	n := w.findStoreNode(id.Store(query.member.StoreId))
+func (f *damageFaults) isVoterCopying(query voterQuery) bool {
+	n := f.world.findStoreNode(id.Store(query.member.StoreId))
 	if n == nil {
 		return true
 	}
 	data := n.data
 	// A copy that has received no chunk yet shows only in the log.
-	held := getState[deletionOracle](w).copies[copyKey{id.Store(query.member.StoreId), query.partition}]
+	held := getState[deletionOracle](f.world).copies[copyKey{id.Store(query.member.StoreId), query.partition}]
 	isReset := held != nil && held.copyEpoch != data.partitions[query.partition].progress.GetCopyEpoch()
 	return isReset || slices.ContainsFunc(data.listPossibleStates(query.partition), func(state storedPartition) bool {
 		return len(getCopyCursor(state.progress)) > 0 || state.progress.GetAppliedIndex() < state.progress.GetCopyIndex()
 	})
 }
 
-func (w *world) hasDamagedVoter(record *partitionRecord) bool {
+func (f *damageFaults) hasDamagedVoter(record *partitionRecord) bool {
 	return slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
-		return w.isVoterDamaged(voterQuery{member, record.id}, keys.MakeFullRange())
+		return f.isVoterDamaged(voterQuery{member, record.id}, keys.MakeFullRange())
 	})
 }
 
 // findIntactVoter returns a node among machines that is in every voter set and has a complete replica in which keyRange
 // is undamaged, or nil.
-func (w *world) findIntactVoter(record *partitionRecord, keyRange keys.Range, machines []*machine) *node {
+func (f *damageFaults) findIntactVoter(record *partitionRecord, keyRange keys.Range, machines []*machine) *node {
+	w := f.world
 	sets := record.listVoterSets()
 	for _, member := range slices.Concat(sets...) {
 		n := w.nodesByID[id.Node(member.NodeId)]
@@ -167,31 +170,32 @@ func (w *world) findIntactVoter(record *partitionRecord, keyRange keys.Range, ma
 		query := voterQuery{member, record.id}
 		isVoter := !slices.ContainsFunc(sets, func(voters []*wire.Member) bool { return !listsStore(voters, store) })
 		isUsable := !w.oracle.getStore(store).isDamaged && !getState[quarantineOracle](w).quarantined[copyKey{store, record.id}]
-		if isVoter && isUsable && slices.Contains(machines, n.machine) && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange) {
+		if isVoter && isUsable && slices.Contains(machines, n.machine) && !f.isVoterCopying(query) && !f.isVoterDamaged(query, keyRange) {
 			return n
 		}
 	}
 	return nil
 }
 
-func (w *world) hasIncompleteVoter(record *partitionRecord) bool {
-	return w.hasDamagedVoter(record) || slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
-		return w.isVoterCopying(voterQuery{member, record.id})
+func (f *damageFaults) hasIncompleteVoter(record *partitionRecord) bool {
+	return f.hasDamagedVoter(record) || slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
+		return f.isVoterCopying(voterQuery{member, record.id})
 	})
 }
 
 // canLoseRange reports whether keyRange stays intact on a majority of each voter set without the store of target.
-func (w *world) canLoseRange(target *node, partitionID id.Partition, keyRange keys.Range) bool {
+func (f *damageFaults) canLoseRange(target *node, partitionID id.Partition, keyRange keys.Range) bool {
+	w := f.world
 	record := w.oracle.getPartition(partitionID)
 	isIntact := func(member *wire.Member) bool {
 		query := voterQuery{member, partitionID}
 		store := id.Store(member.StoreId)
-		return store != target.storeID && !w.oracle.getStore(store).isDamaged && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange)
+		return store != target.storeID && !w.oracle.getStore(store).isDamaged && !f.isVoterCopying(query) && !f.isVoterDamaged(query, keyRange)
 	}
 	// A voter set can shrink around damage that the primary has not reported yet, and a learner becomes a voter.
 	damagedCount := 0
 	for _, n := range w.nodes {
-		if n == target || w.isVoterDamaged(voterQuery{&wire.Member{StoreId: uint64(n.storeID)}, partitionID}, keyRange) &&
+		if n == target || f.isVoterDamaged(voterQuery{&wire.Member{StoreId: uint64(n.storeID)}, partitionID}, keyRange) &&
 			n.data.partitions[partitionID].progress != nil {
 			damagedCount++
 		}
@@ -202,29 +206,28 @@ func (w *world) canLoseRange(target *node, partitionID id.Partition, keyRange ke
 }
 
 // admitDamage reports whether the run may let target lose the ranges, and records that it does.
-func (w *world) admitDamage(target *node, lost keys.RangeSet) bool {
-	state := getState[damageFaults](w)
+func (f *damageFaults) admitDamage(target *node, lost keys.RangeSet) bool {
 	exceeded := map[id.Partition]bool{}
 	for _, partitionID := range target.data.listPartitions() {
-		ranges := lost.Intersect(keys.RangeSet{w.getStoredRange(partitionID)})
+		ranges := lost.Intersect(keys.RangeSet{f.world.getStoredRange(partitionID)})
 		if lost.Contains(keys.MakeProgressKey(partitionID)) {
 			ranges = keys.RangeSet{keys.MakeFullRange()}
 		}
-		isExceeded := slices.ContainsFunc(ranges, func(keyRange keys.Range) bool { return !w.canLoseRange(target, partitionID, keyRange) })
-		if isExceeded && (!state.isUnguarded || w.findKeyRange(partitionID).IsEmpty()) {
+		isExceeded := slices.ContainsFunc(ranges, func(keyRange keys.Range) bool { return !f.canLoseRange(target, partitionID, keyRange) })
+		if isExceeded && (!f.isUnguarded || f.world.findKeyRange(partitionID).IsEmpty()) {
 			return false
 		}
 		if len(ranges) > 0 {
-			exceeded[partitionID] = isExceeded || state.exceeded[partitionID]
+			exceeded[partitionID] = isExceeded || f.exceeded[partitionID]
 		}
 	}
-	maps.Copy(state.exceeded, exceeded)
+	maps.Copy(f.exceeded, exceeded)
 	return true
 }
 
 // requestNeedlessDiscard relies on observeDiscard to refuse the loss of a range that a replica still has.
 func requestNeedlessDiscard(i *injector) bool {
-	i.world.requestDiscard(i.world.random.IntN(i.world.partitionCount))
+	i.world.discards.requestDiscard(i.world.random.IntN(i.world.partitionCount))
 	return true
 }
 

@@ -134,7 +134,7 @@ func (w *world) callKey(partitionKey string, request *wire.Request, finish func(
 
 func (e *expiryState) checkReads(w *world) {
 	for _, read := range e.accesses {
-		if !read.isPut && !w.isTouchedByLoss(read.partitionKey, 0) {
+		if !read.isPut && !w.historyOracle.isTouchedByLoss(read.partitionKey, 0) {
 			checkExpiringRead(w, read, slices.DeleteFunc(slices.Clone(e.accesses), func(other itemAccess) bool {
 				return other.partitionKey != read.partitionKey || other.sortKey != read.sortKey || other.start > read.end
 			}))

@@ -112,7 +112,7 @@ func loseZone(i *injector) bool {
 		}
 	}
 	if w.drawChance(0.5) {
-		w.cutLinks(duration, func(from, to *machine) bool { return slices.Contains(lost, from) != slices.Contains(lost, to) })
+		w.network.cutLinks(duration, func(from, to *machine) bool { return slices.Contains(lost, from) != slices.Contains(lost, to) })
 		return true
 	}
 	for _, crashed := range lost {
@@ -134,7 +134,7 @@ func changePrimaryZone(i *injector) bool {
 }
 
 func (s *placementState) checkPlacement(w *world) {
-	if w.countUnrecoverablePartitions() > 0 {
+	if w.phases.countUnrecoverablePartitions() > 0 {
 		return
 	}
 	var total uint64

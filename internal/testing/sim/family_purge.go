@@ -49,7 +49,7 @@ func checkPurgedKey(w *world, key string, response *wire.Response) {
 	if response.GetCode() == wire.Code_CODE_ALREADY_EXISTS {
 		w.counters["path: request ID repeated after a purge"]++
 	}
-	if (response.GetWrite() != nil || response.GetGet().GetItem() != nil) && !w.isTouchedByLoss(key, 0) {
+	if (response.GetWrite() != nil || response.GetGet().GetItem() != nil) && !w.historyOracle.isTouchedByLoss(key, 0) {
 		w.reportViolation("purged data returned: the key %q has the response {%v}", key, response)
 	}
 }

@@ -19,6 +19,7 @@ var _ = registerFamily(family{name: "recovery", setUp: setUpRecoveries, faults: 
 const stuckDuration = 25 * time.Second
 
 type recoveryOperator struct {
+	world *world
 	// isEnabled is true in few seeds, because a recovery exempts most of a history from the checks of its clients.
 	isEnabled bool
 	// healTime is the time of the final heal or of the latest recovery after it, or 0.
@@ -26,31 +27,32 @@ type recoveryOperator struct {
 }
 
 func setUpRecoveries(w *world) {
-	o := getState[recoveryOperator](w)
+	o := &w.recoveries
 	o.isEnabled = slices.Contains(w.selection.Focus, "recovery") || w.isSelected("recovery") && w.drawChance(0.3)
 	w.hooks.onFinalHeal.subscribe(func(*world) { o.healTime = w.now })
 	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) {
 		if o.healTime != 0 && w.now > o.healTime+stuckDuration && status.PartitionsWithoutPrimary > 0 {
 			o.healTime = w.now - stuckDuration + 5*time.Second
-			w.recoverStuckPartitions()
+			w.recoveries.recoverStuckPartitions()
 		}
 	})
 	// The oracle learns the voters of a recovery only from its promotion, and they may be outside the majority.
 	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool {
-		return query.partition.forks.isRecoveryRequested && w.isRecoveryPending(query.partition)
+		return query.partition.forks.isRecoveryRequested && w.recoveries.isRecoveryPending(query.partition)
 	})
 }
 
 // isRecoveryPending reports whether the manager lists other nodes than the latest promotion.
-func (w *world) isRecoveryPending(record *partitionRecord) bool {
+func (o *recoveryOperator) isRecoveryPending(record *partitionRecord) bool {
 	latest := record.configurations[len(record.configurations)-1]
-	current := w.findCurrentVoters(record.id)
+	current := o.world.findCurrentVoters(record.id)
 	isSame := func(size int) bool { return size == len(current) }
 	return len(current) == 0 || (!isSame(len(latest.NewVoters)) || !haveSameNodes(current, latest.NewVoters)) &&
 		(!isSame(len(latest.OldVoters)) || !haveSameNodes(current, latest.OldVoters))
 }
 
-func (w *world) requestRecovery(record *partitionRecord, source string, allowsEmpty bool) {
+func (o *recoveryOperator) requestRecovery(record *partitionRecord, source string, allowsEmpty bool) {
+	w := o.world
 	getState[forkOracle](w).startSampling()
 	record.forks.isRecoveryRequested = true
 	request := &keelsonv1.ForceRecoverRequest{Partition: record.id.GetIndex(), Confirm: true, Source: source, AllowEmpty: allowsEmpty}
@@ -61,7 +63,7 @@ func (w *world) requestRecovery(record *partitionRecord, source string, allowsEm
 			w.counters["path: quarantined store imported"]++
 			w.runAfter(200*time.Millisecond, func() {
 				if w.injector.isEnabled {
-					w.requestRecovery(record, source, allowsEmpty)
+					o.requestRecovery(record, source, allowsEmpty)
 				}
 			})
 		}
@@ -70,7 +72,7 @@ func (w *world) requestRecovery(record *partitionRecord, source string, allowsEm
 
 func (i *injector) chooseRecoverablePartition() *partitionRecord {
 	w := i.world
-	if !getState[recoveryOperator](w).isEnabled || !i.isEnabled || !w.oracle.isTableFinalized() {
+	if !w.recoveries.isEnabled || !i.isEnabled || !w.oracle.isTableFinalized() {
 		return nil
 	}
 	return chooseValue(w.random, w.oracle.partitions...)
@@ -79,7 +81,7 @@ func (i *injector) chooseRecoverablePartition() *partitionRecord {
 // attemptRecovery asks for the recovery of any partition. The manager refuses if that has a quorum.
 func (i *injector) attemptRecovery() {
 	if record := i.chooseRecoverablePartition(); record != nil {
-		i.world.requestRecovery(record, "", false)
+		i.world.recoveries.requestRecovery(record, "", false)
 	}
 }
 
@@ -97,7 +99,7 @@ func forceRecoveryOfUnreachableQuorum(i *injector) bool {
 	if w.drawChance(0.5) {
 		// They keep serving a client.
 		abandoned = append(abandoned, chooseValue(w.random, w.clients...).machine)
-		w.cutLinks(maxFaultDuration, func(from, to *machine) bool {
+		w.network.cutLinks(maxFaultDuration, func(from, to *machine) bool {
 			return slices.Contains(abandoned, from) != slices.Contains(abandoned, to)
 		})
 	} else {
@@ -108,7 +110,7 @@ func forceRecoveryOfUnreachableQuorum(i *injector) bool {
 	for range 3 {
 		w.runAfter(w.drawDelay(maxFaultDuration), func() {
 			if i.isEnabled {
-				w.requestRecovery(record, "", false)
+				w.recoveries.requestRecovery(record, "", false)
 			}
 		})
 	}
@@ -125,23 +127,25 @@ func forceRecoveryFromQuarantine(i *injector) bool {
 		entries = selectSources(entries, record)
 		if len(entries) > 0 && i.isEnabled {
 			w.counters["path: recovery from quarantined data requested"]++
-			w.requestRecovery(record, chooseValue(w.random, entries...).Id, false)
+			w.recoveries.requestRecovery(record, chooseValue(w.random, entries...).Id, false)
 		}
 	})
 	return true
 }
 
 // recoverStuckPartitions acts only where the world explains the loss of the quorum, so that it hides no other failure.
-func (w *world) recoverStuckPartitions() {
+func (o *recoveryOperator) recoverStuckPartitions() {
+	w := o.world
 	for _, record := range w.oracle.partitions {
-		if record.forks.isRecoveryRequested || w.hasQuarantinedVoter(record) || getState[recoveryOperator](w).isEnabled && w.hasLostQuorum(record) {
-			w.recoverIfUnavailable(record)
+		if record.forks.isRecoveryRequested || w.hasQuarantinedVoter(record) || o.isEnabled && w.hasLostQuorum(record) {
+			o.recoverIfUnavailable(record)
 		}
 	}
 }
 
 // recoverIfUnavailable sometimes names a quarantined replica, since an empty partition needs a node without one.
-func (w *world) recoverIfUnavailable(record *partitionRecord) {
+func (o *recoveryOperator) recoverIfUnavailable(record *partitionRecord) {
+	w := o.world
 	w.operator.callAdmin("DescribePartition", &keelsonv1.DescribePartitionRequest{Partition: record.id.GetIndex()}, func(body []byte) {
 		var description keelsonv1.DescribePartitionResponse
 		mustSucceed(description.UnmarshalVT(body))
@@ -151,9 +155,9 @@ func (w *world) recoverIfUnavailable(record *partitionRecord) {
 		w.listQuarantine(func(entries []*keelsonv1.QuarantineInfo) {
 			sources := slices.DeleteFunc(selectSources(entries, record), func(entry *keelsonv1.QuarantineInfo) bool { return entry.Kind != "replica" })
 			if len(sources) > 0 && (len(sources) == len(w.nodes) || w.drawChance(0.5)) {
-				w.requestRecovery(record, chooseValue(w.random, sources...).Id, false)
+				o.requestRecovery(record, chooseValue(w.random, sources...).Id, false)
 			} else {
-				w.requestRecovery(record, "", true)
+				o.requestRecovery(record, "", true)
 			}
 		})
 	})

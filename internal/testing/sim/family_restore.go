@@ -103,7 +103,7 @@ func makeRestoredWorld(first *world) *world {
 // continueAfterRestore returns the result of the history after the restore, if the run has one, and otherwise result.
 func continueAfterRestore(first *world, result Result) Result {
 	if second := makeRestoredWorld(first); second != nil && result.Violation == nil {
-		return second.runScenario(second.runPhases)
+		return second.runScenario(second.phases.runPhases)
 	}
 	return result
 }

@@ -27,7 +27,7 @@ func rollBackNodeWithStaleMarks(i *injector) bool {
 	duration := w.drawDelay(chooseValue(w.random, 100*time.Millisecond, time.Second))
 	lagging := chooseValue(w.random, w.nodes...)
 	isManagerCut := w.drawChance(0.8)
-	w.cutLinks(duration, func(from, to *machine) bool {
+	w.network.cutLinks(duration, func(from, to *machine) bool {
 		_, isToManager := to.program.(*managerMachine)
 		return isManagerCut && isToManager && from.index >= len(w.managers) || lagging != target && to == lagging.machine
 	})
@@ -105,7 +105,7 @@ func rollBackMemberWithStaleMarks(i *injector) bool {
 	image := target.device.files.Clone()
 	memberID := target.memberID
 	duration := w.drawDelay(200 * time.Millisecond)
-	w.cutLinks(duration, func(_, to *machine) bool { return lagging != target && to == lagging.machine })
+	w.network.cutLinks(duration, func(_, to *machine) bool { return lagging != target && to == lagging.machine })
 	w.operator.movePrimary()
 	w.runAfter(duration, func() {
 		if !i.canSuspendFaults() || target.memberID != memberID || !w.areManagersIntact() {

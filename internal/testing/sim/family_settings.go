@@ -48,7 +48,7 @@ func setUpSettings(w *world) {
 		}
 	})
 	w.hooks.delaysFinalReads.subscribe(func(*world) bool {
-		return state.hasSettings && !state.isResumed && w.countUnrecoverablePartitions() == 0
+		return state.hasSettings && !state.isResumed && w.phases.countUnrecoverablePartitions() == 0
 	})
 }
 

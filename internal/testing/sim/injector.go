@@ -137,7 +137,7 @@ func (i *injector) isolateMachine(faultTarget *machine) {
 	w := i.world
 	w.writeTrace("%s is isolated", faultTarget.name)
 	companion := chooseValue(w.random, w.clients...).machine
-	w.cutLinks(i.drawDuration(), func(from, to *machine) bool {
+	w.network.cutLinks(i.drawDuration(), func(from, to *machine) bool {
 		return (from == faultTarget || to == faultTarget) && from != companion && to != companion
 	})
 }
@@ -145,7 +145,7 @@ func (i *injector) isolateMachine(faultTarget *machine) {
 func (i *injector) isolateOneWay(faultTarget *machine) {
 	isOutbound := i.world.drawChance(0.5)
 	i.world.writeTrace("%s is isolated, outbound: %v", faultTarget.name, isOutbound)
-	i.world.cutLinks(i.drawDuration(), func(from, to *machine) bool {
+	i.world.network.cutLinks(i.drawDuration(), func(from, to *machine) bool {
 		return isOutbound && from == faultTarget || !isOutbound && to == faultTarget
 	})
 }
@@ -154,7 +154,7 @@ func (i *injector) isolateOneWay(faultTarget *machine) {
 func (i *injector) isolateFromNodes(faultTarget *machine) {
 	i.world.writeTrace("%s is cut off from most nodes", faultTarget.name)
 	companion := chooseValue(i.world.random, i.world.nodes...).machine
-	i.world.cutLinks(i.drawDuration(), func(from, to *machine) bool {
+	i.world.network.cutLinks(i.drawDuration(), func(from, to *machine) bool {
 		_, isToNode := to.program.(*node)
 		return from == faultTarget && isToNode && to != companion
 	})
@@ -162,12 +162,12 @@ func (i *injector) isolateFromNodes(faultTarget *machine) {
 
 func splitNetwork(w *world) {
 	sides := w.random.Uint64()
-	w.cutLinks(w.injector.drawDuration(), func(from, to *machine) bool { return sides>>from.index&1 != sides>>to.index&1 })
+	w.network.cutLinks(w.injector.drawDuration(), func(from, to *machine) bool { return sides>>from.index&1 != sides>>to.index&1 })
 }
 
 func cutRandomLinks(w *world) {
 	share := chooseValue(w.random, 0.1, 0.3)
-	w.cutLinks(w.injector.drawDuration(), func(_, _ *machine) bool { return w.drawChance(share) })
+	w.network.cutLinks(w.injector.drawDuration(), func(_, _ *machine) bool { return w.drawChance(share) })
 }
 
 func cutAllPower(w *world) {
@@ -247,7 +247,7 @@ func (i *injector) triggerFault(faultTarget *machine) {
 // healAll ends every fault except clock offsets and the damage to disks, and starts every machine that is not held down.
 func (w *world) healAll() {
 	w.writeTrace("HEAL")
-	w.healNetwork()
+	w.network.healNetwork()
 	w.hooks.onHeal.notify(w)
 	for _, device := range w.listDevices() {
 		device.stalledUntil = 0

@@ -101,7 +101,7 @@ func (m *machine) stopProcess(losesPower bool) {
 	m.program.handleStop(losesPower)
 	for _, peer := range w.machines {
 		if wasUp && !losesPower && peer != m {
-			w.sendDisconnect(m, peer)
+			w.network.sendDisconnect(m, peer)
 		}
 	}
 }

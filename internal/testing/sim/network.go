@@ -24,6 +24,7 @@ type link struct {
 }
 
 type network struct {
+	world *world
 	links [maxMachineCount][maxMachineCount]link
 	// isUnreliable enables the loss, delay and duplication of single messages.
 	isUnreliable bool
@@ -54,8 +55,8 @@ const (
 	deliverInOrder
 )
 
-func (w *world) isLinkUp(from, to *machine) bool {
-	return w.network.links[from.index][to.index].cutCount == 0
+func (n *network) isLinkUp(from, to *machine) bool {
+	return n.links[from.index][to.index].cutCount == 0
 }
 
 // sendMessage serializes message and later passes a copy to receive, as an event of the process that to has then. It
@@ -71,7 +72,7 @@ func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, 
 		w.reportViolation("%s cannot serialize %T: %v", from.name, message, err)
 	}
 	w.digest = (w.digest^xxh3.Hash(data))*0x9e3779b97f4a7c15 + uint64(w.now)
-	isLost := !w.isLinkUp(from, to) || network.isUnreliable && mode != deliverInOrder && w.drawChance(w.lossRate) ||
+	isLost := !w.network.isLinkUp(from, to) || network.isUnreliable && mode != deliverInOrder && w.drawChance(w.lossRate) ||
 		network.filter != nil && !network.filter(from, to, message)
 	if w.trace != nil {
 		w.traceMessage(from, to, message, isLost)
@@ -83,7 +84,7 @@ func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, 
 		if to.process == nil {
 			if path := &network.links[from.index][to.index]; !to.isSilent && w.now >= path.nextDial {
 				path.nextDial = w.now + redialInterval
-				w.sendDisconnect(to, from)
+				w.network.sendDisconnect(to, from)
 			}
 			return
 		}
@@ -112,26 +113,27 @@ func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, 
 }
 
 // sendDisconnect tells to that its connection with from was reset or refused.
-func (w *world) sendDisconnect(from, to *machine) {
-	if to.process != nil && w.isLinkUp(from, to) {
-		to.process.runAfter(w.drawDelay(w.networkDelay), func() { to.program.handleDisconnect(from) })
+func (n *network) sendDisconnect(from, to *machine) {
+	if to.process != nil && n.isLinkUp(from, to) {
+		to.process.runAfter(n.world.drawDelay(n.world.networkDelay), func() { to.program.handleDisconnect(from) })
 	}
 }
 
 // cutLinks blocks the links that isCut selects, for duration.
-func (w *world) cutLinks(duration time.Duration, isCut func(from, to *machine) bool) {
+func (n *network) cutLinks(duration time.Duration, isCut func(from, to *machine) bool) {
+	w := n.world
 	var cut []*link
 	for _, from := range w.machines {
 		for _, to := range w.machines {
 			if from != to && isCut(from, to) {
-				cut = append(cut, &w.network.links[from.index][to.index])
+				cut = append(cut, &n.links[from.index][to.index])
 				cut[len(cut)-1].cutCount++
 			}
 		}
 	}
-	epoch := w.network.epoch
+	epoch := n.epoch
 	w.runAfter(duration, func() {
-		if epoch != w.network.epoch {
+		if epoch != n.epoch {
 			return
 		}
 		w.writeTrace("%d links heal", len(cut))
@@ -142,12 +144,12 @@ func (w *world) cutLinks(duration time.Duration, isCut func(from, to *machine) b
 }
 
 // healNetwork ends all partitions and the faults of single messages.
-func (w *world) healNetwork() {
-	w.network.epoch++
-	w.network.isUnreliable = false
-	for from := range w.machines {
-		for to := range w.machines {
-			w.network.links[from][to].cutCount = 0
+func (n *network) healNetwork() {
+	n.epoch++
+	n.isUnreliable = false
+	for from := range n.world.machines {
+		for to := range n.world.machines {
+			n.links[from][to].cutCount = 0
 		}
 	}
 }

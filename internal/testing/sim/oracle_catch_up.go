@@ -46,11 +46,11 @@ func (w *world) hasGapBefore(n *node, partitionID id.Partition, index id.Index) 
 // hasLostLastCurrentCopy reports whether one fault has taken a voter's disk and another a voter's applied data, while every
 // intact voter was behind the log that remains. The guards of those faults count a lagging voter as a copy.
 func (w *world) hasLostLastCurrentCopy(record *partitionRecord) bool {
-	_, wasDamaged := getState[damageFaults](w).exceeded[record.id]
+	_, wasDamaged := w.damage.exceeded[record.id]
 	isLost := func(voter *wire.Member) bool { return w.oracle.getStore(id.Store(voter.StoreId)).isDamaged }
 	if !wasDamaged || !slices.ContainsFunc(slices.Concat(record.listVoterSets()...), isLost) {
 		return false
 	}
-	return w.findIntactVoter(record, keys.MakeFullRange(), w.machines) != nil &&
-		w.findIntactVoter(record, keys.MakeFullRange(), w.omitUnreachableLogs(livenessQuery{record, w.machines})) == nil
+	return w.damage.findIntactVoter(record, keys.MakeFullRange(), w.machines) != nil &&
+		w.damage.findIntactVoter(record, keys.MakeFullRange(), w.omitUnreachableLogs(livenessQuery{record, w.machines})) == nil
 }

@@ -93,7 +93,7 @@ func (m *relayedMessage) checkEpoch(w *world, epoch uint64, event, previousEvent
 		text := fmt.Sprintf("at %v, cut %d has a message from %q to %q that is %s, but not %s",
 			w.now, m.epoch, m.senderID, m.receiverID, event, previousEvent)
 		w.hooks.onFinalCheck.subscribe(func(*world) {
-			if !w.isTouchedByLoss(m.senderID, 0) && !w.isTouchedByLoss(m.receiverID, 0) {
+			if !w.historyOracle.isTouchedByLoss(m.senderID, 0) && !w.historyOracle.isTouchedByLoss(m.receiverID, 0) {
 				w.reportViolation("inconsistent cut: %s", text)
 			}
 		})

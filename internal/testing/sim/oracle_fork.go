@@ -193,7 +193,7 @@ func (o *forkOracle) permitLoss(record *partitionRecord, command *wire.ReplicaCo
 
 func (o *forkOracle) startHistory(record *partitionRecord, firstNumber id.ConfigurationNumber) {
 	o.world.writeTrace("partition %v starts a new history at %v", record.id, firstNumber)
-	o.world.recordLoss()
+	o.world.historyOracle.recordLoss()
 	if record.forks.earlierHashes == nil {
 		record.forks.earlierHashes = map[entryID]uint64{}
 	}

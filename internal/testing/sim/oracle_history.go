@@ -15,6 +15,7 @@ var _ = registerFamily(family{name: "history", setUp: setUpHistory})
 
 // historyOracle holds the facts that decide which operations a loss has touched.
 type historyOracle struct {
+	world *world
 	// lossTime is the time of the first permitted loss, or 0. deliveryCount is the number of deliveries before it.
 	lossTime      time.Duration
 	deliveryCount int
@@ -27,7 +28,7 @@ type historyOracle struct {
 }
 
 func setUpHistory(w *world) {
-	o := getState[historyOracle](w)
+	o := &w.historyOracle
 	o.relays = map[int64]string{}
 	o.forwardCounts = map[int64]int{}
 	o.forwardCauses = map[int64][]string{}
@@ -38,44 +39,43 @@ func setUpHistory(w *world) {
 	})
 }
 
-func (w *world) recordLoss() {
-	if o := getState[historyOracle](w); o.lossTime == 0 {
-		o.lossTime = w.now
-		o.deliveryCount = len(w.history.Deliveries)
+func (o *historyOracle) recordLoss() {
+	if o.lossTime == 0 {
+		o.lossTime = o.world.now
+		o.deliveryCount = len(o.world.history.Deliveries)
 	}
 }
 
-func (w *world) recordRelay(operation *checker.Operation, relayID string) {
-	getState[historyOracle](w).relays[operation.Step.Cents] = relayID
+func (o *historyOracle) recordRelay(operation *checker.Operation, relayID string) {
+	o.relays[operation.Step.Cents] = relayID
 }
 
-func (w *world) recordTransfer(transfer *wire.TransferRequest) {
-	o := getState[historyOracle](w)
+func (o *historyOracle) recordTransfer(transfer *wire.TransferRequest) {
 	for _, message := range transfer.Messages {
 		cents := int64(binary.BigEndian.Uint64(message.Payload))
 		o.forwardCauses[cents] = append(o.forwardCauses[cents], string(message.Cause))
 	}
 }
 
-func (w *world) checkHistory(options checker.Options) {
-	history := w.getCheckedHistory()
+func (o *historyOracle) checkHistory(options checker.Options) {
+	w := o.world
+	history := o.getCheckedHistory()
 	w.counters["path: operation omitted after a permitted loss"] += len(w.history.Operations) - len(history.Operations)
 	if err := checker.Check(history, options).Err(); err != nil {
 		w.reportViolation("history: %v", err)
 	}
-	if getState[historyOracle](w).lossTime == 0 {
+	if o.lossTime == 0 {
 		return
 	}
-	if err := checker.Check(w.getHistoryBeforeLoss(), checker.Options{AllowMissingFinalReads: true}).Err(); err != nil {
+	if err := checker.Check(o.getHistoryBeforeLoss(), checker.Options{AllowMissingFinalReads: true}).Err(); err != nil {
 		w.reportViolation("history before the first permitted loss: %v", err)
 	}
 }
 
 // getHistoryBeforeLoss gives an unknown outcome to the operations that were in progress at the first loss.
-func (w *world) getHistoryBeforeLoss() *checker.History {
-	o := getState[historyOracle](w)
-	history := &checker.History{Deliveries: w.history.Deliveries[:o.deliveryCount]}
-	for _, operation := range w.history.Operations {
+func (o *historyOracle) getHistoryBeforeLoss() *checker.History {
+	history := &checker.History{Deliveries: o.world.history.Deliveries[:o.deliveryCount]}
+	for _, operation := range o.world.history.Operations {
 		if operation.End >= o.lossTime {
 			operation = omitResult(operation)
 		}
@@ -98,18 +98,19 @@ func omitResult(operation checker.Operation) checker.Operation {
 
 // getCheckedHistory omits the keys and workflows that a loss has touched. A charge whose relay is unrecoverable or has
 // been touched by a loss may never arrive. effectLedger checks the idempotency keys of all deliveries.
-func (w *world) getCheckedHistory() *checker.History {
+func (o *historyOracle) getCheckedHistory() *checker.History {
+	w := o.world
 	omittedKeys := map[string]bool{}
 	for _, operation := range w.history.Operations {
-		if w.isTouchedByLoss(operation.Key, operation.Start) || w.mayBeForwardedTwice(operation) {
+		if o.isTouchedByLoss(operation.Key, operation.Start) || o.mayBeForwardedTwice(operation) {
 			omittedKeys[operation.Key] = true
 		}
 	}
 	history := &checker.History{Primaries: w.history.Primaries}
 	for _, operation := range w.history.Operations {
 		if operation.Kind == checker.KindSend {
-			relayID, isRelayed := getState[historyOracle](w).relays[operation.Step.Cents]
-			if isRelayed && (w.isKeyUnrecoverable(relayID) || w.isTouchedByLoss(relayID, operation.Start)) && operation.Outcome == checker.OutcomeOK {
+			relayID, isRelayed := o.relays[operation.Step.Cents]
+			if isRelayed && (o.isKeyUnrecoverable(relayID) || o.isTouchedByLoss(relayID, operation.Start)) && operation.Outcome == checker.OutcomeOK {
 				operation = omitResult(operation)
 			}
 		}
@@ -123,23 +124,23 @@ func (w *world) getCheckedHistory() *checker.History {
 
 // mayBeForwardedTwice reports whether a relay that a loss has touched has forwarded operation again without a common cause.
 // The relay has then lost the Send itself or the step that set its timer.
-func (w *world) mayBeForwardedTwice(operation checker.Operation) bool {
-	o := getState[historyOracle](w)
+func (o *historyOracle) mayBeForwardedTwice(operation checker.Operation) bool {
 	if operation.Kind != checker.KindSend || o.forwardCounts[operation.Step.Cents] <= 1 {
 		return false
 	}
 	causes := o.forwardCauses[operation.Step.Cents]
 	return slices.ContainsFunc(causes, func(cause string) bool { return cause == "" || cause != causes[0] }) &&
-		w.isTouchedByLoss(o.relays[operation.Step.Cents], operation.Start)
+		o.isTouchedByLoss(o.relays[operation.Step.Cents], operation.Start)
 }
 
 // isTouchedByLoss reports whether a key was discarded, or whether an operation on it that began at startTime precedes a
 // fork of its partition or may have reached a quorum that the fork has abandoned.
-func (w *world) isTouchedByLoss(partitionKey string, startTime time.Duration) bool {
+func (o *historyOracle) isTouchedByLoss(partitionKey string, startTime time.Duration) bool {
+	w := o.world
 	forks := &w.oracle.getPartition(w.findPartition(partitionKey)).forks
-	return forks.firstNumber != 0 && startTime <= forks.staleTime || w.isKeyDiscarded(partitionKey)
+	return forks.firstNumber != 0 && startTime <= forks.staleTime || w.discards.isKeyDiscarded(partitionKey)
 }
 
-func (w *world) isKeyUnrecoverable(partitionKey string) bool {
-	return w.hooks.isUnrecoverable.isAnyTrue(w.oracle.getPartition(w.findPartition(partitionKey)))
+func (o *historyOracle) isKeyUnrecoverable(partitionKey string) bool {
+	return o.world.hooks.isUnrecoverable.isAnyTrue(o.world.oracle.getPartition(o.world.findPartition(partitionKey)))
 }

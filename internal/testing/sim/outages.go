@@ -40,7 +40,7 @@ func (w *world) setUpOutages() {
 }
 
 func (w *world) runOutages() {
-	w.waitForTable()
+	w.phases.waitForTable()
 	w.injector.selectFaults()
 	s := &outageSequence{world: w}
 	for range 2 + w.random.IntN(maxOutageCount-1) {
@@ -63,7 +63,7 @@ func (w *world) runOutages() {
 		s.requireWrites()
 	}
 	s.number++
-	w.checkFinalState()
+	w.phases.checkFinalState()
 	if count := w.operator.status.QuarantinedCount; count > 0 {
 		w.reportViolation("quarantine without a cause: the status has quarantined_count %d, although all disks are intact", count)
 	}
@@ -90,7 +90,7 @@ func (s *outageSequence) leaveUncommittedWrite() {
 		}
 	}
 	isOver := false
-	s.probePartition(record.id, &isOver, func() {})
+	s.phases.probePartition(record.id, &isOver, func() {})
 	s.runFor(s.drawDelay(4 * (s.networkDelay + s.syncDelay)))
 	isOver = true
 }
@@ -126,7 +126,7 @@ func (s *outageSequence) startOutage() {
 	s.writeTrace("PHASE outage %d", s.number)
 	s.counters["fault: outage"]++
 	if s.majority == nil || s.drawChance(0.75) {
-		s.majority = s.chooseMajority()
+		s.majority = s.phases.chooseMajority()
 		extraShare := chooseValue(s.random, 0, 0.5, 0.8)
 		for _, server := range s.listServers() {
 			if !slices.Contains(s.majority, server) && s.drawChance(extraShare) {
@@ -217,7 +217,7 @@ func (s *outageSequence) cutServerLinks(server *machine) (name string) {
 	for _, other := range others {
 		s.writeTrace("FAULT the link of %s with %s is cut: %s", server.name, other.name, direction)
 	}
-	s.cutLinks(noDeadline, func(from, to *machine) bool {
+	s.network.cutLinks(noDeadline, func(from, to *machine) bool {
 		return from == server && direction != "inbound" && slices.Contains(others, to) ||
 			to == server && direction != "outbound" && slices.Contains(others, from)
 	})
@@ -235,7 +235,7 @@ func (s *outageSequence) requireWrites() {
 	quorumTimes := map[*partitionRecord]time.Duration{}
 	for _, record := range s.oracle.partitions {
 		quorumTimes[record] = s.now
-		s.probePartition(record.id, &isOver, func() {
+		s.phases.probePartition(record.id, &isOver, func() {
 			if !isOver {
 				s.countRecovery(s.now - quorumTimes[record])
 				delete(quorumTimes, record)

@@ -23,9 +23,13 @@ const (
 	observationTime = 10 * time.Second
 )
 
-func (w *world) runPhases() {
+// phaseRunner takes a world from its faults to the final checks.
+type phaseRunner struct{ world *world }
+
+func (r *phaseRunner) runPhases() {
+	w := r.world
 	if w.drawChance(0.8) {
-		w.waitForTable()
+		r.waitForTable()
 	}
 	w.injector.startFaults()
 	w.runFor(w.faultDuration)
@@ -33,19 +37,21 @@ func (w *world) runPhases() {
 	w.workload.isStopped = true
 	w.runUntil(noDeadline, func() bool { return w.injector.suspensionCount == 0 })
 	if w.oracle.isTableFinalized() {
-		w.checkLivenessWithMajority()
+		r.checkLivenessWithMajority()
 	}
-	w.checkFinalState()
+	r.checkFinalState()
 }
 
-func (w *world) waitForTable() {
+func (r *phaseRunner) waitForTable() {
+	w := r.world
 	if !w.runUntil(primaryTimeout, w.oracle.isTableFinalized) {
 		w.reportViolation("liveness: the table has no primaries after %v without faults", primaryTimeout)
 	}
 }
 
 // chooseMajority returns a smallest majority of the nodes and manager members that includes the manager's quorum.
-func (w *world) chooseMajority() []*machine {
+func (r *phaseRunner) chooseMajority() []*machine {
+	w := r.world
 	managerCount := len(w.managers)/2 + 1
 	// Members that have lost their logs are not part of the manager's quorum, and a rebuild needs all members.
 	if w.injector.hasLostManager || w.operator.removalTime != 0 ||
@@ -64,8 +70,9 @@ func (w *world) chooseMajority() []*machine {
 }
 
 // checkLivenessWithMajority heals only a majority. Each partition with a quorum in it must then accept a write.
-func (w *world) checkLivenessWithMajority() {
-	majority := w.chooseMajority()
+func (r *phaseRunner) checkLivenessWithMajority() {
+	w := r.world
+	majority := r.chooseMajority()
 	w.writeTrace("PHASE liveness")
 	var minority []*machine
 	for _, excluded := range w.listServers() {
@@ -80,13 +87,13 @@ func (w *world) checkLivenessWithMajority() {
 		}
 	}
 	w.healAll()
-	w.cutLinks(noDeadline, func(from, to *machine) bool { return slices.Contains(minority, from) != slices.Contains(minority, to) })
+	w.network.cutLinks(noDeadline, func(from, to *machine) bool { return slices.Contains(minority, from) != slices.Contains(minority, to) })
 
 	var waiting []*partitionRecord
 	isOver := false
 	for _, record := range w.oracle.partitions {
 		waiting = append(waiting, record)
-		w.probePartition(record.id, &isOver, func() {
+		r.probePartition(record.id, &isOver, func() {
 			w.counters["path: write accepted with a bare majority"]++
 			waiting = slices.DeleteFunc(waiting, func(other *partitionRecord) bool { return other == record })
 		})
@@ -121,7 +128,8 @@ func (w *world) isManagerServing() bool {
 }
 
 // probePartition repeats a write until it succeeds or isOver is set.
-func (w *world) probePartition(partitionID id.Partition, isOver *bool, onSuccess func()) {
+func (r *phaseRunner) probePartition(partitionID id.Partition, isOver *bool, onSuccess func()) {
+	w := r.world
 	key := &keyState{}
 	for suffix := 0; key.name == "" || w.findPartition(key.name) != partitionID; suffix++ {
 		key.name = fmt.Sprint("probe-", len(w.workload.items), "-", suffix)
@@ -185,7 +193,8 @@ func (w *world) findCurrentVoters(partitionID id.Partition) (voters []*wire.Memb
 }
 
 // checkFinalState heals everything, requires full redundancy, reads all data, and checks the history.
-func (w *world) checkFinalState() {
+func (r *phaseRunner) checkFinalState() {
+	w := r.world
 	w.writeTrace("PHASE final")
 	w.workload.isStopped = true
 	for _, healed := range w.machines {
@@ -193,41 +202,42 @@ func (w *world) checkFinalState() {
 	}
 	w.hooks.onFinalHeal.notify(w)
 	w.healAll()
-	w.waitForRepair()
-	if !w.runUntil(2*operationTimeout, w.areClientsIdle) {
+	r.waitForRepair()
+	if !w.runUntil(2*operationTimeout, r.areClientsIdle) {
 		w.reportViolation("a client call outlived its timeout")
 	}
-	w.readFinalState(w.workload.items, func(key *keyState, done func(bool)) {
+	r.readFinalState(w.workload.items, func(key *keyState, done func(bool)) {
 		w.workload.startScan(w.clients[0], key, &checker.Operation{Final: true, Scan: &checker.Scan{Limit: finalScanLimit}}, done)
 	})
-	w.readFinalWorkflows()
+	r.readFinalWorkflows()
 	options := checker.Options{AllowMissingFinalReads: w.workload.hasOmittedFinalRead}
-	w.counters["path: partition unrecoverable"] += w.countUnrecoverablePartitions()
-	w.checkHistory(options)
+	w.counters["path: partition unrecoverable"] += r.countUnrecoverablePartitions()
+	w.historyOracle.checkHistory(options)
 	w.hooks.onFinalCheck.notify(w)
 }
 
 // readFinalWorkflows waits for pending messages and effects. Those of an unrecoverable partition may never run, so the
 // reads of its workflows are not final, unless they must supersede one that was.
-func (w *world) readFinalWorkflows() {
+func (r *phaseRunner) readFinalWorkflows() {
+	w := r.world
 	hasFinalRead := map[*keyState]bool{}
 	for deadline, delay := w.now+quiescenceTimeout, 100*time.Millisecond; len(w.workload.workflows) > 0; delay = min(2*delay, 10*time.Second) {
-		w.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) {
-			isFinal := hasFinalRead[key] || !w.isKeyUnrecoverable(key.name)
+		r.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) {
+			isFinal := hasFinalRead[key] || !w.historyOracle.isKeyUnrecoverable(key.name)
 			hasFinalRead[key] = isFinal
 			w.workload.hasOmittedFinalRead = w.workload.hasOmittedFinalRead || !isFinal
 			w.workload.startWorkflowRead(w.clients[0], key, isFinal, done)
 		})
-		if w.now > deadline || w.areWorkflowsQuiescent() {
+		if w.now > deadline || r.areWorkflowsQuiescent() {
 			return
 		}
 		w.runFor(delay)
 	}
 }
 
-func (w *world) countUnrecoverablePartitions() (count int) {
-	for _, record := range w.oracle.partitions {
-		if w.hooks.isUnrecoverable.isAnyTrue(record) {
+func (r *phaseRunner) countUnrecoverablePartitions() (count int) {
+	for _, record := range r.world.oracle.partitions {
+		if r.world.hooks.isUnrecoverable.isAnyTrue(record) {
 			count++
 		}
 	}
@@ -235,17 +245,18 @@ func (w *world) countUnrecoverablePartitions() (count int) {
 }
 
 // isRepaired reports whether a status shows full redundancy, apart from the unrecoverable partitions.
-func (w *world) isRepaired(status *keelsonv1.GetStatusResponse) bool {
-	lostCount := uint32(w.countUnrecoverablePartitions())
-	return int(status.PartitionCount) == w.partitionCount && !status.RebuildRequired && status.NodesDown == 0 &&
+func (r *phaseRunner) isRepaired(status *keelsonv1.GetStatusResponse) bool {
+	lostCount := uint32(r.countUnrecoverablePartitions())
+	return int(status.PartitionCount) == r.world.partitionCount && !status.RebuildRequired && status.NodesDown == 0 &&
 		max(status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated, status.PartitionsRebuilding) <= lostCount
 }
 
-func (w *world) areClientsIdle() bool {
-	return !slices.ContainsFunc(w.clients, func(c *client) bool { return c.callCount > 0 })
+func (r *phaseRunner) areClientsIdle() bool {
+	return !slices.ContainsFunc(r.world.clients, func(c *client) bool { return c.callCount > 0 })
 }
 
-func (w *world) waitForRepair() {
+func (r *phaseRunner) waitForRepair() {
+	w := r.world
 	operator := &w.operator
 	start := w.now
 	nextUndrain := w.now
@@ -257,18 +268,19 @@ func (w *world) waitForRepair() {
 				operator.undrainNode(drained)
 			}
 		}
-		if w.countUnrecoverablePartitions() == w.partitionCount {
+		if r.countUnrecoverablePartitions() == w.partitionCount {
 			// Nothing needs to recover, but the cluster gets the time to do harm.
 			return w.now > start+observationTime
 		}
-		return operator.statusTime > start && w.isRepaired(status) && !w.hooks.delaysFinalReads.isAnyTrue(w)
+		return operator.statusTime > start && r.isRepaired(status) && !w.hooks.delaysFinalReads.isAnyTrue(w)
 	}) {
 		w.reportViolation("liveness: the healed cluster is not fully replicated after %v; its status at %v was {%v}", repairTimeout, operator.statusTime, operator.status)
 	}
 }
 
 // readFinalState repeats read for each key until it succeeds, or fails in an unrecoverable partition.
-func (w *world) readFinalState(states []*keyState, read func(key *keyState, done func(succeeded bool))) {
+func (r *phaseRunner) readFinalState(states []*keyState, read func(key *keyState, done func(succeeded bool))) {
+	w := r.world
 	remainingCount := len(states)
 	for _, key := range states {
 		var done func(bool)
@@ -276,7 +288,7 @@ func (w *world) readFinalState(states []*keyState, read func(key *keyState, done
 			switch {
 			case succeeded:
 				remainingCount--
-			case w.isKeyUnrecoverable(key.name):
+			case w.historyOracle.isKeyUnrecoverable(key.name):
 				remainingCount--
 				w.workload.hasOmittedFinalRead = true
 			default:
@@ -291,10 +303,10 @@ func (w *world) readFinalState(states []*keyState, read func(key *keyState, done
 }
 
 // areWorkflowsQuiescent is false while a pending message or delivery could explain a violation.
-func (w *world) areWorkflowsQuiescent() bool {
-	history := w.getCheckedHistory()
+func (r *phaseRunner) areWorkflowsQuiescent() bool {
+	history := r.world.historyOracle.getCheckedHistory()
 	history.Operations = slices.DeleteFunc(history.Operations, func(operation checker.Operation) bool { return operation.Step == nil })
-	options := checker.Options{AllowMissingFinalReads: w.workload.hasOmittedFinalRead}
+	options := checker.Options{AllowMissingFinalReads: r.world.workload.hasOmittedFinalRead}
 	return !slices.ContainsFunc(checker.Check(history, options).Violations, func(found checker.Violation) bool {
 		return found.Property == checker.PropertyLedger || found.Property == checker.PropertyDurability
 	})

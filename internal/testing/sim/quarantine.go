@@ -82,7 +82,7 @@ func (o *quarantineOracle) deleteBlockers(status *keelsonv1.GetStatusResponse) {
 	}
 	// While faults are injected, the copies mostly stay, for later faults to meet them.
 	if status.QuarantinedCount == 0 || status.PartitionsUnderReplicated == 0 || w.injector.isEnabled && !w.drawChance(0.1) ||
-		w.isScripted && getState[recoveryOperator](w).healTime == 0 {
+		w.isScripted && w.recoveries.healTime == 0 {
 		return
 	}
 	w.listQuarantine(func(entries []*keelsonv1.QuarantineInfo) {

@@ -80,7 +80,7 @@ func TestForcedRecoveryKeepsRowsOfVoterWithGap(t *testing.T) {
 		record := s.oracle.partitions[0]
 		rowCount := len(lagging.data.rows.List(s.findKeyRange(record.id)))
 		for deadline := s.now + primaryTimeout; record.forks.firstNumber == 0 && s.now < deadline; {
-			s.requestRecovery(record, "", false)
+			s.recoveries.requestRecovery(record, "", false)
 			s.runFor(statusInterval)
 		}
 		s.commitWrite()
@@ -110,7 +110,7 @@ func TestForcedRecoveryPrefersLaterRowsBeforeGap(t *testing.T) {
 		s.runFor(5 * time.Second)
 		record := s.oracle.partitions[0]
 		for deadline := s.now + primaryTimeout; record.forks.firstNumber == 0 && s.now < deadline; {
-			s.requestRecovery(record, "", false)
+			s.recoveries.requestRecovery(record, "", false)
 			s.runFor(statusInterval)
 		}
 		s.commitWrite()

@@ -133,7 +133,7 @@ func TestPrimariesLeaveNodeWithSlowSyncs(t *testing.T) {
 		model.slowSyncNode, model.slowSyncDelay, model.slowSyncsUntil = s.nodes[0], 100*time.Millisecond, noDeadline
 		for end := s.now + reactionTimeout; s.now < end; s.runFor(500 * time.Millisecond) {
 			for _, n := range s.nodes[1:] {
-				s.probePartition(chooseValue(s.random, n.primaries...), new(bool), func() {})
+				s.phases.probePartition(chooseValue(s.random, n.primaries...), new(bool), func() {})
 			}
 		}
 		s.requirePrimaryCount(s.nodes[0], 0, 0)

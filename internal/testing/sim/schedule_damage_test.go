@@ -255,7 +255,7 @@ func (s *script) tryDiscard() (isDiscarded bool) {
 
 func TestLostRangeFailsAloneUntilItIsDiscarded(t *testing.T) {
 	runScript(t, 3, func(s *script) {
-		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
+		s.damage.exceeded[s.getPartitionID()] = true
 		s.damageRange(s.writeUnrecordedItem(), s.nodes...)
 		s.runFor(3 * time.Second)
 		s.commitWrite()
@@ -287,7 +287,7 @@ func TestRangeOfSilentVoterIsNotDiscarded(t *testing.T) {
 func TestScrubRepairsDivergedRange(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		target := s.secondaries[0]
-		getState[damageFaults](s.world).allowsDivergence = true
+		s.damage.allowsDivergence = true
 		keyRange := s.writeUnrecordedItem()
 		var batch partition.Batch
 		batch.Put(keyRange.Start, []byte("a wrong value with a valid checksum"))
@@ -332,18 +332,18 @@ func TestChunkOfAbandonedHistoryRepairsNothing(t *testing.T) {
 		s.dropMessages(matchPeerMessageTo(survivor))
 		s.writeUnrecordedItem()
 		s.stopNodes(s.primary)
-		s.cutLinks(noDeadline, func(from, to *machine) bool {
+		s.network.cutLinks(noDeadline, func(from, to *machine) bool {
 			return slices.Contains([]*machine{from, to}, abandoned.machine) && !slices.Contains([]*machine{from, to}, survivor.machine)
 		})
 		s.runFor(5 * time.Second)
 		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_PROMOTE))
 		record := s.oracle.partitions[0]
 		s.waitUntil("the recovery waits for its promotion", func() bool {
-			s.requestRecovery(record, survivor.name, false)
+			s.recoveries.requestRecovery(record, survivor.name, false)
 			s.runFor(time.Second)
 			return record.forks.firstNumber != 0
 		})
-		getState[damageFaults](s.world).exceeded[record.id] = true
+		s.damage.exceeded[record.id] = true
 		s.damageRange(keyRange, survivor)
 		s.runFor(5 * time.Second)
 		s.dropMessages()
@@ -377,7 +377,7 @@ func TestImportOfUncommittedEntryIsNoDivergence(t *testing.T) {
 		s.waitUntil("the replica is imported", func() bool {
 			s.listQuarantine(func(entries []*keelsonv1.QuarantineInfo) {
 				for _, entry := range selectSources(entries, s.oracle.partitions[0]) {
-					s.requestRecovery(s.oracle.partitions[0], entry.Id, false)
+					s.recoveries.requestRecovery(s.oracle.partitions[0], entry.Id, false)
 				}
 			})
 			s.runFor(2 * time.Second)

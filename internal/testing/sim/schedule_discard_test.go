@@ -26,7 +26,7 @@ func TestOlderItemsOfRebuiltVoterCanBeKept(t *testing.T) {
 		s.stopNodes(lagging)
 		s.writeUnrecordedItem()
 		s.exceedLogRetention()
-		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
+		s.damage.exceeded[s.getPartitionID()] = true
 		s.damageRange(keyRange, s.primary, s.secondaries[1])
 		s.startNodes(lagging)
 		s.runFor(10 * time.Second)
@@ -63,7 +63,7 @@ func (s *script) requireItemAfterDiscard(lagging *node, keyRange keys.Range, exp
 
 func TestDelayedAttemptOfDiscardSparesLaterLoss(t *testing.T) {
 	runScript(t, 3, func(s *script) {
-		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
+		s.damage.exceeded[s.getPartitionID()] = true
 		s.damageRange(s.writeUnrecordedItem(), s.nodes...)
 		s.runFor(3 * time.Second)
 		discardCount, isDropping := 0, true
@@ -113,7 +113,7 @@ func TestRetryAfterDiscardOfSessionsIsNotExecuted(t *testing.T) {
 		if code := sendAttempt(false).Code; code != wire.Code_CODE_OK {
 			s.reportViolation("the first attempt had the result %v", code)
 		}
-		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
+		s.damage.exceeded[s.getPartitionID()] = true
 		s.damageRange(keys.MakeOwnRecordRange(s.findKeyRange(s.getPartitionID())), s.nodes...)
 		if !s.tryDiscard() {
 			s.reportViolation("the lost range was not discarded")

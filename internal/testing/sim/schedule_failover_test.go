@@ -268,7 +268,7 @@ func TestLeaderReachesNodeBehindMTUBlackHole(t *testing.T) {
 					}
 					if s.now >= blockedUntil[from] && (control.SizeVT() > pathMTU || control.ReplicaCommands != nil || control.ReplicaResponses != nil) {
 						blockedUntil[from] = s.now + acknowledgeTimeout
-						s.runAfter(acknowledgeTimeout, func() { s.sendDisconnect(to, from) })
+						s.runAfter(acknowledgeTimeout, func() { s.network.sendDisconnect(to, from) })
 					}
 					return s.now < blockedUntil[from]
 				})
@@ -297,8 +297,8 @@ func TestPaddingEndsOnceLinkHasCarriedIt(t *testing.T) {
 			}
 			return false
 		})
-		s.sendDisconnect(leader, affected)
-		s.sendDisconnect(affected, leader)
+		s.network.sendDisconnect(leader, affected)
+		s.network.sendDisconnect(affected, leader)
 		s.runFor(10 * time.Second)
 		for _, sender := range []*machine{leader, affected} {
 			if count := paddedCounts[sender]; count < 1 || count > 2 {

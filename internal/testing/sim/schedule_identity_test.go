@@ -113,7 +113,7 @@ func TestOriginalWithLongerWALLacksWritesOfCopy(t *testing.T) {
 		})
 		isOver := false
 		for range 50 {
-			s.probePartition(s.oracle.partitions[0].id, &isOver, func() {})
+			s.phases.probePartition(s.oracle.partitions[0].id, &isOver, func() {})
 			s.runFor(2 * time.Millisecond)
 		}
 		isOver = true

@@ -272,7 +272,7 @@ func (s *script) recoverFromSecondary() (abandoned []*node) {
 	s.dropMessages(func(from, to *machine, _ any) bool { return isAbandoned(from) != isAbandoned(to) })
 	record := s.oracle.partitions[0]
 	for deadline := s.now + primaryTimeout; record.forks.firstNumber == 0 && s.now < deadline; {
-		s.requestRecovery(record, "", false)
+		s.recoveries.requestRecovery(record, "", false)
 		s.runFor(statusInterval)
 	}
 	s.commitWrite()

@@ -40,7 +40,7 @@ func runWithDamagedSuccessors(t *testing.T, prepareReturn func(s *script, replac
 		s.waitUntil("the voter is replaced", func() bool { return !listsStore(s.getCurrentVoters(), storeID) })
 		// The first scrub ends in this time, and the second is minutes later.
 		s.runFor(15 * time.Second)
-		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
+		s.damage.exceeded[s.getPartitionID()] = true
 		s.damageBlocks(keyRange, s.primary, s.secondaries[1], s.spares[0])
 		isNeeded := true
 		s.hooks.onDeletion.subscribe(func(deleted deletion) {
@@ -74,12 +74,12 @@ func TestObsoleteReplicaRecoversLostRange(t *testing.T) {
 		replaced, keyRange := s.secondaries[0], s.writeUnrecordedItem()
 		s.stopNodes(replaced)
 		s.waitUntil("the voter is replaced", func() bool { return !listsStore(s.getCurrentVoters(), replaced.storeID) })
-		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
+		s.damage.exceeded[s.getPartitionID()] = true
 		s.damageRange(keyRange, s.primary, s.secondaries[1], s.spares[0])
 		s.runFor(5 * time.Second)
 		s.startNodes(replaced)
 		s.runFor(5 * time.Second)
-		s.repeatUntil("the replaced voter is the primary", func() { s.requestRecovery(s.oracle.partitions[0], replaced.name, false) },
+		s.repeatUntil("the replaced voter is the primary", func() { s.recoveries.requestRecovery(s.oracle.partitions[0], replaced.name, false) },
 			func() bool { return s.findLatestPrimary() == replaced })
 		s.commitWrite()
 		if rows := replaced.data.rows.List(keyRange); len(rows) != 1 {
@@ -101,7 +101,7 @@ func TestRebuildInPlaceKeepsItemsWithUndetectedDamageElsewhere(t *testing.T) {
 		s.stopNodes(lagging)
 		s.exceedLogRetention()
 		s.runFor(15 * time.Second)
-		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
+		s.damage.exceeded[s.getPartitionID()] = true
 		s.damageBlocks(keyRange, s.primary, s.secondaries[1])
 		s.startNodes(lagging)
 		s.waitUntil("the copy has skipped the range", func() bool {

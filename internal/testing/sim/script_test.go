@@ -52,7 +52,7 @@ func playScript(t *testing.T, nodeCount int, configure func(p *parameters), step
 	configure(&s.parameters)
 	s.workload.isStopped = true
 	result := s.runScenario(func() {
-		s.waitForTable()
+		s.phases.waitForTable()
 		s.commitWrite()
 		s.runFor(time.Second)
 		s.primary = s.findLatestPrimary()
@@ -65,7 +65,7 @@ func playScript(t *testing.T, nodeCount int, configure func(p *parameters), step
 		}
 		steps(s)
 		s.network.filter = nil
-		s.checkFinalState()
+		s.phases.checkFinalState()
 	})
 	if result.Violation != nil {
 		t.Fatal(result.Violation)
@@ -86,7 +86,7 @@ func (s *script) findLatestPrimary() *node {
 
 func (s *script) commitWrite() {
 	isCommitted := false
-	s.probePartition(s.oracle.partitions[0].id, new(bool), func() { isCommitted = true })
+	s.phases.probePartition(s.oracle.partitions[0].id, new(bool), func() { isCommitted = true })
 	s.waitUntil("a write commits", func() bool { return isCommitted })
 }
 

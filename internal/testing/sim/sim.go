@@ -35,7 +35,7 @@ func Run(seed uint64, selection Selection, trace io.Writer) Result {
 	if selection.Outages {
 		return w.runScenario(w.runOutages)
 	}
-	return continueAfterRestore(w, w.runScenario(w.runPhases))
+	return continueAfterRestore(w, w.runScenario(w.phases.runPhases))
 }
 
 // parameters are the properties of a run that its seed selects. Varying them widely reaches more states than any
@@ -117,11 +117,18 @@ type world struct {
 	nodesByID         map[id.Node]*node
 	managersByAddress map[string]*managerMachine
 
-	network    network
-	injector   injector
-	operator   operator
-	workload   workload
-	oracle     oracle
+	network  network
+	injector injector
+	operator operator
+	workload workload
+	oracle   oracle
+	phases   phaseRunner
+
+	damage        damageFaults
+	discards      discardOperator
+	recoveries    recoveryOperator
+	historyOracle historyOracle
+
 	history    checker.History
 	counters   map[string]int
 	digest     uint64
@@ -132,10 +139,13 @@ type world struct {
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	random := rand.New(rand.NewPCG(seed, 0x6b65656c736f6e))
-	return &world{
+	w := &world{
 		parameters: drawParameters(random), seed: seed, random: random, trace: trace, counters: map[string]int{},
 		nodesByID: map[id.Node]*node{}, managersByAddress: map[string]*managerMachine{}, states: map[reflect.Type]any{},
 	}
+	w.network.world, w.phases.world, w.historyOracle.world = w, w, w
+	w.damage.world, w.discards.world, w.recoveries.world = w, w, w
+	return w
 }
 
 // startCluster creates and starts every machine.

@@ -56,7 +56,7 @@ type workerSession struct {
 // connectWorker keeps the node's process connected to a worker whenever the network allows it.
 func (n *node) connectWorker(connected *worker) {
 	w := n.world
-	if !connected.isRunning() || !w.isLinkUp(n.machine, connected.machine) || !w.isLinkUp(connected.machine, n.machine) {
+	if !connected.isRunning() || !w.network.isLinkUp(n.machine, connected.machine) || !w.network.isLinkUp(connected.machine, n.machine) {
 		n.process.runAfter(reconnectDelay, func() { n.connectWorker(connected) })
 		return
 	}
@@ -193,7 +193,7 @@ func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer 
 		}
 	}
 	w.counters["path: message between workflows"]++
-	w.recordTransfer(transfer)
+	w.historyOracle.recordTransfer(transfer)
 	o.process.runAfter(handlerTimeout, func() { finish(&wire.TransferResponse{Error: "timeout"}) })
 	partitionID := w.findPartition(transfer.Id)
 	route, _ := o.agent.GetRouting().GetRoute(partitionID)

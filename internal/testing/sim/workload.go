@@ -145,7 +145,7 @@ func (l *workload) startWorkflowOperation(c *client, key *keyState) {
 		send.Id = fmt.Sprint("relay-", w.random.IntN(activeKeyCount))
 		send.Input = append(input, key.name...)
 		send.Method = chooseValue(w.random, methodSetTimer, methodForward)
-		w.recordRelay(operation, send.Id)
+		w.historyOracle.recordRelay(operation, send.Id)
 	}
 	l.executeRequest(c, key, operation, &wire.Request{Send: send}, nil)
 }
@@ -181,7 +181,7 @@ func (l *workload) executeRequest(c *client, key *keyState, operation *checker.O
 		case response.Code == wire.Code_CODE_HANDLER_FAILED:
 			operation.Outcome = checker.OutcomeNotApplied
 			w.checkHandlerFailure(request, response)
-		case response.Code == wire.Code_CODE_DATA_LOSS && w.mayHaveLostRange(id.Partition(request.Partition)):
+		case response.Code == wire.Code_CODE_DATA_LOSS && w.damage.mayHaveLostRange(id.Partition(request.Partition)):
 			operation.Outcome = checker.OutcomeNotApplied
 		default:
 			w.reportViolation("request %v has the unexpected response %v", request, response)
