@@ -38,7 +38,7 @@ var importTable = map[string]importRule{
 		order:        "coalesce dashboard security transport transport/transportmetrics gateway",
 		dependencies: "client cluster",
 	},
-	"backup": {order: "coordinator repository backupserver", dependencies: "client cluster dataplane storage/run"},
+	"backup": {order: "coordinator repository backupserver", dependencies: "client cluster dataplane storage/medium storage/run"},
 	"node": {
 		order:        "tuning loadmeter backlog agent quarantinedstore workerhub nodecore controlclient nodeserver",
 		dependencies: "backup client cluster dataplane rpc storage",

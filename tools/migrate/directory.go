@@ -52,7 +52,7 @@ func migrateDirectory(path string, output io.Writer) (err error) {
 		storePath := directory.GetPathOfStore(store)
 		if directory.CheckStoreFormat(store) != nil {
 			storePaths = append(storePaths, storePath)
-		} else if err := ignoreAbsence(datadir.SyncDirectory(storePath)); err != nil {
+		} else if err := ignoreAbsence(medium.SyncDirectory(storePath)); err != nil {
 			// An earlier process may have stopped before its last sync.
 			return err
 		}
@@ -67,7 +67,7 @@ func migrateDirectory(path string, output io.Writer) (err error) {
 	} else if err := directory.RaiseFormatVersion(id.ClusterVersion4); err != nil {
 		return err
 	}
-	if err := datadir.SyncDirectory(path); err != nil {
+	if err := medium.SyncDirectory(path); err != nil {
 		return err
 	}
 	for _, storePath := range storePaths {
@@ -167,7 +167,7 @@ func markConverted(storePath string, isComplete bool) error {
 		return err
 	}
 	if !isComplete || hasQuarantine {
-		if err := errors.Join(os.MkdirAll(filepath.Join(storePath, keptName), 0o700), datadir.SyncDirectory(storePath)); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Join(storePath, keptName), 0o700), medium.SyncDirectory(storePath)); err != nil {
 			return err
 		}
 	}
@@ -197,11 +197,11 @@ func removePebble(storePath string, output io.Writer) error {
 	keptPath := filepath.Join(storePath, keptName)
 	for _, name := range append(names, convertedName) {
 		// The sync orders the removal after the creation of convertedName, and after the previous removal.
-		if err := datadir.SyncDirectory(storePath); err != nil {
+		if err := medium.SyncDirectory(storePath); err != nil {
 			return err
 		}
 		if path := filepath.Join(storePath, name); isKept {
-			err = errors.Join(os.Rename(path, filepath.Join(keptPath, name)), datadir.SyncDirectory(keptPath))
+			err = errors.Join(os.Rename(path, filepath.Join(keptPath, name)), medium.SyncDirectory(keptPath))
 		} else {
 			err = os.RemoveAll(path)
 		}
@@ -212,5 +212,5 @@ func removePebble(storePath string, output io.Writer) error {
 	if isKept {
 		fmt.Fprintf(output, "%s: holds the earlier files; delete it once `keelson status` reports no damage\n", keptPath)
 	}
-	return datadir.SyncDirectory(storePath)
+	return medium.SyncDirectory(storePath)
 }

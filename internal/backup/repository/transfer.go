@@ -17,6 +17,7 @@ import (
 	"gocloud.dev/gcerrors"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 // The AWS SDK repeats no request once the body of its response has begun.
@@ -62,23 +63,15 @@ func (r *Repository) uploadBytes(ctx context.Context, name string, data []byte, 
 	}
 	for path := name; err == nil && r.directory != "" && path != "."; {
 		path = filepath.Dir(path)
-		err = syncDirectory(filepath.Join(r.directory, path))
+		err = medium.SyncDirectory(filepath.Join(r.directory, path))
 	}
 	if err == nil && r.directory != "" && name == headerName {
-		err = syncDirectory(filepath.Dir(r.directory))
+		err = medium.SyncDirectory(filepath.Dir(r.directory))
 	}
 	if err != nil {
 		return fmt.Errorf("write object %s to %s: %w", name, r.url, err)
 	}
 	return nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // readWithRetries repeats read unless its object is missing, or an abandoned call may still use its byteCount bytes.

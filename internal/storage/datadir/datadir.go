@@ -185,7 +185,7 @@ func (d *Directory) loadIdentity(role Role, name string) error {
 		}
 	}
 	// The previous process may have stopped between its rename of the identity file and the sync.
-	if err := SyncDirectory(d.path); err != nil {
+	if err := medium.SyncDirectory(d.path); err != nil {
 		return err
 	}
 	_ = d.removeDeletedStores() // What cannot be removed, such as a mount point, is never read again.
@@ -298,7 +298,7 @@ func (d *Directory) DeleteQuarantinedStore(store id.Store) error {
 	if err := os.Rename(path, path+deletedSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return errors.Join(SyncDirectory(d.path), d.removeDeletedStores())
+	return errors.Join(medium.SyncDirectory(d.path), d.removeDeletedStores())
 }
 
 func (d *Directory) removeDeletedStores() error {

@@ -37,7 +37,7 @@ func WriteFileAtomically(path string, data []byte) error {
 	if err := os.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return SyncDirectory(filepath.Dir(path))
+	return medium.SyncDirectory(filepath.Dir(path))
 }
 
 // replaceSmallFile is WriteFileAtomically for a file of one block that has a checksum, and whose loss the directory
@@ -62,15 +62,6 @@ func replaceSmallFile(path string, data []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// SyncDirectory makes the creations, renames and removals in a directory durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // createDirectory durably creates path and its missing parents.
 func createDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
@@ -83,5 +74,5 @@ func createDirectory(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return SyncDirectory(parent)
+	return medium.SyncDirectory(parent)
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 // Each saved suffix is a message file. The files belong to the directory, so they outlive a quarantined store, and
@@ -57,7 +59,7 @@ func (d *Directory) SaveSuffix(suffix *wire.Suffix) error {
 		return err
 	}
 	// A concurrent call or an earlier process may have created the subdirectory and not synced it.
-	if err := SyncDirectory(d.path); err != nil {
+	if err := medium.SyncDirectory(d.path); err != nil {
 		return err
 	}
 	return writeMessageFile(filepath.Join(d.getSuffixDirectory(), DescribeSuffix(suffix).Name), suffix)
@@ -107,5 +109,5 @@ func (d *Directory) DeleteSuffix(name string) error {
 	if err := os.Remove(path); err != nil {
 		return err
 	}
-	return SyncDirectory(d.getSuffixDirectory())
+	return medium.SyncDirectory(d.getSuffixDirectory())
 }

@@ -60,13 +60,7 @@ func (systemFS) ListDirectory(path string) ([]string, error) {
 	return names, err
 }
 
-func (systemFS) SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (systemFS) SyncDirectory(path string) error { return medium.SyncDirectory(path) }
 
 func (systemFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
