@@ -91,14 +91,13 @@ That run had the first four of these fixes:
 |---|---|---|
 | A reboot with both releases waited for 10 minutes | real servers, with either role old | a synchronized clock of this release confirms the median: the leader's for old nodes, a node's for an old leader |
 | The wait for a commit counted as round trip if the node had sent another heartbeat, so slow commits kept the time from it | the code | each response has its own arrival time |
-| A rebuild lost a step that only late nodes had stored, which shortened delays by it | the code | the leader takes the higher sum. If it fails before the nodes have heard that, its successor's date is ahead by that step; no test reaches this |
+| A rebuild lost a step that only late nodes had stored, which shortened delays by it | the code | the leader takes the higher sum. That needed [timelines](#timelines) |
 | A backup carried an unsettled step back, so a cluster with the right date ended its delays early | the code | it stores the sum of the latest date that may be right |
 | After a step, a reboot of half the nodes and a leader change, running and wall clocks tied until the running ones expired | seeds 36400916 and 36401768 (`-focus clock,expiry`), without the final `accept-time` | the wall clocks decide after the step delay, as a step |
 | Rebooted nodes with wrong clocks made an outage, although a running clock showed that there was none | the code | that median waits, and is then a step |
 
 The status also names a node whose round trips keep the time from it. One guess was wrong: the first node of a new cluster does not set its time alone, because
-the default table waits for active nodes, whose samples are bounded. Two weaknesses stay, and break no promise. A message that is stored without the time runs before the timers of the outage.
-A restore into the same cluster after a step back is late by up to that step, because a rebuild can lose the sum.
+the default table waits for active nodes, whose samples are bounded.
 
 | Change of a check | Verdict |
 |---|---|
@@ -111,3 +110,38 @@ A restore into the same cluster after a step back is late by up to that step, be
 | The test of unsynchronized clocks, which skipped on a host with NTP | It runs everywhere: a seccomp filter refuses `adjtimex` to rebooted servers |
 | The assumption on wrong majorities | Refuted where a running clock reports, which is fixed. It stands otherwise, also with a pending step before the reboot, which may have been corrected during a longer outage. It had omitted clocks that were behind until the reboot |
 | The assumption on unreported pauses | It stands, but had omitted a pause of one node, which only the next message can reveal |
+
+## Timelines
+
+The correction of a missed step was the only place where the steady time stepped, and running clocks could not tell. Committing it before its use was no fix: it was
+already committed, and the nodes that had not heard it voted with the old steady time. Tests of that one weakness found five more:
+
+| After a rebuild has missed a step of an hour | Before |
+|---|---|
+| The leader fails right after the correction | date and expiry an hour ahead |
+| The late node reports to a leader that has no time yet, or to a second rebuild | the date an hour ahead |
+| A node receives the correction with a round trip of 0.4 s | expiry 0.2 s ahead |
+| The rebuilt cluster has accepted a step of its own, so the revisions are equal | no correction |
+| The clocks had kept running, so nothing needed a correction | the steady time an hour back |
+
+| Option | Result |
+|---|---|
+| Delete the correction | Simplest, but delays stay short although the evidence has arrived |
+| A clock that has missed a revision gets no vote, or its wall clock chooses | After an ordinary step and a leader change, wrong wall clocks would make an outage |
+| The revision's high half names the steady time's history (chosen) | No new field, and release 0.4.0 still orders revisions. Every case above is exact |
+
+One case remains: a late node whose step is older than the rebuilt cluster's second one looks like a node that has missed a step back, and corrects nothing. Like the time before
+its return, that falls under the assumption that the clocks were right before the reboot.
+
+**Restores.** A restore into the same cluster took the higher of two sums, in case a rebuild had lost one, and so undid every step back. A backup now stores the revision.
+If the present one continues it, nothing was lost, and the sum stays.
+
+**Messages without the time** carried the stored time, or a wall clock, and overtook the timers of an outage. Refusing them would stop producers for up to 10 minutes. Ordering them after
+all timers that are due when the time returns would let a timeout overtake the message that cancels it. They store the age instead, which gives the exact date unless there is another outage.
+That date is written back before the first attempt, so a failed message stays first. A skip without the time saw no due timer, and answered that the failed one was cancelled; it now waits.
+
+| The other fixes of the second reading | Verdict from the code |
+|---|---|
+| The wait for a commit, the tie, and the backup's sum | They stand |
+| A running clock refutes an outage | Only while it votes. With a step delay above 1,000 s, or leader changes, the wrong majority then counts. The assumption now says so |
+| Confirmation across releases | It stands. An old leader's pending step during a gap can be a real step, which that release also takes for an outage, though 10 minutes later |

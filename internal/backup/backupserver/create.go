@@ -195,7 +195,7 @@ func (b *backupJob) startCut() (summary *wire.BackupSummary, epoch uint64, _ err
 				Encrypted: len(record.Location.EncryptionKey) > 0,
 			},
 			ParentSequence: record.ParentSequence, ClusterId: b.service.config.GetClusterID(), Token: b.claim.Token,
-			Age: state.Age, StepTotal: state.StepTotal + state.UnacceptedStep,
+			Age: state.Age, StepTotal: state.StepTotal + state.UnacceptedStep, ClockRevision: state.ClockRevision,
 			ProtectedSeconds: max(record.KeepSeconds, schedule.GetKeepSeconds(), 2*schedule.GetIntervalSeconds()),
 			Predecessors: slices.DeleteFunc(slices.Clone(b.claim.Predecessors), func(predecessor *wire.BackupPredecessor) bool {
 				return predecessor.TableId == b.table.Id

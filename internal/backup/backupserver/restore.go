@@ -17,6 +17,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -101,12 +102,16 @@ func (s *Service) computeClockStepOffset(summary *wire.BackupSummary, manifest *
 	if !clock.IsKnown {
 		return 0, errors.New("the node does not know the cluster's time yet")
 	}
-	offset := summary.StepTotal - int64(clock.StepTotal)
-	if summary.ClusterId == s.config.GetClusterID() {
-		// The steps since the backup count too.
-		offset = max(offset, manifest.Settings.GetOrigin().GetClockStepOffset())
+	offset, originalOffset := summary.StepTotal-int64(clock.StepTotal), manifest.Settings.GetOrigin().GetClockStepOffset()
+	switch {
+	case summary.ClusterId != s.config.GetClusterID():
+		return offset, nil
+	case summary.ClockRevision != nil && clock.Revision.Continues(clustertime.Revision(*summary.ClockRevision)):
+		return originalOffset, nil
+	default:
+		// The steps since the backup count too, but a rebuild may have lowered the sum.
+		return max(offset, originalOffset), nil
 	}
-	return offset, nil
 }
 
 func makeRestoredSettings(backupID repository.BackupID, backedUp *keelsonv1.TableSettings) *keelsonv1.TableSettings {

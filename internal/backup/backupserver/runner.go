@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -46,6 +47,9 @@ func (s *scheduler) swapControl(request *wire.BackupTask) (state *wire.BackupCon
 		}
 		if clock := s.primary.ReadClock(); clock.IsKnown {
 			state.PresentTime, state.StepTotal = int64(clock.Time), int64(clock.GetBackupStepTotal())
+			if s.primary.GetClusterVersion() >= id.ClusterVersion5 {
+				state.ClockRevision = proto.Uint64(uint64(clock.Revision))
+			}
 		}
 		return nil
 	})

@@ -124,3 +124,49 @@ func checkRestoredTimerKeepsDelay(t *testing.T, isStepAccepted bool) {
 		testutil.RequireValue(t, "whether the distant timer has run", hasRun(distant), false)
 	}
 }
+
+// The delay ends during the outage. The age omits that, so only the steady time can tell.
+func TestRestoreIntoSameClusterAfterStepBackKeepsDelay(t *testing.T) {
+	t.Parallel()
+	const step = -2 * time.Hour
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	r := &relay{t: t, keysByHop: map[hop][]string{}}
+	r.startWorker(c)
+	ended, distant := hop{Token: tokenCount, Delay: time.Hour}, hop{Token: tokenCount + accountCount, Delay: 3 * time.Hour}
+	callHop(c, ended)
+	callHop(c, distant)
+	c.createBackup(url)
+	c.requireSuccess("table", "pause-workflows", "default")
+	acceptOffset := func(offset time.Duration) {
+		c.WaitUntil(timeout, "the date follows the clocks", func() error {
+			if _, err := c.runCommand("cluster", "accept-time", "--yes"); err != nil {
+				return err
+			}
+			if lead := time.Until(time.UnixMicro(c.GetStatus().ClusterTime)); (lead - offset).Abs() > time.Minute {
+				return fmt.Errorf("the date is ahead by %v, expected %v", lead, offset)
+			}
+			return nil
+		})
+	}
+	for _, node := range c.ListNodes() {
+		c.SetClockOffset(node, step)
+	}
+	acceptOffset(step)
+	c.Reboot(c.ListProcesses()...)
+	c.StartProcesses(c.ListProcesses()...)
+	c.WaitUntilHealthy()
+	acceptOffset(0)
+
+	c.dropDefaultTable()
+	c.requireSuccess("backup", "restore", url)
+	c.client = c.newTableClient("default")
+	r.startWorker(c)
+	c.requireSuccess("table", "resume-workflows", "default")
+	hasRun := func(timer hop) bool {
+		item, err := c.client.Get(t.Context(), timer.getAccount(), timer.getSortKey())
+		testutil.RequireNoError(t, err)
+		return item.Version != 0
+	}
+	testutil.WaitUntil(t, timeout, "the timer whose delay has ended has run", func() bool { return hasRun(ended) })
+	testutil.RequireValue(t, "whether the distant timer has run", hasRun(distant), false)
+}

@@ -241,7 +241,9 @@ type BackupSummary struct {
 	// BackupToken.token of the job. Releases before 0.4.0 do not set it.
 	Token uint64 `protobuf:"fixed64,8,opt,name=token,proto3" json:"token,omitempty"`
 	// ClusterTime.step_total at the cut, plus the table's TableOrigin.clock_step_offset and a pending step forward.
-	StepTotal     int64 `protobuf:"varint,10,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
+	StepTotal int64 `protobuf:"varint,10,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
+	// ClusterTime.revision at the cut. It is unset below cluster version 5.
+	ClockRevision *uint64 `protobuf:"varint,20,opt,name=clock_revision,json=clockRevision,proto3,oneof" json:"clock_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *BackupSummary) GetToken() uint64 {
 func (x *BackupSummary) GetStepTotal() int64 {
 	if x != nil {
 		return x.StepTotal
+	}
+	return 0
+}
+
+func (x *BackupSummary) GetClockRevision() uint64 {
+	if x != nil && x.ClockRevision != nil {
+		return *x.ClockRevision
 	}
 	return 0
 }
@@ -1568,7 +1577,8 @@ type BackupControlState struct {
 	// The date, or 0 if the node does not have the cluster's time.
 	PresentTime int64 `protobuf:"varint,6,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
 	// As in BackupSummary.
-	StepTotal int64 `protobuf:"varint,7,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
+	StepTotal     int64   `protobuf:"varint,7,opt,name=step_total,json=stepTotal,proto3" json:"step_total,omitempty"`
+	ClockRevision *uint64 `protobuf:"varint,20,opt,name=clock_revision,json=clockRevision,proto3,oneof" json:"clock_revision,omitempty"`
 	// The pending step forward. Only release 0.4.0 sets it, and does not include it in step_total.
 	UnacceptedStep int64 `protobuf:"varint,8,opt,name=unaccepted_step,json=unacceptedStep,proto3" json:"unaccepted_step,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1643,6 +1653,13 @@ func (x *BackupControlState) GetPresentTime() int64 {
 func (x *BackupControlState) GetStepTotal() int64 {
 	if x != nil {
 		return x.StepTotal
+	}
+	return 0
+}
+
+func (x *BackupControlState) GetClockRevision() uint64 {
+	if x != nil && x.ClockRevision != nil {
+		return *x.ClockRevision
 	}
 	return 0
 }
@@ -2085,7 +2102,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\x83\x03\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndexJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xc2\x03\n" +
 	"\rBackupSummary\x12*\n" +
 	"\x06backup\x18\x01 \x01(\v2\x12.keelson.v1.BackupR\x06backup\x12<\n" +
 	"\bmanifest\x18\x02 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\bmanifest\x12'\n" +
@@ -2098,7 +2115,9 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x05token\x18\b \x01(\x06R\x05token\x12\x1d\n" +
 	"\n" +
 	"step_total\x18\n" +
-	" \x01(\x03R\tstepTotalJ\x04\b\t\x10\n" +
+	" \x01(\x03R\tstepTotal\x12*\n" +
+	"\x0eclock_revision\x18\x14 \x01(\x04H\x00R\rclockRevision\x88\x01\x01B\x11\n" +
+	"\x0f_clock_revisionJ\x04\b\t\x10\n" +
 	"\"\x89\x02\n" +
 	"\vBackupClaim\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
@@ -2217,7 +2236,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\ftakeover_age\x18\x0f \x01(\x03H\x01R\vtakeoverAge\x88\x01\x01\x12\x16\n" +
 	"\x06verify\x18\x10 \x01(\bR\x06verifyB\x15\n" +
 	"\x13_preceding_sequenceB\x0f\n" +
-	"\r_takeover_ageJ\x04\b\f\x10\r\"\xb3\x02\n" +
+	"\r_takeover_ageJ\x04\b\f\x10\r\"\xf2\x02\n" +
 	"\x12BackupControlState\x128\n" +
 	"\acontrol\x18\x01 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\acontrol\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12#\n" +
@@ -2225,8 +2244,10 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x03age\x18\x05 \x01(\x03R\x03age\x12!\n" +
 	"\fpresent_time\x18\x06 \x01(\x03R\vpresentTime\x12\x1d\n" +
 	"\n" +
-	"step_total\x18\a \x01(\x03R\tstepTotal\x12'\n" +
-	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStepJ\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
+	"step_total\x18\a \x01(\x03R\tstepTotal\x12*\n" +
+	"\x0eclock_revision\x18\x14 \x01(\x04H\x00R\rclockRevision\x88\x01\x01\x12'\n" +
+	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStepB\x11\n" +
+	"\x0f_clock_revisionJ\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
 	"\"\xf6\b\n" +
 	"\n" +
 	"BackupTask\x124\n" +
@@ -2380,7 +2401,9 @@ func file_keelson_wire_v1_backup_proto_init() {
 	if File_keelson_wire_v1_backup_proto != nil {
 		return
 	}
+	file_keelson_wire_v1_backup_proto_msgTypes[2].OneofWrappers = []any{}
 	file_keelson_wire_v1_backup_proto_msgTypes[15].OneofWrappers = []any{}
+	file_keelson_wire_v1_backup_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
