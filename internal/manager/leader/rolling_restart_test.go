@@ -7,6 +7,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // restartGracefully returns once the new process of n is ready.
@@ -66,4 +67,26 @@ func TestCrashedNodeAwaitsPrimariesButIsReady(t *testing.T) {
 	testutil.RequireValue(t, "the reason for unreadiness", n.response.UnreadyReason, "")
 	c.runUntil(15*time.Second, "the node awaits no primaries", func() bool { return !viewed.AwaitsPrimaries(c.now) })
 	testutil.RequireValue(t, "the primary count", c.leader.nodes.CountPrimaries(viewed), 10)
+}
+
+func TestLateTargetGetsPrimariesSoonAndSilentOneBacksOff(t *testing.T) {
+	for _, silence := range []time.Duration{time.Second, 10 * time.Minute} {
+		c := startCluster(t, 3, 3, 30, view.Options{})
+		late, viewed := c.nodes[0], c.leader.nodes.GetNode(c.nodes[0].getID())
+		c.runUntil(10*time.Second, "the drain is complete", func() bool { return c.drainNode(late, true).Complete })
+		total := c.getStatus().ReconfigurationsTotal
+		c.dropsCommand = func(n *fakeNode, command *wire.ReplicaCommand) bool {
+			return n == late && command.Type == wire.CommandType_COMMAND_TYPE_SEAL
+		}
+		c.invokeMethod("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: "node-0"}, &keelsonv1.UndrainNodeResponse{})
+		c.runUntil(10*time.Second, "a move has failed", func() bool { return viewed.IsInFlapBackoff(c.now) })
+		c.runFor(silence)
+		// The penalties of 5 s to 160 s permit 8 rounds of 10 moves.
+		if count := c.getStatus().ReconfigurationsTotal - total; count > 90 {
+			t.Errorf("%d reconfigurations in %v, expected at most 90", count, silence)
+		}
+		if c.dropsCommand = nil; silence == time.Second {
+			c.runUntil(10*time.Second, "the primaries have returned", func() bool { return c.leader.nodes.CountPrimaries(viewed) == 10 })
+		}
+	}
 }

@@ -72,7 +72,8 @@ func (rc *Reconfigurer) tryPromotion(p *view.Partition, a *view.Attempt) {
 		return
 	}
 	if isPreferredAwaited && a.Reason == view.ReasonMove {
-		rc.RecordFailure(p, a.Preferred)
+		rc.RecordFailure(p, 0)
+		rc.nodes.PenalizeLateTarget(rc.nodes.GetNode(a.Preferred))
 	}
 	rc.promotePair(p, a, choice)
 }

@@ -63,6 +63,15 @@ func (ns *NodeSet) PenalizeNode(n *Node) {
 	}
 }
 
+// PenalizeLateTarget records that n has missed the short wait of a planned move. One pause of its process explains that,
+// so it counts like a restart, and not like a failure as a primary.
+func (ns *NodeSet) PenalizeLateTarget(n *Node) {
+	if ns.term.Now >= n.Flaps.end {
+		n.Flaps.addPenalty(ns.term.Now, ns.term.Options.BalanceDelay)
+		ns.expectPrimaryReturn(n)
+	}
+}
+
 func (ns *NodeSet) WriteNode(n *Node) {
 	message := ns.term.Commands.GetOpen().Message
 	message.Nodes = append(message.Nodes, proto.CloneOf(n.Record))
