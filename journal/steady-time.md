@@ -144,4 +144,4 @@ That date is written back before the first attempt, so a failed message stays fi
 |---|---|
 | The wait for a commit, the tie, and the backup's sum | They stand |
 | A running clock refutes an outage | Only while it votes. With a step delay above 1,000 s, or leader changes, the wrong majority then counts. The assumption now says so |
-| Confirmation across releases | It stands. An old leader's pending step during a gap can be a real step, which that release also takes for an outage, though 10 minutes later |
+| Confirmation across releases | After a restart of all servers without a reboot, an old leader reports a real step like an outage, and a new node without a running clock follows it at once. No field tells them apart, so the assumption now includes that |
