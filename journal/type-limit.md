@@ -35,7 +35,8 @@ Simulator seeds 1 to 60 had the same digests and event counts before and after.
 
 Each caller computed a partition's range from the partition count, and looped up to that count. `base/layout` now finds
 the leaf of a hash, gives its range, and iterates and counts the leaves. `CountLeaves` and `GetIndexLimit` are equal today,
-and differ after a split, so each caller had to choose one. No test forbids a new use of the count. These uses remain:
+and differ after a split, so each caller had to choose one. `TestOnlyLayoutComputesWithPartitionCount` refuses loops, slice
+sizes and arithmetic with the field in the servers and the client. It does not follow variables. These uses remain:
 
 - the validation and display of the count with which a table is created, and backup summaries, which store it;
 - the deletion of a predecessor's backup directories, which steps through its indexes by the count;

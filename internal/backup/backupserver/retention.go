@@ -122,7 +122,7 @@ func (b *backupJob) deleteOwnSummaries(ctx context.Context, s *sweep, retention 
 	if err != nil || count == 0 && !hasRemains {
 		return err
 	}
-	s.expiredLists = make([][]*wire.ObjectReference, b.table.PartitionCount)
+	s.expiredLists = make([][]*wire.ObjectReference, b.table.GetLayout().GetIndexLimit())
 	// A gap in the sequences may be a failed job, whose objects only a listing finds.
 	hasGap := backups[count].Sequence-backups[0].Sequence != uint64(count)
 	if !hasRemains && !hasGap && stored[0].Summary.GetParentSequence() != 0 && count <= maxExpiredListCount {
