@@ -75,11 +75,16 @@ func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.Lis
 	if status.Generation == "" {
 		return warnings // The counts are unknown, not 0.
 	}
+	nodes := fmt.Sprintf("%d, %d down, %d draining, %d drained",
+		status.NodeCount, status.NodesDown, status.NodesDraining-status.NodesDrained, status.NodesDrained)
+	if status.NodesDown > 0 {
+		// status.Problems has no entry for a node that is down, so no warning names its runbook.
+		nodes += "; see " + problem.NodesNeeded.MakeProblem("").Runbook
+	}
 	rows := [][]any{
 		{"Cluster", fmt.Sprintf("%s, manager generation %s", status.ClusterId, status.Generation)},
 		{"Manager", formatManagers(status.Managers)},
-		{"Nodes", fmt.Sprintf("%d, %d down, %d draining, %d drained",
-			status.NodeCount, status.NodesDown, status.NodesDraining-status.NodesDrained, status.NodesDrained)},
+		{"Nodes", nodes},
 		{"Tables", status.TableCount},
 		{"Partitions", fmt.Sprintf("%d, %d without a primary, %d under-replicated",
 			status.PartitionCount, status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated)},

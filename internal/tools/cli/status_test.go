@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -31,5 +32,15 @@ func TestStatusWaitEndsWithoutTablesOnlyIfNoneIsExpected(t *testing.T) {
 	if exitCode != 0 || !strings.Contains(stdout, "settled") || int(callCount.Load()) != len(statuses)+1 {
 		t.Fatalf("exit code %d after %d calls, stdout %q, stderr %q; expected 0 after %d",
 			exitCode, callCount.Load(), stdout, stderr, len(statuses)+1)
+	}
+}
+
+func TestStatusNamesRunbookOnlyWhileNodeIsDown(t *testing.T) {
+	for _, downCount := range []uint32{0, 1} {
+		status := &keelsonv1.GetStatusResponse{Generation: "1", NodeCount: 3, NodesDown: downCount}
+		output := fmt.Sprint(formatStatus(status, &keelsonv1.ListOperationsResponse{}))
+		if strings.Contains(output, "runbooks.md#a-node-is-down") != (downCount > 0) {
+			t.Errorf("with %d nodes down, the status is %s", downCount, output)
+		}
 	}
 }
