@@ -10,7 +10,7 @@ beacon, settled) for things that have standard names.
 
 The packages are grouped by layer, in one commit of pure moves (`e87e1b1`) before any other change, so that parallel work did not
 have to follow moved files. `client`, `workflow`, `proto` and `cmd/keelson` kept their import paths.
-[The source tour](../docs/internals/architecture.md#source-tour) lists every package.
+[The source tour](../docs/internals/source-tour.md) lists every package.
 
 | Group | A package belongs here if it |
 |---|---|

@@ -14,15 +14,15 @@ import (
 
 const documentationDirectory = "../../docs/internals"
 
-func readArchitecturePage(t *testing.T) string {
-	page, err := os.ReadFile(filepath.Join(documentationDirectory, "architecture.md"))
+func readSourceTour(t *testing.T) string {
+	page, err := os.ReadFile(filepath.Join(documentationDirectory, "source-tour.md"))
 	testutil.RequireNoError(t, err)
 	return string(page)
 }
 
-func TestArchitecturePageNamesExistingFunctions(t *testing.T) {
+func TestSourceTourNamesExistingFunctions(t *testing.T) {
 	const minReferenceCount = 30
-	references := regexp.MustCompile("\\[`([^`]+)`\\]\\(([^)]+\\.go)\\) `(\\w+)`").FindAllStringSubmatch(readArchitecturePage(t), -1)
+	references := regexp.MustCompile("\\[`([^`]+)`\\]\\(([^)]+\\.go)\\) `(\\w+)`").FindAllStringSubmatch(readSourceTour(t), -1)
 	if len(references) < minReferenceCount {
 		t.Fatalf("the page names %d functions, expected at least %d", len(references), minReferenceCount)
 	}
@@ -34,14 +34,15 @@ func TestArchitecturePageNamesExistingFunctions(t *testing.T) {
 			return isFunction && function.Name.Name == name
 		})
 		if !isDeclared || !strings.HasSuffix(target, "/"+label) {
-			t.Errorf("the page names the function %s in %s, which links to %s; update docs/internals/architecture.md", name, label, target)
+			t.Errorf("the page names the function %s in %s, which links to %s; update docs/internals/source-tour.md", name, label, target)
 		}
 	}
 }
 
 // A row of the tour has directories in its first cell. For a directory under internal, the second names its packages.
 func TestSourceTourMatchesTree(t *testing.T) {
-	_, tour, _ := strings.Cut(readArchitecturePage(t), "## Source tour")
+	_, tour, _ := strings.Cut(readSourceTour(t), "## Packages")
+	tour, _, _ = strings.Cut(tour, "\n## ")
 	codeSpan := regexp.MustCompile("`([a-z/]+)`")
 	listedPackages := map[string]bool{}
 	for _, row := range regexp.MustCompile(`(?m)^\|(.*)\|(.*)\|$`).FindAllStringSubmatch(tour, -1) {
@@ -57,7 +58,7 @@ func TestSourceTourMatchesTree(t *testing.T) {
 	}
 	for name := range listPackages(t) {
 		if strings.HasPrefix(name, "internal/") && strings.Count(name, "/") == 2 && !listedPackages[name] {
-			t.Errorf("the source tour of docs/internals/architecture.md lacks the package %s", name)
+			t.Errorf("docs/internals/source-tour.md lacks the package %s", name)
 		}
 	}
 	for name := range listedPackages {

@@ -194,7 +194,7 @@ func (f *fixture) rollBackManagers() {
 	}
 }
 
-// unmountVolumes runs nodes on empty directories, and then follows "A volume was not mounted" in docs/operations/directories.md.
+// unmountVolumes runs nodes on empty directories, and then follows "A volume was not mounted" in docs/operations/recovery.md.
 func (f *fixture) unmountVolumes(nodes []*harness.Process) {
 	// stableDuration exceeds the wait of a replica in doubt.
 	const stableDuration = 25 * time.Second

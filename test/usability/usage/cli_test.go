@@ -134,7 +134,8 @@ func (c *devCluster) checkAlertMetrics(t *testing.T) {
 		metrics += runProgram(t, "", nil, "curl", "-sS", "--fail", "http://"+process.HTTPAddress+"/metrics").requireSuccess(t)
 	}
 	var documents string
-	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/operations/deploy.md", "docs/operations/runbooks.md", "docs/internals/deployment.md"} {
+	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/operations/deploy.md", "docs/operations/runbooks.md",
+		"docs/operations/recovery.md", "docs/internals/deployment.md"} {
 		documents += readFile(t, repositoryRoot, path)
 	}
 	for _, name := range regexp.MustCompile(`\bkeelson_[a-z_]+`).FindAllString(documents, -1) {

@@ -110,3 +110,36 @@ func TestDeploymentGuide(t *testing.T) {
 	nodes := runScript(t, directory, "{\n"+check+getScript("Add or remove a node")+"} >/dev/null; keelson node list").requireSuccess(t)
 	testutil.RequireEqual(t, strings.Contains(nodes, "node-4"), false)
 }
+
+func TestRecoveryGuideReplacesLostMachine(t *testing.T) {
+	requirePrivateNetwork(t)
+	directory := t.TempDir()
+	prependToPath(t, filepath.Dir(harness.GetBinary()))
+	// The addresses differ from those of TestDeploymentGuide, whose servers may not have exited yet.
+	getScript := func(page, heading string) string {
+		return strings.ReplaceAll(listShellBlocks(t, "docs/operations/"+page, heading)[0], "10.0.", "127.1.")
+	}
+	runScript(t, directory, getScript("deploy.md", "1. Create the certificates")).requireSuccess(t)
+	start := getScript("deploy.md", "2. Start the servers") + "wait"
+	var lastMachine *backgroundProcess
+	for index := 1; index <= 3; index++ {
+		lastMachine = startScript(t, directory, fmt.Sprintf("index=%d\n%s", index, start))
+	}
+	check := getScript("deploy.md", "3. Create and check the cluster")
+	runScript(t, directory, check).requireSuccess(t)
+	exports, _, _ := strings.Cut(check, "keelson cluster init")
+
+	testutil.RequireNoError(t, syscall.Kill(-lastMachine.Process.Pid, syscall.SIGKILL))
+	testutil.WaitUntil(t, waitTimeout, "the status shows the lost node", func() bool {
+		return strings.Contains(runScript(t, directory, exports+"keelson status").stdout, "1 down")
+	})
+	runScript(t, directory, "keelson cert issue server-4 --grant node --host 127.1.4.10").requireSuccess(t)
+	startScript(t, directory, "index=4\n"+strings.Replace(start, "MANAGERS=", "MANAGERS=127.1.4.10:7400,", 1))
+	testutil.WaitUntil(t, waitTimeout, "the new node has joined", func() bool {
+		return strings.Contains(runScript(t, directory, exports+"keelson node list").stdout, "node-4")
+	})
+	t.Setenv("KEELSON_YES", "true")
+	replace := exports + getScript("recovery.md", "A machine is lost") + "keelson get shipment-42 status"
+	requireContains(t, runScript(t, directory, replace).requireSuccess(t),
+		"3 members, 0 unreachable", "3, 0 down", "0 without a primary, 0 under-replicated", "\nloaded")
+}
