@@ -120,7 +120,8 @@ refused them until the catch-up had ended. A voter that has skipped a backup's h
 A copy is still possible after a crash within two skips without a flush in between, or when a checkpoint that began before the skip releases the replaced log.
 
 **Reaching gaps.** A limit of one byte raised the share of seeds only from 4% to 11%: a new primary takes a dead voter for responsive for 750 ms, and a simulated catch-up ends before that. The family
-now also loses missed entries and gap requests, and begins with a gap under `-focus`.
+now also loses missed entries and gap requests, and begins with a gap under `-focus`. With the fixes above, 11,576 of 20,500 seeds had a skip, and none a violation. They were
+focused on damage, forced recoveries, rollbacks, rebuilds and membership changes in turn. Of 500 with `-outages`, only 8 had one.
 
 **Real processes.** `TestFaultsDuringGapLoseNothing` and `TestForcedRecoveryDuringGapKeepsRowsAndSavesLog` keep a gap open with slow reads. In one run each, on a shared machine:
 
@@ -130,7 +131,8 @@ now also loses missed entries and gap requests, and begins with a gap under `-fo
 | The same with 1,100 puts of 16 KiB a second | after 8 s |
 | 10 failovers of 32 partitions that need a full voter without a reserve file, under a recorded load | 1.0 to 1.9 s each, no copy and no violation |
 
-The outgoing primary ran only in the simulator, because it needs a seal that is held back while heartbeats pass.
+The outgoing primary ran only in the simulator, because it needs a seal that is held back while heartbeats pass. None of 2,000 random seeds reached it either,
+so its evidence is three scripts with 30 seeds each.
 
 | Changed test or oracle | Verdict |
 |---|---|

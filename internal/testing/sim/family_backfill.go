@@ -26,12 +26,6 @@ type backfillFaults struct {
 func setUpBackfill(w *world) {
 	f := getState[backfillFaults](w)
 	*f = backfillFaults{world: w, catchUpStarts: map[*machine]time.Duration{}, backfillStarts: map[*machine]time.Duration{}}
-	w.hooks.onCommand.subscribe(func(event commandEvent) {
-		if command := event.command; command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE &&
-			!listsStore(command.Configuration.NewVoters, event.receiver.storeID) {
-			w.counters["path: outgoing voter promoted"]++
-		}
-	})
 	hasFocus := slices.Contains(w.selection.Focus, "backfill")
 	if !w.isSelected("backfill") || !hasFocus && w.drawChance(0.5) {
 		return
