@@ -43,6 +43,10 @@ Each file records one design decision: the problem, the options with their numbe
 ## Placement and repair
 
 - [Placement in cells, and balancing from above the mean to below it](placement.md)
+- [Zones](zones.md)
+- [Replicas follow the disks](disk-balance.md)
+- [Primaries follow a weight that compares each node with its peers](load-balancing.md)
+- [A replacement inherits its predecessor's cell](cell-repair.md)
 - [One fetcher, and chunks in the run format](fetcher.md)
 - [Pacing a rack's repair](repair-pacing.md)
 - [A repair within twice the usual p99](repair-roofline.md)
@@ -131,6 +135,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The workflow engine is eight packages](workflow-packages.md)
 - [One node core for the server and the simulator](node-core.md)
 - [A type for each peer message](typed-peer-messages.md)
+- [At most 60 methods a type](type-limit.md)
 
 ## Testing
 

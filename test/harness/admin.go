@@ -107,6 +107,24 @@ func CallAdmin[Request, Response any](c *Cluster, method AdminMethod[Request, Re
 	return response
 }
 
+// CreateTable creates a table that does not exist yet. Unlike CallAdmin, it accepts that an attempt which timed out has
+// created it.
+func CreateTable(c *Cluster, request *keelsonv1.CreateTableRequest) {
+	c.t.Helper()
+	for _, table := range CallAdmin(c, keelsonv1connect.AdminServiceClient.ListTables, &keelsonv1.ListTablesRequest{}).Tables {
+		if table.Name == request.Name {
+			c.t.Fatalf("table %q already exists", request.Name)
+		}
+	}
+	c.WaitUntil(RecoveryTimeout, fmt.Sprintf("table %q exists", request.Name), func() error {
+		_, err := TryAdmin(c, keelsonv1connect.AdminServiceClient.CreateTable, request)
+		if connect.CodeOf(err) == connect.CodeAlreadyExists {
+			return nil
+		}
+		return err
+	})
+}
+
 // GetStatus returns the cluster's status.
 func (c *Cluster) GetStatus() *keelsonv1.GetStatusResponse {
 	c.t.Helper()

@@ -24,7 +24,6 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
-	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/test/harness/injector"
 )
@@ -131,8 +130,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 // runRounds runs all firstScenarios, and then permutations of laterScenarios until minDuration has passed.
 func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDuration time.Duration) {
 	f.faults = injector.New(f.t, f.Cluster, resizedTable)
-	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable,
-		&keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 2, ReplicaCount: uint32(min(4, len(f.ListNodes())))})
+	harness.CreateTable(f.Cluster, &keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 2, ReplicaCount: uint32(min(4, len(f.ListNodes())))})
 	transports := []transport{
 		newNativeTransport("native-0", f.NewClient()), newNativeTransport("native-1", f.NewClient()),
 		newNativeTransport(minorityClientName, f.NewClient(client.WithDialer(f.faults.ClientHost.Dial))),

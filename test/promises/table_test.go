@@ -19,7 +19,7 @@ func checkMessageOfDroppedTableMissesItsSuccessor(t *testing.T) {
 	const tableName, transferTime = "recreated", 5 * time.Second
 	f := startFixture(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 1}}, 1)
 	creation := &keelsonv1.CreateTableRequest{Name: tableName, PartitionCount: 3, ReplicaCount: 1}
-	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable, creation)
+	harness.CreateTable(f.Cluster, creation)
 	table := f.client.SelectTable(tableName)
 	var layout client.Layout
 	f.WaitUntil(recoveryLimit, "the table has its primaries", func() (err error) {
@@ -41,7 +41,7 @@ func checkMessageOfDroppedTableMissesItsSuccessor(t *testing.T) {
 	f.requireNoError(err)
 	f.WaitForStatus(recoveryLimit, "the node is down", func(status *keelsonv1.GetStatusResponse) bool { return status.PartitionsWithoutPrimary > 0 })
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.DropTable, &keelsonv1.DropTableRequest{Table: tableName, Force: true})
-	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable, creation)
+	harness.CreateTable(f.Cluster, creation)
 	time.Sleep(transferTime)
 
 	description, err := f.NewClient().DescribeWorkflow(t.Context(), &keelsonv1.DescribeRequest{Table: tableName, Type: accountType, Id: receiver})

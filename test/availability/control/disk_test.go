@@ -21,7 +21,7 @@ import (
 const refusalDuration = 2 * time.Second
 
 func createTable(cluster *harness.Cluster, name string) {
-	harness.CallAdmin(cluster, keelsonv1connect.AdminServiceClient.CreateTable, &keelsonv1.CreateTableRequest{Name: name, PartitionCount: 1})
+	harness.CreateTable(cluster, &keelsonv1.CreateTableRequest{Name: name, PartitionCount: 1})
 }
 
 func requireTableCount(t *testing.T, cluster *harness.Cluster, expected uint32) {

@@ -72,7 +72,7 @@ func TestManagerRebuildRecoversEveryTable(t *testing.T) {
 		Shape: devcluster.Shape{NodeCount: 6, RackCount: 6, PartitionCount: partitionCount}, Configure: breakpoints.configureSpec,
 	})
 	for _, name := range []string{"resized", "dropped"} {
-		harness.CallAdmin(cluster, admin.CreateTable, &keelsonv1.CreateTableRequest{Name: name, PartitionCount: 4})
+		harness.CreateTable(cluster, &keelsonv1.CreateTableRequest{Name: name, PartitionCount: 4})
 	}
 	harness.CallAdmin(cluster, admin.SetReplicas, &keelsonv1.SetReplicasRequest{Table: "resized", ReplicaCount: 5})
 	harness.CallAdmin(cluster, admin.DropTable, &keelsonv1.DropTableRequest{Table: "dropped"})

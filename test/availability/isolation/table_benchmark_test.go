@@ -26,7 +26,7 @@ func BenchmarkTableBesideScans(b *testing.B) {
 		Shape:     devcluster.Shape{ManagerCount: 1, NodeCount: 3, RackCount: 3},
 		Configure: func(spec *devcluster.Spec) { spec.Environment = append(spec.Environment, "GOMAXPROCS=1") },
 	})
-	harness.CallAdmin(cluster, keelsonv1connect.AdminServiceClient.CreateTable, &keelsonv1.CreateTableRequest{Name: "bulk", PartitionCount: 1})
+	harness.CreateTable(cluster, &keelsonv1.CreateTableRequest{Name: "bulk", PartitionCount: 1})
 	cluster.WaitUntilHealthy()
 	victim, loader := cluster.NewClient(), cluster.NewClient(client.WithTable("bulk"))
 	for index := range keyCount * itemCount {

@@ -9,7 +9,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
-	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -24,7 +23,7 @@ func TestLossOfOldestWALSegmentQuarantinesStore(t *testing.T) {
 	f.writeKey(0)
 	f.WaitUntilHealthy()
 	request := &keelsonv1.CreateTableRequest{Name: "filler", PartitionCount: 1}
-	harness.CallAdmin(cluster, keelsonv1connect.AdminServiceClient.CreateTable, request)
+	harness.CreateTable(cluster, request)
 	filler := &fixture{Cluster: cluster, t: t, store: f.store.SelectTable("filler")}
 	for len(node.ListStoreFiles("*.wal")) < 2 {
 		filler.writeKey(0)

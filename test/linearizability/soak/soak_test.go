@@ -19,7 +19,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/verify"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
-	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/test/harness/injector"
 )
@@ -46,8 +45,7 @@ func TestRandomFaults(t *testing.T) {
 		NodeFlags: []string{"--log-retention", "16MiB", "--memory", "512MiB"},
 	})
 	cluster.Logf("the logs are in %s", cluster.Directory)
-	harness.CallAdmin(cluster, keelsonv1connect.AdminServiceClient.CreateTable,
-		&keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 4, ReplicaCount: 5})
+	harness.CreateTable(cluster, &keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 4, ReplicaCount: 5})
 	faults := injector.New(t, cluster, resizedTable)
 	var digests []keyDigest
 	operationCount := 0

@@ -17,7 +17,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
-	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/workflow"
 )
@@ -77,7 +76,7 @@ func (a *application) countBilledWorkflows() (count int) {
 
 func TestVerifyBillsNoApplication(t *testing.T) {
 	a := startApplication(t)
-	harness.CallAdmin(a.cluster, keelsonv1connect.AdminServiceClient.CreateTable, &keelsonv1.CreateTableRequest{Name: "scratch", PartitionCount: 2})
+	harness.CreateTable(a.cluster, &keelsonv1.CreateTableRequest{Name: "scratch", PartitionCount: 2})
 	a.cluster.WaitUntilHealthy()
 	output, err := a.cluster.RunCommand(t.Context(), "verify", "--table", "scratch", "--workflows", "8", "--duration", "3s", "--json", "--pictures", t.TempDir())
 	testutil.RequireNoError(t, err)
