@@ -140,6 +140,9 @@ func TestRecoveryGuideReplacesLostMachine(t *testing.T) {
 	})
 	t.Setenv("KEELSON_YES", "true")
 	replace := exports + getScript("recovery.md", "A machine is lost") + "keelson get shipment-42 status"
-	requireContains(t, runScript(t, directory, replace).requireSuccess(t),
-		"3 members, 0 unreachable", "3, 0 down", "0 without a primary, 0 under-replicated", "\nloaded")
+	requireContains(t, runScript(t, directory, replace).requireSuccess(t), "\nloaded")
+	healthyStatus := regexp.MustCompile(`(?s)3 members, 0 unreachable.* 3, 0 down.* 0 without a primary, 0 under-replicated`)
+	testutil.WaitUntil(t, waitTimeout, "the cluster is healthy", func() bool {
+		return healthyStatus.MatchString(runScript(t, directory, exports+"keelson status").stdout)
+	})
 }
