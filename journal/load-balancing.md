@@ -33,15 +33,18 @@ Real processes on 8 cores of a virtual machine with a load average of 250 to 500
 | Hot partitions | Four on one node | 17,643 failed calls in 10 s | 0, 0, 0; one stays. p99 0.8 to 0.9 times that after moves by hand |
 | Weight by retransmissions | 5% loss | p99 43 and 46 ms against 6 (release 0.4.0) | 8.2, 9.5 and 5.4 ms, against 7.5, 6.9 and 6.0 |
 | Syncs from 15 ms | 30 ms added to each | p99 105 ms against 4 to 7 (release 0.4.0) | 12.2, 9.2 and 7.6 ms, against 8.2, 26.1 and 7.7 |
-| Waiting for primaries | Upgrade of 120 nodes, mean 83 | At most 185 primaries; 76 s | See below |
+| Waiting for primaries | Upgrade of 120 nodes, mean 83 | At most 185 primaries; 76 s | At most 117 and 127 in two runs, and 96 to 104 in most batches; 330 s; no failed call |
 
 The first row misses the goal of twice the p99. So does the same run without a slow node: 250 and 289 ms, against 97 and 103 in its first 10 s. A profile of a healthy node
 had 6% in `fallocate` of WAL segments on tmpfs. Under a quota that would stall the node for 4% of the time; this was not confirmed further.
 
+The last row misses the goal of 1.3 times the mean, which is 108, in 3 and 6 of the 20 batches. The machine's load caused wrong verdicts and late targets during both runs, and a listing during an
+earlier run showed a node without primaries beside the batch. That is the likely cause of the peaks, but no run on a quiet machine has confirmed it. The next step would be to plan no batch beside such a node.
+
 No primary moved in one minute each at 3,000 and 15,000 calls a second and under an overload of the generator, with 8 nodes at the same priority as the machine's other load.
 Updating the weights of 1,000 busy nodes with 100,000 partitions takes 1.6 ms a tick (`BenchmarkScale`), and does not grow with the partitions. Nodes below a quarter busy are not compared.
 
-A silent rack had primaries after 1.0 to 1.3 s in five runs, and after 0.9 s in one run without these changes. All of them also declared healthy nodes dead, so the machine was too loaded to compare.
+A silent rack had primaries after 0.8 to 1.3 s in eight runs, and after 0.9 s in one run without these changes. Most of them also declared healthy nodes dead, so the machine was too loaded to compare.
 A failover's only new work is one multiplication in the comparison of candidates.
 
 ## What failed
@@ -53,7 +56,7 @@ A failover's only new work is one multiplication in the comparison of candidates
 | "Hot" relative to the partition's own node | With two primaries a node, a move by cost and a move by count undid each other every 15 s. The simulator's convergence check found it in 2 of 200 seeds. "Hot" now refers to the cluster's mean, which no move changes |
 | Blaming the requests only if the node serves more cost in a busy second than its peers | Once the peers held hot partitions too, noise decided. The weight reached 0, and two hot partitions moved from node to node. It now needs a higher cost, and allows 1.5 times the time |
 | The minimum of the last 3 syncs alone | A disk with syncs of 0 to 200 ms escaped for over 30 s with one seed in six. The longer of two heartbeats counts now |
-| Waiting only for the batch's own primaries | At most 113 and 131 primaries. The peaks had a second node without primaries in the same group, after a wrong verdict or a penalty |
+| Waiting only for the batch's own primaries | At most 113 and 131 primaries. Other nodes lacked their primaries too, after a wrong verdict or a penalty |
 | 30 s of penalty for a target that misses the 100 ms wait of a move | With the wait for all nodes, nearly every batch waited for one: 500 s, and still 127 and 122 primaries. It now counts like a restart |
 
 ## Limits
