@@ -16,7 +16,7 @@ func TestFlappingLinkStartsNoBackoff(t *testing.T) {
 	f.startResident("resident")
 	for worker := dispatch.WorkerID(2); worker < 100; worker++ {
 		f.tasks, f.deliveries = nil, nil
-		f.addWorker(worker, addResidentType, enableLimits, func(registration *keelsonv1.Registration) {
+		f.addWorker(worker, addResidentType, func(registration *keelsonv1.Registration) {
 			registration.Types[0].HandlerTimeoutMs, registration.FollowsLinkFailure = 0, worker > 2
 		})
 		f.advanceTime(time.Second)

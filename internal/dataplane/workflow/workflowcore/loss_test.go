@@ -209,23 +209,24 @@ type sentWork interface {
 }
 
 // runWorkersBesideSlowStep plays workers that exit one second after they have started anything of culpritID. Other
-// steps take longer than that, and win every race for a concurrency limit. It returns the number of exits.
+// steps take longer than that, and win every race for a concurrency limit. It returns the number of exits, and the
+// last worker stays connected.
 func (f *fixture) runWorkersBesideSlowStep(duration time.Duration) (exitCount int) {
 	f.tasks, f.deliveries = nil, nil
-	for worker, end := dispatch.WorkerID(2), f.now+duration; f.now < end; worker++ {
-		f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true }, addResidentType)
+	for worker, end := dispatch.WorkerID(2), f.now+duration; ; worker++ {
+		f.addWorker(worker, enableLimits, addResidentType)
 		for f.now < end && !f.runBesideCulprit(worker) {
 			f.advanceTime(100 * time.Millisecond)
 		}
-		if f.now < end {
-			f.advanceTime(time.Second)
-			f.service.RemoveWorker(worker)
-			f.tasks, f.deliveries = nil, nil
-			exitCount++
-			f.advanceTime(time.Second)
+		if f.now >= end {
+			return exitCount
 		}
+		f.advanceTime(time.Second)
+		f.service.RemoveWorker(worker)
+		f.tasks, f.deliveries = nil, nil
+		exitCount++
+		f.advanceTime(time.Second)
 	}
-	return exitCount
 }
 
 func (f *fixture) runBesideCulprit(worker dispatch.WorkerID) (hasCulpritStarted bool) {
