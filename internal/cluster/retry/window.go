@@ -31,6 +31,8 @@ const (
 	reconnectLimit = 256
 	// A round above the target multiplies the limit by minCutFactor to maxCutFactor.
 	minCutFactor, maxCutFactor = 0.5, 0.8
+	// A delay that has fallen to drainingFactor of the previous round's needs no cut, because the queue is draining.
+	drainingFactor = 0.8
 	// A round below the target adds limitIncrement, which equalizes the connections, and up to maxGrowth of the limit.
 	limitIncrement, maxGrowth = 0.05, 0.5
 	// A limit of unusedLimitFactor times the calls in flight has not been cut for many rounds.
@@ -69,6 +71,8 @@ type cutStreak struct {
 	// limit is what the Window used before the first cut.
 	limit  float64
 	steady steadyRun
+	// lastDelay is that of the latest round, with the backlog.
+	lastDelay time.Duration
 }
 
 // RoundSample describes a response.
@@ -111,8 +115,11 @@ func (w *Window) NeedsSample(now, startTime time.Duration) bool {
 
 // AddSample adjusts the limit.
 func (w *Window) AddSample(now time.Duration, sample RoundSample) {
+	if sample.QuorumDelay < minConfirmingDelay {
+		sample.QuorumDelay = 0 // It would exceed saturatedTarget without any queue.
+	}
 	sample.NetworkDelay = max(sample.NetworkDelay, sample.QuorumDelay)
-	if sample.QuorumDelay >= minConfirmingDelay || sample.Backlog > saturatedTarget {
+	if sample.QuorumDelay != 0 || sample.Backlog > saturatedTarget {
 		w.confirmedUntil = now + confirmationMemory
 	}
 	base := w.base.addSample(now, sample.NetworkDelay, w.limit == maxWindowLimit)
@@ -155,6 +162,10 @@ func (w *Window) cutLimit(now time.Duration, load float64, sample RoundSample) {
 	if s.mayBePath = s.mayBePath && sample.Backlog == 0; s.mayBePath && s.steady.addCut(now, sample.NetworkDelay) {
 		w.base.raisedDelay, w.limit = s.steady.minDelay, s.limit
 		w.saturatedUntil, w.congestedUntil, s.count = 0, 0, 0
+		return
+	}
+	previousDelay := s.lastDelay
+	if s.lastDelay = sample.NetworkDelay + sample.Backlog; float64(s.lastDelay) < drainingFactor*float64(previousDelay) {
 		return
 	}
 	floor := minWindowLimit

@@ -211,6 +211,22 @@ func TestLackOfProcessorTimeFailsNoCall(t *testing.T) {
 	}
 }
 
+// The delays are those of real nodes, 30 ms above TCP's minimum, around one second with a round trip of 300 ms.
+func TestDelaySpikeBetweenNodesEndsWithItsCause(t *testing.T) {
+	w, now := MakeWindow(), time.Duration(0)
+	for _, delayMs := range []time.Duration{0, 30, 212, 301, 300, 218, 116, 89, 82, 63, 44, 38, 33, 31, 30, 30, 30, 30} {
+		delay := delayMs * time.Millisecond
+		now += max(delay, 30*time.Millisecond)
+		w.AddSample(now, RoundSample{StartTime: now, QuorumDelay: delay, InFlightCount: 16})
+		if w.limit < 1 {
+			t.Fatalf("the limit is %v at %v, expected no pause", w.limit, now)
+		}
+	}
+	if w.limit < 16 {
+		t.Errorf("the limit is %v after the spike, expected at least 16", w.limit)
+	}
+}
+
 func TestBacklogOfPrimaryIsNeverTakenForPath(t *testing.T) {
 	w := MakeWindow()
 	for now := time.Duration(0); now < time.Minute; now += time.Second {

@@ -29,6 +29,12 @@ var _ = registerMutants([]mutant{
 	{name: "unconfirmed-limit-never-yields", testPackage: "cluster/retry", test: "TestLackOfProcessorTimeFailsNoCall", edits: []edit{{
 		"cluster/retry/window.go", "waitingCount > maxWaitRoundCount*inFlightCount", "false",
 	}}},
+	{name: "draining-queue-is-cut", testPackage: "cluster/retry", test: "TestDelaySpikeBetweenNodesEndsWithItsCause", edits: []edit{{
+		"cluster/retry/window.go", "drainingFactor*float64(previousDelay)", "0*float64(previousDelay)",
+	}}},
+	{name: "small-quorum-delay-counts", testPackage: "cluster/retry", test: "TestDelaySpikeBetweenNodesEndsWithItsCause", edits: []edit{{
+		"cluster/retry/window.go", "sample.QuorumDelay < minConfirmingDelay", "false",
+	}}},
 	{name: "silence-counts-as-backlog", testPackage: "node/backlog", test: "TestSilentPeerNeverHasBacklog", edits: []edit{{
 		"node/backlog/meter.go", "m.activeUntil-ShedDelay-m.marks[0].time", "now-m.marks[0].time",
 	}}},
