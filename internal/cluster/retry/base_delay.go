@@ -50,3 +50,28 @@ func (r *steadyRun) addCut(now, delay time.Duration) bool {
 	r.count++
 	return r.count >= minSteadyCount && (r.maxDelay-r.minDelay < r.minDelay/flatDivisor || now-r.startTime >= minSteadyDuration)
 }
+
+const (
+	// Clients drain a queue of their own making below minStandingDelay well within standingDuration.
+	minStandingDelay = 120 * time.Millisecond
+	standingDuration = 4 * time.Second
+)
+
+// standingDelay detects a RoundSample.QuorumDelay that no limit lowers. TCP reports a path between nodes that has become
+// longer as a queue, until its minimum expires after minutes. The zero value is ready.
+type standingDelay struct {
+	// All measurements from startTime until standingDuration before endTime were at least minStandingDelay.
+	startTime, endTime time.Duration
+}
+
+// addSample reports whether the delay is standing. A delay of 0 is no measurement, as on a link that pauses have left idle.
+func (s *standingDelay) addSample(now, delay time.Duration, hasBacklog bool) (isStanding bool) {
+	// A backlog shows a real queue, but later only the growth of TCP's congestion window.
+	if now >= s.endTime || delay != 0 && delay < minStandingDelay || hasBacklog && now-s.startTime < standingDuration {
+		s.startTime, s.endTime = now, now
+	}
+	if delay >= minStandingDelay {
+		s.endTime = now + standingDuration
+	}
+	return now-s.startTime >= standingDuration
+}

@@ -31,7 +31,8 @@ const (
 	reconnectLimit = 256
 	// A round above the target multiplies the limit by minCutFactor to maxCutFactor.
 	minCutFactor, maxCutFactor = 0.5, 0.8
-	// A delay that has fallen to drainingFactor of the previous round's needs no cut, because the queue is draining.
+	// A QuorumDelay that has fallen to drainingFactor of the previous round's needs no cut: it is an average, which trails
+	// the queue. Other delays are single samples, which vary by more than that.
 	drainingFactor = 0.8
 	// A round below the target adds limitIncrement, which equalizes the connections, and up to maxGrowth of the limit.
 	limitIncrement, maxGrowth = 0.05, 0.5
@@ -48,8 +49,9 @@ const (
 // The signal is a call's round-trip time minus its time in the node, so slow disks, handlers and quotas do not lower
 // the limit. The first response to a call that began in a round ends that round. It is not goroutine-safe.
 type Window struct {
-	limit float64
-	base  baseDelay
+	limit    float64
+	base     baseDelay
+	standing standingDelay
 	// saturatedUntil is the time at which the target has returned to idleTarget.
 	saturatedUntil time.Duration
 	// confirmedUntil is confirmationMemory after the node's latest report of a queue.
@@ -71,7 +73,7 @@ type cutStreak struct {
 	// limit is what the Window used before the first cut.
 	limit  float64
 	steady steadyRun
-	// lastDelay is that of the latest round, with the backlog.
+	// lastDelay is that of the latest round.
 	lastDelay time.Duration
 }
 
@@ -115,7 +117,9 @@ func (w *Window) NeedsSample(now, startTime time.Duration) bool {
 
 // AddSample adjusts the limit.
 func (w *Window) AddSample(now time.Duration, sample RoundSample) {
-	if sample.QuorumDelay < minConfirmingDelay {
+	if w.standing.addSample(now, sample.QuorumDelay, sample.Backlog > saturatedTarget) {
+		sample.QuorumDelay = 0
+	} else if sample.QuorumDelay < minConfirmingDelay {
 		sample.QuorumDelay = 0 // It would exceed saturatedTarget without any queue.
 	}
 	sample.NetworkDelay = max(sample.NetworkDelay, sample.QuorumDelay)
@@ -165,7 +169,9 @@ func (w *Window) cutLimit(now time.Duration, load float64, sample RoundSample) {
 		return
 	}
 	previousDelay := s.lastDelay
-	if s.lastDelay = sample.NetworkDelay + sample.Backlog; float64(s.lastDelay) < drainingFactor*float64(previousDelay) {
+	s.lastDelay = sample.NetworkDelay
+	isAverage := sample.NetworkDelay == sample.QuorumDelay && sample.Backlog == 0
+	if isAverage && float64(s.lastDelay) < drainingFactor*float64(previousDelay) {
 		return
 	}
 	floor := minWindowLimit

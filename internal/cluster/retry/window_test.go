@@ -227,6 +227,23 @@ func TestDelaySpikeBetweenNodesEndsWithItsCause(t *testing.T) {
 	}
 }
 
+func TestLongerPathBetweenNodesEndsPauses(t *testing.T) {
+	w := MakeWindow()
+	for round := range time.Duration(1000) {
+		now := round * 200 * time.Millisecond
+		sample := RoundSample{StartTime: now, QuorumDelay: 200 * time.Millisecond, InFlightCount: 16}
+		// As on real nodes, some responses have no measurement, and some a backlog.
+		if round%4 == 0 {
+			sample.QuorumDelay = 0
+		} else if round%50 == 49 {
+			sample.Backlog = 40 * time.Millisecond
+		}
+		if w.AddSample(now, sample); now > 6*time.Second && w.limit < minUnconfirmedLimit {
+			t.Fatalf("the limit is %v at %v, expected at least %d", w.limit, now, minUnconfirmedLimit)
+		}
+	}
+}
+
 func TestBacklogOfPrimaryIsNeverTakenForPath(t *testing.T) {
 	w := MakeWindow()
 	for now := time.Duration(0); now < time.Minute; now += time.Second {

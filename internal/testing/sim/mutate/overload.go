@@ -35,6 +35,9 @@ var _ = registerMutants([]mutant{
 	{name: "small-quorum-delay-counts", testPackage: "cluster/retry", test: "TestDelaySpikeBetweenNodesEndsWithItsCause", edits: []edit{{
 		"cluster/retry/window.go", "sample.QuorumDelay < minConfirmingDelay", "false",
 	}}},
+	{name: "standing-delay-counts", testPackage: "cluster/retry", test: "TestLongerPathBetweenNodesEndsPauses", edits: []edit{{
+		"cluster/retry/base_delay.go", "return now-s.startTime >= standingDuration", "return false",
+	}}},
 	{name: "silence-counts-as-backlog", testPackage: "node/backlog", test: "TestSilentPeerNeverHasBacklog", edits: []edit{{
 		"node/backlog/meter.go", "m.activeUntil-ShedDelay-m.marks[0].time", "now-m.marks[0].time",
 	}}},
