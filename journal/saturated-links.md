@@ -79,7 +79,7 @@ connection, so the limit goes below 1, as a pause after each response.
 The window also ends a collapse without any cap. With 256 clients, 60,000 calls a second, and six nodes of 100 MiB on a core that they share with six busy loops,
 goodput was 0 to 1,143 calls a second with the servers of 88f09be and either client, and 3,000 to 7,000 now. The backlog is probably in the nodes' sockets.
 
-Costs: a path that suddenly becomes 200 ms longer fails calls for up to 4 s in the model, and 8 s with 100 ms of jitter. `BenchmarkRoundTrip` with 256 callers took
+Cost: `BenchmarkRoundTrip` with 256 callers took
 2.26 to 2.61 s of CPU time, against 2.46 to 2.49.
 
 ## The queue between nodes
@@ -114,3 +114,45 @@ resend returns its token, which replaces the exemption that a bulk loader needed
 The HTTP port forwards through the Go client. With `bench --protocol grpc`, which limits nothing itself, goodput was 77% and recovery took 3 s: the refused calls share the link.
 The TypeScript client has its own budget, and a window driven by HTTP/2 pings, which wait behind the connection's data and for nothing in the node. It is tested in a model only.
 Workers redial at a fixed interval, and nodes bound their tasks. Probes and read rounds between nodes already backed off.
+
+## Independent test and second reading
+
+The load average was 200 to 460, and each figure is one run.
+
+### The window did harm without an overload
+
+| Condition | Before | Rule | After |
+|---|---|---|---|
+| A cluster doubles on one core beside 36 busy loops | Every round exceeded the target, so the limit stayed at 4. In a model 89% of the calls fail. A CI run had 63 errors, without a recorded message | An unconfirmed limit yields while over twice as many calls wait as are in flight | No error in two runs, none in the model. A client's path that becomes 200 ms longer fails no call in the model, instead of calls for 4 to 8 s |
+| The round trip between zones is 300 ms for 1 s, then 30 ms again | 76% of the calls of 8 s failed. The cuts went on while TCP's average decayed, and the 30 ms then exceeded the target of 20 ms | No cut while that average falls, and a quorum delay counts from 45 ms | 0.5% |
+| It becomes 200 ms for good | 80% failed until the end of the run. TCP keeps its minimum for 5 minutes | A quorum delay that stays above 120 ms for 4 s is ignored | Failures for 8 s |
+
+The first rule costs a queue of up to 1.7 s in the model, on a link that only clients use, with the same goodput and recovery.
+
+| What failed | Why |
+|---|---|
+| A floor that halves with each late round, from 128 | On a starved machine all rounds are late: 2,079 errors in one of two runs |
+| No cut after any falling delay | Single samples of a lossy link fall by chance. One run at 40 Mbit/s with 5 ms had 55% and no recovery, though it shared its cores with other tests |
+| A steady delay at the lowest limit refutes the confirmation | Throttled clients of a real overload see just that: 1 to 3 s of queue in the model |
+| Adopt the longer path from the last five samples | The burst after the adoption has a backlog, which withdraws it for good |
+| A standing delay from 80 ms | The target of 100 ms holds a real queue there |
+
+**Still open.** A step of 45 to 120 ms between nodes can hold the limit below 1 until TCP's minimum expires (shown on the Window alone). The node should keep a base delay of its own.
+At 40 Mbit/s with 5 ms and 30 s of overload, recovery took 11 s before these rules and 8 to 10 s with them, at 90% and 82 to 85% goodput. The goal is 5 s.
+
+### Failover
+
+By counting, the timeouts of a silent node are unchanged: lag adds six times itself in both releases, and bytes from before a heartbeat is due add nothing. There was one real addition.
+Unsent bytes for a silent peer counted as a backlog for 250 ms, which could add about 550 ms to each of the two timeouts on a busy link. The backlog now ends at the latest acknowledgement.
+Whether that caused the slower runs above is not known, and failover was not measured again.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `TestOverloadOfLinksEndsWithItsCause`, lowered from 50 to 20% | Restored. The 43% preceded the confirmation by TCP. On one core beside 4 to 16 busy loops it has 62 to 82%. Beside 16, one of two subtests had the wrong verdict that is open above |
+| The model's queue, raised from 250 to 500 ms | Restored. The model is deterministic, and stays below 180 ms |
+| `TestVerdictAfterRepeatedPausesTakesUnderOneSecond` | Stricter, but its interval had changed from 3 to 6 s. It now runs both |
+| `TestNodeBehindSaturatedLinkIsNotDeclaredDead` | Accepted. It now needs a measured delay, without which the node equals a paused one |
+| `TestFirstSuspicionTime` | Accepted. What the cap takes from the watcher, the probe gets, unless only that node lags |
+| `TestClientStartStormOnSlowDisks` | Unchanged. At a load average of 400 it takes 31.0 s of the allowed 30, and 31.4 and 31.7 s at 88f09be |

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 )
 
 // linkModel is one link with an unbounded FIFO queue, as TCP makes it look, and clients with an open loop. A call that
@@ -214,8 +216,8 @@ func TestLackOfProcessorTimeFailsNoCall(t *testing.T) {
 // The delays are those of real nodes, 30 ms above TCP's minimum, around one second with a round trip of 300 ms.
 func TestDelaySpikeBetweenNodesEndsWithItsCause(t *testing.T) {
 	w, now := MakeWindow(), time.Duration(0)
-	for _, delayMs := range []time.Duration{0, 30, 212, 301, 300, 218, 116, 89, 82, 63, 44, 38, 33, 31, 30, 30, 30, 30} {
-		delay := delayMs * time.Millisecond
+	for _, delayMs := range []int{0, 30, 212, 301, 300, 218, 116, 89, 82, 63, 44, 38, 33, 31, 30, 30, 30, 30} {
+		delay := time.Duration(delayMs) * time.Millisecond
 		now += max(delay, 30*time.Millisecond)
 		w.AddSample(now, RoundSample{StartTime: now, QuorumDelay: delay, InFlightCount: 16})
 		if w.limit < 1 {
@@ -229,8 +231,8 @@ func TestDelaySpikeBetweenNodesEndsWithItsCause(t *testing.T) {
 
 func TestLongerPathBetweenNodesEndsPauses(t *testing.T) {
 	w := MakeWindow()
-	for round := range time.Duration(1000) {
-		now := round * 200 * time.Millisecond
+	for round := range 1000 {
+		now := time.Duration(round) * 200 * time.Millisecond
 		sample := RoundSample{StartTime: now, QuorumDelay: 200 * time.Millisecond, InFlightCount: 16}
 		// As on real nodes, some responses have no measurement, and some a backlog.
 		if round%4 == 0 {
@@ -242,6 +244,23 @@ func TestLongerPathBetweenNodesEndsPauses(t *testing.T) {
 			t.Fatalf("the limit is %v at %v, expected at least %d", w.limit, now, minUnconfirmedLimit)
 		}
 	}
+}
+
+// journal/saturated-links.md has the cause.
+func TestSlightlyLongerPathBetweenNodesEndsPauses(t *testing.T) {
+	w := MakeWindow()
+	var violation error
+	for round := range 600 {
+		now := time.Duration(round) * 100 * time.Millisecond
+		sample := RoundSample{StartTime: now, QuorumDelay: 110 * time.Millisecond, InFlightCount: 16}
+		if round%4 == 0 {
+			sample.QuorumDelay = 0
+		}
+		if w.AddSample(now, sample); now > 30*time.Second && w.limit < 1 {
+			violation = fmt.Errorf("the limit is %v at %v, expected no pause", w.limit, now)
+		}
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestBacklogOfPrimaryIsNeverTakenForPath(t *testing.T) {
