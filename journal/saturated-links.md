@@ -143,7 +143,8 @@ At 40 Mbit/s with 5 ms and 30 s of overload, recovery took 11 s before these rul
 ### Failover
 
 By counting, the timeouts of a silent node are unchanged: lag adds six times itself in both releases, and bytes from before a heartbeat is due add nothing. There was one real addition.
-Unsent bytes for a silent peer counted as a backlog for 250 ms, which could add about 550 ms to each of the two timeouts on a busy link. The backlog now ends at the latest acknowledgement.
+Unsent bytes for a silent peer counted as a backlog for 250 ms, which could add about 550 ms to each of the two timeouts on a busy link. For verdicts, the backlog now ends at the latest acknowledgement.
+Doing so for shedding too was a mistake: at 20 Mbit/s with 20 ms it raised the recovery from 2 s to 4, 8 and 6 s, and the reconfigurations from 0 to 2, 30 and 10.
 Whether that caused the slower runs above is not known, and failover was not measured again.
 
 ### Changed tests

@@ -24,6 +24,9 @@ const (
 type Delay struct {
 	// Backlog is the age of the oldest unsent byte, and Network is transport.OutputState.QueueDelay.
 	Backlog, Network time.Duration
+	// LiveBacklog is the part of one link's Backlog before the latest acknowledgement. The rest would delay the verdict on a
+	// silent peer, but shedding needs it, because a saturated link with a small buffer waits for retransmissions.
+	LiveBacklog time.Duration
 }
 
 // Delays holds the links that are in use.
@@ -40,7 +43,7 @@ func (d Delays) ComputeQuorumDelay(voters []*wire.Member) Delay {
 	if len(voters) == 0 {
 		return d[medianKey]
 	}
-	return Delay{findMedian(backlogs), findMedian(networks)}
+	return Delay{Backlog: findMedian(backlogs), Network: findMedian(networks)}
 }
 
 // medianKey is no node's ID.
@@ -54,7 +57,7 @@ func (d Delays) addMedian() (hasDelay bool) {
 		backlogs, networks = append(backlogs, delay.Backlog), append(networks, delay.Network)
 		hasDelay = hasDelay || delay != Delay{}
 	}
-	d[medianKey] = Delay{findMedian(backlogs), findMedian(networks)}
+	d[medianKey] = Delay{Backlog: findMedian(backlogs), Network: findMedian(networks)}
 	return hasDelay
 }
 
@@ -89,8 +92,8 @@ func (m *linkMeter) addSample(now time.Duration, state transport.OutputState) (d
 		m.marks = append(m.marks, mark{now, state.SentBytes + state.UnsentBytes})
 	}
 	if len(m.marks) != 0 {
-		// Only the time until the latest acknowledgement counts. The rest would delay the verdict on a silent peer.
-		delay.Backlog = max(m.activeUntil-ShedDelay-m.marks[0].time, 0)
+		delay.Backlog = now - m.marks[0].time
+		delay.LiveBacklog = max(m.activeUntil-ShedDelay-m.marks[0].time, 0)
 	}
 	if state.QueueDelay >= minNetworkDelay {
 		delay.Network = state.QueueDelay

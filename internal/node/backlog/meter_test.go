@@ -33,7 +33,7 @@ func TestBacklogIsAgeOfOldestUnsentByte(t *testing.T) {
 		{"half of the capacity", 500, 1000, 0, true},
 		{"twice the capacity", 2000, 1000, 19 * sampleInterval, true},
 		{"a drained queue", 0, 1000, 0, true},
-		{"a cut link", 1000, 0, 0, false},
+		{"a cut link", 1000, 0, 39 * sampleInterval, false},
 	} {
 		delay, isInUse := runLink(40, step.addedBytes, step.capacityBytes)
 		testutil.RequireValue(t, "the backlog of "+step.name, delay.Backlog, step.expectedBacklog)
@@ -48,13 +48,13 @@ func TestSilentPeerNeverHasBacklog(t *testing.T) {
 	state := transport.OutputState{SentBytes: 2, AcknowledgedBytes: 2}
 	for now := sampleInterval; now < time.Second; now += sampleInterval {
 		delay, _ := meter.addSample(now, state)
-		testutil.RequireValue(t, "the backlog at "+now.String(), delay.Backlog, 0)
+		testutil.RequireValue(t, "the backlog at "+now.String(), delay.LiveBacklog, 0)
 		state.UnsentBytes += 1000
 	}
 }
 
 func TestOneSlowVoterDelaysNoQuorum(t *testing.T) {
-	slow, slower := Delay{time.Second, time.Second}, Delay{time.Minute, time.Minute}
+	slow, slower := Delay{Backlog: time.Second, Network: time.Second}, Delay{Backlog: time.Minute, Network: time.Minute}
 	delays := Delays{2: slow, 3: slower, 4: {}}
 	makeVoters := func(nodes ...uint64) (voters []*wire.Member) {
 		for _, node := range nodes {

@@ -76,7 +76,7 @@ func (d coreDriver) GetLinkState(node id.Node) liveness.LinkState {
 		}
 		state.Silence = min(state.Silence, conn.GetInputProgress().GetSilence())
 		if trafficClass == wire.TrafficClass_TRAFFIC_CLASS_DEFAULT {
-			state.Delay = conn.ReadOutputState().QueueDelay + d.backlog.GetDelays()[node].Backlog
+			state.Delay = conn.ReadOutputState().QueueDelay + d.backlog.GetDelays()[node].LiveBacklog
 		}
 	}
 	return state
