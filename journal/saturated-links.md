@@ -138,7 +138,15 @@ The first rule costs a queue of up to 1.7 s in the model, on a link that only cl
 | A standing delay from 80 ms | The target of 100 ms holds a real queue there |
 
 **Still open.** A step of 45 to 120 ms between nodes can hold the limit below 1 until TCP's minimum expires (shown on the Window alone). The node should keep a base delay of its own.
-At 40 Mbit/s with 5 ms and 30 s of overload, recovery took 11 s before these rules and 8 to 10 s with them, at 90% and 82 to 85% goodput. The goal is 5 s.
+
+| Link; queue, with 30 s of overload | Before these rules: goodput, recovery, reconfigurations | With them |
+|---|---|---|
+| 10 Mbit/s; 200 ms | Not run again | 98%, 2 s, 0 |
+| 20 Mbit/s; 20 ms | 96%, 2 s, 0 | 91%, 3 s, 0 |
+| 40 Mbit/s; 5 ms | 90%, **11 s**, 19 | **78%, none in 60 s, 165**. Intermediate builds: 85%, 8 s, 115; 82%, 10 s, 137 |
+
+**The last row missed the goal of 5 s before, and is worse now.** The cause was not traced. All of those builds have the yielding limit, and so small a buffer may confirm no queue.
+New clients had errors too in the last run, which suggests that the reconfigurations left the primaries uneven.
 
 ### Failover
 
