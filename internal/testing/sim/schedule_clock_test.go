@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -144,6 +145,29 @@ func TestColdRebuildResumesStoredTime(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.stopNodes(s.nodes...)
 		s.rebuildManagerWith(s.nodes...)
+		s.requireTrueTime()
+	})
+}
+
+// Without a running clock or a manager's log, only the time that the nodes have stored shows that the outage is implausible.
+func TestColdRebuildAfterRebootWaitsBesideClocksAhead(t *testing.T) {
+	runScriptWith(t, 3, addWorker, func(s *script) {
+		getState[clockFaults](s.world).hidesClockErrors = true
+		getState[clockFaults](s.world).maxOutage = clustertime.MaxOutage
+		s.sendCanaries()
+		for _, server := range s.listServers() {
+			server.stopProcess(true)
+		}
+		setClocks(s.world, s.listServers(), longOutage)
+		s.rebuildManagerWith(s.nodes...)
+		s.waitPastQueuePoll()
+		for _, checked := range s.nodes {
+			if !checked.lacksTime() {
+				s.reportViolation("wrong time: %s has one, expected it to wait", checked.name)
+			}
+		}
+		setClocks(s.world, s.listServers(), 0)
+		s.runFor(5 * time.Second)
 		s.requireTrueTime()
 	})
 }

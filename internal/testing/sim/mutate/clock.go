@@ -120,7 +120,7 @@ var _ = registerMutants([]mutant{
 	{name: "restart-drops-running-clock", test: "TestColdStartWithClocksAheadFiresNoTimer", edits: []edit{
 		{bootPath, "isCurrent && hasKeptRunning", "false"},
 	}},
-	{name: "time-not-stored-on-nodes", test: "TestColdRebuildResumesStoredTime", edits: []edit{
+	{name: "time-not-stored-on-nodes", test: "TestColdRebuildAfterRebootWaitsBesideClocksAhead", edits: []edit{
 		{"node/nodecore/clock.go", "c.stored = record.ClusterTime", "c.stored = nil"},
 	}},
 	{name: "time-committed-once", test: "TestShortOutageOfOldClusterDoesNotWait", edits: []edit{
