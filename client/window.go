@@ -10,7 +10,7 @@ import (
 )
 
 // Field numbers of wire.Response.
-const nodeDurationField, backlogField, quorumDelayField protowire.Number = 14, 16, 17
+const codeField, nodeDurationField, backlogField, quorumDelayField protowire.Number = 2, 14, 16, 17
 
 var errWindowFull = errors.New("the network to the node is congested")
 
@@ -66,11 +66,15 @@ func (w *callWindow) recordResponse(now time.Duration, call *pendingCall, payloa
 		w.control.AddUnmeasuredSample(now, call.startTime)
 		return
 	}
-	w.control.AddSample(now, retry.RoundSample{
+	sample := retry.RoundSample{
 		StartTime: call.startTime, NetworkDelay: max(now-call.startTime-reported.nodeDuration, 0),
 		QuorumDelay: reported.quorumDelay, Backlog: reported.backlog, InFlightCount: w.permitCount,
 		IsLarge: call.isLarge || len(payload) > maxSmallRequestBytes,
-	})
+	}
+	if call.hasPermit && !reported.isError {
+		sample.NodeDuration = reported.nodeDuration
+	}
+	w.control.AddSample(now, sample)
 }
 
 func (w *callWindow) recordPingResponse() {
@@ -78,7 +82,10 @@ func (w *callWindow) recordPingResponse() {
 }
 
 // reportedDelays holds fields of a wire.Response.
-type reportedDelays struct{ nodeDuration, backlog, quorumDelay time.Duration }
+type reportedDelays struct {
+	nodeDuration, backlog, quorumDelay time.Duration
+	isError                            bool
+}
 
 // readDelays decodes nothing else, because it runs on the reading goroutine.
 func readDelays(payload []byte) (reported reportedDelays) {
@@ -89,6 +96,8 @@ func readDelays(payload []byte) (reported reportedDelays) {
 		}
 		value, _ := protowire.ConsumeVarint(payload[protowire.SizeTag(field):])
 		switch field {
+		case codeField:
+			reported.isError = value != 0
 		case nodeDurationField:
 			reported.nodeDuration = time.Duration(value) * time.Microsecond
 		case backlogField:

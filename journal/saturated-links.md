@@ -137,7 +137,7 @@ The first rule costs a queue of up to 1.7 s in the model, on a link that only cl
 | Adopt the longer path from the last five samples | The burst after the adoption has a backlog, which withdraws it for good |
 | A standing delay from 80 ms | The target of 100 ms holds a real queue there |
 
-**Still open.** A step of 45 to 120 ms between nodes can hold the limit below 1 until TCP's minimum expires (shown on the Window alone). The node should keep a base delay of its own.
+**Still open.** [Since then](bugs/delay-spike-throttles-calls.md) only a backlog confirms a queue. After one, a step of 45 to 120 ms between nodes can hold the limit below 1 until TCP's minimum expires (shown on the Window alone). The node should keep a base delay of its own.
 
 | Link; queue, with 30 s of overload | Before these rules: goodput, recovery, reconfigurations | With them |
 |---|---|---|

@@ -17,23 +17,24 @@ const (
 	// The limit stays between these bounds. Below 1, the connection pauses after each response.
 	minWindowLimit, maxWindowLimit = 1.0 / 32, 16384
 	maxWindowPause                 = 500 * time.Millisecond
-	// A cut goes below minUnconfirmedLimit only within confirmationMemory after the node's kernel has measured a queue, of
-	// minConfirmingDelay or with a backlog. A process that waits for a processor delays calls too, and so does the
-	// transmission of a large call. A delayed acknowledgement adds up to 40 ms.
+	// A cut goes below minUnconfirmedLimit only within confirmationMemory after a primary's backlog has confirmed a queue.
+	// A longer path delays calls too, and so do a process that waits for a processor and the transmission of a large call.
+	// A quorum delay only renews a confirmation.
 	minUnconfirmedLimit = 4
-	minConfirmingDelay  = 45 * time.Millisecond
 	confirmationMemory  = 30 * time.Second
+	// TCP has a short backlog while it adapts to a longer path. A confirmation therefore needs minConfirmingBacklog, or a
+	// backlog in minConfirmingBacklogCount rounds of a streak.
+	minConfirmingBacklog, minConfirmingBacklogCount = 200 * time.Millisecond, 2
 	// Without a confirmation, the limit yields so that a call waits for at most maxWaitRoundCount round trips. If the delay
 	// has another cause, a lower limit only divides the throughput. If it is a queue, that stays below a sixteenth of the
 	// timeout times the overload factor, because calls are rejected after a wait of an eighth.
 	maxWaitRoundCount = 2
+	// A lower QuorumDelay than minQuorumDelay may be a delayed acknowledgement.
+	minQuorumDelay = 45 * time.Millisecond
 	// reconnectLimit bounds the burst of the calls that have waited for a new connection.
 	reconnectLimit = 256
 	// A round above the target multiplies the limit by minCutFactor to maxCutFactor.
 	minCutFactor, maxCutFactor = 0.5, 0.8
-	// A QuorumDelay that has fallen to drainingFactor of the previous round's needs no cut: it is an average, which trails
-	// the queue. Other delays are single samples, which vary by more than that.
-	drainingFactor = 0.8
 	// A round below the target adds limitIncrement, which equalizes the connections, and up to maxGrowth of the limit.
 	limitIncrement, maxGrowth = 0.05, 0.5
 	// A limit of unusedLimitFactor times the calls in flight has not been cut for many rounds.
@@ -49,12 +50,14 @@ const (
 // The signal is a call's round-trip time minus its time in the node, so slow disks, handlers and quotas do not lower
 // the limit. The first response to a call that began in a round ends that round. It is not goroutine-safe.
 type Window struct {
-	limit    float64
-	base     baseDelay
+	limit float64
+	base  baseDelay
+	// nodeBase is the base of RoundSample.NodeDuration.
+	nodeBase baseDelay
 	standing standingDelay
 	// saturatedUntil is the time at which the target has returned to idleTarget.
 	saturatedUntil time.Duration
-	// confirmedUntil is confirmationMemory after the node's latest report of a queue.
+	// confirmedUntil is confirmationMemory after the latest confirmation of a queue.
 	confirmedUntil time.Duration
 	streak         cutStreak
 	roundStart     time.Duration
@@ -66,15 +69,13 @@ type Window struct {
 
 // cutStreak is a run of rounds above the target.
 type cutStreak struct {
-	count int
+	count, backlogCount int
 	// mayBePath is true if nothing but the streak's own delays shows saturation. Otherwise clients that each took the
 	// others' queue for a longer path would fill the link.
 	mayBePath bool
 	// limit is what the Window used before the first cut.
 	limit  float64
 	steady steadyRun
-	// lastDelay is that of the latest round.
-	lastDelay time.Duration
 }
 
 // RoundSample describes a response.
@@ -82,7 +83,9 @@ type RoundSample struct {
 	StartTime time.Duration
 	// NetworkDelay is the round-trip time minus the time in the node.
 	NetworkDelay time.Duration
-	// QuorumDelay is the time that the primary's messages to a quorum spend in the queues of the network.
+	// NodeDuration is the time in the node, or 0 if the call may not have waited for a quorum.
+	NodeDuration time.Duration
+	// QuorumDelay is the part of TCP's smoothed round-trip time from the primary to a quorum that exceeds its minimum.
 	QuorumDelay time.Duration
 	// Backlog is the time for which the primary's messages wait before they leave for a quorum.
 	Backlog time.Duration
@@ -97,7 +100,10 @@ func MakeWindow() Window { return Window{limit: maxWindowLimit} }
 
 // MakeSuccessor returns the Window of the connection that replaces this one's.
 func (w *Window) MakeSuccessor() Window {
-	return Window{limit: min(w.limit, reconnectLimit), base: w.base, saturatedUntil: w.saturatedUntil, confirmedUntil: w.confirmedUntil}
+	return Window{
+		limit: min(w.limit, reconnectLimit), base: w.base, nodeBase: w.nodeBase,
+		saturatedUntil: w.saturatedUntil, confirmedUntil: w.confirmedUntil,
+	}
 }
 
 // HasRoom reports whether another call may start. waitingCount calls wait for that.
@@ -109,30 +115,41 @@ func (w *Window) HasRoom(now time.Duration, inFlightCount, waitingCount int) boo
 // IsCongested reports whether a queue has recently held the limit down. Silence then suggests lost packets, not a failure.
 func (w *Window) IsCongested(now time.Duration) bool { return now < w.congestedUntil }
 
-// NeedsSample reports whether AddSample should follow the response to a call with startTime. The first cut does not wait
-// for the end of the round, because a queue grows by several times in each.
+// NeedsSample reports whether AddSample should follow the response to a call with startTime. The first cut and the
+// confirmation do not wait for the end of the round, because a queue grows by several times in each.
 func (w *Window) NeedsSample(now, startTime time.Duration) bool {
-	return startTime >= w.roundStart || w.streak.count == 0 && now-startTime > idleTarget
+	return startTime >= w.roundStart || (w.streak.count == 0 || now >= w.confirmedUntil) && now-startTime > idleTarget
 }
 
 // AddSample adjusts the limit.
 func (w *Window) AddSample(now time.Duration, sample RoundSample) {
 	if w.standing.addSample(now, sample.QuorumDelay, sample.Backlog > saturatedTarget) {
 		sample.QuorumDelay = 0
-	} else if sample.QuorumDelay < minConfirmingDelay {
+	} else if sample.QuorumDelay < minQuorumDelay {
 		sample.QuorumDelay = 0 // It would exceed saturatedTarget without any queue.
 	}
+	isUncongested := w.limit == maxWindowLimit
+	if sample.NodeDuration != 0 {
+		// TCP's estimate includes delayed acknowledgements, a delay that has ended, and a path that became longer minutes
+		// ago. Fewer calls lower none of these, so only the part that has delayed this call counts.
+		nodeBase := w.nodeBase.addSample(now, sample.NodeDuration, isUncongested)
+		sample.QuorumDelay = min(sample.QuorumDelay, sample.NodeDuration-nodeBase)
+	}
 	sample.NetworkDelay = max(sample.NetworkDelay, sample.QuorumDelay)
-	if sample.QuorumDelay != 0 || sample.Backlog > saturatedTarget {
+	if sample.Backlog >= minConfirmingBacklog || now < w.confirmedUntil && max(sample.Backlog, sample.QuorumDelay) > saturatedTarget {
 		w.confirmedUntil = now + confirmationMemory
 	}
-	base := w.base.addSample(now, sample.NetworkDelay, w.limit == maxWindowLimit)
+	if sample.StartTime < w.roundStart && w.streak.count != 0 {
+		return
+	}
+	base := w.base.addSample(now, sample.NetworkDelay, isUncongested)
+	wasSaturated := now < w.saturatedUntil
 	if sample.Backlog > saturatedTarget {
 		w.recordSaturation(now)
 	}
 	switch load := float64(sample.NetworkDelay-base+sample.Backlog) / float64(w.getTarget(now)+base/2); {
 	case load > 1:
-		w.cutLimit(now, load, sample)
+		w.cutLimit(now, load, sample, wasSaturated)
 	case sample.StartTime >= w.roundStart:
 		w.raiseLimit(load)
 	default:
@@ -155,23 +172,22 @@ func (w *Window) raiseLimit(load float64) {
 	w.limit = min(w.limit*(1+maxGrowth*(1-load))+limitIncrement, maxWindowLimit)
 }
 
-func (w *Window) cutLimit(now time.Duration, load float64, sample RoundSample) {
+func (w *Window) cutLimit(now time.Duration, load float64, sample RoundSample, wasSaturated bool) {
 	s, used := &w.streak, min(w.limit, float64(max(sample.InFlightCount, minUnconfirmedLimit)))
 	if s.count == 0 {
-		*s = cutStreak{mayBePath: now >= w.saturatedUntil && w.limit >= unusedLimitFactor*used, limit: used}
+		*s = cutStreak{mayBePath: !wasSaturated && w.limit >= min(unusedLimitFactor*used, maxWindowLimit), limit: used}
 	}
 	if s.count++; s.count == saturationCutCount && w.getTarget(now) > idleTarget/2 {
 		w.recordSaturation(now)
 	}
-	if s.mayBePath = s.mayBePath && sample.Backlog == 0; s.mayBePath && s.steady.addCut(now, sample.NetworkDelay) {
+	if sample.Backlog > saturatedTarget {
+		s.steady = steadyRun{}
+		if s.backlogCount++; s.backlogCount >= minConfirmingBacklogCount {
+			s.mayBePath, w.confirmedUntil = false, now+confirmationMemory
+		}
+	} else if s.mayBePath && s.steady.addCut(now, sample.NetworkDelay) {
 		w.base.raisedDelay, w.limit = s.steady.minDelay, s.limit
 		w.saturatedUntil, w.congestedUntil, s.count = 0, 0, 0
-		return
-	}
-	previousDelay := s.lastDelay
-	s.lastDelay = sample.NetworkDelay
-	isAverage := sample.NetworkDelay == sample.QuorumDelay && sample.Backlog == 0
-	if isAverage && float64(s.lastDelay) < drainingFactor*float64(previousDelay) {
 		return
 	}
 	floor := minWindowLimit

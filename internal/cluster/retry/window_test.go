@@ -29,6 +29,9 @@ type linkModel struct {
 
 const modelWaitLimit, modelTimeout = 625 * time.Millisecond, 5 * time.Second
 
+// modelBufferDelay is the part of the queue that is in the network. The rest waits in the sockets, as a backlog.
+const modelBufferDelay = 200 * time.Millisecond
+
 type modelClient struct {
 	window        Window
 	inFlightCount int
@@ -66,8 +69,8 @@ func (m *linkModel) runPhase(load float64, duration time.Duration) (result model
 			c := call.client
 			if c.window.NeedsSample(m.now, call.startTime) {
 				c.window.AddSample(m.now, RoundSample{
-					StartTime: call.startTime, NetworkDelay: call.endTime - call.startTime, QuorumDelay: call.queueDelay,
-					InFlightCount: c.inFlightCount,
+					StartTime: call.startTime, NetworkDelay: call.endTime - call.startTime, InFlightCount: c.inFlightCount,
+					QuorumDelay: min(call.queueDelay, modelBufferDelay), Backlog: max(call.queueDelay-modelBufferDelay, 0),
 				})
 			}
 			if c.inFlightCount--; m.now-call.arrivalTime <= modelTimeout {
@@ -246,10 +249,8 @@ func TestLongerPathBetweenNodesEndsPauses(t *testing.T) {
 	}
 }
 
-// journal/saturated-links.md has the cause.
-func TestSlightlyLongerPathBetweenNodesEndsPauses(t *testing.T) {
-	w := MakeWindow()
-	var violation error
+// checkSlightlyLongerPath returns an error if w still pauses 30 s after the path between nodes has grown by 110 ms.
+func checkSlightlyLongerPath(w Window) error {
 	for round := range 600 {
 		now := time.Duration(round) * 100 * time.Millisecond
 		sample := RoundSample{StartTime: now, QuorumDelay: 110 * time.Millisecond, InFlightCount: 16}
@@ -257,16 +258,29 @@ func TestSlightlyLongerPathBetweenNodesEndsPauses(t *testing.T) {
 			sample.QuorumDelay = 0
 		}
 		if w.AddSample(now, sample); now > 30*time.Second && w.limit < 1 {
-			violation = fmt.Errorf("the limit is %v at %v, expected no pause", w.limit, now)
+			return fmt.Errorf("the limit is %v at %v, expected no pause", w.limit, now)
 		}
 	}
-	knownbug.ExpectFailure(t, violation)
+	return nil
+}
+
+func TestSlightlyLongerPathBetweenNodesEndsPauses(t *testing.T) {
+	if err := checkSlightlyLongerPath(MakeWindow()); err != nil {
+		t.Error(err)
+	}
+}
+
+// journal/bugs/delay-spike-throttles-calls.md has the cause.
+func TestSlightlyLongerPathAfterBacklogEndsPauses(t *testing.T) {
+	w := MakeWindow()
+	w.AddSample(0, RoundSample{Backlog: minConfirmingBacklog, InFlightCount: 16})
+	knownbug.ExpectFailure(t, checkSlightlyLongerPath(w))
 }
 
 func TestBacklogOfPrimaryIsNeverTakenForPath(t *testing.T) {
 	w := MakeWindow()
 	for now := time.Duration(0); now < time.Minute; now += time.Second {
-		w.AddSample(now, RoundSample{NetworkDelay: time.Millisecond, Backlog: 100 * time.Millisecond, InFlightCount: 1})
+		w.AddSample(now, RoundSample{StartTime: now, NetworkDelay: time.Millisecond, Backlog: 100 * time.Millisecond, InFlightCount: 1})
 	}
 	if w.limit != minWindowLimit {
 		t.Errorf("the limit is %v, expected %v", w.limit, minWindowLimit)

@@ -8,6 +8,8 @@ const ROUND_INTERVAL_MS = 50;
 const QUEUE_TARGET_MS = 100;
 /** This many slow pings in a row at MIN_LIMIT show a longer path, not a queue of the client's making. */
 const MAX_SLOW_COUNT = 8;
+/** The first cuts halve a queue of the clients' making. A ping that keeps this part of the previous delay shows a longer path. */
+const MIN_STEADY_FRACTION = 3 / 4;
 /** A call is refused if the oldest has waited for this part of its remaining time. Otherwise it waits for half of it. */
 const REFUSAL_FRACTION = 1 / 8;
 
@@ -21,6 +23,8 @@ export class CallWindow {
   readonly #queue = new WaitQueue();
   #baseDelayMs = Infinity;
   #slowCount = 0;
+  /** The delays of the slow pings since the limit left MAX_LIMIT, until a fast ping or the third slow one. */
+  #firstDelaysMs: number[] | undefined;
   /** The unanswered ping. */
   #ping: { startTime: number } | undefined;
   /** It runs while the limit matters. */
@@ -43,7 +47,9 @@ export class CallWindow {
   /** Follows a failed tryAcquireSlot, and has the same result. */
   async waitForSlot(deadline: number, signal: AbortSignal): Promise<boolean> {
     const remainingMs = deadline - performance.now();
-    if (this.#queue.size >= MAX_WAITING_COUNT || this.#queue.getAgeMs() > remainingMs * REFUSAL_FRACTION) return false;
+    // The wait refuses no call until the first pings have shown that the delay is a queue.
+    const isTooLong = !this.#firstDelaysMs && this.#queue.getAgeMs() > remainingMs * REFUSAL_FRACTION;
+    if (this.#queue.size >= MAX_WAITING_COUNT || isTooLong) return false;
     return this.#queue.waitForGrant(remainingMs / 2, signal);
   }
 
@@ -55,6 +61,7 @@ export class CallWindow {
   /** Follows the end of a connection, whose ping gets no response. */
   reset(): void {
     this.#ping = undefined;
+    this.#firstDelaysMs = undefined;
   }
 
   #advanceRound(): void {
@@ -78,9 +85,24 @@ export class CallWindow {
     this.#ping = undefined;
     this.#baseDelayMs = Math.min(this.#baseDelayMs, delayMs);
     const isSlow = this.#isSlow(delayMs);
+    if (this.#detectLongerPath(delayMs, isSlow)) {
+      this.#baseDelayMs = delayMs;
+      this.#setLimit(MAX_LIMIT);
+      return;
+    }
     this.#slowCount = isSlow && this.#limit === MIN_LIMIT ? this.#slowCount + 1 : 0;
     if (this.#slowCount === MAX_SLOW_COUNT) this.#baseDelayMs = delayMs;
     this.#setLimit(isSlow ? Math.min(this.#limit, this.#inFlightCount) / 2 : this.#limit * 1.25 + 1);
+  }
+
+  /** The second slow ping left before the first cut had an effect, so the third is compared with it. */
+  #detectLongerPath(delayMs: number, isSlow: boolean): boolean {
+    const delaysMs = this.#firstDelaysMs;
+    if (!isSlow) this.#firstDelaysMs = undefined;
+    if (!isSlow || !delaysMs || delaysMs.push(delayMs) < 3) return false;
+    this.#firstDelaysMs = undefined;
+    const previousMs = delaysMs[1] ?? 0;
+    return Math.min(delayMs, previousMs) >= MIN_STEADY_FRACTION * Math.max(delayMs, previousMs);
   }
 
   #isSlow(delayMs: number): boolean {
@@ -88,6 +110,7 @@ export class CallWindow {
   }
 
   #setLimit(limit: number): void {
+    if (this.#limit === MAX_LIMIT && limit < MAX_LIMIT) this.#firstDelaysMs = [];
     this.#limit = Math.min(Math.max(limit, MIN_LIMIT), MAX_LIMIT);
     this.#grantSlots();
   }

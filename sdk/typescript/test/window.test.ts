@@ -40,3 +40,43 @@ test("an overload of a link queues in the client, and ends with its cause", asyn
   await runPhase(0.5, 3000);
   assert.equal((await runPhase(0.5, 2000)).failureCount, 0);
 });
+
+for (const [delayMs, jitterMs, durationMs] of [
+  [150, 0, 1000],
+  [230, 0, 300],
+  [230, 0, 1000],
+  [230, 0, 10_000],
+  [230, 50, 10_000],
+  [300, 0, 1000],
+  [300, 0, 10_000],
+  [500, 0, 1000],
+  [500, 0, 10_000],
+] as const) {
+  test(`a round trip of ${delayMs} ms with ${jitterMs} ms of jitter for ${durationMs} ms is no queue`, async (context) => {
+    // Time advances in steps of 1 ms, with one call in each. No delay depends on the load.
+    let now = 0;
+    context.mock.method(performance, "now", () => now);
+    context.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
+    const [startMs, endMs] = [1000, 1000 + durationMs];
+    const getDelayMs = () => (now >= startMs && now < endMs ? delayMs + ((now * 7919) % (jitterMs + 1)) : 30);
+    const window = new CallWindow((deliver) => Boolean(setTimeout(deliver, getDelayMs())));
+    let failureCount = 0;
+    let lastWaitMs = 0;
+    const runCall = async () => {
+      if (!window.tryAcquireSlot()) {
+        lastWaitMs = now;
+        if (!(await window.waitForSlot(now + 5000, new AbortController().signal))) return void failureCount++;
+      }
+      setTimeout(() => window.releaseSlot(), getDelayMs());
+    };
+    for (; now < endMs + 3000; now++) {
+      context.mock.timers.tick(1);
+      void runCall();
+      await new Promise(setImmediate);
+    }
+    assert.ok(lastWaitMs < endMs + 1000, `a call waited at ${lastWaitMs} ms`);
+    // docs/known-issues.md: this spike ends before the third ping, so it looks like a queue that the cuts have drained.
+    const isKnownBug = delayMs === 500 && durationMs === 1000;
+    assert.equal(failureCount > 0, isKnownBug, `${failureCount} calls failed`);
+  });
+}

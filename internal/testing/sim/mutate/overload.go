@@ -18,25 +18,28 @@ var _ = registerMutants([]mutant{
 		"cluster/retry/window.go", "w.limit == maxWindowLimit", "true",
 	}}},
 	{name: "queue-is-taken-for-path", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
-		"cluster/retry/window.go", "now >= w.saturatedUntil && w.limit >= unusedLimitFactor*used", "true",
+		"cluster/retry/window.go", "!wasSaturated && w.limit >= min(unusedLimitFactor*used, maxWindowLimit)", "true",
 	}}},
 	{name: "longer-path-stays-throttled", testPackage: "cluster/retry", test: "TestLongerPathIsNoQueue", edits: []edit{{
-		"cluster/retry/window.go", "now >= w.saturatedUntil && w.limit >= unusedLimitFactor*used", "false",
+		"cluster/retry/window.go", "!wasSaturated && w.limit >= min(unusedLimitFactor*used, maxWindowLimit)", "false",
 	}}},
 	{name: "first-cut-waits-for-round", testPackage: "cluster/retry", test: "TestOverloadOfLinkEndsWithItsCause", edits: []edit{{
-		"cluster/retry/window.go", " || w.streak.count == 0 && now-startTime > idleTarget", "",
+		"cluster/retry/window.go", " || (w.streak.count == 0 || now >= w.confirmedUntil) && now-startTime > idleTarget", "",
 	}}},
 	{name: "unconfirmed-limit-never-yields", testPackage: "cluster/retry", test: "TestLackOfProcessorTimeFailsNoCall", edits: []edit{{
 		"cluster/retry/window.go", "waitingCount > maxWaitRoundCount*inFlightCount", "false",
 	}}},
-	{name: "draining-queue-is-cut", testPackage: "cluster/retry", test: "TestDelaySpikeBetweenNodesEndsWithItsCause", edits: []edit{{
-		"cluster/retry/window.go", "drainingFactor*float64(previousDelay)", "0*float64(previousDelay)",
-	}}},
 	{name: "small-quorum-delay-counts", testPackage: "cluster/retry", test: "TestDelaySpikeBetweenNodesEndsWithItsCause", edits: []edit{{
-		"cluster/retry/window.go", "sample.QuorumDelay < minConfirmingDelay", "false",
+		"cluster/retry/window.go", "sample.QuorumDelay < minQuorumDelay", "false",
 	}}},
-	{name: "standing-delay-counts", testPackage: "cluster/retry", test: "TestLongerPathBetweenNodesEndsPauses", edits: []edit{{
+	{name: "standing-delay-counts", testPackage: "cluster/retry", test: "TestLimitRecoversOnMuchLongerPath", edits: []edit{{
 		"cluster/retry/base_delay.go", "return now-s.startTime >= standingDuration", "return false",
+	}}},
+	{name: "quorum-delay-exceeds-wait-of-call", testPackage: "cluster/retry", test: "TestLimitRecoversAfterSpikeWithBacklog", edits: []edit{{
+		"cluster/retry/window.go", "sample.NodeDuration != 0", "false",
+	}}},
+	{name: "quorum-delay-confirms-queue", testPackage: "cluster/retry", test: "TestDelaySpikeFailsNoCall", edits: []edit{{
+		"cluster/retry/window.go", "now < w.confirmedUntil && max(", "max(",
 	}}},
 	{name: "silence-counts-as-backlog", testPackage: "node/backlog", test: "TestSilentPeerNeverHasBacklog", edits: []edit{{
 		"node/backlog/meter.go", "m.activeUntil-ShedDelay-m.marks[0].time", "now-m.marks[0].time",
