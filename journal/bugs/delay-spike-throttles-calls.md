@@ -43,6 +43,7 @@ On real processes, the limit is back above the calls in flight within 0.3 s of t
 Of 21 spikes to 300 ms or 1 s, with several drafts of these rules, 20 failed no call. One failed 31 of 8,000 while builds and tests ran beside it, and has no trace.
 A lasting step to 230 ms failed no call in two runs, with a p99 of up to 780 ms. Under a threefold overload of capped links, goodput was 96% of the peak at 10 Mbit/s (two runs)
 and 89% at 20 Mbit/s with 20 ms, with no wrong verdict and a recovery in 2 to 3 s. At 40 Mbit/s with 5 ms it fails as before: 78%, 48 s and 205 reconfigurations.
+The yielding limit is not the sole cause of that: one run without it had 82%, no recovery in 60 s, and 92 reconfigurations.
 
 The TypeScript client had no quorum signal, but it halved its limit to 4 and adopted a path only after 8 more pings. It now adopts a delay that its first cuts have not lowered,
 and refuses no call for its wait until then. In its model at 1,000 calls a second, 300 ms for 1 s failed 448 calls, and for 10 s 8,501. Both now fail none.
