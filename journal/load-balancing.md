@@ -55,6 +55,7 @@ A failover's only new work is one multiplication in the comparison of candidates
 | Lowering the weight in the step that moves hot partitions | The node went down to a quarter although the moves had sufficed. Each step now needs new evidence |
 | "Hot" relative to the partition's own node | With two primaries a node, a move by cost and a move by count undid each other every 15 s. The simulator's convergence check found it in 2 of 200 seeds. "Hot" now refers to the cluster's mean, which no move changes |
 | Blaming the requests only if the node serves more cost in a busy second than its peers | Once the peers held hot partitions too, noise decided. The weight reached 0, and two hot partitions moved from node to node. It now needs a higher cost, and allows 1.5 times the time |
+| Repeating a failed rise whenever the node is no busier than its peers | In a cluster near saturation, nodes at 74 to 88% took a primary, saturated and lost it. The trials of three nodes interleaved, so primaries still moved after 5 minutes in 2 of 40,000 seeds. After a relapse, a rise now needs less than 70%. A busier node keeps its reduced weight even if its fault has ended |
 | The minimum of the last 3 syncs alone | A disk with syncs of 0 to 200 ms escaped for over 30 s with one seed in six. The longer of two heartbeats counts now |
 | Waiting only for the batch's own primaries | At most 113 and 131 primaries. Other nodes lacked their primaries too, after a wrong verdict or a penalty |
 | 30 s of penalty for a target that misses the 100 ms wait of a move | With the wait for all nodes, nearly every batch waited for one: 500 s, and still 127 and 122 primaries. It now counts like a restart |
@@ -62,7 +63,8 @@ A failover's only new work is one multiplication in the comparison of candidates
 ## Limits
 
 - A new leader forgets the weights. A node that lacks CPU time only with its primaries gets them back, and loses them again after about 10 s.
-- A weight rises by trial. Where one more primary is too much, the trial repeats after 2, 8 and then every 32 minutes.
+- A weight rises by trial. Where one more primary is too much, the trial repeats after 2, 8 and then every 32 minutes, unless the node is 70% busy.
+- [Alternating sync stalls](bugs/alternating-stalls-mark-all-disks-slow.md) give every node the weight 0.
 - The busy share is the mean of the loop's threads, so one saturated shard of a node with many cores moves nothing.
 - Only a node's own retransmissions count, so loss in the inbound direction alone goes unnoticed.
 - The cost of a workflow's timers and messages belongs to no partition.

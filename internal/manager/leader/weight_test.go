@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/manager/weight"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -51,6 +52,24 @@ func TestBusyDisksGetNoVerdict(t *testing.T) {
 		c.runFor(5 * time.Second)
 		testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, total)
 	}
+}
+
+// On a starved host, the syncs of one node after the other wait for the processor.
+func TestAlternatingSyncStallsMarkFewDisksSlow(t *testing.T) {
+	c := startCluster(t, 8, 8, 160, view.Options{})
+	c.runUntilIdle()
+	c.reportSyncDuration(20*time.Millisecond, c.nodes...)
+	for _, n := range c.nodes {
+		c.reportSyncDuration(200*time.Millisecond, n)
+		c.runFor(time.Second)
+		c.reportSyncDuration(20*time.Millisecond, n)
+		c.runFor(time.Second)
+	}
+	var violation error
+	if count := len(c.getStatus().Outliers); count >= len(c.nodes)/2 {
+		violation = fmt.Errorf("%d of %d equal nodes are outliers, expected fewer than half", count, len(c.nodes))
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestPrimariesLeavePrimaryZoneByWeight(t *testing.T) {

@@ -25,6 +25,8 @@ const (
 	// A reduced weight rises only while the signals are below these factors times those of half of the peers, or below half
 	// of their minimums.
 	calmBusyFactor, calmFactor = 1.1, 2
+	// After a relapse for lack of CPU time, a weight rises only below maxRetryBusyShare, however busy the peers are.
+	maxRetryBusyShare = 0.7
 	// An outlier has a surplus at surplusFactor times the cost of most peers, unless it needs busyFactor times their time
 	// for the same cost.
 	surplusFactor = 1.2
@@ -116,7 +118,9 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 		w.evidence = max(w.evidence-2*elapsed, 0)
 	}
 	w.severeDuration = extendDuration(w.severeDuration, elapsed, reason == Disk && own.SyncDuration >= severeSyncDuration)
-	w.calmDuration = extendDuration(w.calmDuration, elapsed, w.reduction > 0 && w.evidence == 0 && isCalm(own, peers))
+	wouldRelapse := w.Reason == CPU && w.relapseCount > 0 && own.BusyShare >= maxRetryBusyShare
+	w.calmDuration = extendDuration(w.calmDuration, elapsed,
+		w.reduction > 0 && w.evidence == 0 && !wouldRelapse && isCalm(own, peers))
 	w.HasSurplus = w.HasSurplus && (w.evidence > 0 || w.reduction > 0)
 	w.overloadDuration = extendDuration(w.overloadDuration, elapsed, w.IsZero() && w.Reason == CPU && w.evidence > 0)
 	switch {

@@ -94,3 +94,16 @@ func TestRelapsesDelayRecovery(t *testing.T) {
 		testutil.RequireValue(t, "the final reason", w.Reason, None)
 	}
 }
+
+func TestBusyNodeRepeatsNoFailedRise(t *testing.T) {
+	saturated := Signals{HasLoad: true, BusyShare: 1, QueueDelay: 10 * time.Millisecond, Cost: 0.1}
+	var w trackedWeight
+	w.runFor(VerdictDelay, saturated, busy)
+	w.runFor(RecoveryDelay+VerdictDelay, busy, busy)
+	testutil.RequireValue(t, "the weight after the first rise", w.GetValue(), 0.75)
+	w.runFor(VerdictDelay, saturated, busy)
+	w.runFor(time.Hour, busy, busy)
+	testutil.RequireValue(t, "the weight an hour after the relapse", w.GetValue(), 0.25)
+	w.runFor(4*RecoveryDelay+4*stepInterval, healthy, healthy)
+	testutil.RequireValue(t, "the weight after the load has fallen", w.GetValue(), 1)
+}

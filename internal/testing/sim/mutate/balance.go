@@ -14,6 +14,9 @@ var _ = registerMutants([]mutant{
 	{name: "weight-rises-without-hysteresis", test: "TestPrimariesLeaveSlowNodeAndReturn", edits: []edit{
 		{"manager/weight/weight.go", " && isCalm(own, peers))", ")"},
 	}},
+	{name: "busy-node-repeats-failed-rise", test: "TestBusyNodeRepeatsNoFailedRise", testPackage: "manager/weight", edits: []edit{
+		{"manager/weight/weight.go", "w.relapseCount > 0 &&", "false &&"},
+	}},
 	{name: "balancing-ignores-weight", test: "TestPrimariesLeaveSlowNodeAndReturn", edits: []edit{
 		{"manager/placement/balance.go", "n.PrimaryCount, n.PrimaryWeight.GetValue()", "n.PrimaryCount, 1"},
 	}},
