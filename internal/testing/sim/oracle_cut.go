@@ -32,6 +32,8 @@ type cutOracle struct {
 	epochs map[id.Partition]uint64
 	// The method and payload of a relayed charge are unique.
 	messagesByContent, messagesByKey map[string]*relayedMessage
+	// inboxMessages holds the messages that are in an inbox, by their key there. A put that rewrites one is no receipt.
+	inboxMessages map[string]*relayedMessage
 }
 
 type logPosition struct {
@@ -45,9 +47,16 @@ type relayedMessage struct {
 	epoch uint64
 }
 
+func makeCutOracle() cutOracle {
+	return cutOracle{
+		marks: map[logPosition]uint64{}, epochs: map[id.Partition]uint64{}, messagesByContent: map[string]*relayedMessage{},
+		messagesByKey: map[string]*relayedMessage{}, inboxMessages: map[string]*relayedMessage{},
+	}
+}
+
 func setUpCutOracle(w *world) {
 	o := getState[cutOracle](w)
-	*o = cutOracle{map[logPosition]uint64{}, map[id.Partition]uint64{}, map[string]*relayedMessage{}, map[string]*relayedMessage{}}
+	*o = makeCutOracle()
 	w.hooks.onCommit.subscribe(func(event commitEvent) {
 		if event.index != event.partition.lastIndex {
 			return
@@ -74,10 +83,14 @@ func (o *cutOracle) observeMutation(w *world, position logPosition, mutation par
 		message := &relayedMessage{senderID: keys.DecodePartitionKey(mutation.Key), epoch: epoch}
 		o.messagesByContent[decodeContent(mutation.Value)], o.messagesByKey[string(mutation.Key)] = message, message
 	case isPut && kind == kindInbox:
-		if message := o.messagesByContent[decodeContent(mutation.Value)]; message != nil {
+		message := o.messagesByContent[decodeContent(mutation.Value)]
+		if message != nil && message != o.inboxMessages[string(mutation.Key)] {
+			o.inboxMessages[string(mutation.Key)] = message
 			message.receiverID = keys.DecodePartitionKey(mutation.Key)
 			message.checkEpoch(w, epoch, "received", "sent")
 		}
+	case mutation.Operation == partition.OperationDelete && kind == kindInbox:
+		delete(o.inboxMessages, string(mutation.Key))
 	case mutation.Operation == partition.OperationDelete && kind == kindEffect:
 		if message := o.messagesByKey[string(mutation.Key)]; message != nil && message.receiverID != "" {
 			message.checkEpoch(w, epoch, "removed from its outbox", "received")
