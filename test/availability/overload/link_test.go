@@ -28,7 +28,10 @@ const (
 	callTimeout = 5 * time.Second
 )
 
-type phaseResult struct{ successCount, failureCount atomic.Int64 }
+type phaseResult struct {
+	successCount, failureCount atomic.Int64
+	lastError                  atomic.Pointer[error]
+}
 
 // startPuts starts rate puts a second for duration, and returns without waiting for them.
 func startPuts(ctx context.Context, calls *sync.WaitGroup, clients []*client.Client, rate int, duration time.Duration) *phaseResult {
@@ -40,6 +43,7 @@ func startPuts(ctx context.Context, calls *sync.WaitGroup, clients []*client.Cli
 				result.successCount.Add(1)
 			} else {
 				result.failureCount.Add(1)
+				result.lastError.Store(&err)
 			}
 		})
 	}
@@ -102,7 +106,9 @@ func TestOverloadOfLinksEndsWithItsCause(t *testing.T) {
 			if successCount < maxRate*overloadSeconds/2 || overloaded.failureCount.Load() == 0 {
 				t.Error("expected at least half of that, and failures")
 			}
-			testutil.RequireValue(t, "the failed puts after the overload", after.failureCount.Load(), 0)
+			if count := after.failureCount.Load(); count > 0 {
+				t.Errorf("%d puts failed after the overload, expected none; the last error is %v", count, *after.lastError.Load())
+			}
 			testutil.RequireValue(t, "the verdicts of death", cluster.GetStatus().NodeFailuresTotal, deathCount)
 		})
 	}
