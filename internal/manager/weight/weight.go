@@ -46,6 +46,10 @@ const (
 	maxRelapseCount = 3
 	relapseMemory   = 20 * time.Minute
 
+	// SharedLossDelay is the time after a loss of packets on most peers in which a node's loss is no evidence. After an
+	// overload of the links, one node's average is the last to decay, and moving its primaries would congest them again.
+	SharedLossDelay = time.Minute
+
 	// ReplicaDelay is the time as a CPU outlier without primaries, or the calm time, that changes the share of replicas.
 	ReplicaDelay = 3 * time.Minute
 
@@ -81,6 +85,8 @@ type Weight struct {
 	overloadDuration time.Duration
 	// riseTime is that of the latest rise since the weight last fell, or 0.
 	riseTime time.Duration
+	// sharedLossEnd is SharedLossDelay after most peers have last lost packets.
+	sharedLossEnd time.Duration
 }
 
 // GetValue returns 1, 0.75, 0.5, 0.25 or 0.
@@ -111,7 +117,10 @@ func NeedsPeers(own Signals) bool {
 // CPU time halves it until the node keeps up, unless that lack is severe. It rises in quarters. A node that lacks CPU
 // time even without primaries then loses replicas.
 func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) Weight {
-	reason := findOutlierReason(own, peers)
+	if exceedsMost(peers, func(p Signals) (bool, bool) { return p.HasLoad, p.RetransmissionShare >= minRetransmissionShare/2 }) {
+		w.sharedLossEnd = now + SharedLossDelay
+	}
+	reason := findOutlierReason(own, peers, now < w.sharedLossEnd)
 	if reason != None {
 		w.evidence = min(w.evidence+elapsed, VerdictDelay)
 	} else {
@@ -186,11 +195,11 @@ func (w *Weight) lowerLevel(level int, reason Reason, now time.Duration) {
 	w.reduction, w.Reason, w.riseTime = levelCount-level, reason, 0
 }
 
-func findOutlierReason(own Signals, peers []Signals) Reason {
+func findOutlierReason(own Signals, peers []Signals, hasSharedLoss bool) Reason {
 	switch {
 	case exceedsSyncs(own, peers, minSyncDuration, syncFactor):
 		return Disk
-	case exceedsRetransmissions(own, peers, minRetransmissionShare, retransmissionFactor):
+	case !hasSharedLoss && exceedsRetransmissions(own, peers, minRetransmissionShare, retransmissionFactor):
 		return Network
 	case lacksCPUTime(own, peers):
 		return CPU

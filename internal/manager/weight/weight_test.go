@@ -71,6 +71,15 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestLossThatOutlastsOverloadOfAllLinksIsNoEvidence(t *testing.T) {
+	var w trackedWeight
+	w.runFor(15*time.Second, lossy, lossy, lossy)
+	w.runFor(SharedLossDelay, lossy, healthy, healthy)
+	testutil.RequireValue(t, "the weight at the end of SharedLossDelay", w.GetValue(), 1)
+	w.runFor(VerdictDelay, lossy, healthy, healthy)
+	testutil.RequireValue(t, "the weight after a lasting loss", w.GetValue(), 0)
+}
+
 func TestWeightStaysBetweenThresholds(t *testing.T) {
 	var w trackedWeight
 	w.runFor(VerdictDelay, busy, healthy)
