@@ -161,6 +161,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The figures of the releases on Pebble](figures-on-pebble.md)
 - [What the run engine and the event loop cost elsewhere](regressions-of-the-run-engine.md)
 - [What the correctness fixes cost in throughput](cost-of-correctness-fixes.md)
+- [What the redesigns of 0.5.0 cost, and how they were checked together](checks-after-the-redesigns.md)
 
 ## Scale
 
