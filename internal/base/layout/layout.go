@@ -1,14 +1,14 @@
 // Package layout maps a hash to the partition of a table that holds it, and a partition to its range of hashes.
 //
-// A leaf is a partition that holds data. Callers assume neither that the leaves have equal ranges nor that their indexes
-// are consecutive, so that a split of partitions can change both. Today the leaves are the partitions with which the
-// table was created.
+// A table is created with N partitions, its roots. A split replaces partition i by its children N+2i and N+2i+1, which
+// get one half of its range each. So the partitions of depth d have the ranges of a table created with N*2^d, and an
+// index alone determines its range and its ancestors: that is Layout. A leaf is a partition that exists and is not
+// split: Leaves knows which those are.
 package layout
 
 import (
 	"iter"
 	"math"
-	"math/bits"
 
 	"github.com/zeebo/xxh3"
 )
@@ -24,7 +24,8 @@ func (r HashRange) MeasureFraction(hash uint64) float64 {
 	return float64(hash-r.First) / (float64(r.Last-r.First) + 1)
 }
 
-// Layout is the division of all hashes among the leaves of one table. The zero value has no leaf.
+// Layout gives the ranges and the relations of all partitions that a table can have. The zero value has no partition.
+// Its methods that return or count leaves describe a table without a split.
 type Layout struct{ rootCount uint32 }
 
 // New returns the layout of a table that was created with rootCount partitions.
@@ -32,29 +33,11 @@ func New(rootCount uint32) Layout { return Layout{rootCount} }
 
 // FindHash returns the index of the leaf that holds hash.
 func (l Layout) FindHash(hash uint64) uint32 {
-	index, _ := bits.Mul64(hash, uint64(l.rootCount))
-	return uint32(index)
+	return l.FindAtDepth(hash, 0)
 }
 
 // FindKey returns the index of the leaf that holds partitionKey.
 func (l Layout) FindKey(partitionKey string) uint32 { return l.FindHash(HashKey(partitionKey)) }
-
-// GetRange returns the hashes of the partition with the given index. It panics if the table has no such partition.
-func (l Layout) GetRange(index uint32) HashRange {
-	hashes := HashRange{First: l.findFirstHash(index), Last: math.MaxUint64}
-	if index+1 < l.rootCount {
-		hashes.Last = l.findFirstHash(index+1) - 1
-	}
-	return hashes
-}
-
-func (l Layout) findFirstHash(index uint32) uint64 {
-	quotient, remainder := bits.Div64(uint64(index), 0, uint64(l.rootCount))
-	if remainder != 0 {
-		quotient++
-	}
-	return quotient
-}
 
 // HasLeaf reports whether index is that of a leaf.
 func (l Layout) HasLeaf(index uint32) bool { return index < l.rootCount }

@@ -37,6 +37,10 @@ type TableSettings struct {
 	WorkflowRetention *durationpb.Duration `protobuf:"bytes,3,opt,name=workflow_retention,json=workflowRetention,proto3" json:"workflow_retention,omitempty"`
 	// A partition with a healthy replica in this zone has its primary there. It needs cluster version 5.
 	PrimaryZone string `protobuf:"bytes,30,opt,name=primary_zone,json=primaryZone,proto3" json:"primary_zone,omitempty"`
+	// A partition splits when it holds about this many bytes, or has served this many operations a second for 5 minutes. 0
+	// turns a threshold off. Both need cluster version 5. CreateTable sets those that are absent to 32 GiB and 5,000.
+	SplitBytes               *int64  `protobuf:"varint,40,opt,name=split_bytes,json=splitBytes,proto3,oneof" json:"split_bytes,omitempty"`
+	SplitOperationsPerSecond *uint32 `protobuf:"varint,41,opt,name=split_operations_per_second,json=splitOperationsPerSecond,proto3,oneof" json:"split_operations_per_second,omitempty"`
 	// The table serves nothing, because its restore is not complete. UpdateTable cannot change this field or the next.
 	Restoring bool         `protobuf:"varint,20,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	Origin    *TableOrigin `protobuf:"bytes,21,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -117,6 +121,20 @@ func (x *TableSettings) GetPrimaryZone() string {
 		return x.PrimaryZone
 	}
 	return ""
+}
+
+func (x *TableSettings) GetSplitBytes() int64 {
+	if x != nil && x.SplitBytes != nil {
+		return *x.SplitBytes
+	}
+	return 0
+}
+
+func (x *TableSettings) GetSplitOperationsPerSecond() uint32 {
+	if x != nil && x.SplitOperationsPerSecond != nil {
+		return *x.SplitOperationsPerSecond
+	}
+	return 0
 }
 
 func (x *TableSettings) GetRestoring() bool {
@@ -226,7 +244,7 @@ var File_keelson_v1_table_settings_proto protoreflect.FileDescriptor
 const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\n" +
 	"\x1fkeelson/v1/table_settings.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xd0\x03\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xea\x04\n" +
 	"\rTableSettings\x12)\n" +
 	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPaused\x12;\n" +
 	"\x1anode_operations_per_second\x18\n" +
@@ -235,10 +253,15 @@ const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\vdefault_ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"defaultTtl\x12H\n" +
 	"\x12workflow_retention\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x11workflowRetention\x12!\n" +
-	"\fprimary_zone\x18\x1e \x01(\tR\vprimaryZone\x12\x1c\n" +
+	"\fprimary_zone\x18\x1e \x01(\tR\vprimaryZone\x12$\n" +
+	"\vsplit_bytes\x18( \x01(\x03H\x00R\n" +
+	"splitBytes\x88\x01\x01\x12B\n" +
+	"\x1bsplit_operations_per_second\x18) \x01(\rH\x01R\x18splitOperationsPerSecond\x88\x01\x01\x12\x1c\n" +
 	"\trestoring\x18\x14 \x01(\bR\trestoring\x12/\n" +
 	"\x06origin\x18\x15 \x01(\v2\x17.keelson.v1.TableOriginR\x06origin\x12,\n" +
-	"\x12business_key_scope\x18\x16 \x01(\tR\x10businessKeyScope\"\xd7\x01\n" +
+	"\x12business_key_scope\x18\x16 \x01(\tR\x10businessKeyScopeB\x0e\n" +
+	"\f_split_bytesB\x1e\n" +
+	"\x1c_split_operations_per_second\"\xd7\x01\n" +
 	"\vTableOrigin\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12*\n" +
 	"\x11original_table_id\x18\x02 \x01(\x04R\x0foriginalTableId\x12#\n" +
@@ -280,6 +303,7 @@ func file_keelson_v1_table_settings_proto_init() {
 	if File_keelson_v1_table_settings_proto != nil {
 		return
 	}
+	file_keelson_v1_table_settings_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

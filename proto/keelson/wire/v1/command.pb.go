@@ -28,7 +28,7 @@ const (
 	CommandType_COMMAND_TYPE_UNSPECIFIED CommandType = 0
 	// Raises the promised number. Answer: SEALED, REFUSED (a higher number is promised) or ABSENT.
 	// If replica_id is an initial ID and configuration is set (number = id.InitialNumber, new_voters = the current
-	// voters, table), a node with neither the replica nor a tombstone creates it. A replica with another ID is not
+	// voters, table), a node with neither the replica nor a tombstone creates it, at configuration.origin if that is set. A replica with another ID is not
 	// sealed and answers ABSENT with its own ID and configuration.
 	// If source is set, the replica also extends its log with that of source up to (last_number, last_index), and then
 	// answers again.
@@ -44,6 +44,7 @@ const (
 	CommandType_COMMAND_TYPE_SET_LEARNERS CommandType = 4
 	// Deletes the replica. configuration is a finalized configuration that does not list it. The command is ignored if the
 	// replica has promised a number above configuration.number. Answer: ABSENT, once the tombstone is durable.
+	// For a partition that is split, configuration has split set, and may list the replica.
 	CommandType_COMMAND_TYPE_DELETE CommandType = 5
 	// Deletes the partition's replica, whatever its ID, because its table was dropped. Answer: ABSENT.
 	CommandType_COMMAND_TYPE_DROP CommandType = 6
@@ -57,6 +58,13 @@ const (
 	CommandType_COMMAND_TYPE_DELETE_QUARANTINED CommandType = 9
 	// Makes the primary of number delete the parts of key_ranges that are damaged on it, on all replicas. No answer.
 	CommandType_COMMAND_TYPE_DISCARD_RANGES CommandType = 20
+	// Makes the primary of number stage its own records for both children, while it serves. It abandons the preparation
+	// after 60 s without this command. Answer: STATUS while it works, and then PREPARED; SPLIT_REFUSED; or REFUSED if the
+	// replica is not the primary of number.
+	CommandType_COMMAND_TYPE_PREPARE_SPLIT CommandType = 30
+	// Makes the prepared primary of number stop serving and append the SPLIT entry. Answer: SPLIT_COMMITTED; SPLIT_REFUSED;
+	// or REFUSED if the term has ended without that entry.
+	CommandType_COMMAND_TYPE_SPLIT CommandType = 31
 )
 
 // Enum value maps for CommandType.
@@ -73,6 +81,8 @@ var (
 		8:  "COMMAND_TYPE_IMPORT",
 		9:  "COMMAND_TYPE_DELETE_QUARANTINED",
 		20: "COMMAND_TYPE_DISCARD_RANGES",
+		30: "COMMAND_TYPE_PREPARE_SPLIT",
+		31: "COMMAND_TYPE_SPLIT",
 	}
 	CommandType_value = map[string]int32{
 		"COMMAND_TYPE_UNSPECIFIED":        0,
@@ -86,6 +96,8 @@ var (
 		"COMMAND_TYPE_IMPORT":             8,
 		"COMMAND_TYPE_DELETE_QUARANTINED": 9,
 		"COMMAND_TYPE_DISCARD_RANGES":     20,
+		"COMMAND_TYPE_PREPARE_SPLIT":      30,
+		"COMMAND_TYPE_SPLIT":              31,
 	}
 )
 
@@ -132,27 +144,39 @@ const (
 	ResponseType_RESPONSE_TYPE_ABSENT ResponseType = 5
 	// Sent unasked, about twice a second, by a primary whose writes or reads wait for a quorum without progress.
 	ResponseType_RESPONSE_TYPE_STALLED ResponseType = 6
+	// The primary accepts SPLIT.
+	ResponseType_RESPONSE_TYPE_PREPARED ResponseType = 30
+	// The primary cannot prepare or split now, for the reason in split_refusal. It keeps serving.
+	ResponseType_RESPONSE_TYPE_SPLIT_REFUSED ResponseType = 31
+	// The entry in configuration.split has committed. The primary repeats it every second, and never sends READY.
+	ResponseType_RESPONSE_TYPE_SPLIT_COMMITTED ResponseType = 32
 )
 
 // Enum value maps for ResponseType.
 var (
 	ResponseType_name = map[int32]string{
-		0: "RESPONSE_TYPE_UNSPECIFIED",
-		1: "RESPONSE_TYPE_SEALED",
-		2: "RESPONSE_TYPE_READY",
-		3: "RESPONSE_TYPE_REFUSED",
-		4: "RESPONSE_TYPE_STATUS",
-		5: "RESPONSE_TYPE_ABSENT",
-		6: "RESPONSE_TYPE_STALLED",
+		0:  "RESPONSE_TYPE_UNSPECIFIED",
+		1:  "RESPONSE_TYPE_SEALED",
+		2:  "RESPONSE_TYPE_READY",
+		3:  "RESPONSE_TYPE_REFUSED",
+		4:  "RESPONSE_TYPE_STATUS",
+		5:  "RESPONSE_TYPE_ABSENT",
+		6:  "RESPONSE_TYPE_STALLED",
+		30: "RESPONSE_TYPE_PREPARED",
+		31: "RESPONSE_TYPE_SPLIT_REFUSED",
+		32: "RESPONSE_TYPE_SPLIT_COMMITTED",
 	}
 	ResponseType_value = map[string]int32{
-		"RESPONSE_TYPE_UNSPECIFIED": 0,
-		"RESPONSE_TYPE_SEALED":      1,
-		"RESPONSE_TYPE_READY":       2,
-		"RESPONSE_TYPE_REFUSED":     3,
-		"RESPONSE_TYPE_STATUS":      4,
-		"RESPONSE_TYPE_ABSENT":      5,
-		"RESPONSE_TYPE_STALLED":     6,
+		"RESPONSE_TYPE_UNSPECIFIED":     0,
+		"RESPONSE_TYPE_SEALED":          1,
+		"RESPONSE_TYPE_READY":           2,
+		"RESPONSE_TYPE_REFUSED":         3,
+		"RESPONSE_TYPE_STATUS":          4,
+		"RESPONSE_TYPE_ABSENT":          5,
+		"RESPONSE_TYPE_STALLED":         6,
+		"RESPONSE_TYPE_PREPARED":        30,
+		"RESPONSE_TYPE_SPLIT_REFUSED":   31,
+		"RESPONSE_TYPE_SPLIT_COMMITTED": 32,
 	}
 )
 
@@ -502,7 +526,9 @@ type ReplicaResponse struct {
 	// SEALED: the duration of the node's latest sync of its WAL, in microseconds.
 	SyncMicros uint64 `protobuf:"varint,60,opt,name=sync_micros,json=syncMicros,proto3" json:"sync_micros,omitempty"`
 	// STATUS: unless it is 0, the replica has a gap, and its rows are complete at this index.
-	IntactIndex   uint64 `protobuf:"varint,61,opt,name=intact_index,json=intactIndex,proto3" json:"intact_index,omitempty"`
+	IntactIndex uint64 `protobuf:"varint,61,opt,name=intact_index,json=intactIndex,proto3" json:"intact_index,omitempty"`
+	// SPLIT_REFUSED: a clause for the operator, such as "a voter is not caught up".
+	SplitRefusal  string `protobuf:"bytes,70,opt,name=split_refusal,json=splitRefusal,proto3" json:"split_refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +764,13 @@ func (x *ReplicaResponse) GetIntactIndex() uint64 {
 		return x.IntactIndex
 	}
 	return 0
+}
+
+func (x *ReplicaResponse) GetSplitRefusal() string {
+	if x != nil {
+		return x.SplitRefusal
+	}
+	return ""
 }
 
 type FollowerStatus struct {
@@ -1217,7 +1250,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\ris_sole_voter\x18< \x01(\bR\visSoleVoterJ\x04\b \x10!\"V\n" +
 	"\x0eStoreAdmission\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12)\n" +
-	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xcc\b\n" +
+	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xf1\b\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1263,7 +1296,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"unreadable\x12\x1f\n" +
 	"\vsync_micros\x18< \x01(\x04R\n" +
 	"syncMicros\x12!\n" +
-	"\fintact_index\x18= \x01(\x04R\vintactIndex\"\xf7\x02\n" +
+	"\fintact_index\x18= \x01(\x04R\vintactIndex\x12#\n" +
+	"\rsplit_refusal\x18F \x01(\tR\fsplitRefusal\"\xf7\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +
@@ -1311,7 +1345,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x125\n" +
 	"\x16activated_incarnations\x18\x05 \x03(\x06R\x15activatedIncarnations\x12!\n" +
 	"\fend_position\x18\x06 \x01(\x04R\vendPosition\x12'\n" +
-	"\x0fneeds_migration\x18\a \x01(\bR\x0eneedsMigration*\xbf\x02\n" +
+	"\x0fneeds_migration\x18\a \x01(\bR\x0eneedsMigration*\xf7\x02\n" +
 	"\vCommandType\x12\x1c\n" +
 	"\x18COMMAND_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COMMAND_TYPE_SEAL\x10\x01\x12\x18\n" +
@@ -1323,7 +1357,9 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x14COMMAND_TYPE_INSPECT\x10\a\x12\x17\n" +
 	"\x13COMMAND_TYPE_IMPORT\x10\b\x12#\n" +
 	"\x1fCOMMAND_TYPE_DELETE_QUARANTINED\x10\t\x12\x1f\n" +
-	"\x1bCOMMAND_TYPE_DISCARD_RANGES\x10\x14*\xca\x01\n" +
+	"\x1bCOMMAND_TYPE_DISCARD_RANGES\x10\x14\x12\x1e\n" +
+	"\x1aCOMMAND_TYPE_PREPARE_SPLIT\x10\x1e\x12\x16\n" +
+	"\x12COMMAND_TYPE_SPLIT\x10\x1f*\xaa\x02\n" +
 	"\fResponseType\x12\x1d\n" +
 	"\x19RESPONSE_TYPE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14RESPONSE_TYPE_SEALED\x10\x01\x12\x17\n" +
@@ -1331,7 +1367,10 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x15RESPONSE_TYPE_REFUSED\x10\x03\x12\x18\n" +
 	"\x14RESPONSE_TYPE_STATUS\x10\x04\x12\x18\n" +
 	"\x14RESPONSE_TYPE_ABSENT\x10\x05\x12\x19\n" +
-	"\x15RESPONSE_TYPE_STALLED\x10\x06B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x15RESPONSE_TYPE_STALLED\x10\x06\x12\x1a\n" +
+	"\x16RESPONSE_TYPE_PREPARED\x10\x1e\x12\x1f\n" +
+	"\x1bRESPONSE_TYPE_SPLIT_REFUSED\x10\x1f\x12!\n" +
+	"\x1dRESPONSE_TYPE_SPLIT_COMMITTED\x10 B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_command_proto_rawDescOnce sync.Once

@@ -331,6 +331,15 @@ func (m *ReplicaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if len(m.SplitRefusal) > 0 {
+		i -= len(m.SplitRefusal)
+		copy(dAtA[i:], m.SplitRefusal)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SplitRefusal)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.IntactIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntactIndex))
 		i--
@@ -1227,6 +1236,10 @@ func (m *ReplicaResponse) SizeVT() (n int) {
 	}
 	if m.IntactIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntactIndex))
+	}
+	l = len(m.SplitRefusal)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BaseNumber != 0 {
 		n += 10
@@ -2605,6 +2618,38 @@ func (m *ReplicaResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitRefusal", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SplitRefusal = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 190:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BaseNumber", wireType)
@@ -4871,6 +4916,42 @@ func (m *ReplicaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitRefusal", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SplitRefusal = stringValue
+			iNdEx = postIndex
 		case 190:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BaseNumber", wireType)

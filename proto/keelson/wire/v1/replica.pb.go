@@ -92,18 +92,21 @@ const (
 	EntryKind_ENTRY_KIND_EXTENT EntryKind = 5
 	// The payload is a partition.Horizon with one bound. From cluster version 3 on.
 	EntryKind_ENTRY_KIND_EXPIRY EntryKind = 8
+	// The payload is a Configuration with split set. From cluster version 5 on.
+	EntryKind_ENTRY_KIND_SPLIT EntryKind = 20
 )
 
 // Enum value maps for EntryKind.
 var (
 	EntryKind_name = map[int32]string{
-		0: "ENTRY_KIND_WRITE",
-		1: "ENTRY_KIND_CONFIG_CHANGE",
-		2: "ENTRY_KIND_CONFIG_FINAL",
-		3: "ENTRY_KIND_SCRUB",
-		4: "ENTRY_KIND_HOLD",
-		5: "ENTRY_KIND_EXTENT",
-		8: "ENTRY_KIND_EXPIRY",
+		0:  "ENTRY_KIND_WRITE",
+		1:  "ENTRY_KIND_CONFIG_CHANGE",
+		2:  "ENTRY_KIND_CONFIG_FINAL",
+		3:  "ENTRY_KIND_SCRUB",
+		4:  "ENTRY_KIND_HOLD",
+		5:  "ENTRY_KIND_EXTENT",
+		8:  "ENTRY_KIND_EXPIRY",
+		20: "ENTRY_KIND_SPLIT",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_WRITE":         0,
@@ -113,6 +116,7 @@ var (
 		"ENTRY_KIND_HOLD":          4,
 		"ENTRY_KIND_EXTENT":        5,
 		"ENTRY_KIND_EXPIRY":        8,
+		"ENTRY_KIND_SPLIT":         20,
 	}
 )
 
@@ -381,8 +385,13 @@ type Configuration struct {
 	// In a partition 0, from cluster version 5 on: the latest promotion at which every replica that answered was suspected. The
 	// partition may since be a copy of one that still runs.
 	SuspectedNumber uint64 `protobuf:"fixed64,8,opt,name=suspected_number,json=suspectedNumber,proto3" json:"suspected_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The partition ends with this split. Later configurations and the tombstone inherit it.
+	Split *Split `protobuf:"bytes,20,opt,name=split,proto3" json:"split,omitempty"`
+	// The split of the parent that has created this partition. Later configurations and the tombstone inherit it. A child
+	// that was created empty, by a restore or a forced recovery, has none.
+	Origin        *Split `protobuf:"bytes,21,opt,name=origin,proto3" json:"origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -471,6 +480,109 @@ func (x *Configuration) GetSuspectedNumber() uint64 {
 	return 0
 }
 
+func (x *Configuration) GetSplit() *Split {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
+func (x *Configuration) GetOrigin() *Split {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// Split describes the SPLIT entry that ends a partition, and at which the logs of its two children start. It needs cluster
+// version 5.
+type Split struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number, the index and the age of the SPLIT entry.
+	Number uint64 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	Index  uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Time   int64  `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
+	// The number of the entry before it, which every voter holds.
+	PreviousNumber uint64 `protobuf:"fixed64,4,opt,name=previous_number,json=previousNumber,proto3" json:"previous_number,omitempty"`
+	// The parent's voters with their replica IDs in the parent. voters[i] has the replica ID i+1 in both children.
+	Voters        []*Member `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
+	RecoveryCount uint32    `protobuf:"varint,6,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Split) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Split) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Split) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Split) GetPreviousNumber() uint64 {
+	if x != nil {
+		return x.PreviousNumber
+	}
+	return 0
+}
+
+func (x *Split) GetVoters() []*Member {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Split) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
 // Fork records a promotion whose log may lack committed entries: a forced recovery, or a failover that rested on
 // replicas in doubt. A log whose last entry is above (last_number, last_index) and below number may hold such entries.
 type Fork struct {
@@ -484,7 +596,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +608,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +621,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fork) GetNumber() uint64 {
@@ -538,13 +650,15 @@ type Lineage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RecoveryCount uint32                 `protobuf:"varint,1,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	Forks         []*Fork                `protobuf:"bytes,2,rep,name=forks,proto3" json:"forks,omitempty"`
+	// The number of Configuration.origin, or 0. Children of different splits of one parent share no history.
+	OriginNumber  uint64 `protobuf:"fixed64,3,opt,name=origin_number,json=originNumber,proto3" json:"origin_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +670,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +683,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lineage) GetRecoveryCount() uint32 {
@@ -586,6 +700,13 @@ func (x *Lineage) GetForks() []*Fork {
 	return nil
 }
 
+func (x *Lineage) GetOriginNumber() uint64 {
+	if x != nil {
+		return x.OriginNumber
+	}
+	return 0
+}
+
 // Quarantine marks a replica that takes no part in its partition and keeps its log and data unchanged.
 type Quarantine struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -600,7 +721,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +733,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +746,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Quarantine) GetReason() QuarantineReason {
@@ -664,7 +785,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +797,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +810,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetNumber() uint64 {
@@ -741,7 +862,7 @@ type LogHold struct {
 
 func (x *LogHold) Reset() {
 	*x = LogHold{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +874,7 @@ func (x *LogHold) String() string {
 func (*LogHold) ProtoMessage() {}
 
 func (x *LogHold) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +887,7 @@ func (x *LogHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHold.ProtoReflect.Descriptor instead.
 func (*LogHold) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogHold) GetHolderId() uint64 {
@@ -806,7 +927,7 @@ type ScrubRange struct {
 
 func (x *ScrubRange) Reset() {
 	*x = ScrubRange{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +939,7 @@ func (x *ScrubRange) String() string {
 func (*ScrubRange) ProtoMessage() {}
 
 func (x *ScrubRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +952,7 @@ func (x *ScrubRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRange.ProtoReflect.Descriptor instead.
 func (*ScrubRange) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScrubRange) GetStartKey() []byte {
@@ -855,7 +976,7 @@ type LogBase struct {
 
 func (x *LogBase) Reset() {
 	*x = LogBase{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +988,7 @@ func (x *LogBase) String() string {
 func (*LogBase) ProtoMessage() {}
 
 func (x *LogBase) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1001,7 @@ func (x *LogBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBase.ProtoReflect.Descriptor instead.
 func (*LogBase) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogBase) GetIndex() uint64 {
@@ -933,7 +1054,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1066,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1079,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogRecord) GetPartition() uint64 {
@@ -1039,7 +1160,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1172,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1185,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaState) GetReplicaId() uint64 {
@@ -1153,13 +1274,15 @@ type Progress struct {
 	ActualCopyCursor []byte      `protobuf:"bytes,21,opt,name=actual_copy_cursor,json=actualCopyCursor,proto3" json:"actual_copy_cursor,omitempty"`
 	// A partition.Horizon: the items that applied entries have deleted, and that the data may still hold.
 	ExpiryHorizon []byte `protobuf:"bytes,12,opt,name=expiry_horizon,json=expiryHorizon,proto3" json:"expiry_horizon,omitempty"`
+	// The partition is split, and its data stays unchanged as the source of its children's clones.
+	IsRetired     bool `protobuf:"varint,40,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1294,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1307,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetCopyEpoch() uint64 {
@@ -1271,6 +1394,13 @@ func (x *Progress) GetExpiryHorizon() []byte {
 	return nil
 }
 
+func (x *Progress) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
+}
+
 // KeyRange is the range [start_key, end_key) of storage keys.
 type KeyRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1282,7 +1412,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1424,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1437,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyRange) GetStartKey() []byte {
@@ -1384,13 +1514,15 @@ type PeerMessage struct {
 	Damaged bool `protobuf:"varint,27,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// APPEND_ACCEPTED, CONFIRMED, COMMIT_REQUEST: the sender's HeartbeatResponse.admission_number.
 	AdmissionNumber uint64 `protobuf:"fixed64,40,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// APPEND_ACCEPTED: the sender could not clone its data, because it is full, damaged or in doubt.
+	CannotSplit   bool `protobuf:"varint,50,opt,name=cannot_split,json=cannotSplit,proto3" json:"cannot_split,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1534,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1547,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerMessage) GetType() PeerMessageType {
@@ -1635,6 +1767,13 @@ func (x *PeerMessage) GetAdmissionNumber() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetCannotSplit() bool {
+	if x != nil {
+		return x.CannotSplit
+	}
+	return false
+}
+
 // Chunk is the content of the key range [start_key, end_key) at one applied index.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1662,7 +1801,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1813,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1826,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetStartKey() []byte {
@@ -1769,7 +1908,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xec\x02\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xca\x03\n" +
 	"\rConfiguration\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x126\n" +
 	"\n" +
@@ -1780,16 +1919,26 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x05table\x18\x05 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12%\n" +
 	"\x0erecovery_count\x18\x06 \x01(\rR\rrecoveryCount\x12+\n" +
 	"\x05forks\x18\a \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\x12)\n" +
-	"\x10suspected_number\x18\b \x01(\x06R\x0fsuspectedNumber\"d\n" +
+	"\x10suspected_number\x18\b \x01(\x06R\x0fsuspectedNumber\x12,\n" +
+	"\x05split\x18\x14 \x01(\v2\x16.keelson.wire.v1.SplitR\x05split\x12.\n" +
+	"\x06origin\x18\x15 \x01(\v2\x16.keelson.wire.v1.SplitR\x06origin\"\xca\x01\n" +
+	"\x05Split\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x10R\x04time\x12'\n" +
+	"\x0fprevious_number\x18\x04 \x01(\x06R\x0epreviousNumber\x12/\n" +
+	"\x06voters\x18\x05 \x03(\v2\x17.keelson.wire.v1.MemberR\x06voters\x12%\n" +
+	"\x0erecovery_count\x18\x06 \x01(\rR\rrecoveryCount\"d\n" +
 	"\x04Fork\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x06R\n" +
 	"lastNumber\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndexJ\x04\b\x04\x10\x05\"]\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndexJ\x04\b\x04\x10\x05\"\x82\x01\n" +
 	"\aLineage\x12%\n" +
 	"\x0erecovery_count\x18\x01 \x01(\rR\rrecoveryCount\x12+\n" +
-	"\x05forks\x18\x02 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\x91\x01\n" +
+	"\x05forks\x18\x02 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\x12#\n" +
+	"\rorigin_number\x18\x03 \x01(\x06R\foriginNumber\"\x91\x01\n" +
 	"\n" +
 	"Quarantine\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.keelson.wire.v1.QuarantineReasonR\x06reason\x12%\n" +
@@ -1839,7 +1988,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"quarantine\x12\x17\n" +
 	"\ahas_gap\x18\b \x01(\bR\x06hasGap\x12<\n" +
 	"\vdoubt_level\x18\x14 \x01(\x0e2\x1b.keelson.wire.v1.DoubtLevelR\n" +
-	"doubtLevel\"\xe1\x03\n" +
+	"doubtLevel\"\x80\x04\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -1856,10 +2005,12 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\trestoring\x18\x1f \x01(\bR\trestoring\x12@\n" +
 	"\x0edamaged_ranges\x18\x14 \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12,\n" +
 	"\x12actual_copy_cursor\x18\x15 \x01(\fR\x10actualCopyCursor\x12%\n" +
-	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\"@\n" +
+	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18( \x01(\bR\tisRetired\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xb8\b\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xdb\b\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1898,7 +2049,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
 	"doubtToken\x12\x18\n" +
 	"\adamaged\x18\x1b \x01(\bR\adamaged\x12)\n" +
-	"\x10admission_number\x18( \x01(\x06R\x0fadmissionNumberJ\x04\b\x0f\x10\x10\"\xb7\x02\n" +
+	"\x10admission_number\x18( \x01(\x06R\x0fadmissionNumber\x12!\n" +
+	"\fcannot_split\x182 \x01(\bR\vcannotSplitJ\x04\b\x0f\x10\x10\"\xb7\x02\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
@@ -1915,7 +2067,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x1dQUARANTINE_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aQUARANTINE_REASON_CONFLICT\x10\x01\x12\x1f\n" +
 	"\x1bQUARANTINE_REASON_ABANDONED\x10\x02\x12\x1e\n" +
-	"\x1aQUARANTINE_REASON_IMPORTED\x10\x03*\xb5\x01\n" +
+	"\x1aQUARANTINE_REASON_IMPORTED\x10\x03*\xcb\x01\n" +
 	"\tEntryKind\x12\x14\n" +
 	"\x10ENTRY_KIND_WRITE\x10\x00\x12\x1c\n" +
 	"\x18ENTRY_KIND_CONFIG_CHANGE\x10\x01\x12\x1b\n" +
@@ -1923,7 +2075,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x10ENTRY_KIND_SCRUB\x10\x03\x12\x13\n" +
 	"\x0fENTRY_KIND_HOLD\x10\x04\x12\x15\n" +
 	"\x11ENTRY_KIND_EXTENT\x10\x05\x12\x15\n" +
-	"\x11ENTRY_KIND_EXPIRY\x10\b*W\n" +
+	"\x11ENTRY_KIND_EXPIRY\x10\b\x12\x14\n" +
+	"\x10ENTRY_KIND_SPLIT\x10\x14*W\n" +
 	"\n" +
 	"DoubtLevel\x12\x14\n" +
 	"\x10DOUBT_LEVEL_NONE\x10\x00\x12\x18\n" +
@@ -1965,7 +2118,7 @@ func file_keelson_wire_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_keelson_wire_v1_replica_proto_goTypes = []any{
 	(QuarantineReason)(0), // 0: keelson.wire.v1.QuarantineReason
 	(EntryKind)(0),        // 1: keelson.wire.v1.EntryKind
@@ -1973,49 +2126,53 @@ var file_keelson_wire_v1_replica_proto_goTypes = []any{
 	(PeerMessageType)(0),  // 3: keelson.wire.v1.PeerMessageType
 	(*Member)(nil),        // 4: keelson.wire.v1.Member
 	(*Configuration)(nil), // 5: keelson.wire.v1.Configuration
-	(*Fork)(nil),          // 6: keelson.wire.v1.Fork
-	(*Lineage)(nil),       // 7: keelson.wire.v1.Lineage
-	(*Quarantine)(nil),    // 8: keelson.wire.v1.Quarantine
-	(*Entry)(nil),         // 9: keelson.wire.v1.Entry
-	(*LogHold)(nil),       // 10: keelson.wire.v1.LogHold
-	(*ScrubRange)(nil),    // 11: keelson.wire.v1.ScrubRange
-	(*LogBase)(nil),       // 12: keelson.wire.v1.LogBase
-	(*LogRecord)(nil),     // 13: keelson.wire.v1.LogRecord
-	(*ReplicaState)(nil),  // 14: keelson.wire.v1.ReplicaState
-	(*Progress)(nil),      // 15: keelson.wire.v1.Progress
-	(*KeyRange)(nil),      // 16: keelson.wire.v1.KeyRange
-	(*PeerMessage)(nil),   // 17: keelson.wire.v1.PeerMessage
-	(*Chunk)(nil),         // 18: keelson.wire.v1.Chunk
-	(*Table)(nil),         // 19: keelson.wire.v1.Table
-	(*ClusterTime)(nil),   // 20: keelson.wire.v1.ClusterTime
+	(*Split)(nil),         // 6: keelson.wire.v1.Split
+	(*Fork)(nil),          // 7: keelson.wire.v1.Fork
+	(*Lineage)(nil),       // 8: keelson.wire.v1.Lineage
+	(*Quarantine)(nil),    // 9: keelson.wire.v1.Quarantine
+	(*Entry)(nil),         // 10: keelson.wire.v1.Entry
+	(*LogHold)(nil),       // 11: keelson.wire.v1.LogHold
+	(*ScrubRange)(nil),    // 12: keelson.wire.v1.ScrubRange
+	(*LogBase)(nil),       // 13: keelson.wire.v1.LogBase
+	(*LogRecord)(nil),     // 14: keelson.wire.v1.LogRecord
+	(*ReplicaState)(nil),  // 15: keelson.wire.v1.ReplicaState
+	(*Progress)(nil),      // 16: keelson.wire.v1.Progress
+	(*KeyRange)(nil),      // 17: keelson.wire.v1.KeyRange
+	(*PeerMessage)(nil),   // 18: keelson.wire.v1.PeerMessage
+	(*Chunk)(nil),         // 19: keelson.wire.v1.Chunk
+	(*Table)(nil),         // 20: keelson.wire.v1.Table
+	(*ClusterTime)(nil),   // 21: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
 	4,  // 0: keelson.wire.v1.Configuration.old_voters:type_name -> keelson.wire.v1.Member
 	4,  // 1: keelson.wire.v1.Configuration.new_voters:type_name -> keelson.wire.v1.Member
-	19, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
-	6,  // 3: keelson.wire.v1.Configuration.forks:type_name -> keelson.wire.v1.Fork
-	6,  // 4: keelson.wire.v1.Lineage.forks:type_name -> keelson.wire.v1.Fork
-	0,  // 5: keelson.wire.v1.Quarantine.reason:type_name -> keelson.wire.v1.QuarantineReason
-	1,  // 6: keelson.wire.v1.Entry.kind:type_name -> keelson.wire.v1.EntryKind
-	5,  // 7: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
-	9,  // 8: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
-	14, // 9: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
-	20, // 10: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	12, // 11: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
-	8,  // 12: keelson.wire.v1.ReplicaState.quarantine:type_name -> keelson.wire.v1.Quarantine
-	2,  // 13: keelson.wire.v1.ReplicaState.doubt_level:type_name -> keelson.wire.v1.DoubtLevel
-	10, // 14: keelson.wire.v1.Progress.log_holds:type_name -> keelson.wire.v1.LogHold
-	16, // 15: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
-	3,  // 16: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
-	9,  // 17: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
-	12, // 18: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
-	18, // 19: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
-	7,  // 20: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
+	7,  // 3: keelson.wire.v1.Configuration.forks:type_name -> keelson.wire.v1.Fork
+	6,  // 4: keelson.wire.v1.Configuration.split:type_name -> keelson.wire.v1.Split
+	6,  // 5: keelson.wire.v1.Configuration.origin:type_name -> keelson.wire.v1.Split
+	4,  // 6: keelson.wire.v1.Split.voters:type_name -> keelson.wire.v1.Member
+	7,  // 7: keelson.wire.v1.Lineage.forks:type_name -> keelson.wire.v1.Fork
+	0,  // 8: keelson.wire.v1.Quarantine.reason:type_name -> keelson.wire.v1.QuarantineReason
+	1,  // 9: keelson.wire.v1.Entry.kind:type_name -> keelson.wire.v1.EntryKind
+	5,  // 10: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
+	10, // 11: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
+	15, // 12: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
+	21, // 13: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	13, // 14: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
+	9,  // 15: keelson.wire.v1.ReplicaState.quarantine:type_name -> keelson.wire.v1.Quarantine
+	2,  // 16: keelson.wire.v1.ReplicaState.doubt_level:type_name -> keelson.wire.v1.DoubtLevel
+	11, // 17: keelson.wire.v1.Progress.log_holds:type_name -> keelson.wire.v1.LogHold
+	17, // 18: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
+	3,  // 19: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
+	10, // 20: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
+	13, // 21: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
+	19, // 22: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
+	8,  // 23: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_replica_proto_init() }
@@ -2031,7 +2188,7 @@ func file_keelson_wire_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_replica_proto_rawDesc), len(file_keelson_wire_v1_replica_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -575,6 +575,8 @@ type Response struct {
 	PartitionTimeLead int64 `protobuf:"varint,40,opt,name=partition_time_lead,json=partitionTimeLead,proto3" json:"partition_time_lead,omitempty"`
 	// Only in the stored record of a request ID, from cluster version 4 on: the version of the entry that wrote it.
 	RecordVersion uint64 `protobuf:"varint,60,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
+	// CODE_NOT_PRIMARY: the partition is split. Retry with the child that holds the key, which starts on the same nodes.
+	IsSplit       bool `protobuf:"varint,70,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *Response) GetRecordVersion() uint64 {
 	return 0
 }
 
+func (x *Response) GetIsSplit() bool {
+	if x != nil {
+		return x.IsSplit
+	}
+	return false
+}
+
 // PrimaryHint is the latest primary that a replica knows. A higher number replaces a lower one.
 type PrimaryHint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -837,7 +846,7 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"Invocation\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x122\n" +
-	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\x93\x06\n" +
+	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\xae\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x15.keelson.wire.v1.CodeR\x04code\x12\x18\n" +
@@ -860,7 +869,8 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"backlog_ms\x18\x10 \x01(\rR\tbacklogMs\x12&\n" +
 	"\x0fquorum_delay_ms\x18\x11 \x01(\rR\rquorumDelayMs\x12.\n" +
 	"\x13partition_time_lead\x18( \x01(\x03R\x11partitionTimeLead\x12%\n" +
-	"\x0erecord_version\x18< \x01(\x04R\rrecordVersion\">\n" +
+	"\x0erecord_version\x18< \x01(\x04R\rrecordVersion\x12\x19\n" +
+	"\bis_split\x18F \x01(\bR\aisSplit\">\n" +
 	"\vPrimaryHint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId*\xe5\x02\n" +

@@ -23,11 +23,12 @@ const (
 )
 
 type Table struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	ReplicaCount   uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The number of partitions at the creation. Splits do not change it; see package layout.
+	PartitionCount uint32 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	ReplicaCount   uint32 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Rises with each change of any table. A manager rebuild keeps the highest.
 	Revision uint64            `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	Settings *v1.TableSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -451,8 +452,10 @@ type PartitionRoute struct {
 	Partition uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Number    uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
 	// 0 if the partition has no primary.
-	Primary       uint64   `protobuf:"fixed64,3,opt,name=primary,proto3" json:"primary,omitempty"`
-	Voters        []uint64 `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Primary uint64   `protobuf:"fixed64,3,opt,name=primary,proto3" json:"primary,omitempty"`
+	Voters  []uint64 `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// The partition is split, as are all its ancestors. The other fields are unset. The same update has its children.
+	IsSplit       bool `protobuf:"varint,5,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +518,13 @@ func (x *PartitionRoute) GetVoters() []uint64 {
 	return nil
 }
 
+func (x *PartitionRoute) GetIsSplit() bool {
+	if x != nil {
+		return x.IsSplit
+	}
+	return false
+}
+
 var File_keelson_wire_v1_routing_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_routing_proto_rawDesc = "" +
@@ -561,12 +571,13 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"\x04zone\x18\b \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x14\n" +
-	"\x05alive\x18\x06 \x01(\bR\x05aliveJ\x04\b\a\x10\bR\bdraining\"x\n" +
+	"\x05alive\x18\x06 \x01(\bR\x05aliveJ\x04\b\a\x10\bR\bdraining\"\x93\x01\n" +
 	"\x0ePartitionRoute\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x18\n" +
 	"\aprimary\x18\x03 \x01(\x06R\aprimary\x12\x16\n" +
-	"\x06voters\x18\x04 \x03(\x06R\x06votersB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x19\n" +
+	"\bis_split\x18\x05 \x01(\bR\aisSplitB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_routing_proto_rawDescOnce sync.Once
