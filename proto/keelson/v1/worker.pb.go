@@ -673,8 +673,13 @@ type Task struct {
 	// limit only for its first 2 s. Under a limit of 1, the worker may count a group of Run tasks and deliveries as one task. The
 	// first group of a process has one member, and the size doubles after each full group.
 	ConcurrencyLimit uint32 `protobuf:"varint,15,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the step handles the reply to a request. method is then ReplyTarget.method, and input is the output of the sink or
+	// workflow, which may be empty. The worker must fail the step unless the presence of reply matches the kind of the handler.
+	Reply *Reply `protobuf:"bytes,18,opt,name=reply,proto3" json:"reply,omitempty"`
+	// The node applies Effect.reply_target. Otherwise the worker must fail a step that sets one.
+	AcceptsRequests bool `protobuf:"varint,19,opt,name=accepts_requests,json=acceptsRequests,proto3" json:"accepts_requests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -817,6 +822,20 @@ func (x *Task) GetConcurrencyLimit() uint32 {
 		return x.ConcurrencyLimit
 	}
 	return 0
+}
+
+func (x *Task) GetReply() *Reply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *Task) GetAcceptsRequests() bool {
+	if x != nil {
+		return x.AcceptsRequests
+	}
+	return false
 }
 
 // TaskResult is committed as one log entry, or not at all.
@@ -1039,7 +1058,10 @@ type Effect struct {
 	Method       string                 `protobuf:"bytes,5,opt,name=method,proto3" json:"method,omitempty"`
 	DelayMs      uint64                 `protobuf:"varint,6,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// Optional, for a sink only. All effects of one workflow with one sink and business key have one idempotency key.
-	BusinessKey   string `protobuf:"bytes,7,opt,name=business_key,json=businessKey,proto3" json:"business_key,omitempty"`
+	BusinessKey string `protobuf:"bytes,7,opt,name=business_key,json=businessKey,proto3" json:"business_key,omitempty"`
+	// Makes the effect a request. It cannot have a delay, and its step cannot complete or delete the workflow. A workflow
+	// that receives a request sees an ordinary task, whose output or error becomes the reply.
+	ReplyTarget   *ReplyTarget `protobuf:"bytes,8,opt,name=reply_target,json=replyTarget,proto3" json:"reply_target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1145,77 @@ func (x *Effect) GetBusinessKey() string {
 	return ""
 }
 
+func (x *Effect) GetReplyTarget() *ReplyTarget {
+	if x != nil {
+		return x.ReplyTarget
+	}
+	return nil
+}
+
+// ReplyTarget names the one step that handles the result, the permanent failure or the timeout of a request.
+type ReplyTarget struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Optional. Reply.name repeats it.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A method of the requesting workflow's type. The worker lists it in WorkflowType.methods.
+	Method string `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
+	// From 1 ms to 100 years. It starts at Task.time.
+	TimeoutMs     uint64 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplyTarget) Reset() {
+	*x = ReplyTarget{}
+	mi := &file_keelson_v1_worker_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplyTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplyTarget) ProtoMessage() {}
+
+func (x *ReplyTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_worker_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplyTarget.ProtoReflect.Descriptor instead.
+func (*ReplyTarget) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReplyTarget) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReplyTarget) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *ReplyTarget) GetTimeoutMs() uint64 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 // ItemRead reads items under the workflow ID for a running task. The node ignores table and partition_key. It does
 // not show the task's own mutations. If the result changes before the step commits, the node runs the step again.
 type ItemRead struct {
@@ -1139,7 +1232,7 @@ type ItemRead struct {
 
 func (x *ItemRead) Reset() {
 	*x = ItemRead{}
-	mi := &file_keelson_v1_worker_proto_msgTypes[10]
+	mi := &file_keelson_v1_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1244,7 @@ func (x *ItemRead) String() string {
 func (*ItemRead) ProtoMessage() {}
 
 func (x *ItemRead) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_worker_proto_msgTypes[10]
+	mi := &file_keelson_v1_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1257,7 @@ func (x *ItemRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemRead.ProtoReflect.Descriptor instead.
 func (*ItemRead) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ItemRead) GetId() uint64 {
@@ -1207,7 +1300,7 @@ type ItemReadResult struct {
 
 func (x *ItemReadResult) Reset() {
 	*x = ItemReadResult{}
-	mi := &file_keelson_v1_worker_proto_msgTypes[11]
+	mi := &file_keelson_v1_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1312,7 @@ func (x *ItemReadResult) String() string {
 func (*ItemReadResult) ProtoMessage() {}
 
 func (x *ItemReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_worker_proto_msgTypes[11]
+	mi := &file_keelson_v1_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1325,7 @@ func (x *ItemReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemReadResult.ProtoReflect.Descriptor instead.
 func (*ItemReadResult) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ItemReadResult) GetId() uint64 {
@@ -1275,7 +1368,7 @@ type StepRequest struct {
 
 func (x *StepRequest) Reset() {
 	*x = StepRequest{}
-	mi := &file_keelson_v1_worker_proto_msgTypes[12]
+	mi := &file_keelson_v1_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1380,7 @@ func (x *StepRequest) String() string {
 func (*StepRequest) ProtoMessage() {}
 
 func (x *StepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_worker_proto_msgTypes[12]
+	mi := &file_keelson_v1_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1393,7 @@ func (x *StepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRequest.ProtoReflect.Descriptor instead.
 func (*StepRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StepRequest) GetId() uint64 {
@@ -1330,7 +1423,7 @@ type StepOutcome struct {
 
 func (x *StepOutcome) Reset() {
 	*x = StepOutcome{}
-	mi := &file_keelson_v1_worker_proto_msgTypes[13]
+	mi := &file_keelson_v1_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1435,7 @@ func (x *StepOutcome) String() string {
 func (*StepOutcome) ProtoMessage() {}
 
 func (x *StepOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_worker_proto_msgTypes[13]
+	mi := &file_keelson_v1_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1448,7 @@ func (x *StepOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepOutcome.ProtoReflect.Descriptor instead.
 func (*StepOutcome) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StepOutcome) GetId() uint64 {
@@ -1391,13 +1484,18 @@ type Delivery struct {
 	Table      string                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
 	// As Task.concurrency_limit of a Run task, and counted together with the tasks.
 	ConcurrencyLimit uint32 `protobuf:"varint,7,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not 0, the only effect is a request that times out this long after the node has sent the delivery. Once that time
+	// has passed since the receipt, the worker must not call the sink, and returns an error.
+	RequestTimeoutMs uint64 `protobuf:"varint,9,opt,name=request_timeout_ms,json=requestTimeoutMs,proto3" json:"request_timeout_ms,omitempty"`
+	// The number of consecutive failed attempts of the first effect.
+	FailureCount  uint32 `protobuf:"varint,10,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_keelson_v1_worker_proto_msgTypes[14]
+	mi := &file_keelson_v1_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1507,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_worker_proto_msgTypes[14]
+	mi := &file_keelson_v1_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1520,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Delivery) GetId() uint64 {
@@ -1474,6 +1572,20 @@ func (x *Delivery) GetConcurrencyLimit() uint32 {
 	return 0
 }
 
+func (x *Delivery) GetRequestTimeoutMs() uint64 {
+	if x != nil {
+		return x.RequestTimeoutMs
+	}
+	return 0
+}
+
+func (x *Delivery) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
 type SinkEffect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The same on every attempt, and different for every other effect.
@@ -1485,7 +1597,7 @@ type SinkEffect struct {
 
 func (x *SinkEffect) Reset() {
 	*x = SinkEffect{}
-	mi := &file_keelson_v1_worker_proto_msgTypes[15]
+	mi := &file_keelson_v1_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1609,7 @@ func (x *SinkEffect) String() string {
 func (*SinkEffect) ProtoMessage() {}
 
 func (x *SinkEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_worker_proto_msgTypes[15]
+	mi := &file_keelson_v1_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1622,7 @@ func (x *SinkEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkEffect.ProtoReflect.Descriptor instead.
 func (*SinkEffect) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SinkEffect) GetIdempotencyKey() string {
@@ -1533,13 +1645,17 @@ type DeliveryResult struct {
 	// The number of leading effects that the sink accepted.
 	DeliveredCount uint32 `protobuf:"varint,2,opt,name=delivered_count,json=deliveredCount,proto3" json:"delivered_count,omitempty"`
 	Error          string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The result of a request with a delivered_count of 1. More than 1 MiB makes the attempt a failed one.
+	Output []byte `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
+	// With error, ends a request with REPLY_STATUS_FAILED. The node ignores it for any other effect, and retries that.
+	IsPermanent   bool `protobuf:"varint,5,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeliveryResult) Reset() {
 	*x = DeliveryResult{}
-	mi := &file_keelson_v1_worker_proto_msgTypes[16]
+	mi := &file_keelson_v1_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1667,7 @@ func (x *DeliveryResult) String() string {
 func (*DeliveryResult) ProtoMessage() {}
 
 func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_worker_proto_msgTypes[16]
+	mi := &file_keelson_v1_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1680,7 @@ func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryResult.ProtoReflect.Descriptor instead.
 func (*DeliveryResult) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeliveryResult) GetId() uint64 {
@@ -1588,12 +1704,26 @@ func (x *DeliveryResult) GetError() string {
 	return ""
 }
 
+func (x *DeliveryResult) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *DeliveryResult) GetIsPermanent() bool {
+	if x != nil {
+		return x.IsPermanent
+	}
+	return false
+}
+
 var File_keelson_v1_worker_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x17keelson/v1/worker.proto\x12\n" +
-	"keelson.v1\x1a\x16keelson/v1/store.proto\"\xc4\x02\n" +
+	"keelson.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\"\xc4\x02\n" +
 	"\vWorkerBatch\x12<\n" +
 	"\fregistration\x18\x01 \x01(\v2\x18.keelson.v1.RegistrationR\fregistration\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.keelson.v1.TaskResultR\aresults\x12*\n" +
@@ -1640,7 +1770,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelson.v1.NodeAddressR\x05nodes\"J\n" +
 	"\vNodeAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\x90\x04\n" +
+	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xe4\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.keelson.v1.TaskKindR\x04kind\x12\x12\n" +
@@ -1660,7 +1790,9 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05table\x18\r \x01(\tR\x05table\x122\n" +
 	"\x15accepts_business_keys\x18\x0e \x01(\bR\x13acceptsBusinessKeys\x12%\n" +
 	"\x0eaccepts_expiry\x18\x1e \x01(\bR\racceptsExpiry\x12+\n" +
-	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimitJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xa4\x03\n" +
+	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimit\x12'\n" +
+	"\x05reply\x18\x12 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\x12)\n" +
+	"\x10accepts_requests\x18\x13 \x01(\bR\x0facceptsRequestsJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xa4\x03\n" +
 	"\n" +
 	"TaskResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1683,7 +1815,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\bdue_time\x18\x03 \x01(\x10R\adueTime\x12\x16\n" +
 	"\x06method\x18\x04 \x01(\tR\x06method\x12\x14\n" +
 	"\x05input\x18\x05 \x01(\fR\x05input\x12\x1a\n" +
-	"\brelative\x18\x06 \x01(\bR\brelative\"\xd2\x01\n" +
+	"\brelative\x18\x06 \x01(\bR\brelative\"\x8e\x02\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x04sink\x18\x01 \x01(\tR\x04sink\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12#\n" +
@@ -1692,7 +1824,13 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"workflowId\x12\x16\n" +
 	"\x06method\x18\x05 \x01(\tR\x06method\x12\x19\n" +
 	"\bdelay_ms\x18\x06 \x01(\x04R\adelayMs\x12!\n" +
-	"\fbusiness_key\x18\a \x01(\tR\vbusinessKey\"\x8a\x01\n" +
+	"\fbusiness_key\x18\a \x01(\tR\vbusinessKey\x12:\n" +
+	"\freply_target\x18\b \x01(\v2\x17.keelson.v1.ReplyTargetR\vreplyTarget\"X\n" +
+	"\vReplyTarget\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\tR\x06method\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\x04R\ttimeoutMs\"\x8a\x01\n" +
 	"\bItemRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\atask_id\x18\x02 \x01(\x04R\x06taskId\x12(\n" +
@@ -1709,7 +1847,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\vStepOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xde\x01\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xb1\x02\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x12\n" +
@@ -1718,15 +1856,20 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"workflowId\x120\n" +
 	"\aeffects\x18\x05 \x03(\v2\x16.keelson.v1.SinkEffectR\aeffects\x12\x14\n" +
 	"\x05table\x18\x06 \x01(\tR\x05table\x12+\n" +
-	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimitJ\x04\b\b\x10\t\"O\n" +
+	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimit\x12,\n" +
+	"\x12request_timeout_ms\x18\t \x01(\x04R\x10requestTimeoutMs\x12#\n" +
+	"\rfailure_count\x18\n" +
+	" \x01(\rR\ffailureCountJ\x04\b\b\x10\t\"O\n" +
 	"\n" +
 	"SinkEffect\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"_\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x9a\x01\n" +
 	"\x0eDeliveryResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x0fdelivered_count\x18\x02 \x01(\rR\x0edeliveredCount\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error*Q\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12\x16\n" +
+	"\x06output\x18\x04 \x01(\fR\x06output\x12!\n" +
+	"\fis_permanent\x18\x05 \x01(\bR\visPermanent*Q\n" +
 	"\bTaskKind\x12\x15\n" +
 	"\x11TASK_KIND_HANDLER\x10\x00\x12\x11\n" +
 	"\rTASK_KIND_RUN\x10\x01\x12\x1b\n" +
@@ -1751,7 +1894,7 @@ func file_keelson_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_keelson_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_keelson_v1_worker_proto_goTypes = []any{
 	(TaskKind)(0),          // 0: keelson.v1.TaskKind
 	(Disposition)(0),       // 1: keelson.v1.Disposition
@@ -1765,52 +1908,56 @@ var file_keelson_v1_worker_proto_goTypes = []any{
 	(*TaskResult)(nil),     // 9: keelson.v1.TaskResult
 	(*TimerChange)(nil),    // 10: keelson.v1.TimerChange
 	(*Effect)(nil),         // 11: keelson.v1.Effect
-	(*ItemRead)(nil),       // 12: keelson.v1.ItemRead
-	(*ItemReadResult)(nil), // 13: keelson.v1.ItemReadResult
-	(*StepRequest)(nil),    // 14: keelson.v1.StepRequest
-	(*StepOutcome)(nil),    // 15: keelson.v1.StepOutcome
-	(*Delivery)(nil),       // 16: keelson.v1.Delivery
-	(*SinkEffect)(nil),     // 17: keelson.v1.SinkEffect
-	(*DeliveryResult)(nil), // 18: keelson.v1.DeliveryResult
-	(*Condition)(nil),      // 19: keelson.v1.Condition
-	(*Mutation)(nil),       // 20: keelson.v1.Mutation
-	(*GetRequest)(nil),     // 21: keelson.v1.GetRequest
-	(*ScanRequest)(nil),    // 22: keelson.v1.ScanRequest
-	(*GetResponse)(nil),    // 23: keelson.v1.GetResponse
-	(*ScanResponse)(nil),   // 24: keelson.v1.ScanResponse
+	(*ReplyTarget)(nil),    // 12: keelson.v1.ReplyTarget
+	(*ItemRead)(nil),       // 13: keelson.v1.ItemRead
+	(*ItemReadResult)(nil), // 14: keelson.v1.ItemReadResult
+	(*StepRequest)(nil),    // 15: keelson.v1.StepRequest
+	(*StepOutcome)(nil),    // 16: keelson.v1.StepOutcome
+	(*Delivery)(nil),       // 17: keelson.v1.Delivery
+	(*SinkEffect)(nil),     // 18: keelson.v1.SinkEffect
+	(*DeliveryResult)(nil), // 19: keelson.v1.DeliveryResult
+	(*Reply)(nil),          // 20: keelson.v1.Reply
+	(*Condition)(nil),      // 21: keelson.v1.Condition
+	(*Mutation)(nil),       // 22: keelson.v1.Mutation
+	(*GetRequest)(nil),     // 23: keelson.v1.GetRequest
+	(*ScanRequest)(nil),    // 24: keelson.v1.ScanRequest
+	(*GetResponse)(nil),    // 25: keelson.v1.GetResponse
+	(*ScanResponse)(nil),   // 26: keelson.v1.ScanResponse
 }
 var file_keelson_v1_worker_proto_depIdxs = []int32{
 	4,  // 0: keelson.v1.WorkerBatch.registration:type_name -> keelson.v1.Registration
 	9,  // 1: keelson.v1.WorkerBatch.results:type_name -> keelson.v1.TaskResult
-	12, // 2: keelson.v1.WorkerBatch.reads:type_name -> keelson.v1.ItemRead
-	14, // 3: keelson.v1.WorkerBatch.step_requests:type_name -> keelson.v1.StepRequest
-	18, // 4: keelson.v1.WorkerBatch.delivery_results:type_name -> keelson.v1.DeliveryResult
+	13, // 2: keelson.v1.WorkerBatch.reads:type_name -> keelson.v1.ItemRead
+	15, // 3: keelson.v1.WorkerBatch.step_requests:type_name -> keelson.v1.StepRequest
+	19, // 4: keelson.v1.WorkerBatch.delivery_results:type_name -> keelson.v1.DeliveryResult
 	8,  // 5: keelson.v1.NodeBatch.tasks:type_name -> keelson.v1.Task
-	13, // 6: keelson.v1.NodeBatch.read_results:type_name -> keelson.v1.ItemReadResult
-	15, // 7: keelson.v1.NodeBatch.step_outcomes:type_name -> keelson.v1.StepOutcome
-	16, // 8: keelson.v1.NodeBatch.deliveries:type_name -> keelson.v1.Delivery
+	14, // 6: keelson.v1.NodeBatch.read_results:type_name -> keelson.v1.ItemReadResult
+	16, // 7: keelson.v1.NodeBatch.step_outcomes:type_name -> keelson.v1.StepOutcome
+	17, // 8: keelson.v1.NodeBatch.deliveries:type_name -> keelson.v1.Delivery
 	6,  // 9: keelson.v1.NodeBatch.assignment:type_name -> keelson.v1.Assignment
 	7,  // 10: keelson.v1.NodeBatch.invitations:type_name -> keelson.v1.NodeAddress
 	5,  // 11: keelson.v1.Registration.types:type_name -> keelson.v1.WorkflowType
 	7,  // 12: keelson.v1.Assignment.nodes:type_name -> keelson.v1.NodeAddress
 	0,  // 13: keelson.v1.Task.kind:type_name -> keelson.v1.TaskKind
-	19, // 14: keelson.v1.TaskResult.conditions:type_name -> keelson.v1.Condition
-	20, // 15: keelson.v1.TaskResult.mutations:type_name -> keelson.v1.Mutation
-	10, // 16: keelson.v1.TaskResult.timers:type_name -> keelson.v1.TimerChange
-	11, // 17: keelson.v1.TaskResult.effects:type_name -> keelson.v1.Effect
-	1,  // 18: keelson.v1.TaskResult.disposition:type_name -> keelson.v1.Disposition
-	21, // 19: keelson.v1.ItemRead.get:type_name -> keelson.v1.GetRequest
-	22, // 20: keelson.v1.ItemRead.scan:type_name -> keelson.v1.ScanRequest
-	23, // 21: keelson.v1.ItemReadResult.get:type_name -> keelson.v1.GetResponse
-	24, // 22: keelson.v1.ItemReadResult.scan:type_name -> keelson.v1.ScanResponse
-	17, // 23: keelson.v1.Delivery.effects:type_name -> keelson.v1.SinkEffect
-	2,  // 24: keelson.v1.WorkerService.Attach:input_type -> keelson.v1.WorkerBatch
-	3,  // 25: keelson.v1.WorkerService.Attach:output_type -> keelson.v1.NodeBatch
-	25, // [25:26] is the sub-list for method output_type
-	24, // [24:25] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 14: keelson.v1.Task.reply:type_name -> keelson.v1.Reply
+	21, // 15: keelson.v1.TaskResult.conditions:type_name -> keelson.v1.Condition
+	22, // 16: keelson.v1.TaskResult.mutations:type_name -> keelson.v1.Mutation
+	10, // 17: keelson.v1.TaskResult.timers:type_name -> keelson.v1.TimerChange
+	11, // 18: keelson.v1.TaskResult.effects:type_name -> keelson.v1.Effect
+	1,  // 19: keelson.v1.TaskResult.disposition:type_name -> keelson.v1.Disposition
+	12, // 20: keelson.v1.Effect.reply_target:type_name -> keelson.v1.ReplyTarget
+	23, // 21: keelson.v1.ItemRead.get:type_name -> keelson.v1.GetRequest
+	24, // 22: keelson.v1.ItemRead.scan:type_name -> keelson.v1.ScanRequest
+	25, // 23: keelson.v1.ItemReadResult.get:type_name -> keelson.v1.GetResponse
+	26, // 24: keelson.v1.ItemReadResult.scan:type_name -> keelson.v1.ScanResponse
+	18, // 25: keelson.v1.Delivery.effects:type_name -> keelson.v1.SinkEffect
+	2,  // 26: keelson.v1.WorkerService.Attach:input_type -> keelson.v1.WorkerBatch
+	3,  // 27: keelson.v1.WorkerService.Attach:output_type -> keelson.v1.NodeBatch
+	27, // [27:28] is the sub-list for method output_type
+	26, // [26:27] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_worker_proto_init() }
@@ -1819,6 +1966,7 @@ func file_keelson_v1_worker_proto_init() {
 		return
 	}
 	file_keelson_v1_store_proto_init()
+	file_keelson_v1_workflow_proto_init()
 	file_keelson_v1_worker_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1826,7 +1974,7 @@ func file_keelson_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_worker_proto_rawDesc), len(file_keelson_v1_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -149,6 +149,61 @@ func (StuckReason) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{1}
 }
 
+type ReplyStatus int32
+
+const (
+	// The request has no reply yet. A reply step never has this status.
+	ReplyStatus_REPLY_STATUS_UNSPECIFIED ReplyStatus = 0
+	ReplyStatus_REPLY_STATUS_OK          ReplyStatus = 1
+	// The sink has returned a permanent error, the receiving handler has failed, or the receiving workflow has ended.
+	ReplyStatus_REPLY_STATUS_FAILED ReplyStatus = 2
+	// The outcome is unknown: an attempt that started before the timeout may have succeeded, or may still succeed.
+	ReplyStatus_REPLY_STATUS_TIMED_OUT ReplyStatus = 3
+)
+
+// Enum value maps for ReplyStatus.
+var (
+	ReplyStatus_name = map[int32]string{
+		0: "REPLY_STATUS_UNSPECIFIED",
+		1: "REPLY_STATUS_OK",
+		2: "REPLY_STATUS_FAILED",
+		3: "REPLY_STATUS_TIMED_OUT",
+	}
+	ReplyStatus_value = map[string]int32{
+		"REPLY_STATUS_UNSPECIFIED": 0,
+		"REPLY_STATUS_OK":          1,
+		"REPLY_STATUS_FAILED":      2,
+		"REPLY_STATUS_TIMED_OUT":   3,
+	}
+)
+
+func (x ReplyStatus) Enum() *ReplyStatus {
+	p := new(ReplyStatus)
+	*p = x
+	return p
+}
+
+func (x ReplyStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplyStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_v1_workflow_proto_enumTypes[2].Descriptor()
+}
+
+func (ReplyStatus) Type() protoreflect.EnumType {
+	return &file_keelson_v1_workflow_proto_enumTypes[2]
+}
+
+func (x ReplyStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplyStatus.Descriptor instead.
+func (ReplyStatus) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{2}
+}
+
 type CallRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Type   string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -484,7 +539,7 @@ func (x *DescribeRequest) GetAfterDeadLetterId() string {
 	return ""
 }
 
-// DescribeResponse lists at most 100 inbox messages, timers, outboxes and dead letters each.
+// DescribeResponse lists at most 100 inbox messages, timers, requests, outboxes and dead letters each.
 type DescribeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status WorkflowStatus         `protobuf:"varint,1,opt,name=status,proto3,enum=keelson.v1.WorkflowStatus" json:"status,omitempty"`
@@ -511,7 +566,10 @@ type DescribeResponse struct {
 	RunningMethod   string `protobuf:"bytes,15,opt,name=running_method,json=runningMethod,proto3" json:"running_method,omitempty"`
 	DeadLetterCount uint64 `protobuf:"varint,16,opt,name=dead_letter_count,json=deadLetterCount,proto3" json:"dead_letter_count,omitempty"`
 	// The list also ends after 1 MiB of inputs.
-	DeadLetters   []*DeadLetter `protobuf:"bytes,17,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	DeadLetters []*DeadLetter `protobuf:"bytes,17,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	// The requests whose reply steps have not committed. They are not counted as timers.
+	RequestCount  uint64         `protobuf:"varint,18,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	OpenRequests  []*OpenRequest `protobuf:"bytes,19,rep,name=open_requests,json=openRequests,proto3" json:"open_requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +723,188 @@ func (x *DescribeResponse) GetDeadLetters() []*DeadLetter {
 	return nil
 }
 
+func (x *DescribeResponse) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetOpenRequests() []*OpenRequest {
+	if x != nil {
+		return x.OpenRequests
+	}
+	return nil
+}
+
+// Reply describes the end of a request, apart from its output.
+type Reply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name that the requesting step has chosen.
+	Name   string      `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Status ReplyStatus `protobuf:"varint,2,opt,name=status,proto3,enum=keelson.v1.ReplyStatus" json:"status,omitempty"`
+	// Set with REPLY_STATUS_FAILED.
+	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// For a sink, the key of all attempts.
+	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// In a task, the number of the workflow's other requests whose reply steps have not committed.
+	PendingCount uint32 `protobuf:"varint,5,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	// The sink, or else the workflow, that was asked.
+	Sink          string `protobuf:"bytes,6,opt,name=sink,proto3" json:"sink,omitempty"`
+	WorkflowType  string `protobuf:"bytes,7,opt,name=workflow_type,json=workflowType,proto3" json:"workflow_type,omitempty"`
+	WorkflowId    string `protobuf:"bytes,8,opt,name=workflow_id,json=workflowId,proto3" json:"workflow_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reply) Reset() {
+	*x = Reply{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reply) ProtoMessage() {}
+
+func (x *Reply) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reply.ProtoReflect.Descriptor instead.
+func (*Reply) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Reply) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Reply) GetStatus() ReplyStatus {
+	if x != nil {
+		return x.Status
+	}
+	return ReplyStatus_REPLY_STATUS_UNSPECIFIED
+}
+
+func (x *Reply) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *Reply) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *Reply) GetPendingCount() uint32 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
+}
+
+func (x *Reply) GetSink() string {
+	if x != nil {
+		return x.Sink
+	}
+	return ""
+}
+
+func (x *Reply) GetWorkflowType() string {
+	if x != nil {
+		return x.WorkflowType
+	}
+	return ""
+}
+
+func (x *Reply) GetWorkflowId() string {
+	if x != nil {
+		return x.WorkflowId
+	}
+	return ""
+}
+
+type OpenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The method of the reply step.
+	Method string `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	// The time of the timeout, or that of the reply's arrival.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	Reply         *Reply                 `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenRequest) Reset() {
+	*x = OpenRequest{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenRequest) ProtoMessage() {}
+
+func (x *OpenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
+func (*OpenRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OpenRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *OpenRequest) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *OpenRequest) GetReply() *Reply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
 // DeadLetter is an acknowledged message that no handler will receive: its workflow has ended, or an operator skipped it.
 type DeadLetter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -673,14 +913,16 @@ type DeadLetter struct {
 	Method string `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
 	Input  []byte `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
 	// The arrival time, or the due time of a delayed message or a timer.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	// Set for a request that was open when its workflow ended, or whose reply was skipped. input is then the reply's output.
+	Reply         *Reply `protobuf:"bytes,5,opt,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeadLetter) Reset() {
 	*x = DeadLetter{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +934,7 @@ func (x *DeadLetter) String() string {
 func (*DeadLetter) ProtoMessage() {}
 
 func (x *DeadLetter) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +947,7 @@ func (x *DeadLetter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
 func (*DeadLetter) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeadLetter) GetId() string {
@@ -736,6 +978,13 @@ func (x *DeadLetter) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *DeadLetter) GetReply() *Reply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
 type PendingMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty unless the message is a timer.
@@ -749,7 +998,7 @@ type PendingMessage struct {
 
 func (x *PendingMessage) Reset() {
 	*x = PendingMessage{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +1010,7 @@ func (x *PendingMessage) String() string {
 func (*PendingMessage) ProtoMessage() {}
 
 func (x *PendingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +1023,7 @@ func (x *PendingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMessage.ProtoReflect.Descriptor instead.
 func (*PendingMessage) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingMessage) GetTimerName() string {
@@ -813,7 +1062,7 @@ type OutboxSummary struct {
 
 func (x *OutboxSummary) Reset() {
 	*x = OutboxSummary{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1074,7 @@ func (x *OutboxSummary) String() string {
 func (*OutboxSummary) ProtoMessage() {}
 
 func (x *OutboxSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1087,7 @@ func (x *OutboxSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxSummary.ProtoReflect.Descriptor instead.
 func (*OutboxSummary) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutboxSummary) GetSink() string {
@@ -901,7 +1150,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1162,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1175,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRequest) GetTable() string {
@@ -982,7 +1231,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1243,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1256,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListResponse) GetWorkflows() []*WorkflowSummary {
@@ -1039,7 +1288,7 @@ type WorkflowSummary struct {
 
 func (x *WorkflowSummary) Reset() {
 	*x = WorkflowSummary{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1300,7 @@ func (x *WorkflowSummary) String() string {
 func (*WorkflowSummary) ProtoMessage() {}
 
 func (x *WorkflowSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1313,7 @@ func (x *WorkflowSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkflowSummary.ProtoReflect.Descriptor instead.
 func (*WorkflowSummary) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WorkflowSummary) GetType() string {
@@ -1117,7 +1366,7 @@ type RetryRequest struct {
 
 func (x *RetryRequest) Reset() {
 	*x = RetryRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1378,7 @@ func (x *RetryRequest) String() string {
 func (*RetryRequest) ProtoMessage() {}
 
 func (x *RetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1391,7 @@ func (x *RetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
 func (*RetryRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetryRequest) GetType() string {
@@ -1188,7 +1437,7 @@ type RetryResponse struct {
 
 func (x *RetryResponse) Reset() {
 	*x = RetryResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1449,7 @@ func (x *RetryResponse) String() string {
 func (*RetryResponse) ProtoMessage() {}
 
 func (x *RetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1462,7 @@ func (x *RetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
 func (*RetryResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{15}
 }
 
 type CancelRequest struct {
@@ -1231,7 +1480,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1492,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1505,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelRequest) GetType() string {
@@ -1302,7 +1551,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1563,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1576,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{17}
 }
 
 type DeleteDeadLettersRequest struct {
@@ -1345,7 +1594,7 @@ type DeleteDeadLettersRequest struct {
 
 func (x *DeleteDeadLettersRequest) Reset() {
 	*x = DeleteDeadLettersRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1606,7 @@ func (x *DeleteDeadLettersRequest) String() string {
 func (*DeleteDeadLettersRequest) ProtoMessage() {}
 
 func (x *DeleteDeadLettersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1619,7 @@ func (x *DeleteDeadLettersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDeadLettersRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDeadLettersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteDeadLettersRequest) GetType() string {
@@ -1416,7 +1665,7 @@ type DeleteDeadLettersResponse struct {
 
 func (x *DeleteDeadLettersResponse) Reset() {
 	*x = DeleteDeadLettersResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1677,7 @@ func (x *DeleteDeadLettersResponse) String() string {
 func (*DeleteDeadLettersResponse) ProtoMessage() {}
 
 func (x *DeleteDeadLettersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1690,7 @@ func (x *DeleteDeadLettersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDeadLettersResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDeadLettersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{19}
 }
 
 var File_keelson_v1_workflow_proto protoreflect.FileDescriptor
@@ -1475,7 +1724,7 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\tR\x05table\x12/\n" +
-	"\x14after_dead_letter_id\x18\x04 \x01(\tR\x11afterDeadLetterId\"\xd0\x05\n" +
+	"\x14after_dead_letter_id\x18\x04 \x01(\tR\x11afterDeadLetterId\"\xb3\x06\n" +
 	"\x10DescribeResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12+\n" +
 	"\x11activation_number\x18\x02 \x01(\x04R\x10activationNumber\x12\x16\n" +
@@ -1498,13 +1747,30 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\rfailure_count\x18\x0e \x01(\rR\ffailureCount\x12%\n" +
 	"\x0erunning_method\x18\x0f \x01(\tR\rrunningMethod\x12*\n" +
 	"\x11dead_letter_count\x18\x10 \x01(\x04R\x0fdeadLetterCount\x129\n" +
-	"\fdead_letters\x18\x11 \x03(\v2\x16.keelson.v1.DeadLetterR\vdeadLetters\"z\n" +
+	"\fdead_letters\x18\x11 \x03(\v2\x16.keelson.v1.DeadLetterR\vdeadLetters\x12#\n" +
+	"\rrequest_count\x18\x12 \x01(\x04R\frequestCount\x12<\n" +
+	"\ropen_requests\x18\x13 \x03(\v2\x17.keelson.v1.OpenRequestR\fopenRequests\"\x8a\x02\n" +
+	"\x05Reply\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x17.keelson.v1.ReplyStatusR\x06status\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12'\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x12#\n" +
+	"\rpending_count\x18\x05 \x01(\rR\fpendingCount\x12\x12\n" +
+	"\x04sink\x18\x06 \x01(\tR\x04sink\x12#\n" +
+	"\rworkflow_type\x18\a \x01(\tR\fworkflowType\x12\x1f\n" +
+	"\vworkflow_id\x18\b \x01(\tR\n" +
+	"workflowId\"~\n" +
+	"\vOpenRequest\x12\x16\n" +
+	"\x06method\x18\x01 \x01(\tR\x06method\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
+	"\x05reply\x18\x03 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\"\xa3\x01\n" +
 	"\n" +
 	"DeadLetter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12.\n" +
-	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"w\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
+	"\x05reply\x18\x05 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\"w\n" +
 	"\x0ePendingMessage\x12\x1d\n" +
 	"\n" +
 	"timer_name\x18\x01 \x01(\tR\ttimerName\x12\x16\n" +
@@ -1574,7 +1840,12 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x16STUCK_REASON_NO_WORKER\x10\x03\x12\x1d\n" +
 	"\x19STUCK_REASON_DEAD_LETTERS\x10\x04\x12\x1d\n" +
 	"\x19STUCK_REASON_LOST_WORKERS\x10\x05\x12\x1a\n" +
-	"\x16STUCK_REASON_CONFLICTS\x10\x062\xea\x03\n" +
+	"\x16STUCK_REASON_CONFLICTS\x10\x06*u\n" +
+	"\vReplyStatus\x12\x1c\n" +
+	"\x18REPLY_STATUS_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fREPLY_STATUS_OK\x10\x01\x12\x17\n" +
+	"\x13REPLY_STATUS_FAILED\x10\x02\x12\x1a\n" +
+	"\x16REPLY_STATUS_TIMED_OUT\x10\x032\xea\x03\n" +
 	"\x0fWorkflowService\x129\n" +
 	"\x04Call\x12\x17.keelson.v1.CallRequest\x1a\x18.keelson.v1.CallResponse\x129\n" +
 	"\x04Send\x12\x17.keelson.v1.SendRequest\x1a\x18.keelson.v1.SendResponse\x12E\n" +
@@ -1596,64 +1867,72 @@ func file_keelson_v1_workflow_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_workflow_proto_rawDescData
 }
 
-var file_keelson_v1_workflow_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_keelson_v1_workflow_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_keelson_v1_workflow_proto_goTypes = []any{
 	(WorkflowStatus)(0),               // 0: keelson.v1.WorkflowStatus
 	(StuckReason)(0),                  // 1: keelson.v1.StuckReason
-	(*CallRequest)(nil),               // 2: keelson.v1.CallRequest
-	(*CallResponse)(nil),              // 3: keelson.v1.CallResponse
-	(*SendRequest)(nil),               // 4: keelson.v1.SendRequest
-	(*SendResponse)(nil),              // 5: keelson.v1.SendResponse
-	(*DescribeRequest)(nil),           // 6: keelson.v1.DescribeRequest
-	(*DescribeResponse)(nil),          // 7: keelson.v1.DescribeResponse
-	(*DeadLetter)(nil),                // 8: keelson.v1.DeadLetter
-	(*PendingMessage)(nil),            // 9: keelson.v1.PendingMessage
-	(*OutboxSummary)(nil),             // 10: keelson.v1.OutboxSummary
-	(*ListRequest)(nil),               // 11: keelson.v1.ListRequest
-	(*ListResponse)(nil),              // 12: keelson.v1.ListResponse
-	(*WorkflowSummary)(nil),           // 13: keelson.v1.WorkflowSummary
-	(*RetryRequest)(nil),              // 14: keelson.v1.RetryRequest
-	(*RetryResponse)(nil),             // 15: keelson.v1.RetryResponse
-	(*CancelRequest)(nil),             // 16: keelson.v1.CancelRequest
-	(*CancelResponse)(nil),            // 17: keelson.v1.CancelResponse
-	(*DeleteDeadLettersRequest)(nil),  // 18: keelson.v1.DeleteDeadLettersRequest
-	(*DeleteDeadLettersResponse)(nil), // 19: keelson.v1.DeleteDeadLettersResponse
-	(*durationpb.Duration)(nil),       // 20: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 21: google.protobuf.Timestamp
+	(ReplyStatus)(0),                  // 2: keelson.v1.ReplyStatus
+	(*CallRequest)(nil),               // 3: keelson.v1.CallRequest
+	(*CallResponse)(nil),              // 4: keelson.v1.CallResponse
+	(*SendRequest)(nil),               // 5: keelson.v1.SendRequest
+	(*SendResponse)(nil),              // 6: keelson.v1.SendResponse
+	(*DescribeRequest)(nil),           // 7: keelson.v1.DescribeRequest
+	(*DescribeResponse)(nil),          // 8: keelson.v1.DescribeResponse
+	(*Reply)(nil),                     // 9: keelson.v1.Reply
+	(*OpenRequest)(nil),               // 10: keelson.v1.OpenRequest
+	(*DeadLetter)(nil),                // 11: keelson.v1.DeadLetter
+	(*PendingMessage)(nil),            // 12: keelson.v1.PendingMessage
+	(*OutboxSummary)(nil),             // 13: keelson.v1.OutboxSummary
+	(*ListRequest)(nil),               // 14: keelson.v1.ListRequest
+	(*ListResponse)(nil),              // 15: keelson.v1.ListResponse
+	(*WorkflowSummary)(nil),           // 16: keelson.v1.WorkflowSummary
+	(*RetryRequest)(nil),              // 17: keelson.v1.RetryRequest
+	(*RetryResponse)(nil),             // 18: keelson.v1.RetryResponse
+	(*CancelRequest)(nil),             // 19: keelson.v1.CancelRequest
+	(*CancelResponse)(nil),            // 20: keelson.v1.CancelResponse
+	(*DeleteDeadLettersRequest)(nil),  // 21: keelson.v1.DeleteDeadLettersRequest
+	(*DeleteDeadLettersResponse)(nil), // 22: keelson.v1.DeleteDeadLettersResponse
+	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 24: google.protobuf.Timestamp
 }
 var file_keelson_v1_workflow_proto_depIdxs = []int32{
-	20, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
+	23, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
 	0,  // 1: keelson.v1.DescribeResponse.status:type_name -> keelson.v1.WorkflowStatus
-	9,  // 2: keelson.v1.DescribeResponse.inbox_messages:type_name -> keelson.v1.PendingMessage
-	9,  // 3: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
-	10, // 4: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
-	8,  // 5: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter
-	21, // 6: keelson.v1.DeadLetter.time:type_name -> google.protobuf.Timestamp
-	21, // 7: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
-	0,  // 8: keelson.v1.ListRequest.status:type_name -> keelson.v1.WorkflowStatus
-	13, // 9: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
-	0,  // 10: keelson.v1.WorkflowSummary.status:type_name -> keelson.v1.WorkflowStatus
-	1,  // 11: keelson.v1.WorkflowSummary.stuck_reason:type_name -> keelson.v1.StuckReason
-	2,  // 12: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
-	4,  // 13: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
-	6,  // 14: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
-	11, // 15: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
-	14, // 16: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
-	16, // 17: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
-	18, // 18: keelson.v1.WorkflowService.DeleteDeadLetters:input_type -> keelson.v1.DeleteDeadLettersRequest
-	3,  // 19: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
-	5,  // 20: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
-	7,  // 21: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
-	12, // 22: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
-	15, // 23: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
-	17, // 24: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
-	19, // 25: keelson.v1.WorkflowService.DeleteDeadLetters:output_type -> keelson.v1.DeleteDeadLettersResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 2: keelson.v1.DescribeResponse.inbox_messages:type_name -> keelson.v1.PendingMessage
+	12, // 3: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
+	13, // 4: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
+	11, // 5: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter
+	10, // 6: keelson.v1.DescribeResponse.open_requests:type_name -> keelson.v1.OpenRequest
+	2,  // 7: keelson.v1.Reply.status:type_name -> keelson.v1.ReplyStatus
+	24, // 8: keelson.v1.OpenRequest.time:type_name -> google.protobuf.Timestamp
+	9,  // 9: keelson.v1.OpenRequest.reply:type_name -> keelson.v1.Reply
+	24, // 10: keelson.v1.DeadLetter.time:type_name -> google.protobuf.Timestamp
+	9,  // 11: keelson.v1.DeadLetter.reply:type_name -> keelson.v1.Reply
+	24, // 12: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
+	0,  // 13: keelson.v1.ListRequest.status:type_name -> keelson.v1.WorkflowStatus
+	16, // 14: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
+	0,  // 15: keelson.v1.WorkflowSummary.status:type_name -> keelson.v1.WorkflowStatus
+	1,  // 16: keelson.v1.WorkflowSummary.stuck_reason:type_name -> keelson.v1.StuckReason
+	3,  // 17: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
+	5,  // 18: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
+	7,  // 19: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
+	14, // 20: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
+	17, // 21: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
+	19, // 22: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
+	21, // 23: keelson.v1.WorkflowService.DeleteDeadLetters:input_type -> keelson.v1.DeleteDeadLettersRequest
+	4,  // 24: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
+	6,  // 25: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
+	8,  // 26: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
+	15, // 27: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
+	18, // 28: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
+	20, // 29: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
+	22, // 30: keelson.v1.WorkflowService.DeleteDeadLetters:output_type -> keelson.v1.DeleteDeadLettersResponse
+	24, // [24:31] is the sub-list for method output_type
+	17, // [17:24] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_workflow_proto_init() }
@@ -1666,8 +1945,8 @@ func file_keelson_v1_workflow_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_workflow_proto_rawDesc), len(file_keelson_v1_workflow_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   18,
+			NumEnums:      3,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

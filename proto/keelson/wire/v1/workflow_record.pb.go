@@ -56,8 +56,10 @@ type WorkflowControl struct {
 	// the last loss, at which the backoff begins. Release 0.4.0 sets these only for the saved counts, and retries at once.
 	HasMessageLoss bool `protobuf:"varint,18,opt,name=has_message_loss,json=hasMessageLoss,proto3" json:"has_message_loss,omitempty"`
 	HasRunLoss     bool `protobuf:"varint,19,opt,name=has_run_loss,json=hasRunLoss,proto3" json:"has_run_loss,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The part of timer_count that is open requests. From cluster version 5 on.
+	RequestCount  uint32 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkflowControl) Reset() {
@@ -223,6 +225,13 @@ func (x *WorkflowControl) GetHasRunLoss() bool {
 	return false
 }
 
+func (x *WorkflowControl) GetRequestCount() uint32 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
 // StoredMessage is an inbox message, a timer or an outbox entry.
 type StoredMessage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -256,8 +265,17 @@ type StoredMessage struct {
 	TimeWithoutSteps int64 `protobuf:"varint,20,opt,name=time_without_steps,json=timeWithoutSteps,proto3" json:"time_without_steps,omitempty"`
 	// A call or a resident step has sent the message. No other step can have its cause, so the receiver stores no receipt.
 	HasUniqueCause bool `protobuf:"varint,21,opt,name=has_unique_cause,json=hasUniqueCause,proto3" json:"has_unique_cause,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a request to a workflow and in its reply, the timer name of the requester's record.
+	RequestName []byte `protobuf:"bytes,14,opt,name=request_name,json=requestName,proto3" json:"request_name,omitempty"`
+	// The timeout of a request to a workflow, as the cluster's time minus ClusterTime.step_total.
+	RequestDeadline int64 `protobuf:"varint,15,opt,name=request_deadline,json=requestDeadline,proto3" json:"request_deadline,omitempty"`
+	// Set in the requester's record, and in the message that carries a workflow's reply. payload is then the output.
+	Reply *v1.Reply `protobuf:"bytes,16,opt,name=reply,proto3" json:"reply,omitempty"`
+	// The workflow that has sent a request in an inbox.
+	SenderType    string `protobuf:"bytes,17,opt,name=sender_type,json=senderType,proto3" json:"sender_type,omitempty"`
+	SenderId      string `protobuf:"bytes,18,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredMessage) Reset() {
@@ -393,6 +411,41 @@ func (x *StoredMessage) GetHasUniqueCause() bool {
 		return x.HasUniqueCause
 	}
 	return false
+}
+
+func (x *StoredMessage) GetRequestName() []byte {
+	if x != nil {
+		return x.RequestName
+	}
+	return nil
+}
+
+func (x *StoredMessage) GetRequestDeadline() int64 {
+	if x != nil {
+		return x.RequestDeadline
+	}
+	return 0
+}
+
+func (x *StoredMessage) GetReply() *v1.Reply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *StoredMessage) GetSenderType() string {
+	if x != nil {
+		return x.SenderType
+	}
+	return ""
+}
+
+func (x *StoredMessage) GetSenderId() string {
+	if x != nil {
+		return x.SenderId
+	}
+	return ""
 }
 
 // OutboxControl is the stored record of a workflow's undelivered effects for one destination.
@@ -842,7 +895,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xec\x05\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\x91\x06\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -870,7 +923,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\rrun_wake_time\x18\x11 \x01(\x03R\vrunWakeTime\x12(\n" +
 	"\x10has_message_loss\x18\x12 \x01(\bR\x0ehasMessageLoss\x12 \n" +
 	"\fhas_run_loss\x18\x13 \x01(\bR\n" +
-	"hasRunLoss\"\xf6\x03\n" +
+	"hasRunLoss\x12#\n" +
+	"\rrequest_count\x18\x14 \x01(\rR\frequestCount\"\xab\x05\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +
@@ -888,7 +942,13 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x14configuration_number\x18\f \x01(\x06R\x13configurationNumber\x12'\n" +
 	"\x0frestored_number\x18\r \x01(\x06R\x0erestoredNumber\x12,\n" +
 	"\x12time_without_steps\x18\x14 \x01(\x03R\x10timeWithoutSteps\x12(\n" +
-	"\x10has_unique_cause\x18\x15 \x01(\bR\x0ehasUniqueCause\"\xa3\x02\n" +
+	"\x10has_unique_cause\x18\x15 \x01(\bR\x0ehasUniqueCause\x12!\n" +
+	"\frequest_name\x18\x0e \x01(\fR\vrequestName\x12)\n" +
+	"\x10request_deadline\x18\x0f \x01(\x03R\x0frequestDeadline\x12'\n" +
+	"\x05reply\x18\x10 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\x12\x1f\n" +
+	"\vsender_type\x18\x11 \x01(\tR\n" +
+	"senderType\x12\x1b\n" +
+	"\tsender_id\x18\x12 \x01(\tR\bsenderId\"\xa3\x02\n" +
 	"\rOutboxControl\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\x04R\x04tail\x12\x1b\n" +
@@ -952,15 +1012,17 @@ var file_keelson_wire_v1_workflow_record_proto_goTypes = []any{
 	(*StartResidentRequest)(nil),   // 5: keelson.wire.v1.StartResidentRequest
 	(*WorkerDiscoveryRequest)(nil), // 6: keelson.wire.v1.WorkerDiscoveryRequest
 	(v1.WorkflowStatus)(0),         // 7: keelson.v1.WorkflowStatus
+	(*v1.Reply)(nil),               // 8: keelson.v1.Reply
 }
 var file_keelson_wire_v1_workflow_record_proto_depIdxs = []int32{
 	7, // 0: keelson.wire.v1.WorkflowControl.status:type_name -> keelson.v1.WorkflowStatus
-	1, // 1: keelson.wire.v1.TransferRequest.messages:type_name -> keelson.wire.v1.StoredMessage
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 1: keelson.wire.v1.StoredMessage.reply:type_name -> keelson.v1.Reply
+	1, // 2: keelson.wire.v1.TransferRequest.messages:type_name -> keelson.wire.v1.StoredMessage
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_workflow_record_proto_init() }
