@@ -197,7 +197,7 @@ func (s *clusterSession) measureNodeMemory() (current, peak float64, err error) 
 func (s *clusterSession) saveProfile(ctx context.Context, l load, duration time.Duration) {
 	name := strings.NewReplacer("--", "", "/", "_").Replace(strings.Join(l[1:], "-"))
 	path := filepath.Join(s.options.OutputDirectory, fmt.Sprintf("%s-%d-%s.prof", s.systemName, s.round, name))
-	if err := rig.SaveCPUProfile(ctx, s.nodes[0].HTTPAddress, duration, path); err != nil {
+	if err := rig.PlainPages.SaveCPUProfile(ctx, s.nodes[0].HTTPAddress, duration, path); err != nil {
 		fmt.Fprintf(s.log, "    no profile: %v\n", err)
 	}
 }

@@ -125,8 +125,8 @@ func (b *benchmark) measureVictim(ctx context.Context, name string, isBursty boo
 }
 
 func (b *benchmark) saveProfiles(ctx context.Context, address, prefix string) error {
-	cpuErr := rig.SaveCPUProfile(ctx, address, b.duration, prefix+".cpu")
-	heap, err := rig.FetchPage(ctx, address, "/debug/pprof/heap?gc=1")
+	cpuErr := rig.PlainPages.SaveCPUProfile(ctx, address, b.duration, prefix+".cpu")
+	heap, err := rig.PlainPages.FetchPage(ctx, address, "/debug/pprof/heap?gc=1")
 	return errors.Join(cpuErr, err, os.WriteFile(prefix+".heap", heap, 0o644))
 }
 
@@ -156,7 +156,7 @@ func waitForNode(ctx context.Context, node *devcluster.Process) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	for {
-		if _, err := rig.FetchPage(ctx, node.HTTPAddress, "/readyz"); err == nil || !wait.Sleep(ctx, 50*time.Millisecond) {
+		if _, err := rig.PlainPages.FetchPage(ctx, node.HTTPAddress, "/readyz"); err == nil || !wait.Sleep(ctx, 50*time.Millisecond) {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package rig
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,16 +15,27 @@ import (
 	"github.com/prometheus/common/model"
 )
 
-// httpClient uses no proxy.
-var httpClient = &http.Client{Transport: &http.Transport{}}
+// PageClient reads the HTTP pages of servers, without a proxy.
+type PageClient struct {
+	scheme string
+	client *http.Client
+}
 
-// FetchPage returns the body of a plaintext GET of path at address.
-func FetchPage(ctx context.Context, address, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
+// PlainPages is the PageClient for servers without TLS.
+var PlainPages = PageClient{"http://", &http.Client{Transport: &http.Transport{}}}
+
+// NewPageClient returns a PageClient for servers with TLS.
+func NewPageClient(config *tls.Config) PageClient {
+	return PageClient{"https://", &http.Client{Transport: &http.Transport{TLSClientConfig: config}}}
+}
+
+// FetchPage returns the body of a GET of path at address.
+func (c PageClient) FetchPage(ctx context.Context, address, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.scheme+address+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := httpClient.Do(request)
+	response, err := c.client.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -36,8 +48,8 @@ func FetchPage(ctx context.Context, address, path string) ([]byte, error) {
 }
 
 // SaveCPUProfile profiles the server with the HTTP address for almost duration, and writes the profile to path.
-func SaveCPUProfile(ctx context.Context, address string, duration time.Duration, path string) error {
-	profile, err := FetchPage(ctx, address, fmt.Sprint("/debug/pprof/profile?seconds=", max(int(duration.Seconds()-0.5), 1)))
+func (c PageClient) SaveCPUProfile(ctx context.Context, address string, duration time.Duration, path string) error {
+	profile, err := c.FetchPage(ctx, address, fmt.Sprint("/debug/pprof/profile?seconds=", max(int(duration.Seconds()-0.5), 1)))
 	if err != nil {
 		return err
 	}
@@ -46,8 +58,8 @@ func SaveCPUProfile(ctx context.Context, address string, duration time.Duration,
 
 // FetchCounters returns the Prometheus counters of the server with the HTTP address, summed over their labels.
 // It adds the gauges with gaugeNames.
-func FetchCounters(ctx context.Context, address string, gaugeNames ...string) (map[string]float64, error) {
-	page, err := FetchPage(ctx, address, "/metrics")
+func (c PageClient) FetchCounters(ctx context.Context, address string, gaugeNames ...string) (map[string]float64, error) {
+	page, err := c.FetchPage(ctx, address, "/metrics")
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ type Usage struct {
 	PeakResidentBytes       float64
 	// MemoryBytes is the limit of the process's cgroup, or else the memory of the machine.
 	MemoryBytes float64
-	// DataBytes excludes LogBytes, the size of the WAL's segments.
+	// DataBytes is the size of the stored rows. It excludes ballast and LogBytes, the size of the WAL's segments.
 	DataBytes, LogBytes float64
 	Machine             MachineUsage
 }
@@ -60,18 +60,19 @@ func ReadUsage(pid int, directory string) (usage Usage, err error) {
 	return usage, errors.Join(err, usage.Machine.readDevice(directory))
 }
 
-// MeasureDataDirectory returns the size of a server's files without its WAL, and the size of the WAL.
+// MeasureDataDirectory returns the size of a server's files without its WAL and its ballast, and the size of the WAL.
 func MeasureDataDirectory(directory string) (dataBytes, logBytes float64, _ error) {
 	totalBytes, totalErr := MeasureDirectory(directory, "*")
+	ballastBytes, ballastErr := MeasureDirectory(directory, "BALLAST*")
 	logDirectories, err := filepath.Glob(filepath.Join(directory, "*", "wal"))
 	// MongoDB's WAL is its journal. Its oplog counts as data.
 	journalDirectories, journalErr := filepath.Glob(filepath.Join(directory, "journal"))
-	err = errors.Join(err, totalErr, journalErr)
+	err = errors.Join(err, totalErr, ballastErr, journalErr)
 	for _, logDirectory := range append(logDirectories, journalDirectories...) {
 		byteCount, logErr := MeasureDirectory(logDirectory, "*")
 		logBytes, err = logBytes+float64(byteCount), errors.Join(err, logErr)
 	}
-	return float64(totalBytes) - logBytes, logBytes, err
+	return float64(totalBytes-ballastBytes) - logBytes, logBytes, err
 }
 
 func (m *MachineUsage) readDevice(directory string) error {

@@ -56,7 +56,7 @@ func (m *machine) restartWhenDrained(ctx context.Context, _ release) error {
 func (m *machine) isDrained(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	page, _ := rig.FetchPage(ctx, m.formatAddresses(nodePortOffset+1, m.host)[0], "/metrics")
+	page, _ := rig.PlainPages.FetchPage(ctx, m.formatAddresses(nodePortOffset+1, m.host)[0], "/metrics")
 	if !bytes.Contains(page, []byte("\nkeelson_primaries 0\n")) {
 		return false
 	}

@@ -147,7 +147,7 @@ func (m *monitor) sampleCPU(ctx context.Context, address string) {
 	m.repeatSample(ctx, metricsInterval, func() {
 		ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 		defer cancel()
-		counters, _ := rig.FetchCounters(ctx, address) // A fault can cost a sample.
+		counters, _ := rig.PlainPages.FetchCounters(ctx, address) // A fault can cost a sample.
 		seconds, found := counters["process_cpu_seconds_total"]
 		if !found {
 			return

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,10 +12,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
@@ -22,6 +25,7 @@ import (
 const (
 	benchmarkLarge    = "tracking-large"
 	benchmarkCold     = "tracking-cold"
+	benchmarkSteps    = "shipment-steps"
 	benchmarkRepair   = "repair"
 	benchmarkRackLoss = "rack-loss"
 
@@ -34,6 +38,7 @@ const (
 var trackingDescriptions = map[string]string{
 	benchmarkLarge:    "Measure the tracking workload on data beyond memory",
 	benchmarkCold:     "Measure the tracking workload, uniform over all shipments, on data beyond memory",
+	benchmarkSteps:    "Measure the steps of workflows whose states exceed memory",
 	benchmarkRepair:   "Measure the tracking workload while a silent rack is removed and its replicas are replaced",
 	benchmarkRackLoss: "Measure the calls of the tracking workload that a silent rack affects",
 }
@@ -57,17 +62,21 @@ type trackingBenchmark struct {
 	eventsPerWrite, preloadConcurrency int
 	shareIndex, shareCount             int
 	loadShareIndex, loadShareCount     int
-	overloadRate                       int
+	overloadRate, inFlightCount        int
 	rates                              []int
 	warmup, duration, timeout          time.Duration
 	isConditional, isPreloadOnly       bool
-	isIsolated                         bool
+	isIsolated, hasTLS                 bool
 
 	output                    io.Writer
 	nodeCores                 []rig.Cores
 	managerCores, clientCores rig.Cores
 	admin                     *client.Client
 	servers                   []server
+	// serverFlags, credentials and pages depend on hasTLS.
+	serverFlags []string
+	credentials security.Files
+	pages       rig.PageClient
 	// processes holds the servers that this program has started, by address.
 	processes map[string]*devcluster.Process
 	// epoch is the time from which shipments arrive in all runs of this invocation.
@@ -77,7 +86,8 @@ type trackingBenchmark struct {
 func newTrackingCommand(name string) *cobra.Command {
 	b := trackingBenchmark{
 		name: name, nodeCoreCount: 3, shipmentCount: 3_000_000, cgroupMiB: 400, generatorCount: 12,
-		rates: []int{150_000}, duration: 10 * time.Minute,
+		rates: []int{150_000}, duration: 10 * time.Minute, pages: rig.PlainPages,
+		nodeCount: 5, partitionCount: 333,
 	}
 	command := &cobra.Command{
 		Use: name + " (--keelson BINARY | --endpoints ADDRESSES)", Short: trackingDescriptions[name], Args: cobra.NoArgs,
@@ -91,6 +101,8 @@ func newTrackingCommand(name string) *cobra.Command {
 		b.nodeCoreCount, b.shipmentCount, b.cgroupMiB, b.generatorCount = 1, 500_000, 0, 2
 		b.rates, b.duration = []int{2000}, time.Minute
 		flags.StringVar(&b.faultRack, "fault-rack", "rack-0", "rack that goes silent after --duration; with --endpoints, by other means")
+	} else if name == benchmarkSteps {
+		b.nodeCount, b.nodeCoreCount, b.partitionCount, b.shipmentCount, b.rates = 3, 1, 200, 500_000, []int{9000}
 	} else {
 		flags.StringVar(&b.mongodBinary, "mongod", "", "mongod executable of a replica set to measure instead; --memory-mib is its cache")
 		sources = append(sources, "mongod")
@@ -100,10 +112,10 @@ func newTrackingCommand(name string) *cobra.Command {
 	flags.StringVar(&b.binary, "keelson", "", "keelson executable of a cluster to start on this machine")
 	flags.StringSliceVarP(&b.endpoints, "endpoints", "e", nil, "native addresses of the nodes of a running cluster, with `scale observe` beside each server")
 	flags.StringVar(&b.directory, "directory", "", "directory of the cluster, which is kept and can be reopened (default: a temporary one)")
-	flags.IntVar(&b.nodeCount, "nodes", 5, "nodes, in 5 racks")
+	flags.IntVar(&b.nodeCount, "nodes", b.nodeCount, "nodes, in 5 racks")
 	flags.IntVar(&b.nodeCoreCount, "node-cores", b.nodeCoreCount, "cores of each node, which the managers share; 0 lets all processes share all cores")
 	flags.IntVar(&b.firstCore, "first-core", 0, "lowest of the allowed cores to use; the generators get those after the nodes'")
-	flags.IntVar(&b.partitionCount, "partitions", 333, "partitions, with 3 replicas each")
+	flags.IntVar(&b.partitionCount, "partitions", b.partitionCount, "partitions, with 3 replicas each")
 	flags.IntVar(&b.basePort, "base-port", localBasePort, "first port of the cluster, in its own network namespace")
 	flags.Int64Var(&b.cgroupMiB, "cgroup-mib", b.cgroupMiB, "memory limit of each node, page cache included; 0 sets none")
 	flags.Int64Var(&b.memoryMiB, "memory-mib", 256, "--memory of each node")
@@ -118,7 +130,9 @@ func newTrackingCommand(name string) *cobra.Command {
 	flags.IntVar(&b.loadShareCount, "load-shares", 1, "machines that run this command at once, each with its own shipments, --rates and --clients")
 	flags.IntVar(&b.loadShareIndex, "load-share", 0, "index of this machine among them")
 	flags.BoolVar(&b.isPreloadOnly, "preload-only", false, "exit after the preload")
-	flags.IntSliceVar(&b.rates, "rates", b.rates, "offered operations/s of consecutive runs")
+	flags.IntSliceVar(&b.rates, "rates", b.rates, "offered operations/s of consecutive runs; 0 is a closed loop, which gives the saturated rate")
+	flags.IntVar(&b.inFlightCount, "in-flight", 0, "operations in flight in a closed loop (default: 200 for each core of a node)")
+	flags.BoolVar(&b.hasTLS, "tls", false, "use mutual TLS on every connection; requires --keelson")
 	flags.DurationVar(&b.warmup, "warmup", 30*time.Second, "load before each measurement")
 	flags.DurationVarP(&b.duration, "duration", "d", b.duration, "length of each measurement, or of that before the fault")
 	flags.DurationVar(&b.timeout, "timeout", loadgen.DefaultTimeout, "timeout of one operation, retries included")
@@ -151,8 +165,12 @@ func (b *trackingBenchmark) validateFlags() error {
 		return errors.New("--load-shares requires --endpoints, and excludes --preload-only")
 	case b.shipmentCount < uint64(b.generatorCount):
 		return fmt.Errorf("--shipments %d is below --generators %d", b.shipmentCount, b.generatorCount)
-	case len(b.rates) == 0 || slices.Min(b.rates) < 1 || b.hasFault() && len(b.rates) > 1:
-		return fmt.Errorf("--rates %v must be positive, and a benchmark with a fault takes one rate", b.rates)
+	case len(b.rates) == 0 || slices.Min(b.rates) < 0 || b.hasFault() && (len(b.rates) > 1 || b.rates[0] == 0):
+		return fmt.Errorf("--rates %v must not be negative, and a benchmark with a fault takes one positive rate", b.rates)
+	case b.inFlightCount < 0 || b.overloadRate > 0 && slices.Contains(b.rates, 0):
+		return errors.New("--in-flight must not be negative, and --overload-rate excludes a closed loop")
+	case b.hasTLS && b.binary == "":
+		return errors.New("--tls requires --keelson")
 	case b.isMongoDB() && (b.nodeCount != trackingReplicaCount || b.isConditional || b.profilePath != "" || b.shareCount > 1):
 		return errors.New("--mongod requires --nodes 3, and excludes --conditional, --cpu-profile and --preload-shares")
 	case len(b.workloads) > 0 && (len(b.workloads) != len(b.rates) || b.isMongoDB() || b.isConditional):
@@ -207,6 +225,16 @@ func (b *trackingBenchmark) runBenchmark(ctx context.Context) (err error) {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(b.directory)) }()
+	}
+	if b.hasTLS {
+		certificateDirectory, err := os.MkdirTemp("", "keelson-certificates-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(certificateDirectory) //nolint:errcheck // The certificates are valid for this cluster only.
+		if err := b.issueCertificates(certificateDirectory); err != nil {
+			return err
+		}
 	}
 	// Every measurement starts from a restart with an empty page cache, whether or not it follows the preload.
 	if b.isMongoDB() {
@@ -264,6 +292,7 @@ type trackingRun struct {
 	begin, end *usageSample
 	// storageShare is the part of the profiled node's CPU time that isStorageFunction selects.
 	storageShare float64
+	hostSpeed    rig.HostSpeed
 }
 
 func (b *trackingBenchmark) measureRate(ctx context.Context, rate int) (*trackingRun, error) {
@@ -280,7 +309,13 @@ func (b *trackingBenchmark) measureRate(ctx context.Context, rate int) (*trackin
 // startRun starts a load that lasts for loadDuration or until ctx is cancelled, and returns after --duration of it.
 func (b *trackingBenchmark) startRun(ctx context.Context, rate int, loadDuration time.Duration) (*generatorGroup, *trackingRun, error) {
 	plan := b.newGeneratorPlan()
-	plan.Rate, plan.OverloadFactor, plan.Duration = float64(rate), float64(b.overloadRate)/float64(rate), loadDuration
+	plan.Rate, plan.Duration = float64(rate), loadDuration
+	if rate > 0 {
+		plan.OverloadFactor = float64(b.overloadRate) / float64(rate)
+	} else {
+		const inFlightCountPerCore = 200
+		plan.Concurrency = cmp.Or(b.inFlightCount, inFlightCountPerCore*b.nodeCount*max(b.nodeCoreCount, 1))
+	}
 	plan.OwnerIndex, plan.OwnerCount = uint64(b.loadShareIndex)*plan.OwnerCount, uint64(b.loadShareCount)*plan.OwnerCount
 	plan.Start = time.Now().Add(startDelay + b.warmup).Round(0)
 	if b.profilePath != "" {
@@ -294,17 +329,26 @@ func (b *trackingBenchmark) startRun(ctx context.Context, rate int, loadDuration
 	if run.begin, err = b.sampleUsage(generators.running, plan.Start, b.servers); err != nil {
 		return nil, nil, err
 	}
+	speedContext, cancel := context.WithDeadline(generators.running, plan.Start.Add(b.duration))
+	defer cancel()
+	var speedGroup errgroup.Group
+	if b.isLocal() {
+		speedGroup.Go(func() (err error) {
+			run.hostSpeed, err = rig.MeasureHostSpeed(speedContext, b.managerCores)
+			return err
+		})
+	}
 	var profileErr error
 	path := fmt.Sprintf("%s-%d-node.prof", b.profilePath, rate)
 	if b.profilePath != "" {
 		// The end of a long run is nearest to the steady state.
 		profileDuration := min(b.duration, time.Minute)
 		wait.SleepUntil(generators.running, plan.Start.Add(b.duration-profileDuration))
-		profileErr = rig.SaveCPUProfile(ctx, b.servers[len(b.servers)-1].httpAddress, profileDuration, path)
+		profileErr = b.pages.SaveCPUProfile(ctx, b.servers[len(b.servers)-1].httpAddress, profileDuration, path)
 	}
 	run.end, err = b.sampleUsage(generators.running, plan.Start.Add(b.duration), b.servers)
 	if b.profilePath != "" && profileErr == nil {
 		run.storageShare, profileErr = rig.MeasureProfileShare(path, isStorageFunction)
 	}
-	return generators, run, errors.Join(err, profileErr)
+	return generators, run, errors.Join(err, profileErr, speedGroup.Wait())
 }

@@ -47,13 +47,14 @@ func (b *trackingBenchmark) useLocalCluster(ctx context.Context, limitBytes int6
 	defer cancel(nil)
 	cluster, err := devcluster.Start(devcluster.Options{
 		Shape:  devcluster.Shape{NodeCount: b.nodeCount, PartitionCount: b.partitionCount, BasePort: b.basePort},
-		Binary: b.binary, Directory: b.directory,
+		Binary: b.binary, Directory: b.directory, ClientOptions: []client.Option{b.getCredentialOption()},
 		Configure: func(spec *devcluster.Spec) {
 			spec.Prefix = b.managerCores.FormatPrefix()
 			if spec.Role == devcluster.RoleNode {
 				spec.Prefix = prefixes[spec.Index]
 				spec.Flags = append([]string{"--memory", fmt.Sprint(b.memoryMiB, "MiB")}, b.nodeFlags...)
 			}
+			spec.Flags = append(spec.Flags, b.serverFlags...)
 		},
 		OnExit: func(process *devcluster.Process, err error) {
 			cancel(fmt.Errorf("%s has exited, with a memory limit of %d bytes (%s); end of its log:\n%.600s",
@@ -79,7 +80,7 @@ func (b *trackingBenchmark) useLocalCluster(ctx context.Context, limitBytes int6
 
 // useCluster connects to b.endpoints, creates the cluster and the table if they are missing, and runs steps.
 func (b *trackingBenchmark) useCluster(ctx context.Context, steps ...func(context.Context) error) (err error) {
-	if b.admin, err = client.New(b.endpoints); err != nil {
+	if b.admin, err = client.New(b.endpoints, b.getCredentialOption()); err != nil {
 		return err
 	}
 	defer b.admin.Close()
@@ -144,7 +145,7 @@ func (b *trackingBenchmark) listServers(ctx context.Context) error {
 
 // preloadData writes this invocation's share of the shipments, unless a marker item shows that an earlier one has.
 func (b *trackingBenchmark) preloadData(ctx context.Context) error {
-	const markerKey = "preloaded/tracking"
+	markerKey := "preloaded/" + b.newGeneratorPlan().KeyPrefix
 	expected := fmt.Sprintf("--shipments %d --preload-shares %d", b.shipmentCount, b.shareCount)
 	table, share := b.admin.SelectTable(trackingTable), fmt.Sprint(b.shareIndex)
 	isComplete := map[string]bool{}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/bench/internal/peer/mongodb"
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -28,6 +29,7 @@ import (
 type generatorPlan struct {
 	loadgen.Parameters
 	Endpoints                []string
+	Credentials              security.Files
 	ClientCount, Concurrency int
 	// EventsPerWrite is 0 for a measurement, and positive for the preload.
 	EventsPerWrite            int
@@ -60,10 +62,13 @@ func (b *trackingBenchmark) newGeneratorPlan() generatorPlan {
 			Epoch: b.epoch, Conditional: b.isConditional, OwnerCount: uint64(len(b.clientCores)),
 		},
 		Endpoints: b.endpoints, ClientCount: b.clientCount, Concurrency: loadgen.DefaultMaxInFlight, Warmup: b.warmup, Timeout: b.timeout,
-		IsMongoDB: b.isMongoDB(),
+		IsMongoDB: b.isMongoDB(), Credentials: b.credentials,
 	}
-	if b.name == benchmarkCold {
+	switch b.name {
+	case benchmarkCold:
 		plan.Name = benchmarkCold
+	case benchmarkSteps:
+		plan.Name, plan.KeyPrefix = benchmarkSteps, benchmarkSteps
 	}
 	for _, member := range b.servers {
 		if b.isVictim(member) {
@@ -156,8 +161,17 @@ func newGenerateCommand() *cobra.Command {
 			if err := input.Decode(&plan); err != nil {
 				return fmt.Errorf("parse the plan: %w", err)
 			}
-			output, err := plan.executePlan(command.Context(), input)
-			if err != nil {
+			ctx, cancel := context.WithCancel(command.Context())
+			var worker errgroup.Group
+			if plan.Name == benchmarkSteps {
+				worker.Go(func() error {
+					defer cancel() // The load cannot succeed without the worker.
+					return (&loadgen.Cluster{Endpoints: plan.Endpoints, Credentials: plan.Credentials}).RunWorker(ctx)
+				})
+			}
+			output, err := plan.executePlan(ctx, input)
+			cancel()
+			if err := errors.Join(err, worker.Wait()); err != nil {
 				return err
 			}
 			return json.NewEncoder(command.OutOrStdout()).Encode(output)
@@ -170,7 +184,7 @@ func (p *generatorPlan) executePlan(ctx context.Context, input *json.Decoder) (*
 	if err != nil {
 		return nil, err
 	}
-	cluster := loadgen.Cluster{Protocol: loadgen.ProtocolNative, Endpoints: p.Endpoints}
+	cluster := loadgen.Cluster{Protocol: loadgen.ProtocolNative, Endpoints: p.Endpoints, Credentials: p.Credentials}
 	targets, err := p.openTargets(ctx, cluster)
 	if err != nil {
 		return nil, err
@@ -181,6 +195,9 @@ func (p *generatorPlan) executePlan(ctx context.Context, input *json.Decoder) (*
 		pass := loadgen.KeyPassOptions{
 			Concurrency: p.Concurrency, GeneratorIndex: int(p.OwnerIndex)*p.ShareCount + p.ShareIndex, GeneratorCount: int(p.OwnerCount) * p.ShareCount,
 		}
+		if p.Name == benchmarkSteps {
+			return &generatorOutput{}, loadgen.Preload(ctx, workload, targets, pass)
+		}
 		return &generatorOutput{}, loadgen.PreloadInRounds(ctx, workload, targets, pass, p.EventsPerWrite, func(round, roundCount int) {
 			seconds := time.Since(start).Seconds() / float64(round)
 			p.logProgress("preload: round %d of %d, %.0f events/s in all, %.0f s left", round, roundCount,
@@ -189,6 +206,10 @@ func (p *generatorPlan) executePlan(ctx context.Context, input *json.Decoder) (*
 	}
 	if err := loadgen.ConnectTargets(ctx, targets, p.Table); err != nil {
 		return nil, err
+	}
+	if p.Name == benchmarkSteps {
+		output, err := p.runLoad(ctx, workload, targets, nil)
+		return output, errors.Join(err, loadgen.Verify(ctx, workload, targets, loadgen.KeyPassOptions{}))
 	}
 	if len(p.Victims) == 0 {
 		return p.runLoad(ctx, workload, targets, nil)

@@ -63,6 +63,13 @@ func (b *trackingBenchmark) writeCounters(run *trackingRun) {
 	}
 }
 
+func (r *trackingRun) formatLoad() string {
+	if r.rate == 0 {
+		return fmt.Sprintf("closed loop with %d in flight", r.Result.Concurrency)
+	}
+	return fmt.Sprintf("%d ops/s offered", r.rate)
+}
+
 // writeRun prints the figures of the first --duration of run.
 func (b *trackingBenchmark) writeRun(run *trackingRun) {
 	all := usageInterval{run.begin, run.end}
@@ -71,13 +78,16 @@ func (b *trackingBenchmark) writeRun(run *trackingRun) {
 	if b.isConditional {
 		title += ", conditional"
 	}
+	if b.hasTLS {
+		title += ", TLS"
+	}
 	if !b.isLocal() {
 		share = fmt.Sprintf("%.0f a node", summary.Throughput*float64(b.loadShareCount)/float64(b.nodeCount))
 	}
 	if b.loadShareCount > 1 {
 		title += fmt.Sprintf(", load share %d of %d", b.loadShareIndex, b.loadShareCount)
 	}
-	b.writeLine("== %s, %d shipments, %d ops/s offered for %v", title, b.shipmentCount, run.rate, b.duration)
+	b.writeLine("== %s, %d shipments, %s for %v", title, b.shipmentCount, run.formatLoad(), b.duration)
 	b.writeLine("%.0f ops/s, %s; %d errors, %d wrong answers", summary.Throughput, share, summary.ErrorCount, run.Result.WrongAnswerCount)
 	for _, class := range run.Result.ListClasses() {
 		b.writeLine("%s", formatLatency(run.Result, class, 0, b.duration, time.Minute))
@@ -89,6 +99,9 @@ func (b *trackingBenchmark) writeRun(run *trackingRun) {
 	system := all.sumIncrease(func(u serverUsage) float64 { return u.SystemSeconds })
 	b.writeLine("server CPU %.1f µs/op (user %.1f, system %.1f), %.1f cores; generators %.1f of %d cores",
 		1e6*(user+system)/count, 1e6*user/count, 1e6*system/count, (user+system)/all.getSeconds(), run.UsedCores, len(b.clientCores))
+	if speed := run.hostSpeed; b.isLocal() {
+		b.writeLine("host speed: the constant loop takes %v on the servers' cores (p10 %v, p90 %v)", speed.P50, speed.P10, speed.P90)
+	}
 	packetCount := all.sumMachineIncrease(func(m rig.MachineUsage) float64 { return m.SentPacketCount }) +
 		float64(b.loadShareCount)*(run.end.clientPacketCount-run.begin.clientPacketCount)
 	b.writeLine("packets %.2f/op, the clients' included", packetCount/count)
@@ -109,8 +122,12 @@ func (b *trackingBenchmark) writeStorage(run *trackingRun, nodes usageInterval) 
 	if logBytes := nodes.sumIncrease(func(u serverUsage) float64 { return u.counters[logCounterName] }); logBytes > 0 {
 		split = fmt.Sprintf("WAL %.2f, store %.2f", logBytes/replicatedBytes, (writtenBytes-logBytes)/replicatedBytes)
 	}
-	b.writeLine("bytes written for an uncompressed byte on a replica: %.2f by the nodes (%s); %.2f by the device", writtenBytes/replicatedBytes,
-		split, nodes.sumMachineIncrease(func(m rig.MachineUsage) float64 { return m.DeviceWrittenBytes })/replicatedBytes)
+	if run.WriteCount == 0 {
+		b.writeLine("disk writes %.1f KiB/op by the nodes", writtenBytes/1024/count)
+	} else {
+		b.writeLine("bytes written for an uncompressed byte on a replica: %.2f by the nodes (%s); %.2f by the device", writtenBytes/replicatedBytes,
+			split, nodes.sumMachineIncrease(func(m rig.MachineUsage) float64 { return m.DeviceWrittenBytes })/replicatedBytes)
+	}
 	var peakBytes float64
 	for _, usage := range nodes.end.servers {
 		peakBytes = max(peakBytes, usage.PeakResidentBytes)
@@ -126,7 +143,7 @@ func (b *trackingBenchmark) writeStorage(run *trackingRun, nodes usageInterval) 
 			countCold("get_reads")/countCold("gets"), countCold("scan_reads")/countCold("scans"), 100*indexBytes/nodeCount/dataBytes)
 	}
 	if b.profilePath != "" {
-		seconds := nodes.sumIncrease(func(u serverUsage) float64 { return u.UserSeconds + u.SystemSeconds })
+		seconds := nodes.sumIncrease(getCPUSeconds)
 		b.writeLine("storage %.1f µs/op, by its %.0f%% of one node's profile", 1e6*run.storageShare*seconds/count, 100*run.storageShare)
 	}
 }
@@ -137,7 +154,7 @@ func isStorageFunction(name string) bool {
 		strings.Contains(name, "cockroachdb/pebble") || strings.Contains(name, "nodeserver.(*diskReader)")
 }
 
-// writeComparison prints a line for each of several runs, and repeats the figures of the highest rate that holds.
+// writeComparison prints a line for each of several runs, and names the highest rate that holds.
 func (b *trackingBenchmark) writeComparison(runs []*trackingRun) {
 	if len(runs) < 2 || len(b.workloads) > 0 {
 		return
@@ -145,17 +162,25 @@ func (b *trackingBenchmark) writeComparison(runs []*trackingRun) {
 	var best *trackingRun
 	b.writeLine("== all rates")
 	for _, run := range runs {
-		read, write := run.Result.Summarize(loadgen.ClassRead), run.Result.Summarize(loadgen.ClassWrite)
-		b.writeLine("%d: %.0f ops/s, p99 %v read, %v write, %d errors",
-			run.rate, read.Throughput+write.Throughput, read.P99, write.P99, read.ErrorCount+write.ErrorCount)
-		if max(read.P99, write.P99) <= maxP99 && (best == nil || run.rate > best.rate) {
+		var worstP99 loadgen.Milliseconds
+		var latencies []string
+		for _, class := range run.Result.ListClasses() {
+			p99 := run.Result.Summarize(class).P99
+			worstP99, latencies = max(worstP99, p99), append(latencies, fmt.Sprintf("%v %s", p99, class))
+		}
+		summary := run.Result.Summarize()
+		cpuSeconds := usageInterval{run.begin, run.end}.sumIncrease(getCPUSeconds)
+		b.writeLine("%s: %.0f ops/s, %.1f µs/op, p99 %s, %d errors; constant loop %v", run.formatLoad(), summary.Throughput,
+			1e6*cpuSeconds/b.countOperations(run), strings.Join(latencies, ", "), summary.ErrorCount, run.hostSpeed.P50)
+		// A closed loop sends less while the servers are slow, so its p99 does not show that a rate holds.
+		if run.rate > 0 && worstP99 <= maxP99 && (best == nil || run.rate > best.rate) {
 			best = run
 		}
 	}
 	if best == nil {
 		b.writeLine("no rate holds a p99 of %v", maxP99)
 	} else {
-		b.writeRun(best)
+		b.writeLine("the highest rate that holds a p99 of %v is %d ops/s", maxP99, best.rate)
 	}
 }
 

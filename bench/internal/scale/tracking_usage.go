@@ -84,7 +84,7 @@ func (b *trackingBenchmark) sampleUsage(ctx context.Context, sampleTime time.Tim
 			usage := &sample.servers[index]
 			usage.server = member
 			if usage.Usage, err = b.readUsage(ctx, member); err == nil && member.httpAddress != "" {
-				usage.counters, err = rig.FetchCounters(ctx, member.httpAddress, indexGaugeName)
+				usage.counters, err = b.pages.FetchCounters(ctx, member.httpAddress, indexGaugeName)
 			}
 			if err != nil {
 				return fmt.Errorf("sample the usage of %s: %w", member.name, err)
@@ -112,7 +112,7 @@ func (b *trackingBenchmark) readUsage(ctx context.Context, member server) (usage
 	}
 	host, portText, _ := net.SplitHostPort(member.address)
 	port, _ := strconv.Atoi(portText) // The cluster has validated the address.
-	page, err := rig.FetchPage(ctx, net.JoinHostPort(host, strconv.Itoa(port+usagePortOffset)), usagePath)
+	page, err := rig.PlainPages.FetchPage(ctx, net.JoinHostPort(host, strconv.Itoa(port+usagePortOffset)), usagePath)
 	if err != nil {
 		return usage, fmt.Errorf("ask its `scale observe`: %w", err)
 	}
@@ -171,3 +171,5 @@ func (i usageInterval) sumMachineIncrease(getValue func(rig.MachineUsage) float6
 func getDataBytes(usage serverUsage) float64 { return usage.DataBytes }
 
 func getWrittenBytes(usage serverUsage) float64 { return usage.WrittenBytes }
+
+func getCPUSeconds(usage serverUsage) float64 { return usage.UserSeconds + usage.SystemSeconds }

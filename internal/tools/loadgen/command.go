@@ -55,7 +55,7 @@ func (p *Plan) BindFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&p.KeyCount, "keys", 0, "number of keys, shipments or workflows (default: the workload's)")
 	flags.IntVar(&p.ValueSize, "value-size", 0, "value size in bytes; the median for tracking (default: the workload's)")
 	flags.IntVar(&p.ItemCount, "items", 0, "mean preloaded events of a shipment, or items of a scan (default: the workload's)")
-	flags.Float64Var(&p.Rate, "rate", 0, "operations/s of an open loop (default: 10000 for tracking, else a closed loop)")
+	flags.Float64Var(&p.Rate, "rate", 0, "operations/s of an open loop (default: 10000 for tracking and shipment-steps, else a closed loop)")
 	flags.StringSliceVar(&p.rateChanges, "rate-change", nil, "later rates of an open loop, such as 10s=50000,20s=10000")
 	flags.IntVarP(&p.Concurrency, "concurrency", "c", 0, "operations in flight; with --rate, their limit (default: the workload's)")
 	flags.IntVar(&p.ClientCount, "clients", 0, "client instances, each with its own connections (default: the workload's)")

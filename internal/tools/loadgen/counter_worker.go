@@ -7,13 +7,14 @@ import (
 	"github.com/dilworth-freight/keelson/workflow"
 )
 
-// RunWorker runs the workflow type CounterType until ctx ends.
+// RunWorker runs the workflow types CounterType and ShipmentType until ctx ends.
 func (c *Cluster) RunWorker(ctx context.Context) error {
 	worker := workflow.NewWorker(workflow.Config{
 		Endpoints: c.Endpoints, Token: c.Token,
 		CAFile: c.Credentials.CAFile, CertFile: c.Credentials.CertFile, KeyFile: c.Credentials.KeyFile,
 	})
-	worker.Register(newCounterType())
+	worker.Register(newCounterType(), newShipmentType())
+	worker.RegisterSink(shipmentSink, func(context.Context, workflow.Effect) error { return nil })
 	return worker.Run(ctx)
 }
 

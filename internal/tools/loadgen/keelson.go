@@ -123,7 +123,7 @@ func NewCommand() *cobra.Command {
 func newWorkerCommand() *cobra.Command {
 	cluster := &Cluster{}
 	command := &cobra.Command{
-		Use: "worker", Short: "Run the handlers of the workloads workflow, send and timers", Args: cobra.NoArgs,
+		Use: "worker", Short: "Run the handlers of the workloads workflow, shipment-steps, send and timers", Args: cobra.NoArgs,
 		Example: "  keelson bench worker &\n  keelson bench --workload workflow --worker=false",
 		RunE: func(command *cobra.Command, _ []string) error {
 			defer ReduceGarbageCollection()()

@@ -43,7 +43,7 @@ type Parameters struct {
 	KeyPrefix string `json:"key_prefix"`
 	// KeyCount is the number of keys, shipments or workflows.
 	KeyCount uint64 `json:"key_count"`
-	// ValueSize is the size of a value in bytes; for tracking and tracking-cold, its median.
+	// ValueSize is the size of a value in bytes; for tracking, tracking-cold and shipment-steps, its median.
 	ValueSize int `json:"value_size,omitempty"`
 	// ItemCount is the mean number of preloaded events of a shipment, or the number of items in a scan.
 	ItemCount int `json:"item_count,omitempty"`
@@ -56,7 +56,7 @@ type Parameters struct {
 	Shared bool `json:"shared,omitempty"`
 	// Conditional adds a request ID and a condition, that the new event is absent, to each write of a tracking load.
 	Conditional bool `json:"conditional,omitempty"`
-	// A tracking load uses only the shipments whose index modulo OwnerCount is OwnerIndex. Generators that divide the
+	// A tracking or shipment-steps load uses only the shipments whose index modulo OwnerCount is OwnerIndex. Generators that divide the
 	// shipments in this way each observe every write to theirs, so the checks are as strict as those of one generator.
 	OwnerIndex uint64 `json:"owner_index,omitempty"`
 	OwnerCount uint64 `json:"owner_count,omitempty"`
@@ -67,7 +67,7 @@ type Definition struct {
 	Description string
 	// OpenLoop is set if the workload is defined by an arrival rate.
 	OpenLoop bool
-	// NeedsWorker is set if the workload calls the workflow type CounterType.
+	// NeedsWorker is set if the workload calls the workflow type CounterType or ShipmentType.
 	NeedsWorker bool
 	// ClientCount is the default number of client instances.
 	ClientCount int
@@ -132,6 +132,12 @@ var definitions = map[string]Definition{
 		NeedsWorker: true, ClientCount: 8, Concurrency: 512,
 		defaults: Parameters{KeyCount: 100_000},
 		create:   func(p Parameters) Workload { return newCounterWorkload(p, incrementWorkflow, ClassStep) },
+	},
+	"shipment-steps": {
+		Description: "steps that change one field of a state of 1 to 4 KiB and write an event; Zipf 0.6",
+		OpenLoop:    true, NeedsWorker: true, ClientCount: 8, Concurrency: 512,
+		defaults: Parameters{KeyCount: 500_000, ValueSize: 2048},
+		create:   newStepsWorkload,
 	},
 	"send": {
 		Description: "Send of a message that increments a workflow's counter; uniform",

@@ -40,10 +40,15 @@ func newCounterWorkload(parameters Parameters, increment incrementFunc, class Cl
 }
 
 func (c *counterWorkload) preloadKey(ctx context.Context, w *worker, index uint64) error {
+	return c.applyIncrement(index, func(key string) (int64, error) { return c.increment(ctx, w.target, c.Table, key) })
+}
+
+// applyIncrement calls increment with the key of the counter index, and checks the value that it returns.
+func (c *counterWorkload) applyIncrement(index uint64, increment func(key string) (int64, error)) error {
 	key := c.formatKey(index)
 	history := &c.histories[index]
 	minValue := history.getHighest()
-	value, err := c.increment(ctx, w.target, c.Table, key)
+	value, err := increment(key)
 	if err != nil {
 		history.countIncrement(err)
 		return err
@@ -80,13 +85,17 @@ func incrementWorkflow(ctx context.Context, target Target, table, key string) (i
 }
 
 func callCounter(ctx context.Context, target Target, table, key, method string) (int64, error) {
-	response, err := target.Call(ctx, &keelsonv1.CallRequest{Table: table, Type: CounterType, Id: key, Method: method})
+	return callForInteger(ctx, target, &keelsonv1.CallRequest{Table: table, Type: CounterType, Id: key, Method: method})
+}
+
+func callForInteger(ctx context.Context, target Target, request *keelsonv1.CallRequest) (int64, error) {
+	response, err := target.Call(ctx, request)
 	if err != nil {
 		return 0, err
 	}
 	value, err := strconv.ParseInt(string(response.GetOutput()), 10, 64)
 	if err != nil {
-		return 0, newWrongAnswer("workflow %q: the output %q of %s is not an integer", key, response.GetOutput(), method)
+		return 0, newWrongAnswer("workflow %q: the output %q of %s is not an integer", request.Id, response.GetOutput(), request.Method)
 	}
 	return value, nil
 }

@@ -60,8 +60,8 @@ func TestWorkloadsDetectDefects(t *testing.T) {
 		{"old value with new version", func(m *memoryTarget) { m.keepOldValues = true }, []string{"kv", "kv-write", "tracking"}},
 		{"corrupt value", func(m *memoryTarget) { m.corruptValues = true }, []string{"kv", "large-value", "tracking"}},
 		{"lost item", func(m *memoryTarget) { clear(m.items) }, []string{"kv", "scan", "tracking"}},
-		{"repeated increment", func(m *memoryTarget) { m.repeatIncrements = true }, []string{"hot-key", "workflow", "send", "timers"}},
-		{"lost increment", func(m *memoryTarget) { m.discardIncrements = true }, []string{"hot-key", "workflow", "send", "timers"}},
+		{"repeated increment", func(m *memoryTarget) { m.repeatIncrements = true }, []string{"hot-key", "workflow", "shipment-steps", "send", "timers"}},
+		{"lost increment", func(m *memoryTarget) { m.discardIncrements = true }, []string{"hot-key", "workflow", "shipment-steps", "send", "timers"}},
 	}
 	for _, defect := range defects {
 		for _, name := range defect.workloads {
