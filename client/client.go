@@ -79,6 +79,7 @@ type cluster struct {
 	endpoints      []string
 	transport      transport.Config
 	defaultTimeout time.Duration
+	propagator     Propagator
 	startTime      time.Time
 	sessionID      uint64
 	// lifetime ends with Close.
@@ -120,6 +121,7 @@ func newCluster(endpoints []string, settings *settings) *cluster {
 	c := &cluster{
 		endpoints:      slices.Clone(endpoints),
 		defaultTimeout: settings.defaultTimeout,
+		propagator:     settings.propagator,
 		startTime:      time.Now(),
 		sessionID:      binary.BigEndian.Uint64(sessionID[:]),
 		router:         retry.NewRouter(),

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -29,10 +30,13 @@ func (c *Client) Do(ctx context.Context, request *wire.Request) (*wire.Response,
 	} else {
 		return nil, &Error{Code: ErrInvalidArgument, Message: "request has no get, scan, write, call, send or admin body"}
 	}
+	if err := errors.Join(validateMetadata(request.Call.GetMetadata()), validateMetadata(request.Send.GetMetadata())); err != nil {
+		return nil, err
+	}
 	o := c.cluster.newOperation(target)
 	defer o.releaseToPool()
 	o.request = wire.Request{Get: request.Get, Scan: request.Scan, Write: request.Write, Call: request.Call, Send: request.Send}
-	o.request.ReadOnly = request.ReadOnly
+	o.request.ReadOnly = request.ReadOnly || request.Call.GetReadOnly()
 	if err := o.executeAttempts(ctx); err != nil {
 		return nil, err
 	}

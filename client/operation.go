@@ -291,7 +291,7 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 		// These two refusals can precede the lookup of the request ID, come from a deposed primary, or overtake a running call.
 		code := codesByWireCode[o.response.Code]
 		lacksLookup := (code == ErrResourceExhausted || code == ErrDataLoss) && o.destination.hasRequestID && !o.response.Logged
-		return true, &Error{Code: code, Message: o.response.Message, OutcomeUnknown: isReplyErased || lacksLookup}
+		return true, &Error{Code: code, Message: o.response.Message, OutcomeUnknown: isReplyErased || lacksLookup, reason: o.response.Reason}
 	case retry.FinishUnknown:
 		failure := o.makeError(ErrUnavailable, o.lastFailure.Error())
 		failure.reason = o.response.ResolveReason()

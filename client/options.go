@@ -23,6 +23,7 @@ type settings struct {
 	token          string
 	clusterID      uint64
 	defaultTimeout time.Duration
+	propagator     Propagator
 	makeTLSConfig  func() *tls.Config
 	dialContext    func(ctx context.Context, network, address string) (net.Conn, error)
 }

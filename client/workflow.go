@@ -20,6 +20,13 @@ type Message struct {
 	RequestID string
 	// Delay postpones the delivery. Call refuses it.
 	Delay time.Duration
+	// ReadOnly makes Call store nothing, and fail with ErrInvalidArgument if the step changes anything. It excludes RequestID.
+	ReadOnly bool
+	// RequireExisting makes Call fail with ErrNotFound if the workflow does not exist. Send refuses it, and ReadOnly.
+	RequireExisting bool
+	// Metadata is context for tracing: at most 16 entries with 1 KiB of keys and values. The handler receives it, and so do
+	// the timers, messages and effects of its step. A repetition of RequestID may have other metadata.
+	Metadata map[string]string
 }
 
 // CallResult is the result of a committed workflow step.
@@ -34,11 +41,17 @@ func (c *Client) Call(ctx context.Context, message Message) (CallResult, error) 
 	if message.Delay != 0 {
 		return CallResult{}, &Error{Code: ErrInvalidArgument, Message: "a call cannot have the delay " + message.Delay.String() + "; use Send"}
 	}
+	metadata, err := c.collectMetadata(ctx, &message)
+	if err != nil {
+		return CallResult{}, err
+	}
 	o := c.cluster.newOperation(destination{table: c.table, key: message.ID, hasRequestID: message.RequestID != ""})
 	defer o.releaseToPool()
 	o.request.Call = &keelsonv1.CallRequest{
 		Table: c.table, Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
+		ReadOnly: message.ReadOnly, RequireExisting: message.RequireExisting, Metadata: metadata,
 	}
+	o.request.ReadOnly = message.ReadOnly
 	if err := o.executeAttempts(ctx); err != nil {
 		return CallResult{}, err
 	}
@@ -47,10 +60,18 @@ func (c *Client) Call(ctx context.Context, message Message) (CallResult, error) 
 
 // Send returns after message is stored in the workflow's inbox.
 func (c *Client) Send(ctx context.Context, message Message) error {
+	if message.ReadOnly || message.RequireExisting {
+		return &Error{Code: ErrInvalidArgument, Message: "a message cannot have ReadOnly or RequireExisting; use Call"}
+	}
+	metadata, err := c.collectMetadata(ctx, &message)
+	if err != nil {
+		return err
+	}
 	o := c.cluster.newOperation(destination{table: c.table, key: message.ID, hasRequestID: message.RequestID != ""})
 	defer o.releaseToPool()
 	o.request.Send = &keelsonv1.SendRequest{
 		Table: c.table, Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
+		Metadata: metadata,
 	}
 	if message.Delay != 0 {
 		o.request.Send.Delay = durationpb.New(message.Delay)

@@ -42,6 +42,19 @@ func WithDelay(delay time.Duration) CallOption {
 	return func(message *client.Message) { message.Delay = delay }
 }
 
+// WithReadOnly makes Method.Call store nothing. The call fails with client.ErrInvalidArgument if its step changes anything.
+func WithReadOnly() CallOption { return func(message *client.Message) { message.ReadOnly = true } }
+
+// WithRequireExisting makes Method.Call fail with client.ErrNotFound if the workflow does not exist.
+func WithRequireExisting() CallOption {
+	return func(message *client.Message) { message.RequireExisting = true }
+}
+
+// WithMetadata sets client.Message.Metadata.
+func WithMetadata(metadata map[string]string) CallOption {
+	return func(message *client.Message) { message.Metadata = metadata }
+}
+
 func (m Method[I, O]) makeRequest(workflowID string, input I, options []CallOption) (client.Message, error) {
 	message := m.With(input)
 	request := client.Message{Type: m.workflowType, ID: workflowID, Method: m.name, Input: message.input}

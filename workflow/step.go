@@ -31,8 +31,10 @@ type StepContext struct {
 	err       error
 }
 
-// GetContext returns a context that is cancelled when the step is fenced.
-func (s *StepContext) GetContext() context.Context { return s.execution.getContext() }
+// GetContext returns a context that is cancelled when the step is fenced. It has the values that Config.Propagator extracts.
+func (s *StepContext) GetContext() context.Context {
+	return s.execution.session.worker.extractMetadata(s.execution.getContext(), s.GetMetadata())
+}
 
 // GetWorkflowID returns the ID of the workflow.
 func (s *StepContext) GetWorkflowID() string { return s.execution.task.WorkflowId }

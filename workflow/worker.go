@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/workflow/internal/codec"
 )
@@ -31,6 +32,8 @@ type Config struct {
 	DrainTimeout time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// Propagator, if set, adds the values of metadata, such as a trace context, to the contexts of steps and sinks.
+	Propagator client.Propagator
 
 	// CAFile enables TLS. The worker authenticates with CertFile and KeyFile, or with Token. The files are PEM, and are
 	// reloaded when they change.
@@ -47,6 +50,8 @@ type Effect struct {
 	// Table, Type and WorkflowID identify the workflow that emitted the effect.
 	Table, Type, WorkflowID string
 	Payload                 []byte
+	// Metadata is that of the step that emitted the effect.
+	Metadata map[string]string
 }
 
 // Decode decodes the payload into the value that pointer points to. A field that the value lacks is an error.
@@ -159,8 +164,9 @@ func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error 
 		if *deliveredCount > 0 && time.Since(start) >= deliveryReportInterval {
 			break
 		}
-		err := sink(ctx, Effect{
+		err := sink(w.extractMetadata(ctx, effect.Metadata), Effect{
 			IdempotencyKey: effect.IdempotencyKey, Table: delivery.Table, Type: delivery.Type, WorkflowID: delivery.WorkflowId, Payload: effect.Payload,
+			Metadata: effect.Metadata,
 		})
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ package workflowtest
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -142,6 +143,7 @@ func (h *Harness) Call(ctx context.Context, message client.Message) (client.Call
 	}
 	response, err := h.executeRequest(ctx, &wire.Request{Call: &keelsonv1.CallRequest{
 		Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
+		ReadOnly: message.ReadOnly, RequireExisting: message.RequireExisting, Metadata: maps.Clone(message.Metadata),
 	}})
 	return client.CallResult{Output: response.GetCall().GetOutput(), ActivationNumber: response.GetCall().GetActivationNumber()}, err
 }
@@ -150,7 +152,7 @@ func (h *Harness) Call(ctx context.Context, message client.Message) (client.Call
 func (h *Harness) Send(ctx context.Context, message client.Message) error {
 	_, err := h.executeRequest(ctx, &wire.Request{Send: &keelsonv1.SendRequest{
 		Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
-		Delay: durationpb.New(message.Delay),
+		Delay: durationpb.New(message.Delay), Metadata: message.Metadata,
 	}})
 	return err
 }

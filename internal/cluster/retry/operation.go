@@ -42,6 +42,7 @@ const (
 type Operation struct {
 	session      wire.Session
 	isMutation   bool
+	isReadOnly   bool
 	uncertain    bool
 	overloaded   bool
 	failureCount int
@@ -55,7 +56,7 @@ type Operation struct {
 // Start resets o for a new operation. sequence must be unique for sessionID, and clockOffset is the latest result of
 // GetClockOffset, or 0.
 func (o *Operation) Start(request *wire.Request, sessionID, sequence uint64, clockOffset id.Time) {
-	*o = Operation{isMutation: request.IsMutation(), clockOffset: clockOffset}
+	*o = Operation{isMutation: request.IsMutation(), isReadOnly: request.Call.GetReadOnly(), clockOffset: clockOffset}
 	o.session.Id = sessionID
 	o.session.Sequence = sequence
 }
@@ -75,7 +76,7 @@ func (o *Operation) PrepareAttempt(request *wire.Request, localTime id.Time) {
 }
 
 // AbandonAttempt records that an attempt was sent and its response will not be processed.
-func (o *Operation) AbandonAttempt() { o.uncertain = o.isMutation }
+func (o *Operation) AbandonAttempt() { o.uncertain = o.isMutation && !o.isReadOnly }
 
 // IsUncertain reports whether an attempt of a state-changing operation may have been applied.
 func (o *Operation) IsUncertain() bool { return o.uncertain }

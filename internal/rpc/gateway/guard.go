@@ -32,7 +32,7 @@ var (
 // refuseRequest writes an error in the protocol of the request.
 func (g *gateway) refuseRequest(writer http.ResponseWriter, request *http.Request, code connect.Code, reason error) {
 	g.calls.WithLabelValues(code.String()).Inc()
-	writer.Header().Set(outcomeHeader, outcomeAttemptNotApplied)
+	selectOutcomeField(writer, request).setValue(outcomeAttemptNotApplied)
 	_ = errorWriter.Write(writer, request, connect.NewError(code, shortenError(reason))) // It fails only if the caller is gone.
 }
 

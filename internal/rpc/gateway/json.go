@@ -97,7 +97,7 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 		// Only the binary codec bounds the memory of a decoded batch.
 		return errors.New("the worker protocol requires binary protobuf, not JSON")
 	}
-	if err := checkListSize(data, message); err != nil {
+	if err := errors.Join(checkListSize(data, message), checkMemberCount(data, message)); err != nil {
 		return err
 	}
 	if typed, isMessage := message.(proto.Message); isMessage {

@@ -29,6 +29,8 @@ var errMemoryLimit = errors.New("the gateway has reached its memory limit for th
 type callState struct {
 	io.ReadCloser
 	writer                      http.ResponseWriter
+	header                      http.Header
+	outcome                     outcomeField
 	remoteAddress               string
 	budget                      *semaphore.Weighted
 	readBytes, chargedBytes     int64
@@ -56,7 +58,7 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 		}
 		defer g.callSlots.Release(1)
 		state := &callState{ReadCloser: request.Body, writer: writer, remoteAddress: request.RemoteAddr, budget: g.bodyMemory}
-		state.holdsConnection = request.ProtoMajor == 1
+		state.header, state.holdsConnection = request.Header, request.ProtoMajor == 1
 		defer state.releaseMemory()
 		// A declared length is charged at once. Otherwise concurrent bodies would use up the budget with their first
 		// parts, and all fail.
@@ -67,7 +69,8 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 		request = request.WithContext(context.WithValue(request.Context(), callStateKey{}, state))
 		request.Body = state
 		// Connect refuses a malformed request before any handler runs.
-		writer.Header().Set(outcomeHeader, outcomeAttemptNotApplied)
+		state.outcome = selectOutcomeField(writer, request)
+		state.outcome.setValue(outcomeAttemptNotApplied)
 		next.ServeHTTP(writer, request)
 	})
 }
@@ -100,10 +103,10 @@ func (s *callState) chargeMemory(totalBytes int64) error {
 func (s *callState) chargeResponse(byteCount int) *connect.Error {
 	if byteCount > freeBodyBytes && s.chargeMemory(int64(byteCount)) != nil {
 		if s.isMutation {
-			s.writer.Header().Set(outcomeHeader, outcomeUnknown)
+			s.outcome.setValue(outcomeUnknown)
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the response was dropped: %w", errMemoryLimit))
 		}
-		s.writer.Header().Set(outcomeHeader, outcomeNotApplied)
+		s.outcome.setValue(outcomeNotApplied)
 		return connect.NewError(connect.CodeResourceExhausted, errMemoryLimit)
 	}
 	if s.chargedBytes != 0 {

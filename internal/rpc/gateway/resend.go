@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -26,6 +28,23 @@ const (
 	outcomeUnknown           = "unknown"
 )
 
+// outcomeField is the header or the trailer that has the outcome of one request.
+type outcomeField struct {
+	header http.Header
+	name   string
+}
+
+// selectOutcomeField selects a trailer for gRPC, whose libraries give an error only the trailers. It cannot be both:
+// Connect's clients would join the two values.
+func selectOutcomeField(writer http.ResponseWriter, request *http.Request) outcomeField {
+	if contentType := request.Header.Get("Content-Type"); contentType == "application/grpc" || strings.HasPrefix(contentType, "application/grpc+") {
+		return outcomeField{writer.Header(), http.TrailerPrefix + outcomeHeader}
+	}
+	return outcomeField{writer.Header(), outcomeHeader}
+}
+
+func (f outcomeField) setValue(outcome string) { f.header[f.name] = []string{outcome} }
+
 // describeRepeatableChange names what a resent request would apply again, or returns "". Only the primary can tell
 // whether a call changes anything; see wire.Request.ReadOnly.
 func describeRepeatableChange(request *wire.Request) string {
@@ -42,20 +61,20 @@ func describeRepeatableChange(request *wire.Request) string {
 }
 
 func (g *gateway) refuseWithoutRequestID(ctx context.Context, change string) error {
-	getCallState(ctx).writer.Header().Set(outcomeHeader, outcomeNotApplied)
+	getCallState(ctx).outcome.setValue(outcomeNotApplied)
 	return g.countError(connect.NewError(connect.CodeInvalidArgument,
 		fmt.Errorf("%s requires a requestId on the HTTP port, because a resent request would be applied twice", change)))
 }
 
-// reportOutcome updates the outcome header, which limitCall has set for a refusal, with the result of the client.
+// reportOutcome updates the outcome, which limitCall has set for a refusal, with the result of the client.
 func reportOutcome(ctx context.Context, request any, err error) {
-	header := getCallState(ctx).writer.Header()
+	field := getCallState(ctx).outcome
 	if err == nil {
-		header.Del(outcomeHeader)
+		delete(field.header, field.name)
 	} else if failure, isClientError := errors.AsType[*client.Error](err); !isClientError || mayBeApplied(failure) {
-		header.Set(outcomeHeader, outcomeUnknown)
-	} else if routed, isRouted := request.(*wire.Request); isRouted && coversEveryDelivery(routed, failure.Code) {
-		header.Set(outcomeHeader, outcomeNotApplied)
+		field.setValue(outcomeUnknown)
+	} else if routed, isRouted := request.(*wire.Request); isRouted && coversEveryDelivery(routed, failure) {
+		field.setValue(outcomeNotApplied)
 	}
 }
 
@@ -64,8 +83,10 @@ func mayBeApplied(failure *client.Error) bool {
 	return failure.OutcomeUnknown && failure.Code != client.ErrResourceExhausted && failure.Code != client.ErrDataLoss
 }
 
-// coversEveryDelivery reports whether a failure with code shows that no other delivery of request was applied either.
-func coversEveryDelivery(request *wire.Request, code client.Code) bool {
-	isLoggedResult := request.GetCallerRequestID() != "" && (code == client.ErrConditionFailed || code == client.ErrHandlerFailed)
+// coversEveryDelivery reports whether failure shows that no other delivery of request was applied either.
+func coversEveryDelivery(request *wire.Request, failure *client.Error) bool {
+	code := failure.Code
+	isLoggedResult := request.GetCallerRequestID() != "" && (code == client.ErrConditionFailed || code == client.ErrHandlerFailed ||
+		errors.Is(failure, wire.ReasonError(wire.Reason_REASON_NO_WORKFLOW)))
 	return !request.IsMutation() || request.ReadOnly || isLoggedResult || code == client.ErrInvalidArgument
 }

@@ -207,11 +207,13 @@ func (g *gateway) Purge(ctx context.Context, request *keelsonv1.PurgeRequest) (*
 }
 
 func (g *gateway) Call(ctx context.Context, request *keelsonv1.CallRequest) (*keelsonv1.CallResponse, error) {
+	request.Metadata = selectMetadata(ctx, request.Metadata)
 	response, err := g.forwardRequest(ctx, &wire.Request{Call: request, ReadOnly: request.RequestId == ""})
 	return ensureMessage(response.GetCall()), err
 }
 
 func (g *gateway) Send(ctx context.Context, request *keelsonv1.SendRequest) (*keelsonv1.SendResponse, error) {
+	request.Metadata = selectMetadata(ctx, request.Metadata)
 	_, err := g.forwardRequest(ctx, &wire.Request{Send: request})
 	return &keelsonv1.SendResponse{}, err
 }

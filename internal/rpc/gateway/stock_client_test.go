@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"strings"
@@ -53,4 +55,33 @@ func TestErrorsDoNotEchoLargeInput(t *testing.T) {
 	store := keelsonv1connect.NewStoreServiceClient(g.http2, g.url, connect.WithGRPC())
 	_, err := store.Write(t.Context(), &keelsonv1.WriteRequest{PartitionKey: "CODE_NOT_FOUND", RequestId: large})
 	testutil.RequireEqual(t, connect.CodeOf(err), connect.CodeNotFound)
+}
+
+// The libraries of Java and other languages give an error only the trailers.
+func TestGRPCOutcomeIsTrailer(t *testing.T) {
+	g := startGateway(t)
+	failedWrite, err := (&keelsonv1.WriteRequest{PartitionKey: "CODE_FAILED_PRECONDITION", RequestId: "r"}).MarshalVT()
+	testutil.RequireNoError(t, err)
+	for _, test := range []struct {
+		path, clusterID string
+		message         []byte
+		expected        string
+	}{
+		{writePath, "", failedWrite, outcomeNotApplied},
+		{writePath, "", []byte{0xff}, outcomeAttemptNotApplied},
+		{writePath, "0123456789abcdef", failedWrite, outcomeAttemptNotApplied},
+		{getPath, "", []byte{0x12, 1, 'k'}, ""},
+	} {
+		body := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(test.message))), test.message...)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, g.url+test.path, bytes.NewReader(body))
+		testutil.RequireNoError(t, err)
+		request.Header.Set("Content-Type", "application/grpc")
+		request.Header.Set(clusterIDHeader, test.clusterID)
+		response, err := g.http2.Do(request)
+		testutil.RequireNoError(t, err)
+		_, _ = io.Copy(io.Discard, response.Body)
+		_ = response.Body.Close()
+		testutil.RequireValue(t, "the trailer", response.Trailer.Get(outcomeHeader), test.expected)
+		testutil.RequireValue(t, "the header", response.Header.Get(outcomeHeader), "")
+	}
 }

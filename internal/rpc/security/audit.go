@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
-	"google.golang.org/protobuf/types/descriptorpb"
 
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -99,9 +98,16 @@ func formatAdminRequest(invocation *wire.Invocation) string {
 		return undecoded
 	}
 	for field := range request.ProtoReflect().Range {
-		if options, _ := field.Options().(*descriptorpb.FieldOptions); options.GetDebugRedact() {
+		if isSecretField(field) {
 			request.ProtoReflect().Clear(field)
 		}
 	}
 	return protojson.MarshalOptions{}.Format(request)
+}
+
+// isSecretField selects a backup's location, which has its key, and the page token that a verification derives from it. The
+// option debug_redact would say that in the schema, but protoc before version 22 refuses it.
+func isSecretField(field protoreflect.FieldDescriptor) bool {
+	return field.Message() != nil && field.Message().FullName() == "keelson.v1.BackupLocation" ||
+		field.Name() == "page_token" && field.Kind() == protoreflect.BytesKind
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -22,6 +23,20 @@ func newWorkflowCommand(connection *connectionFlags) *cobra.Command {
 		newDeleteDeadLettersCommand(connection))
 }
 
+// addMetadataFlag returns the map that the flag fills. A value may have commas, as that of a tracestate does.
+func addMetadataFlag(command *cobra.Command) map[string]string {
+	metadata := map[string]string{}
+	command.Flags().Func("metadata", "`KEY=VALUE` for the handler, its messages and its effects, such as a traceparent; repeatable", func(entry string) error {
+		key, value, hasValue := strings.Cut(entry, "=")
+		if !hasValue {
+			return errors.New("expected KEY=VALUE")
+		}
+		metadata[key] = value
+		return nil
+	})
+	return metadata
+}
+
 func newWorkflowCallCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "call TYPE ID METHOD [INPUT]",
@@ -31,7 +46,9 @@ func newWorkflowCallCommand(connection *connectionFlags) *cobra.Command {
 		Args: requireArguments,
 	}
 	readInput := addPayloadFlag(command, "INPUT", false)
-	requestID := addRequestIDFlag(command)
+	requestID, metadata := addRequestIDFlag(command), addMetadataFlag(command)
+	isReadOnly := command.Flags().Bool("read-only", false, "store nothing, and fail if the step changes anything")
+	requiresExisting := command.Flags().Bool("require-existing", false, "fail if the workflow does not exist")
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		input, err := readInput(arguments[3:])
 		if err != nil {
@@ -39,6 +56,7 @@ func newWorkflowCallCommand(connection *connectionFlags) *cobra.Command {
 		}
 		reply, err := s.executeRequest(&wire.Request{Call: &keelsonv1.CallRequest{
 			Table: s.table, Type: arguments[0], Id: arguments[1], Method: arguments[2], Input: input, RequestId: *requestID,
+			ReadOnly: *isReadOnly, RequireExisting: *requiresExisting, Metadata: metadata,
 		}})
 		if err != nil {
 			return err
@@ -59,7 +77,7 @@ func newWorkflowSendCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	readInput := addPayloadFlag(command, "INPUT", false)
-	requestID := addRequestIDFlag(command)
+	requestID, metadata := addRequestIDFlag(command), addMetadataFlag(command)
 	delay := command.Flags().Duration("delay", 0, "deliver the message after this time")
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		input, err := readInput(arguments[3:])
@@ -68,7 +86,7 @@ func newWorkflowSendCommand(connection *connectionFlags) *cobra.Command {
 		}
 		_, err = s.executeRequest(&wire.Request{Send: &keelsonv1.SendRequest{
 			Table: s.table, Type: arguments[0], Id: arguments[1], Method: arguments[2], Input: input, RequestId: *requestID,
-			Delay: durationpb.New(*delay),
+			Delay: durationpb.New(*delay), Metadata: metadata,
 		}})
 		if err != nil {
 			return err

@@ -1480,10 +1480,10 @@ var File_keelson_v1_backup_proto protoreflect.FileDescriptor
 const file_keelson_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x17keelson/v1/backup.proto\x12\n" +
-	"keelson.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"N\n" +
+	"keelson.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"I\n" +
 	"\x0eBackupLocation\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\x12*\n" +
-	"\x0eencryption_key\x18\x02 \x01(\fB\x03\x80\x01\x01R\rencryptionKey\"\xd5\x02\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12%\n" +
+	"\x0eencryption_key\x18\x02 \x01(\fR\rencryptionKey\"\xd5\x02\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12.\n" +
@@ -1509,19 +1509,19 @@ const file_keelson_v1_backup_proto_rawDesc = "" +
 	" \x01(\bR\x06queued\"R\n" +
 	"\rBackupHorizon\x12\x1b\n" +
 	"\ttable_ids\x18\x01 \x03(\x06R\btableIds\x12$\n" +
-	"\x0elast_call_hash\x18\x02 \x01(\x06R\flastCallHash\"\xec\x01\n" +
+	"\x0elast_call_hash\x18\x02 \x01(\x06R\flastCallHash\"\xe7\x01\n" +
 	"\x13CreateBackupRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12;\n" +
-	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12!\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x126\n" +
+	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12!\n" +
 	"\fkeep_seconds\x18\x03 \x01(\x04R\vkeepSeconds\x12\x12\n" +
 	"\x04full\x18\x04 \x01(\bR\x04full\x12\x16\n" +
 	"\x06verify\x18\x05 \x01(\bR\x06verify\x123\n" +
 	"\ahorizon\x18\x06 \x01(\v2\x19.keelson.v1.BackupHorizonR\ahorizon\"?\n" +
 	"\x14CreateBackupResponse\x12'\n" +
-	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\"\xa8\x02\n" +
+	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\"\xa3\x02\n" +
 	"\x18SetBackupScheduleRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12;\n" +
-	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12)\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x126\n" +
+	"\blocation\x18\x02 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12)\n" +
 	"\x10interval_seconds\x18\x03 \x01(\x04R\x0fintervalSeconds\x12!\n" +
 	"\fkeep_seconds\x18\x04 \x01(\x04R\vkeepSeconds\x126\n" +
 	"\x17verify_interval_seconds\x18\x05 \x01(\x04R\x15verifyIntervalSeconds\x123\n" +
@@ -1544,37 +1544,37 @@ const file_keelson_v1_backup_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x123\n" +
 	"\ahorizon\x18\x02 \x01(\v2\x19.keelson.v1.BackupHorizonR\ahorizon\"?\n" +
 	"\x14CancelBackupResponse\x12'\n" +
-	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\"p\n" +
-	"\x12ListBackupsRequest\x12;\n" +
-	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12\x1d\n" +
+	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\"k\n" +
+	"\x12ListBackupsRequest\x126\n" +
+	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"\x87\x01\n" +
 	"\x13ListBackupsResponse\x12,\n" +
 	"\abackups\x18\x01 \x03(\v2\x12.keelson.v1.BackupR\abackups\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa9\x01\n" +
-	"\x13VerifyBackupRequest\x12;\n" +
-	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12\x1b\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x9f\x01\n" +
+	"\x13VerifyBackupRequest\x126\n" +
+	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\tR\x05table\x12\"\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fB\x03\x80\x01\x01R\tpageToken\"\xaf\x01\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\xaf\x01\n" +
 	"\x14VerifyBackupResponse\x12*\n" +
 	"\x06backup\x18\x01 \x01(\v2\x12.keelson.v1.BackupR\x06backup\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12%\n" +
 	"\x0everified_bytes\x18\x03 \x01(\x04R\rverifiedBytes\x12(\n" +
-	"\x10next_page_tokens\x18\x04 \x03(\fR\x0enextPageTokens\"\xb0\x01\n" +
-	"\x14DeleteBackupsRequest\x12;\n" +
-	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12\x1b\n" +
+	"\x10next_page_tokens\x18\x04 \x03(\fR\x0enextPageTokens\"\xab\x01\n" +
+	"\x14DeleteBackupsRequest\x126\n" +
+	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vignore_pins\x18\x03 \x01(\bR\n" +
 	"ignorePins\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\"?\n" +
 	"\x15DeleteBackupsResponse\x12&\n" +
-	"\x0fnext_page_token\x18\x01 \x01(\tR\rnextPageToken\"\xe0\x01\n" +
-	"\x14RestoreBackupRequest\x12;\n" +
-	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationB\x03\x80\x01\x01R\blocation\x12\x1b\n" +
+	"\x0fnext_page_token\x18\x01 \x01(\tR\rnextPageToken\"\xdb\x01\n" +
+	"\x14RestoreBackupRequest\x126\n" +
+	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\tR\x05table\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x123\n" +

@@ -678,8 +678,10 @@ type Task struct {
 	Reply *Reply `protobuf:"bytes,18,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The node applies Effect.reply_target. Otherwise the worker must fail a step that sets one.
 	AcceptsRequests bool `protobuf:"varint,19,opt,name=accepts_requests,json=acceptsRequests,proto3" json:"accepts_requests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the call, the message or the timer; see CallRequest.metadata.
+	Metadata      map[string]string `protobuf:"bytes,40,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -838,6 +840,13 @@ func (x *Task) GetAcceptsRequests() bool {
 	return false
 }
 
+func (x *Task) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 // TaskResult is committed as one log entry, or not at all.
 type TaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -857,8 +866,11 @@ type TaskResult struct {
 	// Replaces state if the handler's only change is the assignment of a default that is not stored. The node ignores it where a
 	// change would fail: in a call without a request ID on the HTTP port, in an ended workflow, and above the size limit.
 	StateWithDefaults []byte `protobuf:"bytes,10,opt,name=state_with_defaults,json=stateWithDefaults,proto3" json:"state_with_defaults,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The step's timers and effects get metadata if replaces_metadata is set, and otherwise Task.metadata.
+	ReplacesMetadata bool              `protobuf:"varint,40,opt,name=replaces_metadata,json=replacesMetadata,proto3" json:"replaces_metadata,omitempty"`
+	Metadata         map[string]string `protobuf:"bytes,41,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TaskResult) Reset() {
@@ -957,6 +969,20 @@ func (x *TaskResult) GetDisposition() Disposition {
 func (x *TaskResult) GetStateWithDefaults() []byte {
 	if x != nil {
 		return x.StateWithDefaults
+	}
+	return nil
+}
+
+func (x *TaskResult) GetReplacesMetadata() bool {
+	if x != nil {
+		return x.ReplacesMetadata
+	}
+	return false
+}
+
+func (x *TaskResult) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
 	}
 	return nil
 }
@@ -1591,8 +1617,10 @@ type SinkEffect struct {
 	// The same on every attempt, and different for every other effect.
 	IdempotencyKey string `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Payload        []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the step that emitted the effect.
+	Metadata      map[string]string `protobuf:"bytes,40,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SinkEffect) Reset() {
@@ -1635,6 +1663,13 @@ func (x *SinkEffect) GetIdempotencyKey() string {
 func (x *SinkEffect) GetPayload() []byte {
 	if x != nil {
 		return x.Payload
+	}
+	return nil
+}
+
+func (x *SinkEffect) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
 	}
 	return nil
 }
@@ -1770,7 +1805,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelson.v1.NodeAddressR\x05nodes\"J\n" +
 	"\vNodeAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xe4\x04\n" +
+	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xdd\x05\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.keelson.v1.TaskKindR\x04kind\x12\x12\n" +
@@ -1792,7 +1827,11 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x0eaccepts_expiry\x18\x1e \x01(\bR\racceptsExpiry\x12+\n" +
 	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimit\x12'\n" +
 	"\x05reply\x18\x12 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\x12)\n" +
-	"\x10accepts_requests\x18\x13 \x01(\bR\x0facceptsRequestsJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xa4\x03\n" +
+	"\x10accepts_requests\x18\x13 \x01(\bR\x0facceptsRequests\x12:\n" +
+	"\bmetadata\x18( \x03(\v2\x1e.keelson.v1.Task.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xd0\x04\n" +
 	"\n" +
 	"TaskResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1807,7 +1846,12 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\aeffects\x18\b \x03(\v2\x12.keelson.v1.EffectR\aeffects\x129\n" +
 	"\vdisposition\x18\t \x01(\x0e2\x17.keelson.v1.DispositionR\vdisposition\x12.\n" +
 	"\x13state_with_defaults\x18\n" +
-	" \x01(\fR\x11stateWithDefaultsB\b\n" +
+	" \x01(\fR\x11stateWithDefaults\x12+\n" +
+	"\x11replaces_metadata\x18( \x01(\bR\x10replacesMetadata\x12@\n" +
+	"\bmetadata\x18) \x03(\v2$.keelson.v1.TaskResult.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
 	"\x06_state\"\x9e\x01\n" +
 	"\vTimerChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1859,11 +1903,15 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimit\x12,\n" +
 	"\x12request_timeout_ms\x18\t \x01(\x04R\x10requestTimeoutMs\x12#\n" +
 	"\rfailure_count\x18\n" +
-	" \x01(\rR\ffailureCountJ\x04\b\b\x10\t\"O\n" +
+	" \x01(\rR\ffailureCountJ\x04\b\b\x10\t\"\xce\x01\n" +
 	"\n" +
 	"SinkEffect\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\x9a\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12@\n" +
+	"\bmetadata\x18( \x03(\v2$.keelson.v1.SinkEffect.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x01\n" +
 	"\x0eDeliveryResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x0fdelivered_count\x18\x02 \x01(\rR\x0edeliveredCount\x12\x14\n" +
@@ -1894,7 +1942,7 @@ func file_keelson_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_keelson_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_keelson_v1_worker_proto_goTypes = []any{
 	(TaskKind)(0),          // 0: keelson.v1.TaskKind
 	(Disposition)(0),       // 1: keelson.v1.Disposition
@@ -1916,13 +1964,16 @@ var file_keelson_v1_worker_proto_goTypes = []any{
 	(*Delivery)(nil),       // 17: keelson.v1.Delivery
 	(*SinkEffect)(nil),     // 18: keelson.v1.SinkEffect
 	(*DeliveryResult)(nil), // 19: keelson.v1.DeliveryResult
-	(*Reply)(nil),          // 20: keelson.v1.Reply
-	(*Condition)(nil),      // 21: keelson.v1.Condition
-	(*Mutation)(nil),       // 22: keelson.v1.Mutation
-	(*GetRequest)(nil),     // 23: keelson.v1.GetRequest
-	(*ScanRequest)(nil),    // 24: keelson.v1.ScanRequest
-	(*GetResponse)(nil),    // 25: keelson.v1.GetResponse
-	(*ScanResponse)(nil),   // 26: keelson.v1.ScanResponse
+	nil,                    // 20: keelson.v1.Task.MetadataEntry
+	nil,                    // 21: keelson.v1.TaskResult.MetadataEntry
+	nil,                    // 22: keelson.v1.SinkEffect.MetadataEntry
+	(*Reply)(nil),          // 23: keelson.v1.Reply
+	(*Condition)(nil),      // 24: keelson.v1.Condition
+	(*Mutation)(nil),       // 25: keelson.v1.Mutation
+	(*GetRequest)(nil),     // 26: keelson.v1.GetRequest
+	(*ScanRequest)(nil),    // 27: keelson.v1.ScanRequest
+	(*GetResponse)(nil),    // 28: keelson.v1.GetResponse
+	(*ScanResponse)(nil),   // 29: keelson.v1.ScanResponse
 }
 var file_keelson_v1_worker_proto_depIdxs = []int32{
 	4,  // 0: keelson.v1.WorkerBatch.registration:type_name -> keelson.v1.Registration
@@ -1939,25 +1990,28 @@ var file_keelson_v1_worker_proto_depIdxs = []int32{
 	5,  // 11: keelson.v1.Registration.types:type_name -> keelson.v1.WorkflowType
 	7,  // 12: keelson.v1.Assignment.nodes:type_name -> keelson.v1.NodeAddress
 	0,  // 13: keelson.v1.Task.kind:type_name -> keelson.v1.TaskKind
-	20, // 14: keelson.v1.Task.reply:type_name -> keelson.v1.Reply
-	21, // 15: keelson.v1.TaskResult.conditions:type_name -> keelson.v1.Condition
-	22, // 16: keelson.v1.TaskResult.mutations:type_name -> keelson.v1.Mutation
-	10, // 17: keelson.v1.TaskResult.timers:type_name -> keelson.v1.TimerChange
-	11, // 18: keelson.v1.TaskResult.effects:type_name -> keelson.v1.Effect
-	1,  // 19: keelson.v1.TaskResult.disposition:type_name -> keelson.v1.Disposition
-	12, // 20: keelson.v1.Effect.reply_target:type_name -> keelson.v1.ReplyTarget
-	23, // 21: keelson.v1.ItemRead.get:type_name -> keelson.v1.GetRequest
-	24, // 22: keelson.v1.ItemRead.scan:type_name -> keelson.v1.ScanRequest
-	25, // 23: keelson.v1.ItemReadResult.get:type_name -> keelson.v1.GetResponse
-	26, // 24: keelson.v1.ItemReadResult.scan:type_name -> keelson.v1.ScanResponse
-	18, // 25: keelson.v1.Delivery.effects:type_name -> keelson.v1.SinkEffect
-	2,  // 26: keelson.v1.WorkerService.Attach:input_type -> keelson.v1.WorkerBatch
-	3,  // 27: keelson.v1.WorkerService.Attach:output_type -> keelson.v1.NodeBatch
-	27, // [27:28] is the sub-list for method output_type
-	26, // [26:27] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	23, // 14: keelson.v1.Task.reply:type_name -> keelson.v1.Reply
+	20, // 15: keelson.v1.Task.metadata:type_name -> keelson.v1.Task.MetadataEntry
+	24, // 16: keelson.v1.TaskResult.conditions:type_name -> keelson.v1.Condition
+	25, // 17: keelson.v1.TaskResult.mutations:type_name -> keelson.v1.Mutation
+	10, // 18: keelson.v1.TaskResult.timers:type_name -> keelson.v1.TimerChange
+	11, // 19: keelson.v1.TaskResult.effects:type_name -> keelson.v1.Effect
+	1,  // 20: keelson.v1.TaskResult.disposition:type_name -> keelson.v1.Disposition
+	21, // 21: keelson.v1.TaskResult.metadata:type_name -> keelson.v1.TaskResult.MetadataEntry
+	12, // 22: keelson.v1.Effect.reply_target:type_name -> keelson.v1.ReplyTarget
+	26, // 23: keelson.v1.ItemRead.get:type_name -> keelson.v1.GetRequest
+	27, // 24: keelson.v1.ItemRead.scan:type_name -> keelson.v1.ScanRequest
+	28, // 25: keelson.v1.ItemReadResult.get:type_name -> keelson.v1.GetResponse
+	29, // 26: keelson.v1.ItemReadResult.scan:type_name -> keelson.v1.ScanResponse
+	18, // 27: keelson.v1.Delivery.effects:type_name -> keelson.v1.SinkEffect
+	22, // 28: keelson.v1.SinkEffect.metadata:type_name -> keelson.v1.SinkEffect.MetadataEntry
+	2,  // 29: keelson.v1.WorkerService.Attach:input_type -> keelson.v1.WorkerBatch
+	3,  // 30: keelson.v1.WorkerService.Attach:output_type -> keelson.v1.NodeBatch
+	30, // [30:31] is the sub-list for method output_type
+	29, // [29:30] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_worker_proto_init() }
@@ -1974,7 +2028,7 @@ func file_keelson_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_worker_proto_rawDesc), len(file_keelson_v1_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -211,8 +211,15 @@ type CallRequest struct {
 	Method string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
 	Input  []byte                 `protobuf:"bytes,4,opt,name=input,proto3" json:"input,omitempty"`
 	// On the HTTP port, a step that changes anything requires one.
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Table         string `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Table     string `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
+	// The call stores nothing, and fails with invalid_argument if its step changes anything. It excludes request_id.
+	ReadOnly bool `protobuf:"varint,7,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// The call fails with not_found, and runs no handler, if the workflow does not exist. It needs cluster version 5.
+	RequireExisting bool `protobuf:"varint,8,opt,name=require_existing,json=requireExisting,proto3" json:"require_existing,omitempty"`
+	// Context for tracing: at most 16 entries with 1 KiB of keys and values. The handler receives it, and so do the timers,
+	// messages and effects of its step. It is no part of a request's identity or of an idempotency key.
+	Metadata      map[string]string `protobuf:"bytes,20,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +296,27 @@ func (x *CallRequest) GetTable() string {
 	return ""
 }
 
+func (x *CallRequest) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
+func (x *CallRequest) GetRequireExisting() bool {
+	if x != nil {
+		return x.RequireExisting
+	}
+	return false
+}
+
+func (x *CallRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 type CallResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Output           []byte                 `protobuf:"bytes,1,opt,name=output,proto3" json:"output,omitempty"`
@@ -348,9 +376,11 @@ type SendRequest struct {
 	Method string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
 	Input  []byte                 `protobuf:"bytes,4,opt,name=input,proto3" json:"input,omitempty"`
 	// Required on the HTTP port.
-	RequestId     string               `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Table         string               `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
-	Delay         *durationpb.Duration `protobuf:"bytes,7,opt,name=delay,proto3" json:"delay,omitempty"`
+	RequestId string               `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Table     string               `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
+	Delay     *durationpb.Duration `protobuf:"bytes,7,opt,name=delay,proto3" json:"delay,omitempty"`
+	// As CallRequest.metadata.
+	Metadata      map[string]string `protobuf:"bytes,20,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +460,13 @@ func (x *SendRequest) GetTable() string {
 func (x *SendRequest) GetDelay() *durationpb.Duration {
 	if x != nil {
 		return x.Delay
+	}
+	return nil
+}
+
+func (x *SendRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
 	}
 	return nil
 }
@@ -1698,7 +1735,7 @@ var File_keelson_v1_workflow_proto protoreflect.FileDescriptor
 const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\n" +
 	"\x19keelson/v1/workflow.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\x01\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdc\x02\n" +
 	"\vCallRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1706,10 +1743,16 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x05input\x18\x04 \x01(\fR\x05input\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x14\n" +
-	"\x05table\x18\x06 \x01(\tR\x05table\"S\n" +
+	"\x05table\x18\x06 \x01(\tR\x05table\x12\x1b\n" +
+	"\tread_only\x18\a \x01(\bR\breadOnly\x12)\n" +
+	"\x10require_existing\x18\b \x01(\bR\x0frequireExisting\x12A\n" +
+	"\bmetadata\x18\x14 \x03(\v2%.keelson.v1.CallRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"S\n" +
 	"\fCallResponse\x12\x16\n" +
 	"\x06output\x18\x01 \x01(\fR\x06output\x12+\n" +
-	"\x11activation_number\x18\x02 \x01(\x04R\x10activationNumber\"\xc5\x01\n" +
+	"\x11activation_number\x18\x02 \x01(\x04R\x10activationNumber\"\xc5\x02\n" +
 	"\vSendRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1718,7 +1761,11 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05table\x18\x06 \x01(\tR\x05table\x12/\n" +
-	"\x05delay\x18\a \x01(\v2\x19.google.protobuf.DurationR\x05delay\"\x0e\n" +
+	"\x05delay\x18\a \x01(\v2\x19.google.protobuf.DurationR\x05delay\x12A\n" +
+	"\bmetadata\x18\x14 \x03(\v2%.keelson.v1.SendRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x0e\n" +
 	"\fSendResponse\"|\n" +
 	"\x0fDescribeRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
@@ -1868,7 +1915,7 @@ func file_keelson_v1_workflow_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_workflow_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_keelson_v1_workflow_proto_goTypes = []any{
 	(WorkflowStatus)(0),               // 0: keelson.v1.WorkflowStatus
 	(StuckReason)(0),                  // 1: keelson.v1.StuckReason
@@ -1893,46 +1940,50 @@ var file_keelson_v1_workflow_proto_goTypes = []any{
 	(*CancelResponse)(nil),            // 20: keelson.v1.CancelResponse
 	(*DeleteDeadLettersRequest)(nil),  // 21: keelson.v1.DeleteDeadLettersRequest
 	(*DeleteDeadLettersResponse)(nil), // 22: keelson.v1.DeleteDeadLettersResponse
-	(*durationpb.Duration)(nil),       // 23: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 24: google.protobuf.Timestamp
+	nil,                               // 23: keelson.v1.CallRequest.MetadataEntry
+	nil,                               // 24: keelson.v1.SendRequest.MetadataEntry
+	(*durationpb.Duration)(nil),       // 25: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 26: google.protobuf.Timestamp
 }
 var file_keelson_v1_workflow_proto_depIdxs = []int32{
-	23, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
-	0,  // 1: keelson.v1.DescribeResponse.status:type_name -> keelson.v1.WorkflowStatus
-	12, // 2: keelson.v1.DescribeResponse.inbox_messages:type_name -> keelson.v1.PendingMessage
-	12, // 3: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
-	13, // 4: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
-	11, // 5: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter
-	10, // 6: keelson.v1.DescribeResponse.open_requests:type_name -> keelson.v1.OpenRequest
-	2,  // 7: keelson.v1.Reply.status:type_name -> keelson.v1.ReplyStatus
-	24, // 8: keelson.v1.OpenRequest.time:type_name -> google.protobuf.Timestamp
-	9,  // 9: keelson.v1.OpenRequest.reply:type_name -> keelson.v1.Reply
-	24, // 10: keelson.v1.DeadLetter.time:type_name -> google.protobuf.Timestamp
-	9,  // 11: keelson.v1.DeadLetter.reply:type_name -> keelson.v1.Reply
-	24, // 12: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
-	0,  // 13: keelson.v1.ListRequest.status:type_name -> keelson.v1.WorkflowStatus
-	16, // 14: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
-	0,  // 15: keelson.v1.WorkflowSummary.status:type_name -> keelson.v1.WorkflowStatus
-	1,  // 16: keelson.v1.WorkflowSummary.stuck_reason:type_name -> keelson.v1.StuckReason
-	3,  // 17: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
-	5,  // 18: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
-	7,  // 19: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
-	14, // 20: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
-	17, // 21: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
-	19, // 22: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
-	21, // 23: keelson.v1.WorkflowService.DeleteDeadLetters:input_type -> keelson.v1.DeleteDeadLettersRequest
-	4,  // 24: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
-	6,  // 25: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
-	8,  // 26: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
-	15, // 27: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
-	18, // 28: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
-	20, // 29: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
-	22, // 30: keelson.v1.WorkflowService.DeleteDeadLetters:output_type -> keelson.v1.DeleteDeadLettersResponse
-	24, // [24:31] is the sub-list for method output_type
-	17, // [17:24] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	23, // 0: keelson.v1.CallRequest.metadata:type_name -> keelson.v1.CallRequest.MetadataEntry
+	25, // 1: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
+	24, // 2: keelson.v1.SendRequest.metadata:type_name -> keelson.v1.SendRequest.MetadataEntry
+	0,  // 3: keelson.v1.DescribeResponse.status:type_name -> keelson.v1.WorkflowStatus
+	12, // 4: keelson.v1.DescribeResponse.inbox_messages:type_name -> keelson.v1.PendingMessage
+	12, // 5: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
+	13, // 6: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
+	11, // 7: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter
+	10, // 8: keelson.v1.DescribeResponse.open_requests:type_name -> keelson.v1.OpenRequest
+	2,  // 9: keelson.v1.Reply.status:type_name -> keelson.v1.ReplyStatus
+	26, // 10: keelson.v1.OpenRequest.time:type_name -> google.protobuf.Timestamp
+	9,  // 11: keelson.v1.OpenRequest.reply:type_name -> keelson.v1.Reply
+	26, // 12: keelson.v1.DeadLetter.time:type_name -> google.protobuf.Timestamp
+	9,  // 13: keelson.v1.DeadLetter.reply:type_name -> keelson.v1.Reply
+	26, // 14: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
+	0,  // 15: keelson.v1.ListRequest.status:type_name -> keelson.v1.WorkflowStatus
+	16, // 16: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
+	0,  // 17: keelson.v1.WorkflowSummary.status:type_name -> keelson.v1.WorkflowStatus
+	1,  // 18: keelson.v1.WorkflowSummary.stuck_reason:type_name -> keelson.v1.StuckReason
+	3,  // 19: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
+	5,  // 20: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
+	7,  // 21: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
+	14, // 22: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
+	17, // 23: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
+	19, // 24: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
+	21, // 25: keelson.v1.WorkflowService.DeleteDeadLetters:input_type -> keelson.v1.DeleteDeadLettersRequest
+	4,  // 26: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
+	6,  // 27: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
+	8,  // 28: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
+	15, // 29: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
+	18, // 30: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
+	20, // 31: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
+	22, // 32: keelson.v1.WorkflowService.DeleteDeadLetters:output_type -> keelson.v1.DeleteDeadLettersResponse
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_workflow_proto_init() }
@@ -1946,7 +1997,7 @@ func file_keelson_v1_workflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_workflow_proto_rawDesc), len(file_keelson_v1_workflow_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,12 +42,17 @@ type call struct {
 	isSelected bool
 	// isReadOnly means that the caller cannot deduplicate its own repetitions, so the step must change nothing.
 	isReadOnly bool
+	options    callOptions
 }
 
 // HandleCall queues request.Call. It returns record.ErrNotLoaded, or the reason why the request is invalid.
 func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responder) error {
 	body := request.Call
 	if err := record.ValidateMessage(body.Type, body.Id, body.Method, body.Input); err != nil {
+		return err
+	}
+	options, err := t.parseCallOptions(body)
+	if err != nil {
 		return err
 	}
 	added := t.engine.freeCalls.TakeObject()
@@ -57,12 +62,13 @@ func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responde
 	added.operation = kv.Operation{
 		PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry,
 	}
-	added.isReadOnly = request.ReadOnly
+	added.isReadOnly = request.ReadOnly || body.ReadOnly
+	added.options = options
 	if body.RequestId != "" {
 		if err := limits.ValidateKey("request ID", body.RequestId); err != nil {
 			return err
 		}
-		hashed := &keelsonv1.CallRequest{Type: body.Type, Method: body.Method, Input: body.Input}
+		hashed := &keelsonv1.CallRequest{Type: body.Type, Method: body.Method, Input: body.Input, RequireExisting: body.RequireExisting}
 		added.operation.BodyHash = kv.HashBody(&wire.Request{Call: hashed})
 	}
 	key := record.Key{Type: body.Type, ID: body.Id}
@@ -162,6 +168,8 @@ func (q *callQueue) selectCall() (selected *call, isLoaded bool) {
 			return nil, false
 		} else if q.answerDuplicate(first) {
 			continue
+		} else if first.options.requiresWorkflow && !q.workflow.isCreated() {
+			q.answerUnchanged(makeNoWorkflowError(q.workflow.Key))
 		} else if refusal := q.workflow.failures.makeLossRefusal(first); refusal != nil {
 			q.removeCall(first).respond(refusal)
 		} else {

@@ -22,7 +22,8 @@ import (
 func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responder) error {
 	body, items := request.Send, t.engine.items
 	delay := body.Delay.AsDuration()
-	err := errors.Join(record.ValidateMessage(body.Type, body.Id, body.Method, body.Input), limits.ValidateKey("request ID", body.RequestId))
+	err := errors.Join(record.ValidateMessage(body.Type, body.Id, body.Method, body.Input), limits.ValidateKey("request ID", body.RequestId),
+		limits.ValidateMetadata(body.Metadata))
 	if err != nil {
 		return err
 	}
@@ -46,6 +47,7 @@ func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responde
 	workflow := t.LoadInstance(key)
 	batch, next := t.records.BeginBatch(), workflow.Control
 	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: t.records.DrawCause()}
+	message.Metadata = t.filterMetadata(body.Metadata)
 	if next.HasEnded() {
 		refusal := kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, workflow.makeEndedError().Error())
 		items.RejectOperation(t.records.Primary, &operation, refusal, respond)
@@ -135,6 +137,7 @@ func (i *inbox) receiveMessage(batch *partition.Batch, next *record.Control, req
 		Method: message.Method, Payload: message.Payload, Time: int64(records.ReadClock().Time),
 		Cause: records.FindTransferCause(record.Key{Type: request.SenderType, ID: request.SenderId}, message),
 	}
+	received.Metadata = message.Metadata
 	if arrival == record.ArrivalUnknown || next.HasEnded() {
 		i.storeDeadLetter(batch, next, received, index)
 		return nil

@@ -137,8 +137,7 @@ func (t *task) finishStep(result *keelsonv1.TaskResult) {
 	} else if err := record.ValidateResult(w.Key, result); err != nil {
 		response = makeHandlerError(err.Error())
 	} else if t.call != nil && t.call.isReadOnly && hasChanges(result) {
-		response = kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, fmt.Sprintf("method %q changes the workflow, so its call requires a "+
-			"requestId on the HTTP port, because a resent request would be applied twice", t.method))
+		response = kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, t.call.describeForbiddenChange())
 	} else if err := t.commitStep(result, evaluationTime); err != nil {
 		if refusal, isRefused := errors.AsType[*partition.LoadError](err); isRefused {
 			t.refuseStep(refusal)
@@ -240,7 +239,11 @@ func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time) 
 		done = t.answerCall(batch, result.Output)
 	}
 	if len(result.Effects) > 0 {
-		done = w.table.outboxes.StoreEffects(batch, w.Key, result.Effects, w.MakeEffectRecords(cause, !isMessage, result.Effects), done)
+		records := w.MakeEffectRecords(cause, !isMessage, result.Effects)
+		for index := range records {
+			records[index].Metadata = t.selectStoredMetadata(result)
+		}
+		done = w.table.outboxes.StoreEffects(batch, w.Key, result.Effects, records, done)
 	}
 	w.SaveControl(batch, next)
 	if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
@@ -304,7 +307,7 @@ func (t *task) applyChanges(
 		w.inbox.removeFirstMessage(batch, next)
 	}
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_CONTINUE {
-		if err := w.timers.applyChanges(t, cause, batch, next, result.Timers); err != nil {
+		if err := w.timers.applyChanges(t, cause, batch, next, result); err != nil {
 			return err
 		}
 	}

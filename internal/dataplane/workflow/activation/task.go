@@ -38,6 +38,8 @@ type task struct {
 	messageTime id.Time
 	// clocks holds the time that the handler received.
 	clocks record.Clocks
+	// metadata is that of the call, the message or the timer.
+	metadata map[string]string
 }
 
 // isClientCall reports whether the task is a step whose caller can receive a refusal.
@@ -50,6 +52,10 @@ func startStep(workflow *Instance, next work) {
 		cause: next.message.GetCause(), messageTime: id.Time(next.message.GetTime()),
 	}
 	step.Timeout = cmp.Or(time.Duration(workflow.member.Definition.HandlerTimeoutMs)*time.Millisecond, DefaultHandlerTimeout)
+	step.metadata = next.message.GetMetadata()
+	if next.call != nil {
+		step.metadata = next.call.options.metadata
+	}
 	workflow.step = step
 	switch {
 	case next.call == nil:
@@ -82,6 +88,7 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	} else {
 		message.StepRequestId, message.FailureCount = 0, w.Control.GetFailureCount(t == w.run)
 	}
+	message.Metadata = t.metadata
 	t.Worker.SendBatch(&engine.taskBatch)
 	message.Input, message.State = nil, nil
 }

@@ -141,9 +141,9 @@ func (s *timerSet) moveTimer(name string, timer *wire.StoredMessage, indexTime i
 
 // applyChanges removes the timer that step has consumed, if it has a name, and applies the last change of each name.
 func (s *timerSet) applyChanges(
-	step *task, cause []byte, batch *partition.Batch, next *record.Control, changes []*keelsonv1.TimerChange,
+	step *task, cause []byte, batch *partition.Batch, next *record.Control, result *keelsonv1.TaskResult,
 ) error {
-	w := s.workflow
+	w, changes := s.workflow, result.Timers
 	if step.timer.Name != "" {
 		w.RemoveTimer(batch, next, step.timer)
 	}
@@ -167,6 +167,7 @@ func (s *timerSet) applyChanges(
 				time.UnixMicro(change.DueTime).UTC())
 		}
 		timer := &wire.StoredMessage{Method: change.Method, Payload: change.Input, Cause: w.DeriveTimerCause(cause, change)}
+		timer.Metadata = step.selectStoredMetadata(result)
 		if change.Relative {
 			clocks.SetDelay(w.Partition, timer, max(dueTime, clocks.Time)-clocks.Time)
 		} else {

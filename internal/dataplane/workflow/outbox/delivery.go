@@ -100,7 +100,9 @@ func (d *delivery) sendToSink(effects []*wire.StoredMessage) {
 	}
 	for _, effect := range effects {
 		idempotencyKey := record.FormatIdempotencyKey(records.GetOriginalID(), effect)
-		message.Effects = append(message.Effects, &keelsonv1.SinkEffect{IdempotencyKey: idempotencyKey, Payload: effect.Payload})
+		message.Effects = append(message.Effects, &keelsonv1.SinkEffect{
+			IdempotencyKey: idempotencyKey, Payload: effect.Payload, Metadata: effect.Metadata,
+		})
 	}
 	d.Worker.SendBatch(&keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{message}})
 }

@@ -62,11 +62,11 @@ func MakeBodyResponse(body interface{ MarshalVT() ([]byte, error) }) *wire.Respo
 // SummarizeState serves the readers that need only the existence of a state record.
 func SummarizeState([]byte) []byte { return nil }
 
-// SummarizeMessage removes the payload of a wire.StoredMessage.
+// SummarizeMessage removes the payload and the metadata of a wire.StoredMessage.
 func SummarizeMessage(data []byte) []byte {
 	message := &wire.StoredMessage{}
 	DecodeRecord(data, message)
-	message.Payload = nil
+	message.Payload, message.Metadata = nil, nil
 	summary, err := message.MarshalVT()
 	if err != nil {
 		panic(err)

@@ -88,7 +88,8 @@ func (p *Partition) ValidateTransfer(request *wire.TransferRequest) error {
 		if length := len(message.Cause); length != 0 && length != CauseBytes {
 			return fmt.Errorf("a message of the transfer has a cause of %d bytes, expected %d", length, CauseBytes)
 		}
-		err = errors.Join(err, ValidateMessage(request.SenderType, request.SenderId, message.Method, message.Payload), validateDelay(message.DelayMs))
+		err = errors.Join(err, ValidateMessage(request.SenderType, request.SenderId, message.Method, message.Payload), validateDelay(message.DelayMs),
+			limits.ValidateMetadata(message.Metadata))
 	}
 	return errors.Join(err, ValidateName("sender type", request.SenderType), limits.ValidatePartitionKey("sender ID", request.SenderId))
 }
@@ -96,7 +97,7 @@ func (p *Partition) ValidateTransfer(request *wire.TransferRequest) error {
 // ValidateResult checks everything that a worker sent for a step.
 func ValidateResult(workflow Key, result *keelsonv1.TaskResult) error {
 	err := errors.Join(limits.ValidateValue("state", result.State), limits.ValidateValue("output", result.Output),
-		limits.ValidateChanges(result.Conditions, result.Mutations))
+		limits.ValidateChanges(result.Conditions, result.Mutations), limits.ValidateMetadata(result.Metadata))
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,13 @@ package main
 // These mutants weaken the treatment of resent requests, of users' values and of credential files.
 var _ = registerMutants([]mutant{
 	{name: "read-only-call-commits", focus: "resend", edits: []edit{
-		{activationPath + "call.go", "added.isReadOnly = request.ReadOnly", "added.isReadOnly = false"},
+		{activationPath + "call.go", "added.isReadOnly = request.ReadOnly || body.ReadOnly", "added.isReadOnly = false"},
+	}},
+	{name: "metadata-is-hashed", testPackage: workflowTests, test: "TestMetadataIsNoPartOfRequestIdentity", edits: []edit{
+		{activationPath + "call.go", "RequireExisting: body.RequireExisting}", "RequireExisting: body.RequireExisting, Metadata: body.Metadata}"},
+	}},
+	{name: "require-existing-creates-workflow", testPackage: workflowTests, test: "TestRequireExistingIsEvaluatedInCallOrder", edits: []edit{
+		{activationPath + "call.go", "first.options.requiresWorkflow && !q.workflow.isCreated()", "false"},
 	}},
 	{name: "operator-change-ignores-request-id", testPackage: workflowTests, test: "TestRepeatedCancelSparesLaterWorkflow", edits: []edit{
 		{maintenancePath + "operator.go", "RequestID: body.GetRequestId()", `RequestID: ""`},
@@ -12,7 +18,7 @@ var _ = registerMutants([]mutant{
 		{activationPath + "timer.go", "dueTime > max(clocks.Time, w.Partition.GetTimerTime())+clustertime.ConvertDuration(record.MaxDelay)", "clustertime.ConvertDuration(0) > 0"},
 	}},
 	{name: "resent-refusal-is-not-applied", testPackage: "rpc/gateway", test: "TestHTTPRequests", edits: []edit{
-		{"rpc/gateway/resend.go", "isRouted && coversEveryDelivery(routed, failure.Code)", "isRouted && routed != nil"},
+		{"rpc/gateway/resend.go", "isRouted && coversEveryDelivery(routed, failure)", "isRouted && routed != nil"},
 	}},
 	{name: "unreadable-tokens-file-keeps-tokens", testPackage: "rpc/security", test: "TestEditedTokensFileRevokes", edits: []edit{
 		{"rpc/security/reload.go", `addWarning("All tokens are refused", err)`, `addWarning("All tokens are refused", err); next.tokens = previous.tokens`},

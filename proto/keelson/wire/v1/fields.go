@@ -11,18 +11,18 @@ import (
 // memory.
 const MaxWriteFields = 4096
 
-// requestWriteField is the number of Request.Write.
-const requestWriteField = 8
+// The numbers of Request.Write, Request.Call and Request.Send.
+const requestWriteField, requestCallField, requestSendField = 8, 9, 10
 
-// CheckWriteFields refuses an encoded keelson.v1.WriteRequest with more than MaxWriteFields fields.
+// CheckWriteFields refuses an encoded keelson.v1.WriteRequest, CallRequest or SendRequest with more than MaxWriteFields fields.
 func CheckWriteFields(encoded []byte) error {
 	return checkFieldCount(encoded, func(protowire.Number, []byte) int { return 1 })
 }
 
-// CheckRequestFields is CheckWriteFields for the write in an encoded Request.
+// CheckRequestFields is CheckWriteFields for the write, the call or the message in an encoded Request.
 func CheckRequestFields(encoded []byte) error {
 	return checkFieldCount(encoded, func(number protowire.Number, value []byte) int {
-		if number != requestWriteField {
+		if number != requestWriteField && number != requestCallField && number != requestSendField {
 			return 0
 		}
 		write, _ := protowire.ConsumeBytes(value)
@@ -55,7 +55,7 @@ func checkFieldCount(encoded []byte, weigh func(protowire.Number, []byte) int) e
 		return nil
 	}
 	if count := sumFieldWeights(encoded, weigh); count > MaxWriteFields {
-		return fmt.Errorf("write is malformed or has %d fields; the limit is 1000 mutations and 1000 conditions", count)
+		return fmt.Errorf("request is malformed or has %d fields; the limit is 1000 mutations and 1000 conditions, or 16 metadata entries", count)
 	}
 	return nil
 }

@@ -128,19 +128,23 @@ const (
 	Reason_REASON_QUOTA Reason = 1
 	// CODE_OUTCOME_UNKNOWN: no attempt of the operation can be applied any more.
 	Reason_REASON_SESSION_EXPIRED Reason = 2
+	// CODE_NOT_FOUND: the workflow of a call with require_existing does not exist.
+	Reason_REASON_NO_WORKFLOW Reason = 40
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_QUOTA",
-		2: "REASON_SESSION_EXPIRED",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_QUOTA",
+		2:  "REASON_SESSION_EXPIRED",
+		40: "REASON_NO_WORKFLOW",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
 		"REASON_QUOTA":           1,
 		"REASON_SESSION_EXPIRED": 2,
+		"REASON_NO_WORKFLOW":     40,
 	}
 )
 
@@ -196,7 +200,8 @@ type Request struct {
 	Admin *Invocation `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
 	// Any other workflow operation on the partition's primary.
 	Workflow *Invocation `protobuf:"bytes,14,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	// The primary refuses the step of call if it changes anything. A gateway sets it for a call without a request ID.
+	// The primary refuses the step of call if it changes anything. A gateway sets it for a call without a request ID,
+	// and a client beside CallRequest.read_only, which release 0.4.0 ignores.
 	ReadOnly bool `protobuf:"varint,31,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Asks whether a table exists, by an answer of the manager that is newer than this request. The response has CODE_OK,
 	// CODE_NOT_FOUND or, without such an answer, another code.
@@ -890,11 +895,12 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x13CODE_ALREADY_EXISTS\x10\v\x12\x17\n" +
 	"\x13CODE_HANDLER_FAILED\x10\f\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\r\x12\x12\n" +
-	"\x0eCODE_DATA_LOSS\x10\x14*N\n" +
+	"\x0eCODE_DATA_LOSS\x10\x14*f\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_QUOTA\x10\x01\x12\x1a\n" +
-	"\x16REASON_SESSION_EXPIRED\x10\x02B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x16REASON_SESSION_EXPIRED\x10\x02\x12\x16\n" +
+	"\x12REASON_NO_WORKFLOW\x10(B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_request_proto_rawDescOnce sync.Once

@@ -272,8 +272,10 @@ type StoredMessage struct {
 	// Set in the requester's record, and in the message that carries a workflow's reply. payload is then the output.
 	Reply *v1.Reply `protobuf:"bytes,16,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The workflow that has sent a request in an inbox.
-	SenderType    string `protobuf:"bytes,17,opt,name=sender_type,json=senderType,proto3" json:"sender_type,omitempty"`
-	SenderId      string `protobuf:"bytes,18,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	SenderType string `protobuf:"bytes,17,opt,name=sender_type,json=senderType,proto3" json:"sender_type,omitempty"`
+	SenderId   string `protobuf:"bytes,18,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	// keelson.v1.CallRequest.metadata. It is empty below cluster version 5.
+	Metadata      map[string]string `protobuf:"bytes,40,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *StoredMessage) GetSenderId() string {
 		return x.SenderId
 	}
 	return ""
+}
+
+func (x *StoredMessage) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 // OutboxControl is the stored record of a workflow's undelivered effects for one destination.
@@ -924,7 +933,7 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x10has_message_loss\x18\x12 \x01(\bR\x0ehasMessageLoss\x12 \n" +
 	"\fhas_run_loss\x18\x13 \x01(\bR\n" +
 	"hasRunLoss\x12#\n" +
-	"\rrequest_count\x18\x14 \x01(\rR\frequestCount\"\xab\x05\n" +
+	"\rrequest_count\x18\x14 \x01(\rR\frequestCount\"\xb2\x06\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +
@@ -948,7 +957,11 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x05reply\x18\x10 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\x12\x1f\n" +
 	"\vsender_type\x18\x11 \x01(\tR\n" +
 	"senderType\x12\x1b\n" +
-	"\tsender_id\x18\x12 \x01(\tR\bsenderId\"\xa3\x02\n" +
+	"\tsender_id\x18\x12 \x01(\tR\bsenderId\x12H\n" +
+	"\bmetadata\x18( \x03(\v2,.keelson.wire.v1.StoredMessage.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa3\x02\n" +
 	"\rOutboxControl\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\x04R\x04tail\x12\x1b\n" +
@@ -1002,7 +1015,7 @@ func file_keelson_wire_v1_workflow_record_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_workflow_record_proto_rawDescData
 }
 
-var file_keelson_wire_v1_workflow_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_keelson_wire_v1_workflow_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_wire_v1_workflow_record_proto_goTypes = []any{
 	(*WorkflowControl)(nil),        // 0: keelson.wire.v1.WorkflowControl
 	(*StoredMessage)(nil),          // 1: keelson.wire.v1.StoredMessage
@@ -1011,18 +1024,20 @@ var file_keelson_wire_v1_workflow_record_proto_goTypes = []any{
 	(*TransferResponse)(nil),       // 4: keelson.wire.v1.TransferResponse
 	(*StartResidentRequest)(nil),   // 5: keelson.wire.v1.StartResidentRequest
 	(*WorkerDiscoveryRequest)(nil), // 6: keelson.wire.v1.WorkerDiscoveryRequest
-	(v1.WorkflowStatus)(0),         // 7: keelson.v1.WorkflowStatus
-	(*v1.Reply)(nil),               // 8: keelson.v1.Reply
+	nil,                            // 7: keelson.wire.v1.StoredMessage.MetadataEntry
+	(v1.WorkflowStatus)(0),         // 8: keelson.v1.WorkflowStatus
+	(*v1.Reply)(nil),               // 9: keelson.v1.Reply
 }
 var file_keelson_wire_v1_workflow_record_proto_depIdxs = []int32{
-	7, // 0: keelson.wire.v1.WorkflowControl.status:type_name -> keelson.v1.WorkflowStatus
-	8, // 1: keelson.wire.v1.StoredMessage.reply:type_name -> keelson.v1.Reply
-	1, // 2: keelson.wire.v1.TransferRequest.messages:type_name -> keelson.wire.v1.StoredMessage
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 0: keelson.wire.v1.WorkflowControl.status:type_name -> keelson.v1.WorkflowStatus
+	9, // 1: keelson.wire.v1.StoredMessage.reply:type_name -> keelson.v1.Reply
+	7, // 2: keelson.wire.v1.StoredMessage.metadata:type_name -> keelson.wire.v1.StoredMessage.MetadataEntry
+	1, // 3: keelson.wire.v1.TransferRequest.messages:type_name -> keelson.wire.v1.StoredMessage
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_workflow_record_proto_init() }
@@ -1036,7 +1051,7 @@ func file_keelson_wire_v1_workflow_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_workflow_record_proto_rawDesc), len(file_keelson_wire_v1_workflow_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
