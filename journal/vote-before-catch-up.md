@@ -95,6 +95,15 @@ A second look compared three ways to keep that information. Each is a third copy
 | Extents that name their partition and run | Not safe alone. Nothing shows that a small run is missing too, or that a range was deleted, so old rows would be served as current |
 | A descriptor for each version in the run files, which points to one for each run | Safe, and the right design. It needs descriptors that are counted and moved like extents, a scan of all files for the newest, and a rewrite of existing data. That is a new format of the engine, for a fault that costs time and no data |
 
+A third look, with an estimate of 100 lines for a third manifest, reached the same result and found two more costs of the descriptors. Nothing was built.
+
+- **A descriptor holds keys.** The bounds of a clipped segment are keys of a purged range (bugs/purged-sort-key-in-manifest.md). An erasure rewrites two small manifests today.
+  With descriptors it must also rewrite every run file that has an old one, although that file holds no purged row.
+- **A descriptor is a third copy too.** The loss of its page, with both manifests, costs the partition. It only makes the unit of loss smaller.
+
+The fault needs four events at once: two lost files, a voter that is down, and another one beyond `--log-retention`. Independent damage to two files of about 1 MB, on a disk
+whose other files are intact, is far less likely than the loss of the disk. A common cause, such as a wildcard in a command or a bad directory block, takes a third manifest as well.
+
 ## A quiet node kept its WAL
 
 The same bound on a checkpoint's copies closed another fault. A quiet node ran a checkpoint only if its WAL had grown since the last one. If that one had kept the log for a lagging
