@@ -93,7 +93,7 @@ func (r *partitionRestore) proposeObject(
 		return err
 	}
 	r.result.TransferredBytes += object.SizeBytes
-	ownRecords := keys.MakeOwnRecordRange(r.keyRange)
+	ownRecords := r.ownArea.GetRange()
 	for index, rest := r.position.objectIndex, partition.Batch(buffers.Content[r.position.offset:]); len(rest) > 0; {
 		first, _ := rest.SplitFirst()
 		rows, maxBytes := rest, maxBatchBytes
@@ -149,9 +149,9 @@ func (r *partitionRestore) convertRows(rows partition.Batch, isChunk bool) error
 func (r *partitionRestore) proposeBatch(ctx context.Context, rows partition.Batch) error {
 	const positionBytes = 64
 	// The log of the original can have a discard that covers its control record. This table's holds the running job.
-	rows = excludeFromRangeDeletions(rows, keys.AppendPartitionPrefix(nil, r.keyRange, keys.KindBackupControl))
+	rows = excludeFromRangeDeletions(rows, keys.AppendPartitionPrefix(nil, r.ownArea, keys.KindBackupControl))
 	batch := appendUnexpired(make(partition.Batch, 0, len(rows)+positionBytes), rows, r.request.Partition.GetExpiryHorizon())
-	batch.Put(keys.AppendPartitionPrefix(nil, r.keyRange, keys.KindRestoreProgress), r.position.encodeRecord())
+	batch.Put(keys.AppendPartitionPrefix(nil, r.ownArea, keys.KindRestoreProgress), r.position.encodeRecord())
 	return r.proposeEntry(ctx, maxUncommittedBatches, func(done partition.Completion) { r.primary.Propose(batch, done) })
 }
 

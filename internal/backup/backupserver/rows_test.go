@@ -93,9 +93,10 @@ func TestPatchesHoldExactlyTheDifferences(t *testing.T) {
 func TestMoveReplacesEveryTableID(t *testing.T) {
 	makeBatch := func(table id.Table) (batch partition.Batch) {
 		keyRange := keys.MakePartitionRange(id.MakePartition(table, 0), layout.New(1))
+		area := keys.MakeOwnArea(id.MakePartition(table, 0), layout.New(1))
 		requestKey := append(keys.AppendKeyPrefix(nil, table, "key", keys.KindRequest), "request"...)
 		batch.Put(requestKey, makeItemKey(0))
-		batch.Put(slices.Concat(keys.AppendPartitionPrefix(nil, keyRange, keys.KindRequestExpiry), []byte("any age."), requestKey))
+		batch.Put(slices.Concat(keys.AppendPartitionPrefix(nil, area, keys.KindRequestExpiry), []byte("any age."), requestKey))
 		batch.DeleteRange(keyRange.Start, keyRange.End)
 		return batch
 	}
@@ -107,7 +108,7 @@ func TestMoveReplacesEveryTableID(t *testing.T) {
 func TestRangeDeletionBeyondSessionsIsBackedUp(t *testing.T) {
 	keyRange := keys.MakePartitionRange(id.MakePartition(1, 0), layout.New(1))
 	deletion := partition.Mutation{
-		Operation: partition.OperationDeleteRange, Key: keys.AppendPartitionPrefix(nil, keyRange, keys.KindSession),
+		Operation: partition.OperationDeleteRange, Key: keys.AppendPartitionPrefix(nil, keys.MakeOwnArea(id.MakePartition(1, 0), layout.New(1)), keys.KindSession),
 	}
 	deletion.Value = keys.MakeSuccessor(deletion.Key)
 	testutil.RequireEqual(t, isMutationBackedUp(deletion), false)

@@ -23,6 +23,7 @@ type term struct {
 	partitionID id.Partition
 	table       *wire.Table
 	keyRange    keys.Range
+	ownArea     keys.OwnArea
 	forks       []*wire.Fork
 	// primary may be used only in its shard.
 	primary *replica.Primary
@@ -30,7 +31,7 @@ type term struct {
 
 // newTerm runs in the shard.
 func (s *Service) newTerm(primary *replica.Primary) *term {
-	return &term{s, primary.GetID(), primary.GetTable(), primary.GetRange(), primary.GetConfiguration().GetForks(), primary}
+	return &term{s, primary.GetID(), primary.GetTable(), primary.GetRange(), primary.GetOwnArea(), primary.GetConfiguration().GetForks(), primary}
 }
 
 // findTerm returns nil and a hint if this node is not the partition's primary.
@@ -74,7 +75,7 @@ func convertCompletion(finish func(error)) partition.Completion {
 // updateRecord atomically replaces the partition's record of kind, which is nil if it is absent. change runs in the shard.
 // If it returns an equal value, updateRecord is a linearizable read.
 func (t *term) updateRecord(kind keys.Kind, change func(stored []byte) ([]byte, error)) error {
-	key := keys.AppendPartitionPrefix(nil, t.keyRange, kind)
+	key := keys.AppendPartitionPrefix(nil, t.ownArea, kind)
 	return t.runInShard(func(_ *shard.Shard, finish func(error)) {
 		var attempt partition.LoadCompletion
 		attempt = func(loadErr *partition.LoadError) {

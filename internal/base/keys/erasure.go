@@ -11,6 +11,6 @@ func (r Range) NeedsErasure() bool {
 
 // MakeSessionErasureStart returns the start of a range of session records for which NeedsErasure is true. No record lies
 // between it and the first of those.
-func MakeSessionErasureStart(partitionRange Range) []byte {
-	return append(AppendPartitionPrefix(nil, partitionRange, KindSession-1), 0xff)
+func MakeSessionErasureStart(area OwnArea) []byte {
+	return append(AppendPartitionPrefix(nil, area, KindSession-1), 0xff)
 }

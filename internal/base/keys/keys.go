@@ -2,7 +2,7 @@
 //
 // Every key starts with an 8-byte table ID and a 64-bit hash, so a partition is one contiguous range:
 //
-//	table | first hash of the partition | 0x00 | kind | suffix            a record of the partition
+//	table | first hash + depth mod 2 | 0x00 | kind | suffix                        a record of the partition
 //	table | hash(partition key) | 0x01 | length | partition key | kind | suffix   a record of a partition key
 //
 // Integers are big-endian. Keys of table 0 are private to the store.
@@ -55,8 +55,8 @@ func appendRangePrefix(key []byte, table id.Table, hash uint64) []byte {
 }
 
 // AppendPartitionPrefix appends the prefix of the partition's own records of a kind.
-func AppendPartitionPrefix(key []byte, partitionRange Range, kind Kind) []byte {
-	return append(append(key, partitionRange.Start...), partitionScope, byte(kind))
+func AppendPartitionPrefix(key []byte, area OwnArea, kind Kind) []byte {
+	return append(append(key, area[:]...), byte(kind))
 }
 
 // AppendKeyPrefix appends the prefix of the records of a kind under partitionKey, which is shorter than 64 KiB.

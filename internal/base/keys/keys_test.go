@@ -22,7 +22,8 @@ func TestKeysLieInTheRangeOfTheirPartition(t *testing.T) {
 		partitionKey := rapid.String().Draw(t, "partitionKey")
 		index := layout.New(count).FindKey(partitionKey)
 		keyRange := MakePartitionRange(id.MakePartition(table, index), layout.New(count))
-		for _, key := range [][]byte{AppendKeyPrefix(nil, table, partitionKey, KindItem), AppendPartitionPrefix(nil, keyRange, KindSession)} {
+		area := MakeOwnArea(id.MakePartition(table, index), layout.New(count))
+		for _, key := range [][]byte{AppendKeyPrefix(nil, table, partitionKey, KindItem), AppendPartitionPrefix(nil, area, KindSession)} {
 			if suffixed := append(bytes.Clone(key), rapid.String().Draw(t, "suffix")...); !containsKey(keyRange, suffixed) || MeasurePrefix(suffixed) != len(key) {
 				t.Fatalf("key %x with prefix %x: range %x, measured prefix length %d", suffixed, key, keyRange, MeasurePrefix(suffixed))
 			}
@@ -65,8 +66,8 @@ func TestOnlyCompleteItemKeysHaveAnItemPrefix(t *testing.T) {
 			}
 		}
 	}
-	partitionRange := MakePartitionRange(id.MakePartition(1, 0), layout.New(1))
-	for _, key := range [][]byte{AppendKeyPrefix(nil, 1, "I", KindSession), AppendPartitionPrefix(nil, partitionRange, KindItem)} {
+	area := MakeOwnArea(id.MakePartition(1, 0), layout.New(1))
+	for _, key := range [][]byte{AppendKeyPrefix(nil, 1, "I", KindSession), AppendPartitionPrefix(nil, area, KindItem)} {
 		if actual := FindItemPrefix(key); actual != nil {
 			t.Errorf("item prefix of %x = %x, expected nil", key, actual)
 		}

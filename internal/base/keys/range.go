@@ -1,6 +1,10 @@
 package keys
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
 
 // MakeSuccessor returns the lowest key above key.
 func MakeSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
@@ -23,4 +27,10 @@ func IsWithinPrefix(end, prefix []byte) bool {
 	last := len(prefix) - 1
 	return bytes.HasPrefix(end, prefix) ||
 		len(end) == len(prefix) && bytes.HasPrefix(end, prefix[:last]) && prefix[last] != 0xff && end[last] == prefix[last]+1
+}
+
+// ContainsHash reports whether the range, whose bounds are those of partitions, holds the keys of table with hash.
+func (r Range) ContainsHash(table id.Table, hash uint64) bool {
+	var buffer [rangePrefixLength]byte
+	return r.Contains(appendRangePrefix(buffer[:0], table, hash))
 }

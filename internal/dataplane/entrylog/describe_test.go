@@ -11,10 +11,10 @@ import (
 )
 
 func TestDescribedMutationOmitsBackupKey(t *testing.T) {
-	partitionRange := keys.MakePartitionRange(id.MakePartition(1, 0), layout.New(4))
+	area := keys.MakeOwnArea(id.MakePartition(1, 0), layout.New(4))
 	for kind, expected := range map[keys.Kind]string{keys.KindBackupControl: "", keys.KindSession: "value"} {
 		change := DescribeMutation(1, partition.Mutation{
-			Operation: partition.OperationPut, Key: keys.AppendPartitionPrefix(nil, partitionRange, kind), Value: []byte("value"),
+			Operation: partition.OperationPut, Key: keys.AppendPartitionPrefix(nil, area, kind), Value: []byte("value"),
 		})
 		testutil.RequireValue(t, "the value of kind "+string(kind), string(change.Value), expected)
 	}

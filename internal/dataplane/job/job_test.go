@@ -53,7 +53,7 @@ func TestDeferredWorkKeepsItsDeadlineAndEndsWithItsScope(t *testing.T) {
 func TestScanWaitsForSpaceLoadsAndCommits(t *testing.T) {
 	f, events := newFixture(), ""
 	f.primary.SetCold(true)
-	key := keys.AppendPartitionPrefix(nil, f.primary.GetRange(), 'a')
+	key := keys.AppendPartitionPrefix(nil, f.primary.GetOwnArea(), 'a')
 	scan := f.scope.NewScan(WriteSpace, func() Result {
 		_, found, isLoaded := f.primary.TryGet(key, nil)
 		events += fmt.Sprintf("loaded=%v found=%v; ", isLoaded, found)

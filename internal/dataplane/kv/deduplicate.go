@@ -89,11 +89,11 @@ func (state *deduplicationState) needsSessionLookup(operation *Operation) bool {
 }
 
 func makeBoundsKey(primary partition.Primary) []byte {
-	return keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSessionBounds)
+	return keys.AppendPartitionPrefix(nil, primary.GetOwnArea(), keys.KindSessionBounds)
 }
 
 func appendTimeKey(key []byte, primary partition.Primary, kind keys.Kind, at id.Time) []byte {
-	return binary.BigEndian.AppendUint64(keys.AppendPartitionPrefix(key, primary.GetRange(), kind), uint64(at))
+	return binary.BigEndian.AppendUint64(keys.AppendPartitionPrefix(key, primary.GetOwnArea(), kind), uint64(at))
 }
 
 // makeRecordKey returns the key of the operation's record. It is valid until the next use of the key buffer.
@@ -217,7 +217,7 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 	nextHorizon := state.clock.advanceHorizon(primary, age)
 	if nextHorizon-horizon >= expiryInterval {
 		state.horizon = nextHorizon
-		batch.DeleteRange(keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSession), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
+		batch.DeleteRange(keys.AppendPartitionPrefix(nil, primary.GetOwnArea(), keys.KindSession), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
 	}
 	if state.horizon != horizon || state.retryBound != retryBound {
 		batch.Put(makeBoundsKey(primary), state.encodeBounds())

@@ -44,7 +44,7 @@ func (state *deduplicationState) alignClockWithLossBound(primary partition.Prima
 }
 
 func affectsSessions(primary partition.Primary, discarded keys.RangeSet) bool {
-	prefix := keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSession)
+	prefix := keys.AppendPartitionPrefix(nil, primary.GetOwnArea(), keys.KindSession)
 	_, hasOverlap := discarded.FindOverlap(keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)})
 	return hasOverlap || discarded.Contains(makeBoundsKey(primary))
 }
@@ -57,7 +57,7 @@ func (state *deduplicationState) mayLackRecords() bool {
 
 func newDeduplicationState(primary partition.Primary, horizon id.Time) *deduplicationState {
 	state := &deduplicationState{horizon: horizon, clock: makeSessionClock(primary, horizon)}
-	state.expiry.cursor = keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindRequestExpiry)
+	state.expiry.cursor = keys.AppendPartitionPrefix(nil, primary.GetOwnArea(), keys.KindRequestExpiry)
 	return state
 }
 

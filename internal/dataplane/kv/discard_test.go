@@ -17,7 +17,7 @@ func (p *testPrimary) failOver() {
 }
 
 func (p *testPrimary) discardKinds(t *testing.T, first, last keys.Kind) {
-	discarded := keys.Range{Start: keys.AppendPartitionPrefix(nil, p.GetRange(), first), End: keys.AppendPartitionPrefix(nil, p.GetRange(), last+1)}
+	discarded := keys.Range{Start: keys.AppendPartitionPrefix(nil, p.GetOwnArea(), first), End: keys.AppendPartitionPrefix(nil, p.GetOwnArea(), last+1)}
 	testutil.RequireEqual(t, p.service.TryReadDiscard(p, keys.RangeSet{discarded}), true)
 	var batch partition.Batch
 	batch.DeleteRange(discarded.Start, discarded.End)

@@ -78,7 +78,7 @@ func (s *Service) EraseSessions(primary partition.Primary, bound id.Time) (batch
 		return nil, state != nil
 	}
 	state.horizon = max(state.horizon, bound)
-	batch.DeleteRange(keys.MakeSessionErasureStart(primary.GetRange()), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
+	batch.DeleteRange(keys.MakeSessionErasureStart(primary.GetOwnArea()), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
 	batch.Put(makeBoundsKey(primary), state.encodeBounds())
 	return batch, true
 }

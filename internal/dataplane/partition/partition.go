@@ -72,6 +72,8 @@ type Term interface {
 	GetID() id.Partition
 	GetTable() *wire.Table
 	GetRange() keys.Range
+	// GetOwnArea returns the prefix of the partition's own records, which lie inside GetRange but not always at its start.
+	GetOwnArea() keys.OwnArea
 	GetNumber() id.ConfigurationNumber
 	// GetClusterVersion returns the version whose formats a batch may use. It can rise during a term.
 	GetClusterVersion() id.ClusterVersion

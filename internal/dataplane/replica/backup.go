@@ -78,7 +78,7 @@ func (p *Primary) RaiseAge(age id.Time) { p.clock.ageOffset += max(age-p.GetAge(
 
 // markBackupControlLost extends batch, which deletes discarded. An absent record would mean that there is no schedule.
 func (p *Primary) markBackupControlLost(discarded keys.RangeSet, batch *partition.Batch) {
-	key := keys.AppendPartitionPrefix(nil, p.GetRange(), keys.KindBackupControl)
+	key := keys.AppendPartitionPrefix(nil, p.GetOwnArea(), keys.KindBackupControl)
 	_, isDiscarded := discarded.FindOverlap(keys.Range{Start: key, End: keys.MakeSuccessor(key)})
 	if isDiscarded && p.GetID().GetIndex() == 0 {
 		batch.Put(key, mustMarshal(&wire.BackupControl{IsScheduleLost: true}))

@@ -48,9 +48,9 @@ func TestLogHoldLastsUntilItsEnd(t *testing.T) {
 func TestDiscardMarksBackupControlAsLost(t *testing.T) {
 	c := newTestCluster(t)
 	p := c.nodes[0].getPrimary()
-	p.discarder.proposeDiscard(&wire.ReplicaCommand{}, keys.RangeSet{keys.MakeOwnRecordRange(p.GetRange())}, nil)
+	p.discarder.proposeDiscard(&wire.ReplicaCommand{}, keys.RangeSet{p.GetOwnArea().GetRange()}, nil)
 	c.runUntilIdle()
-	stored, _ := p.Get(keys.AppendPartitionPrefix(nil, p.GetRange(), keys.KindBackupControl))
+	stored, _ := p.Get(keys.AppendPartitionPrefix(nil, p.GetOwnArea(), keys.KindBackupControl))
 	control := &wire.BackupControl{}
 	testutil.RequireNoError(t, control.UnmarshalVT(stored))
 	testutil.RequireEqual(t, control.IsScheduleLost, true)

@@ -27,7 +27,7 @@ func (d *discarder) discardRanges(command *wire.ReplicaCommand) {
 		return
 	}
 	discarded := r.data.Damage.GetRanges().Intersect(wire.DecodeKeyRanges(command.KeyRanges))
-	ownRecords := discarded.Intersect(keys.RangeSet{keys.MakeOwnRecordRange(r.data.GetRange())})
+	ownRecords := discarded.Intersect(keys.RangeSet{r.data.GetOwnArea().GetRange()})
 	switch {
 	case len(discarded) == 0:
 	case !command.KeepItems:

@@ -37,6 +37,9 @@ func (p *Primary) GetTable() *wire.Table { return p.configuration.Table }
 // GetRange implements partition.Primary.
 func (p *Primary) GetRange() keys.Range { return p.replica.data.GetRange() }
 
+// GetOwnArea implements partition.Primary.
+func (p *Primary) GetOwnArea() keys.OwnArea { return p.replica.data.GetOwnArea() }
+
 // GetNumber implements partition.Primary.
 func (p *Primary) GetNumber() id.ConfigurationNumber {
 	return id.ConfigurationNumber(p.configuration.Number)

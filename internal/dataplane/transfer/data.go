@@ -63,6 +63,7 @@ type Data struct {
 	log       *entrylog.Log
 	partition id.Partition
 	keyRange  keys.Range
+	ownArea   keys.OwnArea
 	progress  wire.Progress
 	copy      *copyState
 	// fetcher is nil if there is no missing range that it could fetch.
@@ -85,6 +86,7 @@ func (d *Data) Initialize(host *Host, replica Replica, partitionID id.Partition,
 func (d *Data) updateKeyRange() {
 	if table := d.log.GetBase().Configuration.GetTable(); table != nil {
 		d.keyRange = keys.MakePartitionRange(d.partition, table.GetLayout())
+		d.ownArea = keys.MakeOwnArea(d.partition, table.GetLayout())
 	}
 }
 
@@ -104,6 +106,9 @@ func (d *Data) Drop() { d.host.config.Store.Drop(d.partition, d.keyRange) }
 
 // GetRange returns the partition's key range, which is empty until a log has named the table.
 func (d *Data) GetRange() keys.Range { return d.keyRange }
+
+// GetOwnArea returns the prefix of the partition's own records, once a log has named the table.
+func (d *Data) GetOwnArea() keys.OwnArea { return d.ownArea }
 
 // GetApplied returns the index of the last applied entry.
 func (d *Data) GetApplied() id.Index { return id.Index(d.progress.AppliedIndex) }

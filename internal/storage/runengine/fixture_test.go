@@ -111,7 +111,7 @@ func newFixture(t testing.TB, seed uint64, keyCount int) *fixture {
 	for index := range uint32(testPartitionCount) {
 		model := &partitionModel{id: id.MakePartition(testTable, index), states: []rowMap{nil}}
 		model.keyRange = keys.MakePartitionRange(model.id, layout.New(testPartitionCount))
-		model.prefixes = [][]byte{keys.AppendPartitionPrefix(nil, model.keyRange, keys.KindSession)}
+		model.prefixes = [][]byte{keys.AppendPartitionPrefix(nil, keys.MakeOwnArea(model.id, layout.New(testPartitionCount)), keys.KindSession)}
 		f.models = append(f.models, model)
 	}
 	for index := range keyCount * testPartitionCount {

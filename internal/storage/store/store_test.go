@@ -38,7 +38,7 @@ func newPartitionModel(index uint32) *partitionModel {
 	model := &partitionModel{id: id.MakePartition(testTable, index), states: []modelState{newModelState()}}
 	model.keyRange = keys.MakePartitionRange(model.id, layout.New(testPartitionCount))
 	for _, kind := range []keys.Kind{keys.KindSession, keys.KindRequestExpiry} {
-		model.prefixes = append(model.prefixes, keys.AppendPartitionPrefix(nil, model.keyRange, kind))
+		model.prefixes = append(model.prefixes, keys.AppendPartitionPrefix(nil, keys.MakeOwnArea(model.id, layout.New(testPartitionCount)), kind))
 	}
 	kinds := []keys.Kind{keys.KindItem, keys.KindItem, keys.KindRequest, keys.KindItem}
 	for suffix := 0; len(kinds) > 0; suffix++ {

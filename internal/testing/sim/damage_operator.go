@@ -57,7 +57,7 @@ func (o *discardOperator) isKeyDiscarded(partitionKey string) bool {
 	partitionID := o.world.findPartition(partitionKey)
 	prefixes := [][]byte{
 		keys.AppendKeyPrefix(nil, partitionID.GetTable(), partitionKey, keys.KindItem),
-		keys.AppendPartitionPrefix(nil, o.world.findKeyRange(partitionID), keys.KindSession),
+		keys.AppendPartitionPrefix(nil, o.world.findOwnArea(partitionID), keys.KindSession),
 	}
 	return slices.ContainsFunc(prefixes, func(prefix []byte) bool {
 		// Without its last byte, a prefix covers all kinds.

@@ -240,3 +240,7 @@ func (n *node) checkQuarantineDeletion() {
 		}
 	}
 }
+
+func (w *world) findOwnArea(partitionID id.Partition) keys.OwnArea {
+	return keys.MakeOwnArea(partitionID, layout.New(uint32(w.partitionCount)))
+}

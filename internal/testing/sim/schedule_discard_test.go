@@ -82,7 +82,7 @@ func TestDelayedAttemptOfDiscardSparesLaterLoss(t *testing.T) {
 		s.operator.sendAttempt(s.nodes[0], attempt, nil)
 		s.waitUntil("the discard has begun", func() bool { return discardCount > 0 })
 		s.managers[0].restartAfter(time.Second, false)
-		s.damageRange(keys.MakeOwnRecordRange(s.findKeyRange(s.getPartitionID())), s.nodes...)
+		s.damageRange(s.findOwnArea(s.getPartitionID()).GetRange(), s.nodes...)
 		s.runFor(5 * time.Second)
 
 		discardCount, isDropping = 0, false
@@ -114,7 +114,7 @@ func TestRetryAfterDiscardOfSessionsIsNotExecuted(t *testing.T) {
 			s.reportViolation("the first attempt had the result %v", code)
 		}
 		s.damage.exceeded[s.getPartitionID()] = true
-		s.damageRange(keys.MakeOwnRecordRange(s.findKeyRange(s.getPartitionID())), s.nodes...)
+		s.damageRange(s.findOwnArea(s.getPartitionID()).GetRange(), s.nodes...)
 		if !s.tryDiscard() {
 			s.reportViolation("the lost range was not discarded")
 		}

@@ -238,7 +238,7 @@ func TestOnlyCompletePartitionsOfRunsTakePrecedence(t *testing.T) {
 	var changes []engine.Change
 	for _, partitionID := range []id.Partition{convertedID, droppedID} {
 		var rows partition.Batch
-		rows.Put(keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, layout.New(4)), keys.KindSessionBounds), []byte("later"))
+		rows.Put(keys.AppendPartitionPrefix(nil, keys.MakeOwnArea(partitionID, layout.New(4)), keys.KindSessionBounds), []byte("later"))
 		changes = append(changes, engine.Change{
 			Partition: partitionID, Rows: rows.IterateMutations(), Progress: []byte(laterProgress), IsDropped: partitionID == droppedID,
 		})

@@ -79,7 +79,7 @@ func TestScrubFindsAndRepairsWrongRow(t *testing.T) {
 	nodes := f.ListNodes()
 	node := nodes[0]
 	makeWrongKey := func(partitionID id.Partition) []byte {
-		return keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, layout.New(partitionCount)), 'A')
+		return keys.AppendPartitionPrefix(nil, keys.MakeOwnArea(partitionID, layout.New(partitionCount)), 'A')
 	}
 	var edited []id.Partition
 	f.waitForFlush(node)

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"math"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -60,8 +61,8 @@ func (r *Retention) getDuration() id.Time {
 func (r *Retention) ScheduleFirstPass() {
 	if duration := r.getDuration(); duration != 0 {
 		maxDelay := min(duration/retentionScanCount, clustertime.ConvertDuration(maxRetentionStartDelay))
-		indexLimit := r.records.GetTable().GetLayout().GetIndexLimit()
-		delay := maxDelay * id.Time(r.records.GetID().GetIndex()+1) / id.Time(indexLimit)
+		lastHash := r.records.GetTable().GetLayout().GetRange(r.records.GetID().GetIndex()).Last
+		delay := id.Time(float64(maxDelay) * (float64(lastHash) / math.MaxUint64))
 		r.nextPassAge = r.records.GetAge() + delay
 		r.ObserveEnd(1)
 	}

@@ -54,7 +54,7 @@ func (p *Partition) MakeSchedulePrefix(kind PoolKind) []byte {
 func (p *Partition) MakeQueuePrefix(key PoolKey) []byte { return p.appendQueuePrefix(nil, key) }
 
 func (p *Partition) appendQueuePrefix(buffer []byte, key PoolKey) []byte {
-	return AppendName(append(keys.AppendPartitionPrefix(buffer, p.GetRange(), KindSchedule), byte(key.Kind)), key.Name)
+	return AppendName(append(keys.AppendPartitionPrefix(buffer, p.GetOwnArea(), KindSchedule), byte(key.Kind)), key.Name)
 }
 
 // MakeOutboxEntryRange returns the range of the entries of all outboxes.

@@ -46,7 +46,7 @@ type Counters struct {
 
 // MakePrefix returns the prefix of the partition's records of a kind.
 func (p *Partition) MakePrefix(kind keys.Kind) []byte {
-	return keys.AppendPartitionPrefix(nil, p.GetRange(), kind)
+	return keys.AppendPartitionPrefix(nil, p.GetOwnArea(), kind)
 }
 
 // MakeIDPrefix returns the prefix of the records of a kind under a workflow ID, for all types.
@@ -88,7 +88,7 @@ func (p *Partition) ReadCounter(kind keys.Kind) (value uint64, isLoaded bool) {
 func (p *Partition) WriteCounter(batch *partition.Batch, kind keys.Kind, value uint64) {
 	var key [32]byte
 	var encoded [binary.MaxVarintLen64]byte
-	batch.Put(keys.AppendPartitionPrefix(key[:0], p.GetRange(), kind), binary.AppendUvarint(encoded[:0], value))
+	batch.Put(keys.AppendPartitionPrefix(key[:0], p.GetOwnArea(), kind), binary.AppendUvarint(encoded[:0], value))
 }
 
 // TryReadCounters reads Counters once. No instance, outbox or queue exists before that.
@@ -137,17 +137,24 @@ type Row struct {
 }
 
 // GetScanStart returns the first argument of ReadRows in a scan.
-func (p *Partition) GetScanStart() []byte { return keys.MakeOwnRecordRange(p.GetRange()).End }
+func (p *Partition) GetScanStart() []byte { return p.GetRange().Start }
 
 // ReadRows returns the records of kinds in one slice of a scan. next is nil at the end of the partition.
 func (p *Partition) ReadRows(start []byte, kinds ...keys.Kind) (rows []Row, next []byte, isLoaded bool) {
 	query := partition.Query{Range: keys.Range{Start: start, End: p.GetRange().End}, RowLimit: SliceRows, ByteLimit: sliceBytes}
+	// The partition's own records may be damaged or numerous, so no slice covers them.
+	switch ownRecords := p.GetOwnArea().GetRange(); {
+	case ownRecords.Contains(start):
+		query.Start = ownRecords.End
+	case bytes.Compare(start, ownRecords.Start) < 0:
+		query.End, next = ownRecords.Start, ownRecords.End
+	}
 	rowCount := 0
 	byteCount := 0
 	isLoaded = p.TryScan(query, func(key, value []byte) bool {
 		prefixLength := keys.MeasurePrefix(key)
 		kind := keys.Kind(key[prefixLength-1])
-		isSelected := slices.Contains(kinds, kind)
+		isSelected := slices.Contains(kinds, kind) && !keys.IsOwnRecord(key)
 		if isSelected {
 			workflowType, suffix := SplitName(key[prefixLength:])
 			row := Row{Workflow: Key{workflowType, keys.DecodePartitionKey(key)}, Kind: kind, Suffix: bytes.Clone(suffix)}

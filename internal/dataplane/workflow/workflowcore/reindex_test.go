@@ -18,8 +18,8 @@ import (
 
 // discardOwnRecords proposes the deletion of the workflow records of the partition that belong to no workflow.
 func (f *fixture) discardOwnRecords() {
-	discarded := keys.MakeOwnRecordRange(f.primary.GetRange())
-	discarded.Start = keys.AppendPartitionPrefix(nil, f.primary.GetRange(), 'a')
+	discarded := f.primary.GetOwnArea().GetRange()
+	discarded.Start = keys.AppendPartitionPrefix(nil, f.primary.GetOwnArea(), 'a')
 	f.discardRanges(discarded)
 }
 
@@ -27,8 +27,8 @@ func (f *fixture) discardOwnRecords() {
 func (f *fixture) listIndexRows() (rows []string) {
 	f.primary.SetCold(false)
 	defer f.primary.SetCold(true)
-	prefix := keys.AppendPartitionPrefix(nil, f.primary.GetRange(), record.KindSchedule)
-	indexes := keys.Range{Start: prefix, End: keys.AppendPartitionPrefix(nil, f.primary.GetRange(), record.KindListing+1)}
+	prefix := keys.AppendPartitionPrefix(nil, f.primary.GetOwnArea(), record.KindSchedule)
+	indexes := keys.Range{Start: prefix, End: keys.AppendPartitionPrefix(nil, f.primary.GetOwnArea(), record.KindListing+1)}
 	partition.AssertLoaded(f.primary.GetCommitted().TryScan(partition.Query{Range: indexes}, func(key, value []byte) bool {
 		rows = append(rows, string(key)+"="+string(value))
 		return true

@@ -66,7 +66,7 @@ func newDamageFixture(t *testing.T) *damageFixture {
 
 func (f *damageFixture) addLayer(batch *pebble.Batch, layer int, random *rand.Rand) (err error) {
 	partitionID := id.MakePartition(testTable, 0)
-	sessionPrefix := keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, layout.New(1)), keys.KindSession)
+	sessionPrefix := keys.AppendPartitionPrefix(nil, keys.MakeOwnArea(partitionID, layout.New(1)), keys.KindSession)
 	for index := range damageItemCount {
 		key := keys.AppendKeyPrefix(nil, testTable, fmt.Sprint("item", index), keys.KindItem)
 		bucketKey := append(bytes.Clone(sessionPrefix), 0, 0, 0, 0, 0, byte(index))
