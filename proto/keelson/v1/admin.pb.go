@@ -1353,9 +1353,12 @@ type UpdateTableRequest struct {
 	// As in DropTableRequest.
 	TableId string `protobuf:"bytes,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// The call returns once the settings are committed. ListTables shows when every partition has them.
-	SkipWait      bool `protobuf:"varint,5,opt,name=skip_wait,json=skipWait,proto3" json:"skip_wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkipWait bool `protobuf:"varint,5,opt,name=skip_wait,json=skipWait,proto3" json:"skip_wait,omitempty"`
+	// The name of a subscription to create unless it exists, and of one to delete if it exists. fields may be empty then.
+	AddSubscription    string `protobuf:"bytes,6,opt,name=add_subscription,json=addSubscription,proto3" json:"add_subscription,omitempty"`
+	RemoveSubscription string `protobuf:"bytes,7,opt,name=remove_subscription,json=removeSubscription,proto3" json:"remove_subscription,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UpdateTableRequest) Reset() {
@@ -1421,6 +1424,20 @@ func (x *UpdateTableRequest) GetSkipWait() bool {
 		return x.SkipWait
 	}
 	return false
+}
+
+func (x *UpdateTableRequest) GetAddSubscription() string {
+	if x != nil {
+		return x.AddSubscription
+	}
+	return ""
+}
+
+func (x *UpdateTableRequest) GetRemoveSubscription() string {
+	if x != nil {
+		return x.RemoveSubscription
+	}
+	return ""
 }
 
 type UpdateTableResponse struct {
@@ -4875,13 +4892,15 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12\x19\n" +
 	"\btable_id\x18\x03 \x01(\tR\atableId\"B\n" +
 	"\x13SetReplicasResponse\x12+\n" +
-	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"\xb1\x01\n" +
+	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"\x8d\x02\n" +
 	"\x12UpdateTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12\x16\n" +
 	"\x06fields\x18\x03 \x03(\tR\x06fields\x12\x19\n" +
 	"\btable_id\x18\x04 \x01(\tR\atableId\x12\x1b\n" +
-	"\tskip_wait\x18\x05 \x01(\bR\bskipWait\"B\n" +
+	"\tskip_wait\x18\x05 \x01(\bR\bskipWait\x12)\n" +
+	"\x10add_subscription\x18\x06 \x01(\tR\x0faddSubscription\x12/\n" +
+	"\x13remove_subscription\x18\a \x01(\tR\x12removeSubscription\"B\n" +
 	"\x13UpdateTableResponse\x12+\n" +
 	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"Y\n" +
 	"\x10DropTableRequest\x12\x14\n" +

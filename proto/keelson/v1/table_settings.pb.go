@@ -41,6 +41,11 @@ type TableSettings struct {
 	// turns a threshold off. Both need cluster version 5. CreateTable sets those that are absent to 32 GiB and 5,000.
 	SplitBytes               *int64  `protobuf:"varint,40,opt,name=split_bytes,json=splitBytes,proto3,oneof" json:"split_bytes,omitempty"`
 	SplitOperationsPerSecond *uint32 `protobuf:"varint,41,opt,name=split_operations_per_second,json=splitOperationsPerSecond,proto3,oneof" json:"split_operations_per_second,omitempty"`
+	// The consumers of the change feed, at most 8. Only UpdateTableRequest.add_subscription and remove_subscription change
+	// them. This field and the next need cluster version 5.
+	Subscriptions []*Subscription `protobuf:"bytes,60,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	// A subscription fails with a gap when its oldest unacknowledged change is this old. Unset means 7 days.
+	FeedRetention *durationpb.Duration `protobuf:"bytes,61,opt,name=feed_retention,json=feedRetention,proto3" json:"feed_retention,omitempty"`
 	// The table serves nothing, because its restore is not complete. UpdateTable cannot change this field or the next.
 	Restoring bool         `protobuf:"varint,20,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	Origin    *TableOrigin `protobuf:"bytes,21,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -137,6 +142,20 @@ func (x *TableSettings) GetSplitOperationsPerSecond() uint32 {
 	return 0
 }
 
+func (x *TableSettings) GetSubscriptions() []*Subscription {
+	if x != nil {
+		return x.Subscriptions
+	}
+	return nil
+}
+
+func (x *TableSettings) GetFeedRetention() *durationpb.Duration {
+	if x != nil {
+		return x.FeedRetention
+	}
+	return nil
+}
+
 func (x *TableSettings) GetRestoring() bool {
 	if x != nil {
 		return x.Restoring
@@ -158,6 +177,60 @@ func (x *TableSettings) GetBusinessKeyScope() string {
 	return ""
 }
 
+// Subscription receives the changes of a table's items from its creation on.
+type Subscription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Assigned by the manager, and above that of every earlier subscription.
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subscription) Reset() {
+	*x = Subscription{}
+	mi := &file_keelson_v1_table_settings_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subscription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subscription) ProtoMessage() {}
+
+func (x *Subscription) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_table_settings_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_table_settings_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Subscription) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Subscription) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // TableOrigin describes the backup from which a table was restored.
 type TableOrigin struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -176,7 +249,7 @@ type TableOrigin struct {
 
 func (x *TableOrigin) Reset() {
 	*x = TableOrigin{}
-	mi := &file_keelson_v1_table_settings_proto_msgTypes[1]
+	mi := &file_keelson_v1_table_settings_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +261,7 @@ func (x *TableOrigin) String() string {
 func (*TableOrigin) ProtoMessage() {}
 
 func (x *TableOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_table_settings_proto_msgTypes[1]
+	mi := &file_keelson_v1_table_settings_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +274,7 @@ func (x *TableOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
 func (*TableOrigin) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_table_settings_proto_rawDescGZIP(), []int{1}
+	return file_keelson_v1_table_settings_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TableOrigin) GetBackupId() string {
@@ -244,7 +317,7 @@ var File_keelson_v1_table_settings_proto protoreflect.FileDescriptor
 const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\n" +
 	"\x1fkeelson/v1/table_settings.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xea\x04\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xec\x05\n" +
 	"\rTableSettings\x12)\n" +
 	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPaused\x12;\n" +
 	"\x1anode_operations_per_second\x18\n" +
@@ -256,12 +329,17 @@ const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\fprimary_zone\x18\x1e \x01(\tR\vprimaryZone\x12$\n" +
 	"\vsplit_bytes\x18( \x01(\x03H\x00R\n" +
 	"splitBytes\x88\x01\x01\x12B\n" +
-	"\x1bsplit_operations_per_second\x18) \x01(\rH\x01R\x18splitOperationsPerSecond\x88\x01\x01\x12\x1c\n" +
+	"\x1bsplit_operations_per_second\x18) \x01(\rH\x01R\x18splitOperationsPerSecond\x88\x01\x01\x12>\n" +
+	"\rsubscriptions\x18< \x03(\v2\x18.keelson.v1.SubscriptionR\rsubscriptions\x12@\n" +
+	"\x0efeed_retention\x18= \x01(\v2\x19.google.protobuf.DurationR\rfeedRetention\x12\x1c\n" +
 	"\trestoring\x18\x14 \x01(\bR\trestoring\x12/\n" +
 	"\x06origin\x18\x15 \x01(\v2\x17.keelson.v1.TableOriginR\x06origin\x12,\n" +
 	"\x12business_key_scope\x18\x16 \x01(\tR\x10businessKeyScopeB\x0e\n" +
 	"\f_split_bytesB\x1e\n" +
-	"\x1c_split_operations_per_second\"\xd7\x01\n" +
+	"\x1c_split_operations_per_second\"2\n" +
+	"\fSubscription\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xd7\x01\n" +
 	"\vTableOrigin\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12*\n" +
 	"\x11original_table_id\x18\x02 \x01(\x04R\x0foriginalTableId\x12#\n" +
@@ -281,21 +359,24 @@ func file_keelson_v1_table_settings_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_table_settings_proto_rawDescData
 }
 
-var file_keelson_v1_table_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_keelson_v1_table_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_keelson_v1_table_settings_proto_goTypes = []any{
 	(*TableSettings)(nil),       // 0: keelson.v1.TableSettings
-	(*TableOrigin)(nil),         // 1: keelson.v1.TableOrigin
-	(*durationpb.Duration)(nil), // 2: google.protobuf.Duration
+	(*Subscription)(nil),        // 1: keelson.v1.Subscription
+	(*TableOrigin)(nil),         // 2: keelson.v1.TableOrigin
+	(*durationpb.Duration)(nil), // 3: google.protobuf.Duration
 }
 var file_keelson_v1_table_settings_proto_depIdxs = []int32{
-	2, // 0: keelson.v1.TableSettings.default_ttl:type_name -> google.protobuf.Duration
-	2, // 1: keelson.v1.TableSettings.workflow_retention:type_name -> google.protobuf.Duration
-	1, // 2: keelson.v1.TableSettings.origin:type_name -> keelson.v1.TableOrigin
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: keelson.v1.TableSettings.default_ttl:type_name -> google.protobuf.Duration
+	3, // 1: keelson.v1.TableSettings.workflow_retention:type_name -> google.protobuf.Duration
+	1, // 2: keelson.v1.TableSettings.subscriptions:type_name -> keelson.v1.Subscription
+	3, // 3: keelson.v1.TableSettings.feed_retention:type_name -> google.protobuf.Duration
+	2, // 4: keelson.v1.TableSettings.origin:type_name -> keelson.v1.TableOrigin
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_table_settings_proto_init() }
@@ -310,7 +391,7 @@ func file_keelson_v1_table_settings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_table_settings_proto_rawDesc), len(file_keelson_v1_table_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

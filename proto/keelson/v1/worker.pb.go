@@ -356,8 +356,10 @@ type Registration struct {
 	// This process had a stream to this node that ended, although the process neither exited nor stalled for 600 ms. The
 	// node attributes the end of this stream to the link too, and not to its tasks.
 	FollowsLinkFailure bool `protobuf:"varint,8,opt,name=follows_link_failure,json=followsLinkFailure,proto3" json:"follows_link_failure,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The subscriptions whose changes the worker consumes.
+	Subscriptions []string `protobuf:"bytes,40,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -444,6 +446,13 @@ func (x *Registration) GetFollowsLinkFailure() bool {
 		return x.FollowsLinkFailure
 	}
 	return false
+}
+
+func (x *Registration) GetSubscriptions() []string {
+	if x != nil {
+		return x.Subscriptions
+	}
+	return nil
 }
 
 type WorkflowType struct {
@@ -1500,6 +1509,9 @@ func (x *StepOutcome) GetFenced() bool {
 
 // Delivery carries committed effects of one workflow. The worker passes them to the sink in order, and stops at the
 // first failure. After about a second it also stops without an error, so that the node stores the progress.
+//
+// If subscription is set, the delivery has changes or gap instead, and no sink, type, workflow_id or effects. The worker
+// passes all changes to the subscription's handler in one call.
 type Delivery struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1514,7 +1526,13 @@ type Delivery struct {
 	// has passed since the receipt, the worker must not call the sink, and returns an error.
 	RequestTimeoutMs uint64 `protobuf:"varint,9,opt,name=request_timeout_ms,json=requestTimeoutMs,proto3" json:"request_timeout_ms,omitempty"`
 	// The number of consecutive failed attempts of the first effect.
-	FailureCount  uint32 `protobuf:"varint,10,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	FailureCount uint32 `protobuf:"varint,10,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	Subscription string `protobuf:"bytes,40,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// Committed changes of one partition, in version order: at most 1,024 with at most 1 MiB, or one larger change.
+	Changes []*Change `protobuf:"bytes,41,rep,name=changes,proto3" json:"changes,omitempty"`
+	// If not empty, the subscription has lost changes for this reason, and the partition delivers no more. The worker logs
+	// an error, tells the application, and answers with an empty result. The node repeats this delivery.
+	Gap           string `protobuf:"bytes,42,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1630,117 @@ func (x *Delivery) GetFailureCount() uint32 {
 	return 0
 }
 
+func (x *Delivery) GetSubscription() string {
+	if x != nil {
+		return x.Subscription
+	}
+	return ""
+}
+
+func (x *Delivery) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Delivery) GetGap() string {
+	if x != nil {
+		return x.Gap
+	}
+	return ""
+}
+
+// Change is one committed write, step or purge of one partition key. It can be delivered more than once. A consumer drops
+// a change unless its (configuration_number, version) is above that of the key's last one.
+type Change struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	PartitionKey string                 `protobuf:"bytes,1,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	// The version of the items that the change has put.
+	Version             uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	ConfigurationNumber uint64 `protobuf:"varint,3,opt,name=configuration_number,json=configurationNumber,proto3" json:"configuration_number,omitempty"`
+	// The cluster's time in Unix microseconds.
+	Time int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
+	// Puts and deletes, in order. An increment is a put of its result. A put has expire_time if its item expires, and no ttl.
+	Mutations []*Mutation `protobuf:"bytes,5,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// A purge has erased all items of the key. The change has no mutations.
+	Purged        bool `protobuf:"varint,6,opt,name=purged,proto3" json:"purged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_keelson_v1_worker_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_worker_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Change) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return ""
+}
+
+func (x *Change) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Change) GetConfigurationNumber() uint64 {
+	if x != nil {
+		return x.ConfigurationNumber
+	}
+	return 0
+}
+
+func (x *Change) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Change) GetMutations() []*Mutation {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
+func (x *Change) GetPurged() bool {
+	if x != nil {
+		return x.Purged
+	}
+	return false
+}
+
 type SinkEffect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The same on every attempt, and different for every other effect.
@@ -1625,7 +1754,7 @@ type SinkEffect struct {
 
 func (x *SinkEffect) Reset() {
 	*x = SinkEffect{}
-	mi := &file_keelson_v1_worker_proto_msgTypes[16]
+	mi := &file_keelson_v1_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1766,7 @@ func (x *SinkEffect) String() string {
 func (*SinkEffect) ProtoMessage() {}
 
 func (x *SinkEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_worker_proto_msgTypes[16]
+	mi := &file_keelson_v1_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1779,7 @@ func (x *SinkEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SinkEffect.ProtoReflect.Descriptor instead.
 func (*SinkEffect) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SinkEffect) GetIdempotencyKey() string {
@@ -1677,7 +1806,7 @@ func (x *SinkEffect) GetMetadata() map[string]string {
 type DeliveryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The number of leading effects that the sink accepted.
+	// The number of leading effects that the sink accepted, or of leading changes that the handler accepted.
 	DeliveredCount uint32 `protobuf:"varint,2,opt,name=delivered_count,json=deliveredCount,proto3" json:"delivered_count,omitempty"`
 	Error          string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// The result of a request with a delivered_count of 1. More than 1 MiB makes the attempt a failed one.
@@ -1690,7 +1819,7 @@ type DeliveryResult struct {
 
 func (x *DeliveryResult) Reset() {
 	*x = DeliveryResult{}
-	mi := &file_keelson_v1_worker_proto_msgTypes[17]
+	mi := &file_keelson_v1_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1831,7 @@ func (x *DeliveryResult) String() string {
 func (*DeliveryResult) ProtoMessage() {}
 
 func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_worker_proto_msgTypes[17]
+	mi := &file_keelson_v1_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1844,7 @@ func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryResult.ProtoReflect.Descriptor instead.
 func (*DeliveryResult) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeliveryResult) GetId() uint64 {
@@ -1781,7 +1910,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x04ping\x18\b \x01(\bR\x04ping\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x14\n" +
 	"\x05error\x18\n" +
-	" \x01(\tR\x05error\"\xc9\x02\n" +
+	" \x01(\tR\x05error\"\xef\x02\n" +
 	"\fRegistration\x12\x1f\n" +
 	"\vworker_name\x18\x01 \x01(\tR\n" +
 	"workerName\x12\x1a\n" +
@@ -1791,7 +1920,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x12retired_task_count\x18\x05 \x01(\rR\x10retiredTaskCount\x12\x16\n" +
 	"\x06tables\x18\x06 \x03(\tR\x06tables\x12>\n" +
 	"\x1bsupports_concurrency_limits\x18\a \x01(\bR\x19supportsConcurrencyLimits\x120\n" +
-	"\x14follows_link_failure\x18\b \x01(\bR\x12followsLinkFailure\"\xf3\x01\n" +
+	"\x14follows_link_failure\x18\b \x01(\bR\x12followsLinkFailure\x12$\n" +
+	"\rsubscriptions\x18( \x03(\tR\rsubscriptions\"\xf3\x01\n" +
 	"\fWorkflowType\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x02 \x03(\tR\amethods\x12,\n" +
@@ -1891,7 +2021,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\vStepOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xb1\x02\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\x95\x03\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x12\n" +
@@ -1903,7 +2033,17 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimit\x12,\n" +
 	"\x12request_timeout_ms\x18\t \x01(\x04R\x10requestTimeoutMs\x12#\n" +
 	"\rfailure_count\x18\n" +
-	" \x01(\rR\ffailureCountJ\x04\b\b\x10\t\"\xce\x01\n" +
+	" \x01(\rR\ffailureCount\x12\"\n" +
+	"\fsubscription\x18( \x01(\tR\fsubscription\x12,\n" +
+	"\achanges\x18) \x03(\v2\x12.keelson.v1.ChangeR\achanges\x12\x10\n" +
+	"\x03gap\x18* \x01(\tR\x03gapJ\x04\b\b\x10\t\"\xda\x01\n" +
+	"\x06Change\x12#\n" +
+	"\rpartition_key\x18\x01 \x01(\tR\fpartitionKey\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
+	"\x14configuration_number\x18\x03 \x01(\x04R\x13configurationNumber\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\x122\n" +
+	"\tmutations\x18\x05 \x03(\v2\x14.keelson.v1.MutationR\tmutations\x12\x16\n" +
+	"\x06purged\x18\x06 \x01(\bR\x06purged\"\xce\x01\n" +
 	"\n" +
 	"SinkEffect\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
@@ -1942,7 +2082,7 @@ func file_keelson_v1_worker_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_worker_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_keelson_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_keelson_v1_worker_proto_goTypes = []any{
 	(TaskKind)(0),          // 0: keelson.v1.TaskKind
 	(Disposition)(0),       // 1: keelson.v1.Disposition
@@ -1962,25 +2102,26 @@ var file_keelson_v1_worker_proto_goTypes = []any{
 	(*StepRequest)(nil),    // 15: keelson.v1.StepRequest
 	(*StepOutcome)(nil),    // 16: keelson.v1.StepOutcome
 	(*Delivery)(nil),       // 17: keelson.v1.Delivery
-	(*SinkEffect)(nil),     // 18: keelson.v1.SinkEffect
-	(*DeliveryResult)(nil), // 19: keelson.v1.DeliveryResult
-	nil,                    // 20: keelson.v1.Task.MetadataEntry
-	nil,                    // 21: keelson.v1.TaskResult.MetadataEntry
-	nil,                    // 22: keelson.v1.SinkEffect.MetadataEntry
-	(*Reply)(nil),          // 23: keelson.v1.Reply
-	(*Condition)(nil),      // 24: keelson.v1.Condition
-	(*Mutation)(nil),       // 25: keelson.v1.Mutation
-	(*GetRequest)(nil),     // 26: keelson.v1.GetRequest
-	(*ScanRequest)(nil),    // 27: keelson.v1.ScanRequest
-	(*GetResponse)(nil),    // 28: keelson.v1.GetResponse
-	(*ScanResponse)(nil),   // 29: keelson.v1.ScanResponse
+	(*Change)(nil),         // 18: keelson.v1.Change
+	(*SinkEffect)(nil),     // 19: keelson.v1.SinkEffect
+	(*DeliveryResult)(nil), // 20: keelson.v1.DeliveryResult
+	nil,                    // 21: keelson.v1.Task.MetadataEntry
+	nil,                    // 22: keelson.v1.TaskResult.MetadataEntry
+	nil,                    // 23: keelson.v1.SinkEffect.MetadataEntry
+	(*Reply)(nil),          // 24: keelson.v1.Reply
+	(*Condition)(nil),      // 25: keelson.v1.Condition
+	(*Mutation)(nil),       // 26: keelson.v1.Mutation
+	(*GetRequest)(nil),     // 27: keelson.v1.GetRequest
+	(*ScanRequest)(nil),    // 28: keelson.v1.ScanRequest
+	(*GetResponse)(nil),    // 29: keelson.v1.GetResponse
+	(*ScanResponse)(nil),   // 30: keelson.v1.ScanResponse
 }
 var file_keelson_v1_worker_proto_depIdxs = []int32{
 	4,  // 0: keelson.v1.WorkerBatch.registration:type_name -> keelson.v1.Registration
 	9,  // 1: keelson.v1.WorkerBatch.results:type_name -> keelson.v1.TaskResult
 	13, // 2: keelson.v1.WorkerBatch.reads:type_name -> keelson.v1.ItemRead
 	15, // 3: keelson.v1.WorkerBatch.step_requests:type_name -> keelson.v1.StepRequest
-	19, // 4: keelson.v1.WorkerBatch.delivery_results:type_name -> keelson.v1.DeliveryResult
+	20, // 4: keelson.v1.WorkerBatch.delivery_results:type_name -> keelson.v1.DeliveryResult
 	8,  // 5: keelson.v1.NodeBatch.tasks:type_name -> keelson.v1.Task
 	14, // 6: keelson.v1.NodeBatch.read_results:type_name -> keelson.v1.ItemReadResult
 	16, // 7: keelson.v1.NodeBatch.step_outcomes:type_name -> keelson.v1.StepOutcome
@@ -1990,28 +2131,30 @@ var file_keelson_v1_worker_proto_depIdxs = []int32{
 	5,  // 11: keelson.v1.Registration.types:type_name -> keelson.v1.WorkflowType
 	7,  // 12: keelson.v1.Assignment.nodes:type_name -> keelson.v1.NodeAddress
 	0,  // 13: keelson.v1.Task.kind:type_name -> keelson.v1.TaskKind
-	23, // 14: keelson.v1.Task.reply:type_name -> keelson.v1.Reply
-	20, // 15: keelson.v1.Task.metadata:type_name -> keelson.v1.Task.MetadataEntry
-	24, // 16: keelson.v1.TaskResult.conditions:type_name -> keelson.v1.Condition
-	25, // 17: keelson.v1.TaskResult.mutations:type_name -> keelson.v1.Mutation
+	24, // 14: keelson.v1.Task.reply:type_name -> keelson.v1.Reply
+	21, // 15: keelson.v1.Task.metadata:type_name -> keelson.v1.Task.MetadataEntry
+	25, // 16: keelson.v1.TaskResult.conditions:type_name -> keelson.v1.Condition
+	26, // 17: keelson.v1.TaskResult.mutations:type_name -> keelson.v1.Mutation
 	10, // 18: keelson.v1.TaskResult.timers:type_name -> keelson.v1.TimerChange
 	11, // 19: keelson.v1.TaskResult.effects:type_name -> keelson.v1.Effect
 	1,  // 20: keelson.v1.TaskResult.disposition:type_name -> keelson.v1.Disposition
-	21, // 21: keelson.v1.TaskResult.metadata:type_name -> keelson.v1.TaskResult.MetadataEntry
+	22, // 21: keelson.v1.TaskResult.metadata:type_name -> keelson.v1.TaskResult.MetadataEntry
 	12, // 22: keelson.v1.Effect.reply_target:type_name -> keelson.v1.ReplyTarget
-	26, // 23: keelson.v1.ItemRead.get:type_name -> keelson.v1.GetRequest
-	27, // 24: keelson.v1.ItemRead.scan:type_name -> keelson.v1.ScanRequest
-	28, // 25: keelson.v1.ItemReadResult.get:type_name -> keelson.v1.GetResponse
-	29, // 26: keelson.v1.ItemReadResult.scan:type_name -> keelson.v1.ScanResponse
-	18, // 27: keelson.v1.Delivery.effects:type_name -> keelson.v1.SinkEffect
-	22, // 28: keelson.v1.SinkEffect.metadata:type_name -> keelson.v1.SinkEffect.MetadataEntry
-	2,  // 29: keelson.v1.WorkerService.Attach:input_type -> keelson.v1.WorkerBatch
-	3,  // 30: keelson.v1.WorkerService.Attach:output_type -> keelson.v1.NodeBatch
-	30, // [30:31] is the sub-list for method output_type
-	29, // [29:30] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	27, // 23: keelson.v1.ItemRead.get:type_name -> keelson.v1.GetRequest
+	28, // 24: keelson.v1.ItemRead.scan:type_name -> keelson.v1.ScanRequest
+	29, // 25: keelson.v1.ItemReadResult.get:type_name -> keelson.v1.GetResponse
+	30, // 26: keelson.v1.ItemReadResult.scan:type_name -> keelson.v1.ScanResponse
+	19, // 27: keelson.v1.Delivery.effects:type_name -> keelson.v1.SinkEffect
+	18, // 28: keelson.v1.Delivery.changes:type_name -> keelson.v1.Change
+	26, // 29: keelson.v1.Change.mutations:type_name -> keelson.v1.Mutation
+	23, // 30: keelson.v1.SinkEffect.metadata:type_name -> keelson.v1.SinkEffect.MetadataEntry
+	2,  // 31: keelson.v1.WorkerService.Attach:input_type -> keelson.v1.WorkerBatch
+	3,  // 32: keelson.v1.WorkerService.Attach:output_type -> keelson.v1.NodeBatch
+	32, // [32:33] is the sub-list for method output_type
+	31, // [31:32] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_worker_proto_init() }
@@ -2028,7 +2171,7 @@ func file_keelson_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_worker_proto_rawDesc), len(file_keelson_v1_worker_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

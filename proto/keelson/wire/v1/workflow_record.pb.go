@@ -807,10 +807,11 @@ func (x *StartResidentRequest) GetId() string {
 // WorkerDiscoveryRequest asks a node to send some of its workers a connect request for the sender. It is the payload of a WORKER frame between nodes.
 type WorkerDiscoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Exactly one of type and sink is set.
-	Type   string `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
-	Sink   string `protobuf:"bytes,2,opt,name=sink,proto3" json:"sink,omitempty"`
-	NodeId uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Exactly one of type, sink and subscription is set.
+	Type         string `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Sink         string `protobuf:"bytes,2,opt,name=sink,proto3" json:"sink,omitempty"`
+	Subscription string `protobuf:"bytes,8,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	NodeId       uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Rises while the sender has no worker, so that later requests select other workers.
 	Round uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	Table string `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
@@ -861,6 +862,13 @@ func (x *WorkerDiscoveryRequest) GetType() string {
 func (x *WorkerDiscoveryRequest) GetSink() string {
 	if x != nil {
 		return x.Sink
+	}
+	return ""
+}
+
+func (x *WorkerDiscoveryRequest) GetSubscription() string {
+	if x != nil {
+		return x.Subscription
 	}
 	return ""
 }
@@ -993,10 +1001,11 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\tcut_epoch\x18\x03 \x01(\x04R\bcutEpoch\":\n" +
 	"\x14StartResidentRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xba\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xde\x01\n" +
 	"\x16WorkerDiscoveryRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x12\n" +
-	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x17\n" +
+	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\"\n" +
+	"\fsubscription\x18\b \x01(\tR\fsubscription\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x14\n" +
 	"\x05table\x18\x05 \x01(\tR\x05table\x12\x16\n" +
