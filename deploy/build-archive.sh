@@ -26,6 +26,12 @@ CGO_ENABLED=0 go -C "$repository/tools/migrate" build -buildvcs=false -o "$stagi
 CGO_ENABLED=0 go -C "$repository" build -tags grpcnotrace -buildvcs=false -o "$staging_directory/$name/keelson" \
   -ldflags "$linker_flags" ./cmd/keelson
 cp -R "$repository"/{*.md,docs} "$staging_directory/$name/"
+# The repository's README starts from the source, which the archive lacks.
+{
+  sed '/^## Run it$/,$d' "$repository/README.md"
+  cat "$repository/deploy/archive-start.txt"
+  sed -n '/^## Guarantees$/,$p' "$repository/README.md"
+} >"$staging_directory/$name/README.md"
 cp -R "$repository"/deploy/{kubernetes,prometheus,systemd} "$staging_directory/$name/deploy/"
 mkdir -p "$staging_directory/$name/proto/keelson/v1"
 cp "$repository"/proto/keelson/v1/*.proto "$staging_directory/$name/proto/keelson/v1/"

@@ -98,6 +98,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The workflow model](workflow-model.md)
 - [Timers, inboxes and outboxes in storage](workflow-schedule.md)
 - [Idempotency keys from causes, and dead letters](effect-keys.md)
+- [Metadata for tracing, and options of a call](request-metadata.md)
 - [Budgets and blame for workflows](workflow-budgets.md), revised in [lost-workers.md](lost-workers.md)
 - [A lost worker costs time, and never parks a workflow](lost-workers.md)
 - [Failed deliveries have a queue of their own](retry-queue.md)

@@ -23,6 +23,7 @@ var independentCases = map[string]func(s suite, workflowID string){
 	"concurrency": checkConcurrency, "client": checkClient, "fence": checkFence,
 	"unknown fields": checkUnknownFields, "defaults": checkDefaults, "inputs": checkInputs, "lossy state": checkLossyState,
 	"timer range": checkTimerRange, "business keys": checkBusinessKeys,
+	"metadata": checkMetadata, "queries": checkQueries,
 }
 
 func makeAppend(value string) action { return action{Op: "append", Value: value} }

@@ -96,6 +96,11 @@ func (g *goWorker) deliverEffect(_ context.Context, effect workflow.Effect) erro
 	if _, err := os.Stat(filepath.Join(g.directory, "sink-down")); err == nil {
 		return errors.New("the sink is down")
 	}
+	if trace := effect.Metadata["trace"]; trace != "" {
+		if err := g.recordEvent(event{Event: "traced", WorkflowID: effect.WorkflowID, Value: trace}); err != nil {
+			return err
+		}
+	}
 	delivered := event{Event: "delivered", WorkflowID: effect.WorkflowID, Key: effect.IdempotencyKey}
 	if err := effect.Decode(&delivered.Value); err != nil {
 		return err
@@ -176,6 +181,14 @@ func (g *goWorker) runAction(step *workflow.Step[state], next action) (reads []s
 	case "call":
 		result, err := execute.Call(step.GetContext(), g.client, next.Key, next.Actions, workflow.WithRequestID(next.Value))
 		return result.Log, err
+	case "query":
+		result, err := execute.Call(step.GetContext(), g.client, next.Key, next.Actions, workflow.WithReadOnly(), workflow.WithRequireExisting(),
+			workflow.WithMetadata(map[string]string{"trace": next.Value}))
+		return result.Reads, err
+	case "get_trace":
+		return []string{step.GetMetadata()["trace"]}, nil
+	case "set_trace":
+		step.SetMetadata(map[string]string{"trace": step.GetMetadata()["trace"] + next.Value})
 	case "complete":
 		step.Complete()
 	case "delete_workflow":

@@ -33,7 +33,8 @@ func newImportCommand(connection *connectionFlags) *cobra.Command {
 		Long: `Write the items of FILE, or of standard input, to a table. Each line is an object such as
   {"partition_key": "shipment-42", "sort_key": "status", "value": "in transit"}
 A binary value is in "value_base64". An item without an "expire_time" (RFC 3339) never expires.
-An item replaces one with the same keys. The import stops at an invalid line, after it has written all earlier ones.
+An item replaces one with the same keys. The result counts the lines that a later one has overwritten, or that had expired.
+The import stops at an invalid line, after it has written all earlier ones.
 Run it again, after that or any other failure, and it continues from its checkpoint file.`,
 		Example: `  keelson import shipments.jsonl --table shipments
   zcat default.jsonl.gz | keelson import --checkpoint default.checkpoint`,
@@ -72,7 +73,7 @@ func (s *commandSession) importItems(input io.Reader, checkpoint *importCheckpoi
 		display.printNotice(fmt.Sprintf("Continuing after line %d, as %s says", checkpoint.LineCount, checkpoint.path))
 	}
 	saveTime := time.Now()
-	end, err := itemfile.Import(s.command.Context(), s.client, input, checkpoint.Position, func(position itemfile.Position) error {
+	end, summary, err := itemfile.Import(s.command.Context(), s.client, input, checkpoint.Position, func(position itemfile.Position) error {
 		if time.Since(saveTime) < checkpointInterval {
 			return nil
 		}
@@ -100,7 +101,27 @@ func (s *commandSession) importItems(input io.Reader, checkpoint *importCheckpoi
 	if err != nil {
 		return err
 	}
-	return s.printCount("line_count", end.LineCount, "Imported %d lines")
+	return s.printImportSummary(end.LineCount, summary)
+}
+
+func (s *commandSession) printImportSummary(lineCount int, summary itemfile.Summary) error {
+	if s.json {
+		return s.printJSON(struct {
+			LineCount int `json:"line_count"`
+			itemfile.Summary
+		}{lineCount, summary})
+	}
+	text, bound := fmt.Sprintf("Imported %d lines", lineCount), ""
+	if summary.IsLowerBound {
+		bound = "at least "
+	}
+	if summary.OverwrittenCount > 0 {
+		text += fmt.Sprintf("; %s%d overwritten by a later line with the same partition_key and sort_key", bound, summary.OverwrittenCount)
+	}
+	if summary.ExpiredCount > 0 {
+		text += fmt.Sprintf("; %s%d already expired", bound, summary.ExpiredCount)
+	}
+	return s.printLine("%s", text)
 }
 
 // openFile loads the position of an earlier import into the same table, or else creates the file.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
@@ -43,17 +44,22 @@ type importer struct {
 	started      chan *pendingWrite
 	pendingBytes *semaphore.Weighted
 	latestDone   [orderingClassCount]chan struct{}
+	summary      Summary
+	hasItem      bool
 }
 
 // Import writes the items on the lines of input after start to the client's table. Of two lines with the same keys, the
 // later one wins. It stops at the first invalid line or failed write. Every line up to the returned position has been
-// written, and so has every line up to each position that it passes to reportProgress.
-func Import(ctx context.Context, store *client.Client, input io.Reader, start Position, reportProgress func(Position) error) (Position, error) {
+// written, and so has every line up to each position that it passes to reportProgress. The summary is that of a whole
+// input, and empty after an error.
+func Import(ctx context.Context, store *client.Client, input io.Reader, start Position, reportProgress func(Position) error,
+) (Position, Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	i := &importer{
 		store: store, reader: newLineReader(input),
 		started: make(chan *pendingWrite, maxPendingWrites), pendingBytes: semaphore.NewWeighted(maxPendingBytes),
+		summary: Summary{IsLowerBound: start.LineCount > 0}, hasItem: start.LineCount > 0,
 	}
 	var readErr error
 	go func() {
@@ -65,19 +71,21 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, start Po
 	for position := start; ; {
 		select {
 		case <-ctx.Done(): // A read of a pipe cannot be interrupted.
-			return position, ctx.Err()
+			return position, Summary{}, ctx.Err()
 		case write, isOpen := <-i.started:
-			if !isOpen {
-				return position, readErr
+			if !isOpen && readErr != nil {
+				return position, Summary{}, readErr
+			} else if !isOpen {
+				return position, i.summary, nil
 			}
 			<-write.done
 			i.pendingBytes.Release(write.byteCount)
 			if write.err != nil {
-				return position, fmt.Errorf("write lines %d to %d: %w", write.firstLine, write.end.LineCount, write.err)
+				return position, Summary{}, fmt.Errorf("write lines %d to %d: %w", write.firstLine, write.end.LineCount, write.err)
 			}
 			position = write.end
 			if err := reportProgress(position); err != nil {
-				return position, err
+				return position, Summary{}, err
 			}
 		}
 	}
@@ -91,10 +99,16 @@ func (i *importer) readItem() (partitionKey string, put client.Mutation, byteCou
 			return "", put, 0, err
 		}
 	}
-	if partitionKey, put, err = parseLine(text); err != nil {
-		err = fmt.Errorf("line %d: %w", i.reader.position.LineCount, err)
+	if format := describeOtherFormat(text); !i.hasItem && format != "" {
+		return "", put, 0, fmt.Errorf("the input %s; expected %s", format, expectedFormat)
 	}
-	return partitionKey, put, len(text), err
+	line, err := parseLine(text)
+	if err != nil {
+		return "", put, 0, fmt.Errorf("line %d: %w", i.reader.position.LineCount, err)
+	}
+	i.hasItem = true
+	i.summary.addLine(line, time.Now())
+	return line.partitionKey, client.PutWithExpireTime(line.sortKey, line.value, line.expireTime), len(text), nil
 }
 
 func (i *importer) startWrites(ctx context.Context) error {

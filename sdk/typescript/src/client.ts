@@ -2,7 +2,15 @@ import { randomUUID } from "node:crypto";
 import { durationFromMs } from "@bufbuild/protobuf/wkt";
 import { Code, ConnectError, createClient } from "@connectrpc/connect";
 import { Connection, type ConnectionOptions, getEndpoints } from "./connection.js";
-import { checkDelay, checkString, checkStrings, formatError, type Value } from "./encoding.js";
+import {
+  checkDelay,
+  checkMetadata,
+  checkString,
+  checkStrings,
+  formatError,
+  type Metadata,
+  type Value,
+} from "./encoding.js";
 import { type Item, StoreService } from "./gen/keelson/v1/store_pb.js";
 import {
   type DescribeResponse,
@@ -38,6 +46,18 @@ export interface WriteOptions extends RequestOptions {
   /** For 24 hours, a repetition with this ID returns the first result. The default is a random ID. */
   requestId?: string;
   conditions?: Condition[];
+}
+
+export interface MessageOptions extends Omit<WriteOptions, "conditions"> {
+  /** The handler receives it, and so do the timers, messages and effects of its step. A repetition may have another. */
+  metadata?: Metadata;
+}
+
+export interface WorkflowCallOptions extends MessageOptions {
+  /** The call stores nothing, and fails with Code.InvalidArgument if its step changes anything. It excludes requestId. */
+  readOnly?: boolean;
+  /** The call fails with Code.NotFound if the workflow does not exist. */
+  requireExisting?: boolean;
 }
 
 function selectRequestId({ requestId }: { requestId?: string }): string {
@@ -176,14 +196,19 @@ export class Client {
     id: string,
     method: M,
     input: InputOf<W, M>,
-    options: Omit<WriteOptions, "conditions"> = {},
+    options: WorkflowCallOptions = {},
   ): Promise<OutputOf<W, M>> {
-    const requestId = selectRequestId(options);
+    const { readOnly, requireExisting } = options;
+    if (readOnly && options.requestId) throw new TypeError("readOnly and requestId exclude each other");
+    const requestId = readOnly ? undefined : selectRequestId(options);
     const request = {
       table: this.#table,
       ...checkStrings({ type: workflow.name, id, method }),
       input: encodeJson("input", input),
       requestId,
+      readOnly,
+      requireExisting,
+      metadata: checkMetadata(options.metadata),
     };
     const { output } = await this.#invoker.invokeMethod(
       options,
@@ -193,6 +218,7 @@ export class Client {
     try {
       return decodeJson("the output", output);
     } catch (cause) {
+      if (requestId === undefined) throw ConnectError.from(cause, Code.Internal);
       const message = `the step has committed, but its output cannot be decoded: ${formatError(cause)}`;
       throw new OutcomeUnknownError(requestId, new ConnectError(message, Code.AlreadyExists, {}, [], cause));
     }
@@ -204,7 +230,7 @@ export class Client {
     id: string,
     method: M,
     input: InputOf<W, M>,
-    options: Omit<WriteOptions, "conditions"> & { delayMs?: number } = {},
+    options: MessageOptions & { delayMs?: number } = {},
   ): Promise<void> {
     const requestId = selectRequestId(options);
     const request = {
@@ -213,6 +239,7 @@ export class Client {
       input: encodeJson("input", input),
       requestId,
       delay: durationFromMs(checkDelay(options.delayMs ?? 0)),
+      metadata: checkMetadata(options.metadata),
     };
     await this.#invoker.invokeMethod(options, ({ workflows }, call) => workflows.send(request, call), requestId);
   }

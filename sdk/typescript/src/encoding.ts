@@ -30,6 +30,20 @@ export function checkStrings<Texts extends Record<string, string>>(texts: Texts)
   return texts;
 }
 
+/** Context for tracing, such as a traceparent: at most 16 entries with 1 KiB of keys and values. */
+export type Metadata = Record<string, string>;
+
+const MAX_METADATA_ENTRIES = 16;
+
+/** Returns a copy. The node checks the size, but would close a worker's stream for very many entries. */
+export function checkMetadata(metadata: Metadata = {}): Metadata {
+  const names = Object.keys(metadata);
+  if (names.length > MAX_METADATA_ENTRIES)
+    throw new RangeError(`metadata has ${names.length} entries; the limit is ${MAX_METADATA_ENTRIES} entries`);
+  for (const name of names) checkString(`metadata "${checkString("a metadata key", name)}"`, metadata[name]);
+  return { ...metadata };
+}
+
 /** Returns value as a bigint. A number beyond 2^53 is refused, because it may already have been rounded. */
 export function checkInteger(name: string, value: bigint | number, minimum: bigint, maximum: bigint): bigint {
   if ((typeof value !== "bigint" && !Number.isSafeInteger(value)) || value < minimum || value > maximum)

@@ -183,7 +183,7 @@ export class Executor {
       if (!sink) throw new Error(`sink "${delivery.sink}" is not registered`);
       if (delivery.concurrencyLimit > 0) await this.#waitForStart(delivery, true, signal);
       const start = performance.now();
-      for (const { idempotencyKey, payload } of delivery.effects) {
+      for (const { idempotencyKey, payload, metadata } of delivery.effects) {
         signal.throwIfAborted();
         if (result.deliveredCount > 0 && performance.now() - start >= DELIVERY_REPORT_INTERVAL_MS) break;
         await sink(
@@ -192,6 +192,7 @@ export class Executor {
             workflowType: delivery.type,
             workflowId: delivery.workflowId,
             table: delivery.table,
+            metadata,
             payload: decodeJson<never>("payload", payload),
           },
           signal,

@@ -1,7 +1,13 @@
 export { Code, ConnectError } from "@connectrpc/connect";
-export { Client, type ClientOptions, type WriteOptions } from "./client.js";
+export {
+  Client,
+  type ClientOptions,
+  type MessageOptions,
+  type WorkflowCallOptions,
+  type WriteOptions,
+} from "./client.js";
 export type { ConnectionOptions } from "./connection.js";
-export type { Value } from "./encoding.js";
+export type { Metadata, Value } from "./encoding.js";
 export { FencedError } from "./executor.js";
 export type { Item } from "./gen/keelson/v1/store_pb.js";
 export { type DescribeResponse, WorkflowStatus, type WorkflowSummary } from "./gen/keelson/v1/workflow_pb.js";

@@ -1,5 +1,13 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import { checkDelay, checkString, checkStrings, MAX_DELAY_MS, type Value } from "./encoding.js";
+import {
+  checkDelay,
+  checkMetadata,
+  checkString,
+  checkStrings,
+  MAX_DELAY_MS,
+  type Metadata,
+  type Value,
+} from "./encoding.js";
 import type { Item } from "./gen/keelson/v1/store_pb.js";
 import {
   Disposition,
@@ -93,6 +101,16 @@ export class Step<State> {
   /** The cluster's time, which timers use. It moves back if wrong clocks are corrected. */
   get time(): Date {
     return new Date(Number(this.#task.time / 1000n));
+  }
+
+  /** That of the step's call, message or timer. */
+  get metadata(): Readonly<Metadata> {
+    return this.#task.metadata;
+  }
+
+  /** Sets the metadata of all timers, messages and effects of the step, which is otherwise `metadata`. */
+  setMetadata(metadata: Metadata): void {
+    Object.assign(this.#openResult, { replacesMetadata: true, metadata: checkMetadata(metadata) });
   }
 
   /** Reads an item whose partition key is the workflow ID. It does not show this step's own writes. */

@@ -1,3 +1,4 @@
+import type { Metadata } from "./encoding.js";
 import type { Step } from "./step.js";
 
 /** Runs one step. It may run more than once, and only one run commits: act on the outside through `step.emit`. */
@@ -79,6 +80,8 @@ export interface SinkEffect<Payload> {
   workflowId: string;
   table: string;
   payload: Payload;
+  /** That of the step that emitted the effect. */
+  metadata: Metadata;
 }
 
 /** Receives effects at least once, in order for each workflow. If it throws, the delivery is repeated. */

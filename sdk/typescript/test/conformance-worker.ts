@@ -25,7 +25,7 @@ const {
 } = process.env;
 const endpoints = KEELSON_HTTP_ENDPOINTS.split(",");
 const client = new Client({ endpoints });
-const peer = declareWorkflow<{ execute(actions: Action[]): State }>("conformance");
+const peer = declareWorkflow<{ execute(actions: Action[]): State & { reads: string[] } }>("conformance");
 const decoder = new TextDecoder();
 
 function recordEvent(event: string, workflowId: string, key = "", value = ""): void {
@@ -83,6 +83,14 @@ async function executeAction(
       return;
     case "call":
       return reads.push(...(await client.call(peer, key, "execute", actions, { requestId: value })).log);
+    case "query": {
+      const options = { readOnly: true, requireExisting: true, metadata: { trace: value } };
+      return reads.push(...(await client.call(peer, key, "execute", actions, options)).reads);
+    }
+    case "get_trace":
+      return reads.push(step.metadata.trace ?? "");
+    case "set_trace":
+      return step.setMetadata({ trace: `${step.metadata.trace}${value}` });
     case "complete":
       return step.completeWorkflow();
     case "delete_workflow":
@@ -141,8 +149,9 @@ const values = defineWorkflow({
   },
 });
 
-function recordDelivery({ workflowId, idempotencyKey, payload }: SinkEffect<string>): void {
+function recordDelivery({ workflowId, idempotencyKey, payload, metadata }: SinkEffect<string>): void {
   if (existsSync(join(directory, "sink-down"))) throw new Error("the sink is down");
+  if (metadata.trace) recordEvent("traced", workflowId, "", metadata.trace);
   recordEvent("delivered", workflowId, idempotencyKey, payload);
 }
 

@@ -245,3 +245,23 @@ func TestSavedVariantsAndRepeatedKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestImportNamesOtherFormatsAndCountsLinesWithoutItem(t *testing.T) {
+	f := startFixture(t)
+	for content, expected := range map[string]string{
+		"shipment_id;status\r\n42;loaded\r\n": "looks like CSV, which import does not read; expected JSON Lines",
+		"\x1f\x8b\x08\x00\x00\n\x00":          "compressed with gzip",
+		"[\n" + makeLine("a", "1") + "]":      "JSON array",
+	} {
+		f.writeInput(content)
+		f.requireFailure(expected, "import", f.path)
+	}
+	makeExpiringLine := func(sortKey, expireTime string) string {
+		return fmt.Sprintf(`{"partition_key":"k","sort_key":%q,"value":"v","expire_time":%q}`+"\n", sortKey, expireTime)
+	}
+	f.writeInput(makeExpiringLine("a", "2020-01-01T00:00:00Z") + makeExpiringLine("b", "2020-01-01T00:00:00Z") +
+		makeLine("a", "1") + makeExpiringLine("a", "2101-03-04 10:00:00+01:00"))
+	testutil.RequireEqual(t, strings.TrimSpace(f.requireSuccess("import", f.path)),
+		"Imported 4 lines; 2 overwritten by a later line with the same partition_key and sort_key; 1 already expired")
+	testutil.RequireEqual(t, f.requireSuccess("export"), makeExpiringLine("a", "2101-03-04T09:00:00Z"))
+}

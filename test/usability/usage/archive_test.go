@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -28,6 +29,12 @@ func checkArchiveFiles(t *testing.T, directory string) {
 	output, err := exec.CommandContext(t.Context(), filepath.Join(directory, "keelson-migrate"), "--help").Output()
 	if err != nil || !bytes.Contains(output, []byte("keelson-migrate DIRECTORY")) {
 		t.Errorf("keelson-migrate --help printed %q with error %v, expected its usage", output, err)
+	}
+	readme := readFile(t, directory, "README.md")
+	requireContains(t, readme, "./keelson dev")
+	requireContains(t, readme, "## Documentation")
+	if strings.Contains(readme, "./cmd/keelson") {
+		t.Error("the archive's README needs the source tree")
 	}
 	linkCount := 0
 	testutil.RequireNoError(t, fs.WalkDir(os.DirFS(directory), ".", func(name string, _ fs.DirEntry, err error) error {
