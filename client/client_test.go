@@ -390,6 +390,11 @@ func TestScanAllFollowsPageTokens(t *testing.T) {
 func TestListWorkflowsVisitsPartitionsUntilTheLimit(t *testing.T) {
 	_, c := startCluster(t, func(_ int, request *wire.Request) *wire.Response {
 		index := id.Partition(request.Partition).GetIndex()
+		// Only the node knows that no recent split has created the partition of a token.
+		list := &keelsonv1.ListRequest{}
+		if list.UnmarshalVT(request.Workflow.Body) != nil || list.PageToken != "" && list.PageToken != fmt.Sprint(index, ".") {
+			return &wire.Response{Code: wire.Code_CODE_INVALID_ARGUMENT, Message: "the partition is out of range"}
+		}
 		page := &keelsonv1.ListResponse{Workflows: []*keelsonv1.WorkflowSummary{{Id: fmt.Sprint(index)}}}
 		if index+1 < fakecluster.PartitionCount {
 			page.NextPageToken = fmt.Sprint(index+1, ".")

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sort"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -11,12 +12,18 @@ import (
 // Layout is a node's view of where the partitions of a table are. It is a hint and may be out of date.
 type Layout struct {
 	TableID uint64
-	// Routes has one element for each partition, by index.
+	// InitialPartitionCount is the number of partitions with which the table was created.
+	InitialPartitionCount uint32
+	// Routes has one element for each partition, in the order of their hash ranges. Until the first split of the
+	// table, that is the order of their indexes.
 	Routes []Route
 }
 
 // Route is the location of one partition.
 type Route struct {
+	Index uint32
+	// FirstHash is the start of the partition's range.
+	FirstHash uint64
 	// Number is the configuration number.
 	Number uint64
 	// Primary is a node name, or empty if the partition has no primary.
@@ -26,7 +33,13 @@ type Route struct {
 
 // FindPartitionIndex returns the index of the partition that holds partitionKey.
 func (l Layout) FindPartitionIndex(partitionKey string) int {
-	return int(layout.New(uint32(len(l.Routes))).FindKey(partitionKey))
+	return int(l.FindRoute(partitionKey).Index)
+}
+
+// FindRoute returns the route of the partition that holds partitionKey.
+func (l Layout) FindRoute(partitionKey string) Route {
+	hash := layout.HashKey(partitionKey)
+	return l.Routes[sort.Search(len(l.Routes), func(position int) bool { return l.Routes[position].FirstHash > hash })-1]
 }
 
 // GetLayout fetches the current routing of the client's table from a node. It does not need the manager.
@@ -45,13 +58,18 @@ func (c *Client) GetLayout(ctx context.Context) (Layout, error) {
 	if table == nil || o.ctx.Err() != nil {
 		return Layout{}, o.makeInterruptionError()
 	}
-	result := Layout{TableID: table.Id, Routes: make([]Route, table.GetLayout().GetIndexLimit())}
-	for index := range table.GetLayout().IterateLeaves() {
+	leaves := routes.GetLeaves(id.Table(table.Id))
+	result := Layout{TableID: table.Id, InitialPartitionCount: table.PartitionCount, Routes: make([]Route, 0, leaves.Count())}
+	for index := range leaves.Iterate() {
 		route, _ := routes.GetRoute(id.MakePartition(id.Table(table.Id), index))
-		result.Routes[index] = Route{Number: uint64(route.Number), Primary: routes.GetNode(route.Primary).GetName()}
-		for _, voter := range route.ListVoters() {
-			result.Routes[index].Voters = append(result.Routes[index].Voters, routes.GetNode(voter).GetName())
+		described := Route{
+			Index: index, FirstHash: table.GetLayout().GetRange(index).First,
+			Number: uint64(route.Number), Primary: routes.GetNode(route.Primary).GetName(),
 		}
+		for _, voter := range route.ListVoters() {
+			described.Voters = append(described.Voters, routes.GetNode(voter).GetName())
+		}
+		result.Routes = append(result.Routes, described)
 	}
 	return result, nil
 }
@@ -65,8 +83,8 @@ func (c *Client) Connect(ctx context.Context) error {
 	}
 	primaries := map[*peer]bool{}
 	c.cluster.mutex.Lock()
-	for index := range result.Routes {
-		primaries[c.cluster.findPrimaryLocked(id.MakePartition(id.Table(result.TableID), uint32(index)))] = true
+	for _, route := range result.Routes {
+		primaries[c.cluster.findPrimaryLocked(id.MakePartition(id.Table(result.TableID), route.Index))] = true
 	}
 	c.cluster.mutex.Unlock()
 	delete(primaries, nil)

@@ -25,6 +25,8 @@ type destination struct {
 	key     string
 	index   uint32
 	byIndex bool
+	// followsSplits makes index select the leaf that holds the first hash of that partition.
+	followsSplits bool
 	// position replaces key in a table scan.
 	position *keys.TablePosition
 	// hasRequestID is true if the caller may be repeating an earlier operation.
@@ -235,23 +237,21 @@ func (o *operation) selectTarget() (*peer, error) {
 	if cache == nil {
 		return nil, o.waitForTable()
 	}
-	index, tableLayout := o.destination.index, cache.table.GetLayout()
-	if o.destination.position != nil {
-		index = tableLayout.FindHash(o.destination.position.GetHash())
-	} else if !o.destination.byIndex {
-		index = tableLayout.FindKey(o.destination.key)
-	} else if !tableLayout.HasLeaf(index) {
-		return nil, o.makeError(ErrInvalidArgument,
-			fmt.Sprintf("partition index %d is out of range: table %q has %d partitions", index, cache.table.Name, tableLayout.CountLeaves()))
+	index, slot, err := o.selectLeaf(cache)
+	if err != nil {
+		return nil, err
 	}
 	if partition := id.MakePartition(id.Table(cache.table.Id), index); partition != o.partition {
-		if o.retry.IsUncertain() {
+		if o.retry.IsUncertain() && partition.GetTable() != o.partition.GetTable() {
 			return nil, o.makeError(ErrUnavailable, fmt.Sprintf("table %q was dropped and created again", cache.table.Name))
 		}
 		o.leaveSearch()
+		if o.resend.token == tokenDue {
+			o.resend.allowance.Refill()
+		}
 		o.partition = partition
 	}
-	if primary := o.cluster.findPrimary(cache, o.partition); primary != nil {
+	if primary := o.cluster.findPrimary(cache, o.partition, slot); primary != nil {
 		return primary, nil
 	}
 	o.cluster.mutex.Lock()
@@ -299,7 +299,7 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 	case retry.Relocate:
 		o.recordFailedAttempt(target, retry.AccountFailed)
 		if o.partition != 0 {
-			o.cluster.applyHint(o.partition, o.response.Primary)
+			o.cluster.applyHint(o.partition, &o.response)
 		}
 		switch {
 		case o.response.Code == wire.Code_CODE_NOT_PRIMARY:

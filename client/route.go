@@ -1,18 +1,21 @@
 package client
 
 import (
+	"fmt"
 	"maps"
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // tableCache lets operations find a primary without a lock. Its entries change under cluster.mutex.
 type tableCache struct {
-	table *wire.Table
-	// primaries has nil for a partition whose primary is unknown or has not been looked up.
+	table  *wire.Table
+	leaves layout.Leaves
+	// primaries has an element for each slot of leaves. It is nil if the primary is unknown or has not been looked up.
 	primaries []atomic.Pointer[peer]
 }
 
@@ -27,21 +30,48 @@ func (c *cluster) findTable(name string) *tableCache {
 	table := c.router.GetTable().FindTable(name)
 	if tables[name] == nil && table != nil {
 		tables = maps.Clone(tables)
-		tables[name] = &tableCache{table, make([]atomic.Pointer[peer], table.GetLayout().GetIndexLimit())}
+		leaves := c.router.GetLeaves(id.Table(table.Id)).Clone()
+		tables[name] = &tableCache{table, leaves, make([]atomic.Pointer[peer], leaves.Count())}
 		c.tables.Store(&tables)
 	}
 	return tables[name]
 }
 
+// selectLeaf returns the index and the slot of the partition that the operation's destination names.
+func (o *operation) selectLeaf(cache *tableCache) (index uint32, slot int, _ error) {
+	var hash uint64
+	switch target := &o.destination; {
+	case target.position != nil:
+		hash = target.position.GetHash()
+	case !target.byIndex:
+		hash = layout.HashKey(target.key)
+	case target.followsSplits || cache.leaves.Has(target.index):
+		hash = cache.table.GetLayout().GetRange(target.index).First
+	case cache.leaves.IsSplit(target.index):
+		return 0, 0, &Error{
+			Code: ErrConditionFailed, OutcomeUnknown: o.retry.IsUncertain(), cause: ErrPartitionSplit,
+			Message: fmt.Sprintf("partition %d of table %q is split", target.index, cache.table.Name),
+		}
+	default:
+		o.cluster.mutex.Lock()
+		defer o.cluster.mutex.Unlock()
+		o.cluster.suggestRefreshLocked()
+		return 0, 0, o.makeError(ErrInvalidArgument, fmt.Sprintf("partition index %d is out of range: table %q has %d partitions",
+			target.index, cache.table.Name, cache.leaves.Count()))
+	}
+	index, slot = cache.leaves.LocateHash(hash)
+	return index, slot, nil
+}
+
 // findPrimary returns nil if the primary or its address is unknown.
-func (c *cluster) findPrimary(cache *tableCache, partition id.Partition) *peer {
-	if primary := cache.primaries[partition.GetIndex()].Load(); primary != nil {
+func (c *cluster) findPrimary(cache *tableCache, partition id.Partition, slot int) *peer {
+	if primary := cache.primaries[slot].Load(); primary != nil {
 		return primary
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	primary := c.findPrimaryLocked(partition)
-	cache.primaries[partition.GetIndex()].Store(primary)
+	cache.primaries[slot].Store(primary)
 	return primary
 }
 
@@ -70,10 +100,12 @@ func (c *cluster) applyRouting(update *wire.RoutingUpdate) error {
 	table := c.router.GetTable()
 	generation := table.GetGeneration()
 	version := table.GetVersion()
+	hadSplitHints := c.router.HasSplitHints()
 	if err := c.router.ApplyUpdate(update); err != nil || !table.IsNewerThan(generation, version) {
 		return err
 	}
-	if update.BaseVersion == 0 || len(update.Nodes)+len(update.RemovedNodes)+len(update.Tables)+len(update.DroppedTables) != 0 {
+	if update.BaseVersion == 0 || hadSplitHints ||
+		len(update.Nodes)+len(update.RemovedNodes)+len(update.Tables)+len(update.DroppedTables) != 0 {
 		c.tables.Store(&map[string]*tableCache{})
 	} else {
 		for _, route := range update.Partitions {
@@ -86,13 +118,16 @@ func (c *cluster) applyRouting(update *wire.RoutingUpdate) error {
 	return nil
 }
 
-func (c *cluster) applyHint(partition id.Partition, hint *wire.PrimaryHint) {
-	if hint == nil {
+// applyHint takes what the response of a replica says about the partition's primary or its split.
+func (c *cluster) applyHint(partition id.Partition, response *wire.Response) {
+	if response.Primary == nil && !response.IsSplit {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.router.ApplyHint(partition, hint) {
+	if response.IsSplit && c.router.ApplySplitHint(partition) {
+		c.tables.Store(&map[string]*tableCache{})
+	} else if !c.router.ApplyHint(partition, response.Primary) {
 		return
 	}
 	c.invalidatePrimaryLocked(partition)
@@ -106,7 +141,12 @@ func (c *cluster) applyHint(partition id.Partition, hint *wire.PrimaryHint) {
 
 func (c *cluster) invalidatePrimaryLocked(partition id.Partition) {
 	cache := (*c.tables.Load())[c.router.GetTable().GetTable(partition.GetTable()).GetName()]
-	if cache != nil && int(partition.GetIndex()) < len(cache.primaries) {
-		cache.primaries[partition.GetIndex()].Store(nil)
+	if cache == nil {
+		return
+	}
+	if slot, isLeaf := cache.leaves.FindSlot(partition.GetIndex()); isLeaf {
+		cache.primaries[slot].Store(nil)
+	} else if cache.leaves.Count() != c.router.GetLeaves(partition.GetTable()).Count() {
+		c.tables.Store(&map[string]*tableCache{})
 	}
 }

@@ -133,7 +133,7 @@ func (c *cluster) askReplicas(ctx context.Context, active *search, isPolling boo
 func (c *cluster) askReplica(ctx context.Context, active *search, replica *peer) {
 	if connected, err := c.connectPeer(ctx, replica); err == nil {
 		if response, err := connected.exchangeRequest(ctx, &wire.Request{Partition: uint64(active.partition), Locate: true}); err == nil {
-			c.applyHint(active.partition, response.Primary)
+			c.applyHint(active.partition, response)
 		}
 	}
 	c.mutex.Lock()

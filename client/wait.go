@@ -38,7 +38,7 @@ func (o *operation) restartTimeout() {
 }
 
 // watchPrimary joins the search for the partition's primary. If a node other than target is known to be the primary,
-// it leaves the search and returns moved. Otherwise changed is closed when that may have changed. For an operation that
+// or the partition to be split, it leaves the search and returns moved. Otherwise changed is closed when that may have changed. For an operation that
 // any node can serve, changed is nil. waited is how long the operation has already waited for target.
 func (o *operation) watchPrimary(target *peer, waited time.Duration) (changed <-chan struct{}, moved bool) {
 	if o.partition == 0 {
@@ -46,7 +46,7 @@ func (o *operation) watchPrimary(target *peer, waited time.Duration) (changed <-
 	}
 	o.cluster.mutex.Lock()
 	primary := o.cluster.findPrimaryLocked(o.partition)
-	moved = primary != nil && primary != target
+	moved = primary != nil && primary != target || o.cluster.router.IsSplit(o.partition)
 	if !moved {
 		if o.search == nil {
 			o.search = o.cluster.joinSearchLocked(o.partition, target, waited)

@@ -34,7 +34,7 @@ func (c *Client) ListWorkflows(ctx context.Context, request *keelsonv1.ListReque
 	limit := int(cmp.Or(request.Limit, defaultListLimit))
 	page := &keelsonv1.ListResponse{NextPageToken: request.PageToken}
 	prefetched := map[string]*listPart{}
-	lastPrefetchedIndex, serialCount := 0, 0
+	serialCount := 0
 	for partCount := 0; partCount < maxListedParts && serialCount < maxSerialParts; partCount++ {
 		var current destination
 		if err := current.selectPageTokenPartition(page.NextPageToken); err != nil {
@@ -43,9 +43,11 @@ func (c *Client) ListWorkflows(ctx context.Context, request *keelsonv1.ListReque
 		// The prefetch covers the partitions that will probably fill the page, at the density so far.
 		remaining := limit - len(page.Workflows)
 		depth := min(maxPrefetchedParts, maxListedParts-1-partCount, 4*partCount, remaining*partCount/max(len(page.Workflows), 1))
-		for lastPrefetchedIndex = max(lastPrefetchedIndex, int(current.index)); lastPrefetchedIndex < int(current.index)+depth; {
-			lastPrefetchedIndex++
-			pageToken, part := fmt.Sprintf("%d.", lastPrefetchedIndex), &listPart{done: make(chan struct{})}
+		for _, pageToken := range c.predictPageTokens(request.Table, current.index, depth) {
+			if prefetched[pageToken] != nil {
+				continue
+			}
+			part := &listPart{done: make(chan struct{})}
 			prefetched[pageToken] = part
 			go func() {
 				defer close(part.done)
@@ -72,6 +74,23 @@ func (c *Client) ListWorkflows(ctx context.Context, request *keelsonv1.ListReque
 		}
 	}
 	return page, nil
+}
+
+// predictPageTokens returns the tokens that start up to maxCount leaves after the first one in the range of index.
+func (c *Client) predictPageTokens(table string, index uint32, maxCount int) (pageTokens []string) {
+	cache := c.cluster.findTable(c.locateWorkflow(table, "").table)
+	if cache == nil {
+		return nil
+	}
+	tree := cache.table.GetLayout()
+	for leaf := cache.leaves.FindHash(tree.GetRange(index).First); len(pageTokens) < maxCount; {
+		var exists bool
+		if leaf, exists = cache.leaves.FindNext(leaf); !exists {
+			break
+		}
+		pageTokens = append(pageTokens, fmt.Sprintf("%d.", tree.FindLargestAtStart(leaf)))
+	}
+	return pageTokens
 }
 
 func (c *Client) listPartition(ctx context.Context, request *keelsonv1.ListRequest, pageToken string, limit int) (*keelsonv1.ListResponse, error) {

@@ -28,7 +28,7 @@ func checkMessageOfDroppedTableMissesItsSuccessor(t *testing.T) {
 		}
 		return err
 	})
-	findPrimary := func(workflowID string) string { return layout.Routes[layout.FindPartitionIndex(workflowID)].Primary }
+	findPrimary := func(workflowID string) string { return layout.FindRoute(workflowID).Primary }
 	sender, receiver := "0", "0"
 	for suffix := 1; findPrimary(receiver) == findPrimary(sender); suffix++ {
 		if receiver = fmt.Sprint(suffix); suffix == 1000 {

@@ -73,7 +73,7 @@ func (r *affectedRecorder) recordCall(partitionKey string, start time.Time, err 
 // needsFailover reports whether the fault with the given index stops the partition's primary. It excludes a partition
 // that loses its quorum to this and earlier faults, because that one must stay unavailable.
 func (r *affectedRecorder) needsFailover(partitionKey string, faultIndex int) bool {
-	route := r.layout.Routes[r.layout.FindPartitionIndex(partitionKey)]
+	route := r.layout.FindRoute(partitionKey)
 	if !slices.Contains(r.victims[faultIndex], route.Primary) {
 		return false
 	}

@@ -151,7 +151,7 @@ func (p *generatorPlan) runFaultLoad(
 	observed := make([]loadgen.Target, len(targets))
 	for index, target := range targets {
 		observed[index] = observedTarget{target, func(partitionKey string, start time.Time, err error) {
-			if slices.Contains(p.Victims, layout.Routes[layout.FindPartitionIndex(partitionKey)].Primary) {
+			if slices.Contains(p.Victims, layout.FindRoute(partitionKey).Primary) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if verdictTime.IsZero() || start.Sub(verdictTime) < failoverDuration {

@@ -3,20 +3,23 @@ package layout
 import (
 	"fmt"
 	"iter"
-	"maps"
 	"math"
+	"math/bits"
 	"slices"
 )
 
-const wordBits = 64
+// splitFlag marks an element of Leaves.nodes whose other bits are the position of its left child.
+const splitFlag = 1 << 31
 
 // Leaves is the division of all hashes among the partitions of one table that are not split. Copies share their state,
 // so only the owner of a value calls MarkSplit, and hands out the result of Clone.
+//
+// Each leaf has a slot below Count, so that a slice of that length has an element for each. A root's slot is its index.
+// A left child takes its parent's slot, and a right child the next unused one. Slots thus depend on the order of the splits.
 type Leaves struct {
 	layout Layout
-	// splitWords is a sparse bit set of the split partitions. It holds the ancestors of each.
-	splitWords map[uint32]uint64
-	splitCount int
+	// nodes is nil without a split. It has the roots, and then a pair for each split. The element of a leaf is its slot.
+	nodes []uint32
 }
 
 // NewLeaves returns the leaves of a table without a split.
@@ -45,45 +48,92 @@ func ParseLeaves(tableLayout Layout, indexes []uint32) (Leaves, error) {
 func (l Leaves) GetLayout() Layout { return l.layout }
 
 // Clone returns a value that later calls of MarkSplit do not change.
-func (l Leaves) Clone() Leaves {
-	l.splitWords = maps.Clone(l.splitWords)
-	return l
+func (l Leaves) Clone() Leaves { return Leaves{l.layout, slices.Clone(l.nodes)} }
+
+// descend follows the path to index until it reaches that partition or a leaf. position is the result's in l.nodes.
+func (l Leaves) descend(index uint32) (reached, position uint32) {
+	if l.layout.rootCount == 0 {
+		return MaxIndexCount, 0
+	}
+	depth := l.layout.GetDepth(index)
+	path := index - l.layout.getFirstIndex(depth)
+	reached, position = path>>depth, path>>depth
+	for ; depth > 0 && l.isSplitAt(position); depth-- {
+		side := path >> (depth - 1) & 1
+		reached, position = l.layout.GetChildren(reached)[side], l.nodes[position]&^splitFlag+side
+	}
+	return reached, position
+}
+
+func (l Leaves) isSplitAt(position uint32) bool {
+	return l.nodes != nil && l.nodes[position]&splitFlag != 0
+}
+
+func (l Leaves) getSlotAt(position uint32) int {
+	if l.nodes == nil {
+		return int(position)
+	}
+	return int(l.nodes[position])
 }
 
 // MarkSplit records that index and all its ancestors are split.
 func (l *Leaves) MarkSplit(index uint32) {
-	if l.splitWords == nil {
-		l.splitWords = map[uint32]uint64{}
+	if l.nodes == nil {
+		l.nodes = make([]uint32, l.layout.rootCount)
+		for root := range l.layout.rootCount {
+			l.nodes[root] = root
+		}
 	}
-	for exists := true; exists && !l.IsSplit(index); index, exists = l.layout.GetParent(index) {
-		l.splitWords[index/wordBits] |= 1 << (index % wordBits)
-		l.splitCount++
+	for _, position := l.descend(index); !l.isSplitAt(position); _, position = l.descend(index) {
+		l.nodes = append(l.nodes, l.nodes[position], uint32(l.Count()))
+		l.nodes[position] = splitFlag | uint32(len(l.nodes)-2)
 	}
 }
 
 // IsSplit reports whether index has been replaced by its children.
 func (l Leaves) IsSplit(index uint32) bool {
-	return l.splitCount > 0 && l.splitWords[index/wordBits]&(1<<(index%wordBits)) != 0
+	_, position := l.descend(index)
+	return l.isSplitAt(position)
+}
+
+// FindCover returns the leaf that is index or an ancestor of it, and its slot. exists is false if index is split.
+func (l Leaves) FindCover(index uint32) (leaf uint32, slot int, exists bool) {
+	leaf, position := l.descend(index)
+	return leaf, l.getSlotAt(position), l.Count() > 0 && !l.isSplitAt(position)
+}
+
+// FindSlot returns the slot of index, if that is a leaf.
+func (l Leaves) FindSlot(index uint32) (slot int, isLeaf bool) {
+	leaf, slot, exists := l.FindCover(index)
+	return slot, exists && leaf == index
 }
 
 // Has reports whether index is a leaf.
 func (l Leaves) Has(index uint32) bool {
-	parent, hasParent := l.layout.GetParent(index)
-	return !l.IsSplit(index) && (!hasParent || l.IsSplit(parent))
+	_, isLeaf := l.FindSlot(index)
+	return isLeaf
 }
 
 // Count returns the number of leaves.
-func (l Leaves) Count() int { return int(l.layout.rootCount) + l.splitCount }
+func (l Leaves) Count() int { return int(l.layout.rootCount) + l.CountSplits() }
 
 // CountSplits returns the number of split partitions.
-func (l Leaves) CountSplits() int { return l.splitCount }
+func (l Leaves) CountSplits() int { return max(len(l.nodes)-int(l.layout.rootCount), 0) / 2 }
+
+// LocateHash returns the index and the slot of the leaf that holds hash.
+func (l Leaves) LocateHash(hash uint64) (index uint32, slot int) {
+	root, path := bits.Mul64(hash, uint64(l.layout.rootCount))
+	index, position := uint32(root), uint32(root)
+	for ; l.isSplitAt(position); path <<= 1 {
+		side := uint32(path >> 63)
+		index, position = l.layout.GetChildren(index)[side], l.nodes[position]&^splitFlag+side
+	}
+	return index, l.getSlotAt(position)
+}
 
 // FindHash returns the index of the leaf that holds hash.
 func (l Leaves) FindHash(hash uint64) uint32 {
-	index := l.layout.FindAtDepth(hash, 0)
-	for depth := 1; l.IsSplit(index); depth++ {
-		index = l.layout.FindAtDepth(hash, depth)
-	}
+	index, _ := l.LocateHash(hash)
 	return index
 }
 
@@ -99,23 +149,38 @@ func (l Leaves) FindNext(index uint32) (nextIndex uint32, exists bool) {
 // Iterate yields the indexes of the leaves in the order of their ranges.
 func (l Leaves) Iterate() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for root := range l.layout.rootCount {
-			if !l.visit(root, yield) {
+		for index := range l.IterateSlots() {
+			if !yield(index) {
 				return
 			}
 		}
 	}
 }
 
-// IterateBelow yields index if it is not split, and otherwise the leaves that descend from it, in the order of their ranges.
-func (l Leaves) IterateBelow(index uint32) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) { l.visit(index, yield) }
+// IterateSlots is Iterate with the slot of each leaf.
+func (l Leaves) IterateSlots() iter.Seq2[uint32, int] {
+	return func(yield func(uint32, int) bool) {
+		for root := range l.layout.rootCount {
+			if !l.visit(root, root, yield) {
+				return
+			}
+		}
+	}
 }
 
-func (l Leaves) visit(index uint32, yield func(uint32) bool) bool {
-	if !l.IsSplit(index) {
-		return yield(index)
+// IterateBelow is IterateSlots for the leaves that are index or descend from it.
+func (l Leaves) IterateBelow(index uint32) iter.Seq2[uint32, int] {
+	return func(yield func(uint32, int) bool) {
+		if reached, position := l.descend(index); reached == index {
+			l.visit(index, position, yield)
+		}
 	}
-	children := l.layout.GetChildren(index)
-	return l.visit(children[0], yield) && l.visit(children[1], yield)
+}
+
+func (l Leaves) visit(index, position uint32, yield func(uint32, int) bool) bool {
+	if !l.isSplitAt(position) {
+		return yield(index, l.getSlotAt(position))
+	}
+	children, left := l.layout.GetChildren(index), l.nodes[position]&^splitFlag
+	return l.visit(children[0], left, yield) && l.visit(children[1], left+1, yield)
 }

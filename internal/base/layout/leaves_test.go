@@ -62,6 +62,18 @@ func TestSplitLeavesCoverEachHashOnce(t *testing.T) {
 			}
 			nextHash = hashes.Last + 1
 		}
+		decoded, err := DecodeShape(tree, leaves.EncodeShape())
+		if err != nil || !slices.Equal(slices.Collect(decoded.Iterate()), indexes) {
+			t.Errorf("DecodeShape does not reproduce the leaves of %d roots: %v", rootCount, err)
+		}
+		isUsed := make([]bool, leaves.Count())
+		for index, slot := range leaves.IterateSlots() {
+			found, _ := leaves.FindSlot(index)
+			if _, located := leaves.LocateHash(tree.GetRange(index).First); isUsed[slot] || found != slot || located != slot {
+				t.Fatalf("leaf %d of %d roots has the slots %d, %d and %d, or shares one", index, rootCount, slot, found, located)
+			}
+			isUsed[slot] = true
+		}
 		if parsed, err := ParseLeaves(tree, indexes); err != nil || !slices.Equal(slices.Collect(parsed.Iterate()), indexes) {
 			t.Errorf("ParseLeaves does not reproduce the leaves of %d roots: %v", rootCount, err)
 		}
@@ -72,6 +84,14 @@ func TestParseLeavesRefusesGapsAndOverlaps(t *testing.T) {
 	for _, indexes := range [][]uint32{{}, {0}, {0, 0}, {1, 2}, {0, 1, 2, 3}, {1, 2, 2}, {0, 2, 3}, {0, 1, MaxIndexCount}} {
 		if _, err := ParseLeaves(New(2), indexes); err == nil {
 			t.Errorf("ParseLeaves accepts %v for 2 roots", indexes)
+		}
+	}
+}
+
+func TestDecodeShapeRefusesImpossibleSplits(t *testing.T) {
+	for _, shape := range [][]byte{{0b10}, {0b1001}, append([]byte{0b10101011}, slices.Repeat([]byte{0b10101010}, 8)...)} {
+		if _, err := DecodeShape(New(1), shape); err == nil {
+			t.Errorf("DecodeShape accepts %08b for 1 root", shape)
 		}
 	}
 }

@@ -52,6 +52,14 @@ func (l Layout) FindAtDepth(hash uint64, depth int) uint32 {
 	return l.getFirstIndex(depth) + uint32(position)
 }
 
+// FindLargestAtStart returns the shallowest partition whose range starts where that of index does.
+func (l Layout) FindLargestAtStart(index uint32) uint32 {
+	for index >= l.rootCount && (index-l.rootCount)%2 == 0 {
+		index, _ = l.GetParent(index)
+	}
+	return index
+}
+
 // FindChild returns the child of index that holds hash, which is in the range of index.
 func (l Layout) FindChild(index uint32, hash uint64) uint32 {
 	return l.FindAtDepth(hash, l.GetDepth(index)+1)

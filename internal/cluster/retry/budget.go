@@ -98,6 +98,9 @@ type Allowance struct {
 	resendCount int
 }
 
+// Refill follows a move of the operation to another partition.
+func (a *Allowance) Refill() { *a = Allowance{resendCount: resendAllowance} }
+
 // TakeResend reports whether the next resend is free. number and primary are the result of Router.FindPrimary, and
 // hasMoved is true if the previous attempt went to another node than primary.
 func (a *Allowance) TakeResend(number id.ConfigurationNumber, primary id.Node, hasMoved bool) bool {

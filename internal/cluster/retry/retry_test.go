@@ -159,3 +159,28 @@ func TestLocateDelayGrowsWithLatency(t *testing.T) {
 		}
 	}
 }
+
+func TestSplitHintEndsWithLaterConfigurationOfTheParent(t *testing.T) {
+	router, parent, child := NewRouter(), id.MakePartition(1, 0), id.MakePartition(1, 2)
+	publishParent := func(version, number uint64) {
+		t.Helper()
+		if err := router.ApplyUpdate(&wire.RoutingUpdate{
+			Version: version, Tables: []*wire.Table{{Id: 1, PartitionCount: 1}},
+			Partitions: []*wire.PartitionRoute{{Partition: uint64(parent), Number: number, Primary: 7, Voters: []uint64{7, 8}}},
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	publishParent(1, 5)
+	if !router.ApplySplitHint(parent) || router.ApplySplitHint(parent) || !router.ApplyHint(child, &wire.PrimaryHint{Number: 6, NodeId: 8}) {
+		t.Fatal("the router ignores a new hint, or takes one twice")
+	}
+	publishParent(2, 5)
+	if _, primary := router.FindPrimary(child); !router.IsSplit(parent) || primary != 8 || len(router.ListReplicas(child)) != 2 {
+		t.Fatalf("after an unrelated update, the child has the primary %d and the replicas %v", primary, router.ListReplicas(child))
+	}
+	publishParent(3, 9)
+	if _, primary := router.FindPrimary(child); router.IsSplit(parent) || primary != 0 {
+		t.Errorf("the hints outlast a later configuration of the parent; the child's primary is %d", primary)
+	}
+}

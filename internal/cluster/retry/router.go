@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -51,10 +52,20 @@ type Router struct {
 	table *routing.Table
 	// hints holds only hints that supersede the table.
 	hints map[id.Partition]primaryHint
+	// splitHints holds the partitions that are split according to a replica but not to the table. The value is the number
+	// of the table's route that covers the partition, and the hint ends when that changes.
+	splitHints map[id.Partition]id.ConfigurationNumber
+	// hintedLeaves has the leaves of each table with splitHints.
+	hintedLeaves map[id.Table]layout.Leaves
 }
 
 // NewRouter returns a Router with an empty table.
-func NewRouter() *Router { return &Router{table: routing.New(), hints: map[id.Partition]primaryHint{}} }
+func NewRouter() *Router {
+	return &Router{
+		table: routing.New(), hints: map[id.Partition]primaryHint{},
+		splitHints: map[id.Partition]id.ConfigurationNumber{}, hintedLeaves: map[id.Table]layout.Leaves{},
+	}
+}
 
 // GetTable returns the routing table, for lookups.
 func (r *Router) GetTable() *routing.Table { return r.table }
@@ -64,11 +75,70 @@ func (r *Router) ApplyUpdate(update *wire.RoutingUpdate) error {
 	if err := r.table.Apply(update); err != nil {
 		return err
 	}
+	clear(r.hintedLeaves)
+	for _, partition := range slices.Sorted(maps.Keys(r.splitHints)) {
+		if route, found := r.findCoveringRoute(partition); found && route.Number == r.splitHints[partition] {
+			r.markSplit(partition)
+		} else {
+			delete(r.splitHints, partition)
+		}
+	}
 	maps.DeleteFunc(r.hints, func(partition id.Partition, hint primaryHint) bool {
-		route, found := r.table.GetRoute(partition)
-		return !found || !hint.supersedesPrimary(primaryHint{route.Number, route.Primary})
+		route, _ := r.table.GetRoute(partition)
+		return !r.isLeaf(partition) || !hint.supersedesPrimary(primaryHint{route.Number, route.Primary})
 	})
 	return nil
+}
+
+// GetLeaves returns the leaves of a table, with the splits that replicas have reported. A later update or hint
+// invalidates the result.
+func (r *Router) GetLeaves(table id.Table) layout.Leaves {
+	if leaves, found := r.hintedLeaves[table]; found {
+		return leaves
+	}
+	return r.table.GetLeaves(table)
+}
+
+// isLeaf reports whether GetLeaves has partition.
+func (r *Router) isLeaf(partition id.Partition) bool {
+	return r.GetLeaves(partition.GetTable()).Has(partition.GetIndex())
+}
+
+// IsSplit reports whether GetLeaves has descendants of partition.
+func (r *Router) IsSplit(partition id.Partition) bool {
+	return r.GetLeaves(partition.GetTable()).IsSplit(partition.GetIndex())
+}
+
+// HasSplitHints reports whether GetLeaves differs from the table for any table.
+func (r *Router) HasSplitHints() bool { return len(r.splitHints) > 0 }
+
+// ApplySplitHint takes a response with is_split, and reports whether it has changed the leaves.
+func (r *Router) ApplySplitHint(partition id.Partition) bool {
+	if !r.isLeaf(partition) || !r.GetLeaves(partition.GetTable()).GetLayout().CanSplit(partition.GetIndex()) {
+		return false
+	}
+	route, _ := r.findCoveringRoute(partition)
+	r.splitHints[partition] = route.Number
+	r.markSplit(partition)
+	return true
+}
+
+func (r *Router) markSplit(partition id.Partition) {
+	leaves, found := r.hintedLeaves[partition.GetTable()]
+	if !found {
+		leaves = r.table.GetLeaves(partition.GetTable()).Clone()
+	}
+	leaves.MarkSplit(partition.GetIndex())
+	r.hintedLeaves[partition.GetTable()] = leaves
+}
+
+// findCoveringRoute returns the table's route of partition or of an ancestor, on whose nodes the children start.
+func (r *Router) findCoveringRoute(partition id.Partition) (route routing.Route, found bool) {
+	leaf, _, exists := r.table.GetLeaves(partition.GetTable()).FindCover(partition.GetIndex())
+	if !exists {
+		return routing.Route{}, false
+	}
+	return r.table.GetRoute(id.MakePartition(partition.GetTable(), leaf))
 }
 
 // ApplyHint reports whether hint, which may be nil, replaced the known primary of partition.
@@ -98,7 +168,7 @@ func (r *Router) FindPrimary(partition id.Partition) (id.ConfigurationNumber, id
 
 // ListReplicas returns the nodes that may know the primary of partition.
 func (r *Router) ListReplicas(partition id.Partition) []id.Node {
-	route, _ := r.table.GetRoute(partition)
+	route, _ := r.findCoveringRoute(partition)
 	nodes := route.ListVoters()
 	if _, primary := r.FindPrimary(partition); primary != 0 && !slices.Contains(nodes, primary) {
 		nodes = append(nodes, primary)

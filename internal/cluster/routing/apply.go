@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -77,7 +78,7 @@ func (t *Table) dropTable(table id.Table) {
 		return
 	}
 	delete(t.tables, table)
-	t.partitionCount -= entry.table.GetLayout().CountLeaves()
+	t.partitionCount -= entry.leaves.Count()
 	if t.tablesByName[entry.table.Name] == entry.table {
 		delete(t.tablesByName, entry.table.Name)
 	}
@@ -87,23 +88,32 @@ func (t *Table) putTable(table *wire.Table) {
 	entry := t.tables[id.Table(table.Id)]
 	t.dropTable(id.Table(table.Id))
 	if entry == nil || entry.table.GetLayout() != table.GetLayout() {
-		entry = newTableRoutes(table)
+		entry = newTableRoutes(table, layout.NewLeaves(table.GetLayout()))
 	}
 	t.tables[id.Table(table.Id)] = entry
 	entry.table = table
 	t.tablesByName[table.Name] = table
-	t.partitionCount += table.GetLayout().CountLeaves()
+	t.partitionCount += entry.leaves.Count()
 }
 
 func (t *Table) putRoute(route *wire.PartitionRoute) {
 	partition := id.Partition(route.Partition)
-	entry := t.findRoutes(partition)
+	entry := t.tables[partition.GetTable()]
 	if entry == nil {
+		return
+	}
+	if parent, exists := entry.table.GetLayout().GetParent(partition.GetIndex()); exists && entry.table.GetLayout().CanSplit(parent) {
+		t.partitionCount -= entry.leaves.Count()
+		entry.markSplit(parent, len(t.nodeIDs))
+		t.partitionCount += entry.leaves.Count()
+	}
+	slot, isLeaf := entry.leaves.FindSlot(partition.GetIndex())
+	if !isLeaf {
 		return
 	}
 	stored := storedRoute{number: id.ConfigurationNumber(route.Number), primary: t.internNode(id.Node(route.Primary))}
 	for index, voter := range route.Voters[:min(len(route.Voters), MaxVoters)] {
 		stored.voters[index] = t.internNode(id.Node(voter))
 	}
-	entry.writeRoute(int(partition.GetIndex()), len(t.nodeIDs), stored)
+	entry.writeRoute(slot, len(t.nodeIDs), stored)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -104,7 +105,7 @@ func (t *Table) GetNode(node id.Node) *wire.NodeRoute { return t.nodes[node] }
 // CountNodes returns the number of nodes.
 func (t *Table) CountNodes() int { return len(t.nodes) }
 
-// CountPartitions returns the number of partitions in all tables.
+// CountPartitions returns the number of leaves in all tables.
 func (t *Table) CountPartitions() int { return t.partitionCount }
 
 // ListNodes returns all nodes in ID order.
@@ -112,28 +113,31 @@ func (t *Table) ListNodes() []*wire.NodeRoute {
 	return slices.SortedFunc(maps.Values(t.nodes), func(a, b *wire.NodeRoute) int { return cmp.Compare(a.Id, b.Id) })
 }
 
-// GetRoute returns the route of partition. found is false if no table has that partition.
+// GetLeaves returns the leaves of a table, or none if it does not exist. The next Apply invalidates the result.
+func (t *Table) GetLeaves(table id.Table) layout.Leaves {
+	if entry := t.tables[table]; entry != nil {
+		return entry.leaves
+	}
+	return layout.Leaves{}
+}
+
+// GetRoute returns the route of partition. found is false unless it is a leaf of a table.
 func (t *Table) GetRoute(partition id.Partition) (route Route, found bool) {
-	entry := t.findRoutes(partition)
+	entry := t.tables[partition.GetTable()]
 	if entry == nil {
 		return Route{}, false
 	}
-	stored := entry.readRoute(int(partition.GetIndex()), len(t.nodeIDs))
+	slot, isLeaf := entry.leaves.FindSlot(partition.GetIndex())
+	if !isLeaf {
+		return Route{}, false
+	}
+	stored := entry.readRoute(slot, len(t.nodeIDs))
 	route = Route{Number: stored.number, Primary: t.nodeIDs[stored.primary]}
 	for _, voter := range stored.listVoters() {
 		route.voters[route.voterCount] = t.nodeIDs[voter]
 		route.voterCount++
 	}
 	return route, true
-}
-
-// findRoutes returns nil if no table has partition.
-func (t *Table) findRoutes(partition id.Partition) *tableRoutes {
-	entry := t.tables[partition.GetTable()]
-	if entry == nil || !entry.table.GetLayout().HasLeaf(partition.GetIndex()) {
-		return nil
-	}
-	return entry
 }
 
 func (r *storedRoute) listVoters() []nodeReference {

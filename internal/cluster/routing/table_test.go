@@ -44,12 +44,12 @@ func synchronizeTable(t testing.TB, receiver, source *Table) *wire.RoutingUpdate
 
 func formatTable(table *Table) string {
 	var text strings.Builder
-	fmt.Fprintln(&text, table.GetGeneration(), table.GetVersion(), table.ListNodes())
+	fmt.Fprintln(&text, table.GetGeneration(), table.GetVersion(), table.CountPartitions(), table.ListNodes())
 	for _, listed := range table.ListTables() {
 		fmt.Fprintln(&text, listed, table.FindTable(listed.Name).Id)
-		for index := range listed.PartitionCount {
+		for index := range table.GetLeaves(id.Table(listed.Id)).Iterate() {
 			route, _ := table.GetRoute(id.MakePartition(id.Table(listed.Id), index))
-			fmt.Fprintln(&text, route.Number, route.Primary, route.ListVoters())
+			fmt.Fprintln(&text, index, route.Number, route.Primary, route.ListVoters())
 		}
 	}
 	return text.String()
@@ -74,9 +74,17 @@ func makeRandomChange(random *rand.Rand, source *Table) *wire.RoutingUpdate {
 		update.RemovedNodes = []uint64{1 + random.Uint64N(nodeCount)}
 	case kind < 5:
 		update.Nodes = []*wire.NodeRoute{{Id: 1 + random.Uint64N(nodeCount), Address: fmt.Sprint(random.Uint32())}}
+	case kind == 5:
+		for range random.IntN(20) {
+			parent := source.GetLeaves(id.Table(table.Id)).FindHash(random.Uint64())
+			for _, child := range table.GetLayout().GetChildren(parent) {
+				update.Partitions = append(update.Partitions, makeRoute(random, id.Table(table.Id), child, nodeCount))
+			}
+		}
 	default:
 		for range random.IntN(400) {
-			update.Partitions = append(update.Partitions, makeRoute(random, id.Table(table.Id), random.Uint32N(partitionCount), nodeCount))
+			index := source.GetLeaves(id.Table(table.Id)).FindHash(random.Uint64())
+			update.Partitions = append(update.Partitions, makeRoute(random, id.Table(table.Id), index, nodeCount))
 		}
 	}
 	return update

@@ -225,7 +225,7 @@ func (a *Agent) listPeers() []*wire.NodeRoute {
 	isPeer := map[id.Node]bool{}
 	isIncomplete := false
 	for _, described := range table.ListTables() {
-		for index := range described.GetLayout().IterateLeaves() {
+		for index := range table.GetLeaves(id.Table(described.Id)).Iterate() {
 			route, _ := table.GetRoute(id.MakePartition(id.Table(described.Id), index))
 			isIncomplete = isIncomplete || len(route.ListVoters()) == 0
 			if slices.Contains(route.ListVoters(), a.node) {

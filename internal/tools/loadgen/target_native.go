@@ -62,7 +62,7 @@ func (t nativeTarget) connectPrimaries(ctx context.Context, table string) error 
 	isConnected := map[string]bool{"": true}
 	for index := range keysPerPartition * len(layout.Routes) {
 		key := "bench-connect-" + strconv.Itoa(index)
-		if primary := layout.Routes[layout.FindPartitionIndex(key)].Primary; !isConnected[primary] {
+		if primary := layout.FindRoute(key).Primary; !isConnected[primary] {
 			isConnected[primary] = true
 			if _, err := c.Get(ctx, key, ""); err != nil {
 				return err

@@ -153,7 +153,7 @@ func (f *fixture) makeIDs(prefix string, count int, primary *harness.Process) []
 	workflowIDs := make([]string, 0, count)
 	for index := 0; len(workflowIDs) < count; index++ {
 		workflowID := fmt.Sprint(prefix, "-", index)
-		if primary == nil || layout.Routes[layout.FindPartitionIndex(workflowID)].Primary == primary.Name {
+		if primary == nil || layout.FindRoute(workflowID).Primary == primary.Name {
 			workflowIDs = append(workflowIDs, workflowID)
 		}
 	}

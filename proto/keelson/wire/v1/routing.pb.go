@@ -291,7 +291,7 @@ func (x *RoutingUpdate) GetPackedNodes() []uint64 {
 	return nil
 }
 
-// PackedRoutes holds the routes of all partitions of a table, in index order.
+// PackedRoutes holds the routes of all leaves of a table, in the order of the slots of layout.DecodeShape.
 type PackedRoutes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -299,9 +299,14 @@ type PackedRoutes struct {
 	// block, the primary's reference, the voter count, and each voter's reference. In an empty block, all are 0.
 	Routes []byte `protobuf:"bytes,2,opt,name=routes,proto3" json:"routes,omitempty"`
 	// The bytes of each block.
-	BlockSizes    []uint32 `protobuf:"varint,3,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlockSizes []uint32 `protobuf:"varint,3,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"`
+	// As from layout.Leaves.EncodeShape.
+	Shape []byte `protobuf:"bytes,4,opt,name=shape,proto3" json:"shape,omitempty"`
+	// These continue routes and block_sizes, which end with the block that holds the last slot below Table.partition_count.
+	FurtherRoutes     []byte   `protobuf:"bytes,5,opt,name=further_routes,json=furtherRoutes,proto3" json:"further_routes,omitempty"`
+	FurtherBlockSizes []uint32 `protobuf:"varint,6,rep,packed,name=further_block_sizes,json=furtherBlockSizes,proto3" json:"further_block_sizes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PackedRoutes) Reset() {
@@ -351,6 +356,27 @@ func (x *PackedRoutes) GetRoutes() []byte {
 func (x *PackedRoutes) GetBlockSizes() []uint32 {
 	if x != nil {
 		return x.BlockSizes
+	}
+	return nil
+}
+
+func (x *PackedRoutes) GetShape() []byte {
+	if x != nil {
+		return x.Shape
+	}
+	return nil
+}
+
+func (x *PackedRoutes) GetFurtherRoutes() []byte {
+	if x != nil {
+		return x.FurtherRoutes
+	}
+	return nil
+}
+
+func (x *PackedRoutes) GetFurtherBlockSizes() []uint32 {
+	if x != nil {
+		return x.FurtherBlockSizes
 	}
 	return nil
 }
@@ -447,15 +473,14 @@ func (x *NodeRoute) GetAlive() bool {
 	return false
 }
 
+// PartitionRoute describes a leaf. It implies that all ancestors of the partition are split.
 type PartitionRoute struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	Number    uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
 	// 0 if the partition has no primary.
-	Primary uint64   `protobuf:"fixed64,3,opt,name=primary,proto3" json:"primary,omitempty"`
-	Voters  []uint64 `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	// The partition is split, as are all its ancestors. The other fields are unset. The same update has its children.
-	IsSplit       bool `protobuf:"varint,5,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
+	Primary       uint64   `protobuf:"fixed64,3,opt,name=primary,proto3" json:"primary,omitempty"`
+	Voters        []uint64 `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,13 +543,6 @@ func (x *PartitionRoute) GetVoters() []uint64 {
 	return nil
 }
 
-func (x *PartitionRoute) GetIsSplit() bool {
-	if x != nil {
-		return x.IsSplit
-	}
-	return false
-}
-
 var File_keelson_wire_v1_routing_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_routing_proto_rawDesc = "" +
@@ -558,12 +576,15 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"partitions\x12B\n" +
 	"\rpacked_routes\x18\t \x03(\v2\x1d.keelson.wire.v1.PackedRoutesR\fpackedRoutes\x12!\n" +
 	"\fpacked_nodes\x18\n" +
-	" \x03(\x06R\vpackedNodes\"]\n" +
+	" \x03(\x06R\vpackedNodes\"\xca\x01\n" +
 	"\fPackedRoutes\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
 	"\x06routes\x18\x02 \x01(\fR\x06routes\x12\x1f\n" +
 	"\vblock_sizes\x18\x03 \x03(\rR\n" +
-	"blockSizes\"\xba\x01\n" +
+	"blockSizes\x12\x14\n" +
+	"\x05shape\x18\x04 \x01(\fR\x05shape\x12%\n" +
+	"\x0efurther_routes\x18\x05 \x01(\fR\rfurtherRoutes\x12.\n" +
+	"\x13further_block_sizes\x18\x06 \x03(\rR\x11furtherBlockSizes\"\xba\x01\n" +
 	"\tNodeRoute\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -571,13 +592,12 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"\x04zone\x18\b \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x14\n" +
-	"\x05alive\x18\x06 \x01(\bR\x05aliveJ\x04\b\a\x10\bR\bdraining\"\x93\x01\n" +
+	"\x05alive\x18\x06 \x01(\bR\x05aliveJ\x04\b\a\x10\bR\bdraining\"x\n" +
 	"\x0ePartitionRoute\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x18\n" +
 	"\aprimary\x18\x03 \x01(\x06R\aprimary\x12\x16\n" +
-	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x19\n" +
-	"\bis_split\x18\x05 \x01(\bR\aisSplitB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x06voters\x18\x04 \x03(\x06R\x06votersB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_routing_proto_rawDescOnce sync.Once
