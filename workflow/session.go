@@ -242,7 +242,7 @@ func (e *execution) readItems(request *keelsonv1.ItemRead) (*keelsonv1.ItemReadR
 // runTask executes the task or the delivery and sends its result, also after a panic or runtime.Goexit.
 func (e *execution) runTask(reply *keelsonv1.WorkerBatch) {
 	worker := e.session.worker
-	deliveredCount := 0
+	var deliveryResult *keelsonv1.DeliveryResult
 	err := errGoroutineExited
 	defer func() {
 		if value := recover(); value != nil {
@@ -250,19 +250,20 @@ func (e *execution) runTask(reply *keelsonv1.WorkerBatch) {
 			worker.config.Logger.Error("handler panicked", "type", e.task.GetType(), "method", e.task.GetMethod(),
 				"sink", e.delivery.GetSink(), "panic", value, "stack", string(debug.Stack()))
 		}
-		e.finishTask(reply, deliveredCount, err)
+		e.finishTask(reply, deliveryResult, err)
 	}()
 	if e.task != nil {
 		err = worker.executeTask(e)
 	} else {
-		err = worker.executeDelivery(e, &deliveredCount)
+		deliveryResult = &keelsonv1.DeliveryResult{Id: e.delivery.Id}
+		err = worker.executeDelivery(e, deliveryResult)
 	}
 }
 
 var errGoroutineExited = errors.New("the handler's goroutine exited")
 
-// finishTask sends the result. reply is scratch space.
-func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveredCount int, err error) {
+// finishTask sends the result. reply is scratch space, and deliveryResult is nil for a task.
+func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveryResult *keelsonv1.DeliveryResult, err error) {
 	const maxResultBytes, maxErrorBytes = transport.MaxClientFrameBytes - 1024, 2 << 10
 	if size := e.result.SizeVT(); err == nil && size > maxResultBytes {
 		err = fmt.Errorf("the step's result is %d bytes; the limit is %d bytes", size, maxResultBytes)
@@ -289,9 +290,8 @@ func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveredCount int,
 	e.cancelLocked()
 	s.mutex.Unlock()
 	if e.task == nil {
-		s.stream.Send(&keelsonv1.WorkerBatch{
-			DeliveryResults: []*keelsonv1.DeliveryResult{{Id: e.delivery.Id, DeliveredCount: uint32(deliveredCount), Error: message}},
-		})
+		deliveryResult.Error = message
+		s.stream.Send(&keelsonv1.WorkerBatch{DeliveryResults: []*keelsonv1.DeliveryResult{deliveryResult}})
 		return
 	}
 	e.result.Id = e.task.Id

@@ -43,11 +43,12 @@ type Type[S any] struct {
 	// workflow is parked. 0 means 10.
 	MaxAttempts int
 
-	name        string
-	handlers    map[string]stepFunction
-	run         func(context.Context, *Resident[S]) error
-	residentIDs []string
-	stateCodec  *codec.Codec
+	name          string
+	handlers      map[string]stepFunction
+	isReplyMethod map[string]bool
+	run           func(context.Context, *Resident[S]) error
+	residentIDs   []string
+	stateCodec    *codec.Codec
 	// initialState holds the zero S. A step that leaves it unchanged does not create the workflow.
 	initialState codec.StoredState
 }
@@ -63,7 +64,10 @@ func NewType[S any](name string) *Type[S] {
 	if err = cmp.Or(stateCodec.CheckRoundTrip(), err); err != nil {
 		panic(fmt.Sprintf("workflow: state of type %q: %v", name, err))
 	}
-	return &Type[S]{name: name, handlers: map[string]stepFunction{}, stateCodec: stateCodec, initialState: stateCodec.NewState(zeroEncoding)}
+	return &Type[S]{
+		name: name, handlers: map[string]stepFunction{}, isReplyMethod: map[string]bool{}, stateCodec: stateCodec,
+		initialState: stateCodec.NewState(zeroEncoding),
+	}
 }
 
 // Handle sets the handler of a method. If the handler returns an error or panics, its step changes nothing: a caller
@@ -160,6 +164,7 @@ func (t *Type[S]) runStep(current *execution, body func(*Step[S]) error) error {
 type Definition interface {
 	describeType() *keelsonv1.WorkflowType
 	executeTask(*execution) error
+	hasReplyHandler(method string) bool
 }
 
 func (t *Type[S]) describeType() *keelsonv1.WorkflowType {
@@ -193,6 +198,11 @@ func (t *Type[S]) executeTask(current *execution) error {
 		handler := t.handlers[current.task.Method]
 		if handler == nil {
 			return fmt.Errorf("workflow type %q has no method %q", t.name, current.task.Method)
+		}
+		if isReply := current.task.Reply != nil; isReply && !t.isReplyMethod[current.task.Method] {
+			return fmt.Errorf("workflow type %q has no reply handler %q", t.name, current.task.Method)
+		} else if !isReply && t.isReplyMethod[current.task.Method] {
+			return fmt.Errorf("method %q of workflow type %q handles only replies", current.task.Method, t.name)
 		}
 		return handler(current)
 	}

@@ -50,6 +50,8 @@ type Effect struct {
 	// Table, Type and WorkflowID identify the workflow that emitted the effect.
 	Table, Type, WorkflowID string
 	Payload                 []byte
+	// FailureCount is the number of consecutive failed attempts that the node has recorded before this one.
+	FailureCount int
 	// Metadata is that of the step that emitted the effect.
 	Metadata map[string]string
 }
@@ -61,11 +63,14 @@ func (e Effect) Decode(pointer any) error { return codec.DecodeAny(e.Payload, po
 // for this sink wait. It is called concurrently for different workflows.
 type Sink func(ctx context.Context, effect Effect) error
 
+// sinkFunction is a sink with an encoded output.
+type sinkFunction func(ctx context.Context, effect Effect) (output []byte, _ error)
+
 // Worker runs workflow handlers and sinks. Register them all before Run.
 type Worker struct {
 	config  Config
 	types   map[string]Definition
-	sinks   map[string]Sink
+	sinks   map[string]sinkFunction
 	runners runnerPool
 	limiter concurrencyLimiter
 	// runs has the executions of the Run functions that have not returned as keys, including those of closed streams.
@@ -80,7 +85,7 @@ func NewWorker(config Config) *Worker {
 	}
 	config.DrainTimeout = cmp.Or(config.DrainTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	return &Worker{config: config, types: map[string]Definition{}, sinks: map[string]Sink{}}
+	return &Worker{config: config, types: map[string]Definition{}, sinks: map[string]sinkFunction{}}
 }
 
 // Register adds workflow types. It panics if a name is already registered.
@@ -96,6 +101,10 @@ func (w *Worker) Register(definitions ...Definition) {
 
 // RegisterSink adds a sink. It panics if the name is already registered.
 func (w *Worker) RegisterSink(name string, sink Sink) {
+	w.addSink(name, func(ctx context.Context, effect Effect) ([]byte, error) { return nil, sink(ctx, effect) })
+}
+
+func (w *Worker) addSink(name string, sink sinkFunction) {
 	if w.sinks[name] != nil {
 		panic(fmt.Sprintf("workflow: sink %q is already registered", name))
 	}
@@ -146,9 +155,14 @@ func (w *Worker) executeTask(current *execution) error {
 // sends the rest again.
 const deliveryReportInterval = time.Second
 
-func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error {
+func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryResult) error {
 	ctx := current.getContext()
 	delivery := current.delivery
+	if delivery.RequestTimeoutMs != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(delivery.RequestTimeoutMs)*time.Millisecond)
+		defer cancel()
+	}
 	sink := w.sinks[delivery.Sink]
 	if sink == nil {
 		return fmt.Errorf("worker %q has no sink %q", w.config.Name, delivery.Sink)
@@ -156,22 +170,27 @@ func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error 
 	if err := w.limiter.waitForStart(current, delivery.ConcurrencyLimit); err != nil {
 		return err
 	}
-	start := time.Now()
+	start, failureCount := time.Now(), int(delivery.FailureCount)
 	for _, effect := range delivery.Effects {
-		if ctx.Err() != nil {
+		if deadline, hasDeadline := ctx.Deadline(); ctx.Err() != nil || hasDeadline && !start.Before(deadline) {
 			return ErrFenced
 		}
-		if *deliveredCount > 0 && time.Since(start) >= deliveryReportInterval {
+		if result.DeliveredCount > 0 && time.Since(start) >= deliveryReportInterval {
 			break
 		}
-		err := sink(w.extractMetadata(ctx, effect.Metadata), Effect{
+		output, err := sink(w.extractMetadata(ctx, effect.Metadata), Effect{
 			IdempotencyKey: effect.IdempotencyKey, Table: delivery.Table, Type: delivery.Type, WorkflowID: delivery.WorkflowId, Payload: effect.Payload,
-			Metadata: effect.Metadata,
+			Metadata: effect.Metadata, FailureCount: failureCount,
 		})
 		if err != nil {
+			_, result.IsPermanent = errors.AsType[permanentError](err)
 			return err
 		}
-		*deliveredCount++
+		if delivery.RequestTimeoutMs != 0 {
+			result.Output = output
+		}
+		result.DeliveredCount++
+		failureCount = 0
 	}
 	return nil
 }

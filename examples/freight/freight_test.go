@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -78,5 +80,56 @@ func TestFeedScansEachLineOnce(t *testing.T) {
 	expectStatus(t, harness, freight.Status{Step: lineCount})
 	if item := harness.GetItem("shipment-1", "scan/0000001000"); string(item.Value) != `{"location":"Duluth"}` {
 		t.Fatalf("the last scan is %q", item.Value)
+	}
+}
+
+func TestPaymentEndsWithOneReply(t *testing.T) {
+	const timeout = time.Hour
+	for _, test := range []struct {
+		cents    int64
+		hasSink  bool
+		expected freight.PaymentStatus
+	}{
+		{freight.MaxPaymentCents, true, freight.PaymentAuthorized},
+		{freight.MaxPaymentCents + 1, true, freight.PaymentDeclined},
+		{1, false, freight.PaymentTimedOut},
+	} {
+		t.Run(string(test.expected), func(t *testing.T) {
+			worker := workflow.NewWorker(workflow.Config{})
+			if worker.Register(freight.NewShipmentType()); test.hasSink {
+				workflow.RegisterReplySink(worker, freight.PaymentSink, freight.AuthorizePayment)
+			}
+			harness := workflowtest.Start(t, worker)
+			terms := freight.PaymentTerms{Cents: test.cents, TimeoutMs: uint32(timeout.Milliseconds())}
+			if status, err := freight.Pay.Call(t.Context(), harness, "shipment-1", terms); err != nil || status.Payment != freight.PaymentPending {
+				t.Fatalf("the status is %+v (error: %v), expected a pending payment", status, err)
+			}
+			harness.FailOver()
+			harness.Advance(2 * timeout)
+			expectStatus(t, harness, freight.Status{Step: 2, Payment: test.expected})
+		})
+	}
+}
+
+func TestContainerAwaitsItsShipments(t *testing.T) {
+	const shipmentCount = 500
+	worker := workflow.NewWorker(workflow.Config{})
+	worker.Register(freight.NewShipmentType(), freight.DevNamespace.NewContainerType())
+	harness := workflowtest.Start(t, worker)
+	manifest := freight.Manifest{TimeoutMs: 60_000}
+	for index := range shipmentCount {
+		manifest.ShipmentIDs = append(manifest.ShipmentIDs, fmt.Sprint("shipment-", index))
+		if _, err := freight.Charge.Call(t.Context(), harness, manifest.ShipmentIDs[index], freight.Amount{Cents: 2}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := freight.SumCharges.Call(t.Context(), harness, "container-1", manifest); err != nil {
+		t.Fatal(err)
+	}
+	harness.FailOver()
+	harness.Advance(time.Second)
+	expected := freight.Total{BilledCents: 2 * shipmentCount, AnsweredCount: shipmentCount}
+	if total, err := freight.GetTotal.Call(t.Context(), harness, "container-1", struct{}{}); err != nil || !reflect.DeepEqual(total, expected) {
+		t.Fatalf("the total is %+v (error: %v), expected %+v", total, err, expected)
 	}
 }

@@ -1,5 +1,5 @@
-// Package freight is an example application on the public SDK: shipments that record scans and bill charges exactly
-// once, and a resident component that feeds them a carrier's events.
+// Package freight is an example application on the public SDK: shipments that record scans, bill charges exactly once
+// and run payments, containers that await their shipments, and a resident component that feeds them a carrier's events.
 package freight
 
 import (
@@ -11,11 +11,13 @@ import (
 	"github.com/dilworth-freight/keelson/workflow"
 )
 
-// Names of the workflow types and of the sink.
+// Names of the workflow types and of the sinks.
 const (
-	ShipmentType = "shipment"
-	FeedType     = "carrier_feed"
-	BillingSink  = "billing"
+	ShipmentType  = "shipment"
+	FeedType      = "carrier_feed"
+	ContainerType = "container"
+	BillingSink   = "billing"
+	PaymentSink   = "payment"
 )
 
 // The methods of a shipment.
@@ -26,6 +28,8 @@ var (
 	Charge = workflow.NewMethod[Amount, Status](ShipmentType, "charge")
 	// Invoice sets a timer that charges.
 	Invoice = workflow.NewMethod[InvoiceTerms, Status](ShipmentType, "invoice")
+	// Pay asks PaymentSink for an authorization. Its reply is a further step.
+	Pay = workflow.NewMethod[PaymentTerms, Status](ShipmentType, "pay")
 	// Get changes nothing.
 	Get = workflow.NewMethod[struct{}, Status](ShipmentType, "get")
 )
@@ -34,6 +38,8 @@ var (
 type Status struct {
 	Step        uint64 `json:"step"`
 	BilledCents int64  `json:"billed_cents"`
+	// Payment follows the latest step that has requested a payment, or has handled the reply to one.
+	Payment PaymentStatus `json:"payment,omitempty"`
 }
 
 // Event is the input of Scan.
@@ -63,6 +69,8 @@ func (n Namespace) NewShipmentType() *workflow.Type[Status] {
 	workflow.Handle(shipment, Scan.ForType(name), recordScan)
 	workflow.Handle(shipment, Charge.ForType(name), n.chargeAmount)
 	workflow.Handle(shipment, Invoice.ForType(name), n.scheduleCharge)
+	workflow.Handle(shipment, Pay.ForType(name), n.requestPayment)
+	workflow.HandleReply(shipment, finishPaymentMethod, finishPayment)
 	workflow.HandleQuery(shipment, Get.ForType(name), func(status Status, _ struct{}) (Status, error) { return status, nil })
 	return shipment
 }

@@ -100,7 +100,7 @@ func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
 	request := &keelsonv1.DescribeRequest{}
 	command := &cobra.Command{
 		Use:     "describe TYPE ID",
-		Short:   "Show a workflow's activation, inbox, timers, undelivered effects, dead letters and last error",
+		Short:   "Show a workflow's activation, inbox, timers, requests, undelivered effects, dead letters and last error",
 		Example: "  keelson workflow describe shipment shipment-42",
 		Args:    requireArguments,
 		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
@@ -128,6 +128,7 @@ func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
 			for _, timer := range workflow.Timers {
 				rows = append(rows, []any{"  " + cmp.Or(timer.TimerName, "delayed message"), timer.Method + " at " + timer.Time.AsTime().Format(time.RFC3339)})
 			}
+			rows = append(rows, formatRequests(workflow)...)
 			rows = append(rows, []any{"Undelivered effects", workflow.UndeliveredEffectCount})
 			for _, outbox := range workflow.Outboxes {
 				rows = append(rows, []any{"  " + cmp.Or(outbox.Sink, outbox.WorkflowType+"/"+outbox.WorkflowId),
@@ -245,7 +246,7 @@ func newWorkflowCancelCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "cancel TYPE ID",
 		Short:   "End a workflow and discard its timers",
-		Long:    "End a workflow and discard its timers. Pending messages become dead letters. Committed effects are still delivered.",
+		Long:    "End a workflow and discard its timers. Pending messages and open requests become dead letters. Committed effects are still delivered.",
 		Example: "  keelson workflow cancel shipment shipment-42 --yes",
 		Args:    requireArguments,
 	}

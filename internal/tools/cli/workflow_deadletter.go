@@ -12,7 +12,11 @@ import (
 func formatDeadLetters(workflow *keelsonv1.DescribeResponse) [][]any {
 	rows := [][]any{{"Dead letters", workflow.DeadLetterCount}}
 	for _, letter := range workflow.DeadLetters {
-		rows = append(rows, []any{"  " + letter.Id, fmt.Sprintf("%s at %s: %s", letter.Method, letter.Time.AsTime().Format(time.RFC3339), letter.Input)})
+		text := letter.Method + " at " + letter.Time.AsTime().Format(time.RFC3339)
+		if letter.Reply != nil {
+			text += ", " + formatReply(letter.Reply)
+		}
+		rows = append(rows, []any{"  " + letter.Id, fmt.Sprintf("%s: %s", text, letter.Input)})
 	}
 	return rows
 }

@@ -65,8 +65,8 @@ func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responde
 }
 
 // refuseMessage is RefuseWithoutTime for a message that needs the time. Release 0.4.0 does not read an arrival's age.
-func (t *LiveTable) refuseMessage(hasDelay bool, respond partition.Responder) (isRefused bool) {
-	return (hasDelay || t.records.GetClusterVersion() < id.ClusterVersion5) && t.RefuseWithoutTime(respond)
+func (t *LiveTable) refuseMessage(needsTime bool, respond partition.Responder) (isRefused bool) {
+	return (needsTime || t.records.GetClusterVersion() < id.ClusterVersion5) && t.RefuseWithoutTime(respond)
 }
 
 // setSendHash makes an omitted delay equal to a delay of 0. Releases up to 0.3.0 stored the hash of the encoding.
@@ -90,13 +90,15 @@ func (t *LiveTable) HandleTransfer(request *wire.TransferRequest, respond partit
 		respond(kv.MakeError(code, message))
 		return nil
 	}
-	hasDelay := slices.ContainsFunc(request.Messages, func(message *wire.StoredMessage) bool { return message.DelayMs > 0 })
-	if t.refuseMessage(hasDelay, respond) {
+	needsTime := slices.ContainsFunc(request.Messages, func(message *wire.StoredMessage) bool {
+		return message.DelayMs > 0 || message.Reply != nil
+	})
+	if t.refuseMessage(needsTime, respond) {
 		return nil
 	}
 	key := record.Key{Type: request.Type, ID: request.Id}
 	transfer, hasSender := t.records.ReadTransfer(request)
-	if !t.TryReadInstance(key) || !hasSender {
+	if !t.TryReadInstance(key) || !hasSender || !t.tryReadRequests(request) {
 		return record.ErrNotLoaded
 	}
 	t.records.EnterCutEpoch(request.CutEpoch)
@@ -104,9 +106,12 @@ func (t *LiveTable) HandleTransfer(request *wire.TransferRequest, respond partit
 	workflow := t.LoadInstance(key)
 	batch, next := t.records.BeginBatch(), workflow.Control
 	result := &wire.TransferResponse{CutEpoch: t.records.Counters.CutMark.Epoch}
-	for index := range request.Messages {
+	var refusedRequests []*wire.StoredMessage
+	for index, message := range request.Messages {
 		arrival := transfer.ClassifyMessage(index)
-		if err := workflow.inbox.receiveMessage(batch, &next, request, index, arrival); err != nil {
+		if arrival == record.ArrivalNew && record.IsRequest(message) && next.HasEnded() {
+			refusedRequests = append(refusedRequests, workflow.inbox.makeReceivedMessage(request, message))
+		} else if err := workflow.inbox.receiveMessage(batch, &next, request, index, arrival); err != nil {
 			result.Error = err.Error()
 			break
 		}
@@ -114,8 +119,28 @@ func (t *LiveTable) HandleTransfer(request *wire.TransferRequest, respond partit
 		result.AcceptedCount++
 	}
 	transfer.SaveSender(batch)
-	workflow.inbox.commitMessages(batch, next, kv.RespondAfter(record.MakeBodyResponse(result), respond))
+	done := kv.RespondAfter(record.MakeBodyResponse(result), respond)
+	if refusedRequests != nil {
+		done = workflow.inbox.refuseRequests(batch, refusedRequests, done)
+	}
+	workflow.inbox.commitMessages(batch, next, done)
 	return nil
+}
+
+// tryReadRequests names the rows that the requests and replies of a transfer need. No miss may be pending.
+func (t *LiveTable) tryReadRequests(request *wire.TransferRequest) (isLoaded bool) {
+	key := record.Key{Type: request.Type, ID: request.Id}
+	isLoaded = true
+	for _, message := range request.Messages {
+		if message.Reply != nil {
+			isLoaded = t.TryReadRequester(key, string(message.RequestName)) && isLoaded
+		}
+	}
+	if !slices.ContainsFunc(request.Messages, record.IsRequest) {
+		return isLoaded
+	}
+	reply := &keelsonv1.Effect{WorkflowType: request.SenderType, WorkflowId: request.SenderId}
+	return t.outboxes.TryReadOutboxes(key, []*keelsonv1.Effect{reply}, isLoaded) && isLoaded
 }
 
 // inbox stores the messages of a workflow, and selects the next one.
@@ -129,20 +154,50 @@ type inbox struct {
 func (i *inbox) receiveMessage(batch *partition.Batch, next *record.Control, request *wire.TransferRequest, index int,
 	arrival record.Arrival,
 ) error {
-	if arrival == record.ArrivalRepeated {
+	message := request.Messages[index]
+	if arrival == record.ArrivalRepeated || record.IsRequest(message) && i.workflow.Partition.ReadClocks().HasTimedOut(message) {
 		return nil
 	}
-	records, message := i.workflow.Partition, request.Messages[index]
-	received := &wire.StoredMessage{
-		Method: message.Method, Payload: message.Payload, Time: int64(records.ReadClock().Time),
-		Cause: records.FindTransferCause(record.Key{Type: request.SenderType, ID: request.SenderId}, message),
+	if message.Reply != nil {
+		if !record.HasEarlierReply(request.Messages, index) {
+			i.workflow.storeResult(batch, string(message.RequestName), message.Reply, message.Payload)
+		}
+		return nil
 	}
-	received.Metadata = message.Metadata
+	received := i.makeReceivedMessage(request, message)
 	if arrival == record.ArrivalUnknown || next.HasEnded() {
 		i.storeDeadLetter(batch, next, received, index)
 		return nil
 	}
 	return i.storeMessage(batch, next, received, time.Duration(message.DelayMs)*time.Millisecond, index)
+}
+
+// makeReceivedMessage returns the inbox record of a message of request.
+func (i *inbox) makeReceivedMessage(request *wire.TransferRequest, message *wire.StoredMessage) *wire.StoredMessage {
+	records := i.workflow.Partition
+	received := &wire.StoredMessage{
+		Method: message.Method, Payload: message.Payload, Time: int64(records.ReadClock().Time), Metadata: message.Metadata,
+		Cause: records.FindTransferCause(record.Key{Type: request.SenderType, ID: request.SenderId}, message),
+	}
+	if record.IsRequest(message) {
+		received.RequestName, received.RequestDeadline = message.RequestName, message.RequestDeadline
+		received.SenderType, received.SenderId = request.SenderType, request.SenderId
+	}
+	return received
+}
+
+// refuseRequests replies to the requests that have arrived at a workflow that has ended. It returns batch's completion.
+func (i *inbox) refuseRequests(batch *partition.Batch, requests []*wire.StoredMessage, done partition.Completion) partition.Completion {
+	w := i.workflow
+	effects := make([]*keelsonv1.Effect, len(requests))
+	for index, request := range requests {
+		effects[index] = record.MakeReplyEffect(request, nil)
+	}
+	messages := w.MakeEffectRecords(requests[0].Cause, false, effects)
+	for index, request := range requests {
+		record.SetReply(&messages[index], request, w.makeEndedError().Error())
+	}
+	return w.table.outboxes.StoreEffects(batch, w.Key, effects, messages, done)
 }
 
 func (i *inbox) storeDeadLetter(batch *partition.Batch, next *record.Control, message *wire.StoredMessage, index int) {
@@ -169,9 +224,8 @@ func (i *inbox) storeMessage(
 ) error {
 	w, records := i.workflow, i.workflow.Partition
 	if delay > 0 {
-		if next.TimerCount >= record.MaxTimers {
-			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.TimerCount,
-				record.MaxTimers)
+		if count := next.CountTimers(); count >= record.MaxTimers {
+			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", count, record.MaxTimers)
 		}
 		records.ReadClocks().SetDelay(records, message, clustertime.ConvertDuration(delay))
 		w.timers.storeTimer(batch, next, record.MakeDelayedMessageName(records.GetNextVersion(), index), message)
@@ -192,8 +246,8 @@ func (i *inbox) commitMessages(batch *partition.Batch, next record.Control, done
 	hadWakeEntry := w.Control.WakeTime != 0
 	w.SaveControl(batch, next)
 	w.Partition.CommitBatch(batch, done)
-	switch {
-	case w.Control.InboxTail == 0 || w.isBlocked(false):
+	switch hasReplies := w.releaseReplies(); {
+	case !hasReplies && (w.Control.InboxTail == 0 || w.isBlocked(false)):
 		w.Retain()
 	case w.run != nil || w.pool.AcceptsNewWork():
 		w.acquirePermit()
@@ -220,6 +274,10 @@ func (i *inbox) selectMessage() (next work, isLoaded bool) {
 		return work{}, true
 	}
 	next, isLoaded = i.findOldestMessage()
+	for isLoaded && record.IsRequest(next.message) && w.Partition.ReadClocks().HasTimedOut(next.message) {
+		i.skipFirstMessage()
+		next, isLoaded = i.findOldestMessage()
+	}
 	if isLoaded && w.Control.FailureCount > 0 {
 		w.failures.clearObsoleteFailures(next)
 	}
@@ -238,7 +296,7 @@ func (i *inbox) findOldestMessage() (next work, isLoaded bool) {
 		return work{}, false
 	}
 	if first == nil {
-		i.skipDiscardedMessage()
+		i.skipFirstMessage()
 		return i.findOldestMessage()
 	}
 	if w.Partition.ReadClocks().ResolveArrival(first) {
@@ -258,8 +316,8 @@ func (i *inbox) removeFirstMessage(batch *partition.Batch, next *record.Control)
 	next.InboxHead++
 }
 
-// skipDiscardedMessage removes the first message, whose record the operator has discarded.
-func (i *inbox) skipDiscardedMessage() {
+// skipFirstMessage removes a request that has timed out, or a message whose record the operator has discarded.
+func (i *inbox) skipFirstMessage() {
 	w := i.workflow
 	batch, next := w.Partition.BeginBatch(), w.Control
 	i.removeFirstMessage(batch, &next)

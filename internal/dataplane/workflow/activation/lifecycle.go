@@ -139,8 +139,8 @@ func (w *Instance) Describe() *keelsonv1.DescribeResponse {
 	description := &keelsonv1.DescribeResponse{
 		Status: current.GetVisibleStatus(), ActivationNumber: state.ActivationNumber, StepCount: state.StepCount,
 		State: bytes.Clone(state.Data), Resident: current.Resident, InboxCount: current.CountMessages(),
-		TimerCount: uint64(current.TimerCount), LastError: current.LastError, FailureCount: current.FailureCount,
-		DeadLetterCount: current.DeadLetterCount,
+		TimerCount: uint64(current.CountTimers()), LastError: current.LastError, FailureCount: current.FailureCount,
+		DeadLetterCount: current.DeadLetterCount, RequestCount: uint64(current.RequestCount),
 	}
 	if w.member != nil && (!w.member.IsRemoved() || w.step != nil) {
 		description.ActivationNumber, description.Worker = w.number, w.member.Worker.GetName()

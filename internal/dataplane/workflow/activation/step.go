@@ -3,6 +3,7 @@ package activation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -81,6 +82,11 @@ func (t *task) tryReadResult(result *keelsonv1.TaskResult) (isLoaded bool) {
 		return result.Error != "" || w.TryReadTimers()
 	}
 	isLoaded = t.call == nil || w.calls.tryReadResult(t.call)
+	if t.request != nil {
+		isLoaded = w.table.outboxes.TryReadOutboxes(w.Key, []*keelsonv1.Effect{record.MakeReplyEffect(t.request, nil)}, isLoaded)
+	} else if key, found := t.findTimedOutOutbox(); found {
+		isLoaded = w.Partition.TryReadOutbox(key)
+	}
 	if len(result.Conditions)+len(result.Mutations)+len(result.Timers)+len(result.Effects) > 0 {
 		if result.Error != "" || record.ValidateResult(w.Key, result) != nil {
 			return isLoaded
@@ -138,7 +144,7 @@ func (t *task) finishStep(result *keelsonv1.TaskResult) {
 		response = makeHandlerError(err.Error())
 	} else if t.call != nil && t.call.isReadOnly && hasChanges(result) {
 		response = kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, t.call.describeForbiddenChange())
-	} else if err := t.commitStep(result, evaluationTime); err != nil {
+	} else if err := t.commitStep(result, evaluationTime, ""); err != nil {
 		if refusal, isRefused := errors.AsType[*partition.LoadError](err); isRefused {
 			t.refuseStep(refusal)
 			return
@@ -149,8 +155,20 @@ func (t *task) finishStep(result *keelsonv1.TaskResult) {
 	case response == nil:
 	case t.call != nil:
 		w.calls.failCall(response)
+	case t.request != nil:
+		t.failRequest(response.Message, evaluationTime)
 	default:
 		t.failMessage(response.Message)
+	}
+}
+
+// failRequest consumes the request without a change, and replies with failure. Like a call, a request is not retried, so it
+// neither delays the inbox nor parks the workflow.
+func (t *task) failRequest(failure string, evaluationTime id.Time) {
+	if refusal, isRefused := errors.AsType[*partition.LoadError](t.commitStep(&keelsonv1.TaskResult{}, evaluationTime, failure)); isRefused {
+		t.refuseStep(refusal)
+	} else {
+		t.instance.table.engine.Stats.FailedSteps++
 	}
 }
 
@@ -207,8 +225,9 @@ func (t *LiveTable) waitForDiskSpace(resume partition.Completion) {
 	})
 }
 
-// commitStep proposes the step as one log entry. If it returns an error, it has changed nothing.
-func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time) error {
+// commitStep proposes the step as one log entry. If it returns an error, it has changed nothing. requestFailure is
+// the error with which it answers a request, or empty.
+func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time, requestFailure string) error {
 	w, engine := t.instance, t.instance.table.engine
 	primary, isMessage, isChanging := w.Partition.Primary, t.call == nil, hasChanges(result)
 	batch, next := w.Partition.BeginBatch(), w.Control
@@ -229,21 +248,29 @@ func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time) 
 	if code, message := primary.CheckCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
 		return &partition.LoadError{Code: code, Message: message}
 	}
+	if err := t.checkRequests(record.CountRequests(result.Effects)); err != nil {
+		return err
+	}
 	cause := t.findCause(result)
 	if err := t.applyChanges(cause, result, batch, &next); err != nil {
 		return err
 	}
 	engine.Stats.Steps++
+	var messages []wire.StoredMessage
+	effects := t.listEffects(result)
+	if len(effects) > 0 {
+		messages = t.makeEffectRecords(cause, effects, result, requestFailure)
+		t.openRequests(batch, &next, cause, effects, messages)
+	}
 	var done partition.Completion
 	if !isMessage {
 		done = t.answerCall(batch, result.Output)
 	}
-	if len(result.Effects) > 0 {
-		records := w.MakeEffectRecords(cause, !isMessage, result.Effects)
-		for index := range records {
-			records[index].Metadata = t.selectStoredMetadata(result)
-		}
-		done = w.table.outboxes.StoreEffects(batch, w.Key, result.Effects, records, done)
+	if key, found := t.findTimedOutOutbox(); found {
+		w.table.outboxes.WithdrawRequest(batch, key)
+	}
+	if len(effects) > 0 {
+		done = w.table.outboxes.StoreEffects(batch, w.Key, effects, messages, done)
 	}
 	w.SaveControl(batch, next)
 	if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
@@ -254,6 +281,28 @@ func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time) 
 	}
 	primary.Propose(*batch, done)
 	return nil
+}
+
+// listEffects returns the effects of result, followed by the reply if the step handles a request.
+func (t *task) listEffects(result *keelsonv1.TaskResult) []*keelsonv1.Effect {
+	if t.request == nil {
+		return result.Effects
+	}
+	return append(slices.Clip(result.Effects), record.MakeReplyEffect(t.request, result.Output))
+}
+
+// makeEffectRecords returns the outbox records of the result of listEffects.
+func (t *task) makeEffectRecords(
+	cause []byte, effects []*keelsonv1.Effect, result *keelsonv1.TaskResult, requestFailure string,
+) []wire.StoredMessage {
+	messages := t.instance.MakeEffectRecords(cause, t.call != nil, effects)
+	for index := range messages {
+		messages[index].Metadata = t.selectStoredMetadata(result)
+	}
+	if t.request != nil {
+		record.SetReply(&messages[len(messages)-1], t.request, requestFailure)
+	}
+	return messages
 }
 
 // answerCall appends the result of the step's call to batch, and returns the completion that sends it.
@@ -284,7 +333,7 @@ func makeCallResponse(output []byte, number uint64) *wire.Response {
 // findCause returns the cause of a step that is about to commit, or nil if result needs none.
 func (t *task) findCause(result *keelsonv1.TaskResult) []byte {
 	switch {
-	case len(result.Effects)+len(result.Timers) == 0:
+	case len(result.Effects)+len(result.Timers) == 0 && t.request == nil:
 		return nil
 	case t.call != nil:
 		return t.instance.Partition.DrawCause()

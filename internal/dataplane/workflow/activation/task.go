@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // DefaultHandlerTimeout applies without WorkflowType.handler_timeout_ms.
@@ -36,6 +37,9 @@ type task struct {
 	// cause and messageTime are the stored values of the message or timer.
 	cause       []byte
 	messageTime id.Time
+	// reply belongs to the request record that the step consumes, and request is the inbox message if that is a request.
+	reply   *keelsonv1.Reply
+	request *wire.StoredMessage
 	// clocks holds the time that the handler received.
 	clocks record.Clocks
 	// metadata is that of the call, the message or the timer.
@@ -50,6 +54,9 @@ func startStep(workflow *Instance, next work) {
 	*step = task{
 		instance: workflow, method: next.getMethod(), call: next.call, timer: next.timer,
 		cause: next.message.GetCause(), messageTime: id.Time(next.message.GetTime()),
+	}
+	if step.reply = next.message.GetReply(); record.IsRequest(next.message) {
+		step.request = next.message
 	}
 	step.Timeout = cmp.Or(time.Duration(workflow.member.Definition.HandlerTimeoutMs)*time.Millisecond, DefaultHandlerTimeout)
 	step.metadata = next.message.GetMetadata()
@@ -81,7 +88,8 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	engine.dispatcher.StartTask(&t.Task)
 	message.Id, message.Kind, message.ConcurrencyLimit = t.ID, kind, t.ConcurrencyLimit
 	message.Type, message.WorkflowId, message.ActivationNumber = w.Key.Type, w.Key.ID, w.number
-	message.Method, message.Input = t.method, input
+	message.Method, message.Input, message.Reply = t.method, input, t.describeReply()
+	message.AcceptsRequests = w.Partition.GetClusterVersion() >= id.ClusterVersion5
 	message.State, message.StepCount = state.Data, state.StepCount
 	if t.call != nil {
 		message.StepRequestId, message.FailureCount = t.call.stepRequestID, 0

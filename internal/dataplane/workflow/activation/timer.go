@@ -26,6 +26,8 @@ type timerSet struct {
 	upcoming []record.Timer
 	// nextTime is at most the time of every timer that both lists lack. It is 0 until the timers have been read.
 	nextTime id.Time
+	// arrivedReplies holds the request records that the batch in preparation makes due.
+	arrivedReplies []record.Timer
 }
 
 func insertTimer(sorted []record.Timer, timer record.Timer) []record.Timer {
@@ -120,7 +122,7 @@ func (s *timerSet) storeTimer(batch *partition.Batch, next *record.Control, name
 	entry := w.MakeEntry(id.Time(timer.Time), name)
 	batch.Put(w.MakeTimerKey(name), w.Partition.EncodeRecord(timer))
 	batch.Put(entry)
-	next.TimerCount++
+	next.AddTimer(name)
 	s.addUpcoming(record.Timer{Time: id.Time(timer.Time), Name: strings.Clone(name)})
 	w.table.schedule.AddEntry(w.pool.GetKey(), entry)
 }
@@ -175,9 +177,8 @@ func (s *timerSet) applyChanges(
 		}
 		s.storeTimer(batch, next, change.Name, timer)
 	}
-	if next.TimerCount > record.MaxTimers {
-		return fmt.Errorf("the workflow would have %d timers and delayed messages; the limit is %d", next.TimerCount,
-			record.MaxTimers)
+	if count := next.CountTimers(); count > record.MaxTimers {
+		return fmt.Errorf("the workflow would have %d timers and delayed messages; the limit is %d", count, record.MaxTimers)
 	}
 	return nil
 }

@@ -72,7 +72,7 @@ func describeMessage(timerName string, message *wire.StoredMessage) *keelsonv1.P
 	}
 }
 
-// describeMessages adds the first inbox messages and timers.
+// describeMessages adds the first inbox messages, timers and requests.
 func describeMessages(workflow *record.Workflow, description *keelsonv1.DescribeResponse) (isLoaded bool) {
 	records, current := workflow.Partition, &workflow.Control
 	isLoaded = true
@@ -85,8 +85,14 @@ func describeMessages(workflow *record.Workflow, description *keelsonv1.Describe
 	}
 	return workflow.ScanTimers(func(name string, timer *wire.StoredMessage) bool {
 		timer.Time = int64(records.ReadClocks().DescribeDueTime(timer))
-		description.Timers = append(description.Timers, describeMessage(name, timer))
-		return len(description.Timers) < record.MaxDescribedEntries
+		switch described := describeMessage(name, timer); {
+		case timer.Reply == nil && len(description.Timers) < record.MaxDescribedEntries:
+			description.Timers = append(description.Timers, described)
+		case timer.Reply != nil && len(description.OpenRequests) < record.MaxDescribedEntries:
+			request := &keelsonv1.OpenRequest{Method: timer.Method, Time: described.Time, Reply: timer.Reply}
+			description.OpenRequests = append(description.OpenRequests, request)
+		}
+		return true
 	}) && isLoaded
 }
 

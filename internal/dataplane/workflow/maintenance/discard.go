@@ -223,7 +223,8 @@ func (w *discardedWorkflow) deriveControl(version uint64) record.Control {
 // recountRecords sets the counts of next to those of the remaining records.
 func (w *discardedWorkflow) recountRecords(next *record.Control) {
 	letterCount, _ := slices.BinarySearch(w.inboxSequences, next.InboxBase)
-	next.HasState, next.TimerCount, next.DeadLetterCount = w.hasState, 0, w.copiedLetterCount+uint64(letterCount)
+	next.HasState, next.DeadLetterCount = w.hasState, w.copiedLetterCount+uint64(letterCount)
+	next.TimerCount, next.RequestCount = 0, 0
 	// The inbox skips the later gaps when it reaches them.
 	if index, _ := slices.BinarySearch(w.inboxSequences, next.InboxBase+next.InboxHead); index < len(w.inboxSequences) {
 		next.InboxHead = min(w.inboxSequences[index]-next.InboxBase, next.InboxTail)
@@ -234,7 +235,7 @@ func (w *discardedWorkflow) recountRecords(next *record.Control) {
 		if name < next.GetFirstTimerName() {
 			next.DeadLetterCount++
 		} else {
-			next.TimerCount++
+			next.AddTimer(name)
 		}
 	}
 }

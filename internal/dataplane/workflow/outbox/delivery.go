@@ -77,7 +77,7 @@ func (d *delivery) confirmPrimary(effects []*wire.StoredMessage) {
 		d.confirmationLink.Unlink()
 		s.schedule.IsConfirmationOverdue = false
 		// A purge or a discard resets sentCount.
-		if succeeded && !d.member.IsRemoved() && o.sentCount > 0 {
+		if succeeded && !d.member.IsRemoved() && o.sentCount > 0 && (!o.key.IsSinkRequest() || o.measureRemainingTime() > 0) {
 			d.sendToSink(effects)
 			return
 		}
@@ -92,11 +92,17 @@ func (d *delivery) confirmPrimary(effects []*wire.StoredMessage) {
 func (d *delivery) sendToSink(effects []*wire.StoredMessage) {
 	records, key := d.outbox.sender.records, d.outbox.key
 	d.Timeout = SinkTimeout
+	var requestTimeout time.Duration
+	if key.IsSinkRequest() {
+		requestTimeout = max(d.outbox.measureRemainingTime(), time.Millisecond)
+		d.Timeout = min(SinkTimeout, requestTimeout)
+	}
 	d.SetWorker(d.member.Worker, d.outbox.losses.Early)
 	d.outbox.sender.engine.dispatcher.StartTask(&d.Task)
 	message := &keelsonv1.Delivery{
 		Id: d.ID, Sink: key.Destination.Name, Table: records.GetTable().GetName(),
 		Type: key.Sender.Type, WorkflowId: key.Sender.ID, ConcurrencyLimit: d.ConcurrencyLimit,
+		RequestTimeoutMs: uint64(requestTimeout.Milliseconds()), FailureCount: d.outbox.failureCount,
 	}
 	for _, effect := range effects {
 		idempotencyKey := record.FormatIdempotencyKey(records.GetOriginalID(), effect)
@@ -118,18 +124,22 @@ func (d *delivery) AbortTask(reason dispatch.Reason, message string) {
 	d.outbox.finishDelivery(0, message)
 }
 
-func (d *delivery) handleResult(deliveredCount uint32, failure string) {
+func (d *delivery) handleResult(result *keelsonv1.DeliveryResult) {
 	d.Finish()
-	if d.outbox.delivery == d {
-		d.outbox.losses = dispatch.LossCounts{}
-		d.outbox.finishDelivery(deliveredCount, failure)
+	if d.outbox.delivery != d {
+		return
+	}
+	if d.outbox.losses = (dispatch.LossCounts{}); d.outbox.key.IsSinkRequest() {
+		d.outbox.finishAttempt(result)
+	} else {
+		d.outbox.finishDelivery(result.DeliveredCount, result.Error)
 	}
 }
 
 // HandleDeliveryResult ignores the result of another shard or of an unknown task.
 func (e *Engine) HandleDeliveryResult(sender *dispatch.Worker, result *keelsonv1.DeliveryResult) {
 	if finished, found := e.dispatcher.FindOwner(sender, result.Id).(*delivery); found {
-		finished.handleResult(result.DeliveredCount, result.Error)
+		finished.handleResult(result)
 	}
 }
 
@@ -140,7 +150,7 @@ func (e *Engine) FinishTransfer(transferID uint64, response *wire.TransferRespon
 		finished.finishRequest(response.Error == "")
 	case *delivery:
 		finished.outbox.sender.records.EnterCutEpoch(response.CutEpoch)
-		finished.handleResult(response.AcceptedCount, response.Error)
+		finished.handleResult(&keelsonv1.DeliveryResult{DeliveredCount: response.AcceptedCount, Error: response.Error})
 	}
 }
 

@@ -3,6 +3,7 @@ package outbox
 import (
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
@@ -44,6 +45,9 @@ type outbox struct {
 	effectLimit uint64
 	// losses is read from the control record at the start of a delivery, and saved at its end.
 	losses dispatch.LossCounts
+	// failureCount is read with losses, and so is deadline, the steady time at which a request to a sink times out.
+	failureCount uint32
+	deadline     id.Time
 	// isLoading is true while the start or the end of a delivery waits for a load or an overdue confirmation.
 	isLoading bool
 }
@@ -63,7 +67,7 @@ func (o *outbox) ResumeWork() {
 	case len(effects) == 0:
 		o.reservation.Release()
 		o.skipDiscardedEffect()
-	default:
+	case !o.key.IsSinkRequest() || o.admitAttempt():
 		o.startDelivery(effects, size)
 	}
 }
@@ -116,6 +120,7 @@ func (o *outbox) readCommittedEffects() (effects []*wire.StoredMessage, size int
 	}
 	stored := records.GetOutbox(o.key).Control
 	o.losses = dispatch.LossCounts{Early: int(stored.LossCount), Late: int(stored.LateLossCount)}
+	o.failureCount = stored.FailureCount
 	if o.effectLimit == 0 {
 		o.effectLimit = record.MaxDeliveryEffects
 		if stored.FailureCount > 0 {
@@ -181,8 +186,7 @@ func (o *outbox) finishDelivery(deliveredCount uint32, failure string) {
 	mustYield := o.receiver != nil && o.receiver.queue != nil
 	switch {
 	case stored.CountEffects() == 0:
-		batch.Delete(records.MakeOutboxKey(o.key, record.KindOutbox))
-		batch.Delete(records.MakeOutboxEntry(stored))
+		o.sender.deleteOutbox(batch, stored)
 	case hasFailed:
 		o.recordFailure(batch, stored, failure)
 	case mustYield:

@@ -47,6 +47,9 @@ func NewEngine(dispatcher *dispatch.Dispatcher, runner *job.Runner, transport Tr
 
 // Sender holds the outboxes of one primary.
 type Sender struct {
+	// Requesters must be set before the first delivery.
+	Requesters Requesters
+
 	engine   *Engine
 	records  *record.Partition
 	jobs     *job.Scope
@@ -85,13 +88,18 @@ func (s *Sender) StopDeliveries() {
 func (s *Sender) TryReadOutboxes(sender record.Key, effects []*keelsonv1.Effect, mayPropose bool) (isLoaded bool) {
 	isLoaded = true
 	for _, effect := range effects {
-		isLoaded = s.records.TryReadOutbox(record.MakeEffectOutboxKey(sender, effect)) && isLoaded
+		isLoaded = (isSinkRequest(effect) || s.records.TryReadOutbox(record.MakeEffectOutboxKey(sender, effect))) && isLoaded
 	}
 	// A new effect must not overwrite one that the search has yet to find.
 	for index := 0; mayPropose && isLoaded && index < len(effects) && s.audit.search.IsRunning(); index++ {
 		isLoaded = s.adoptEffects(record.MakeEffectOutboxKey(sender, effects[index]))
 	}
 	return isLoaded
+}
+
+// isSinkRequest reports whether effect gets a new outbox of its own.
+func isSinkRequest(effect *keelsonv1.Effect) bool {
+	return effect.ReplyTarget != nil && effect.Sink != ""
 }
 
 // changedOutbox is an outbox that a batch has extended.
@@ -108,9 +116,11 @@ func (s *Sender) StoreEffects(batch *partition.Batch, sender record.Key, effects
 	version := s.records.GetNextVersion()
 	var outboxes []changedOutbox
 	for effectIndex, effect := range effects {
-		key := record.MakeEffectOutboxKey(sender, effect)
-		index := slices.IndexFunc(outboxes, func(candidate changedOutbox) bool { return candidate.Key == key })
-		if index < 0 {
+		key, index := record.MakeEffectOutboxKey(sender, effect), len(outboxes)
+		if isSinkRequest(effect) {
+			key = record.MakeRequestOutboxKey(sender, effect.Sink, record.MakeRequestName(version, effectIndex))
+			outboxes = append(outboxes, changedOutbox{record.Outbox{Key: key, Control: &wire.OutboxControl{}}, true})
+		} else if index = slices.IndexFunc(outboxes, func(candidate changedOutbox) bool { return candidate.Key == key }); index < 0 {
 			stored := s.records.GetOutbox(key)
 			index = len(outboxes)
 			outboxes = append(outboxes, changedOutbox{stored, stored.Control.Tail == 0})
@@ -142,6 +152,11 @@ func (s *Sender) putChangedOutbox(batch *partition.Batch, changed changedOutbox)
 		batch.Put(s.records.MakeOutboxEntry(changed.Outbox))
 	}
 	s.records.PutOutbox(batch, changed.Outbox)
+}
+
+func (s *Sender) deleteOutbox(batch *partition.Batch, stored record.Outbox) {
+	batch.Delete(s.records.MakeOutboxKey(stored.Key, record.KindOutbox))
+	batch.Delete(s.records.MakeOutboxEntry(stored))
 }
 
 func (s *Sender) addEffectCount(batch *partition.Batch, delta int64) {

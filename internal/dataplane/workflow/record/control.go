@@ -14,16 +14,17 @@ import (
 // FailureCount belongs to whichever has failed last. Calls run during a backoff and in a parked workflow, and can cancel or
 // replace that timer.
 type Control struct {
-	Status                keelsonv1.WorkflowStatus
-	FailureCount          uint32
-	TimerCount            uint32
-	Resident, RunFailed   bool
-	HasState              bool
-	MayBeResident         bool
-	InboxHead, InboxTail  uint64
-	WakeTime, RunWakeTime id.Time
-	LastError             string
-	FailedCause           string
+	Status       keelsonv1.WorkflowStatus
+	FailureCount uint32
+	// TimerCount includes delayed messages, and those include the RequestCount request records.
+	TimerCount, RequestCount uint32
+	Resident, RunFailed      bool
+	HasState                 bool
+	MayBeResident            bool
+	InboxHead, InboxTail     uint64
+	WakeTime, RunWakeTime    id.Time
+	LastError                string
+	FailedCause              string
 	DeadLetterState
 	// The saved counts hold the failures of the kind that FailureCount does not count.
 	SavedMessageFailureCount, SavedRunFailureCount uint32
@@ -127,6 +128,23 @@ func (c *Control) ClearFailures() {
 	c.ClearFailuresOfKind(true)
 }
 
+// CountTimers returns the number of timers and delayed messages that are no request records.
+func (c *Control) CountTimers() uint32 { return c.TimerCount - min(c.TimerCount, c.RequestCount) }
+
+// AddTimer counts a new timer, delayed message or request record.
+func (c *Control) AddTimer(name string) {
+	if c.TimerCount++; IsRequestName(name) {
+		c.RequestCount++
+	}
+}
+
+// subtractTimer is the inverse of AddTimer.
+func (c *Control) subtractTimer(name string) {
+	if DecrementCount(&c.TimerCount); IsRequestName(name) {
+		DecrementCount(&c.RequestCount)
+	}
+}
+
 // DecrementCount stops at 0, because a discard can delete records that a control record counts, or the reverse.
 func DecrementCount[T uint32 | uint64](count *T) { *count -= min(*count, 1) }
 
@@ -143,7 +161,7 @@ func DecodeControl(data []byte) Control {
 		FailureCount: stored.FailureCount, LastError: stored.LastError, RunFailed: stored.RunFailed,
 		FailedCause: string(stored.FailedCause), MayBeResident: stored.MayBeResident,
 		SavedMessageFailureCount: stored.SavedMessageFailureCount, SavedRunFailureCount: stored.SavedRunFailureCount,
-		HasMessageLoss: stored.HasMessageLoss, HasRunLoss: stored.HasRunLoss,
+		HasMessageLoss: stored.HasMessageLoss, HasRunLoss: stored.HasRunLoss, RequestCount: stored.RequestCount,
 		DeadLetterState: DeadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
 	}
 }

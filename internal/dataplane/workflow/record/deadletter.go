@@ -74,7 +74,7 @@ func (w *Workflow) AbandonMessages(batch *partition.Batch, next *Control, consum
 			continue
 		}
 		batch.Delete(w.MakeEntry(timer.Time, timer.Name))
-		DecrementCount(&next.TimerCount)
+		next.subtractTimer(timer.Name)
 		next.DeadLetterVersion = w.Partition.GetNextVersion()
 		messageCount++
 	}
@@ -150,7 +150,7 @@ func (w *Workflow) ListDeadLetters(afterID string) (letters []*keelsonv1.DeadLet
 				letterID = formatDeadLetterTime(message) + letterID
 			}
 			letters = append(letters, &keelsonv1.DeadLetter{
-				Id: letterID, Method: message.Method, Input: message.Payload,
+				Id: letterID, Method: message.Method, Input: message.Payload, Reply: message.Reply,
 				Time: timestamppb.New(time.UnixMicro(message.Time)),
 			})
 			inputBytes += len(message.Payload)

@@ -15,11 +15,11 @@ type OutboxKey struct {
 	Sender Key
 	// Destination names the sink, or the type of the receiving workflow.
 	Destination PoolKey
-	// DestinationID is empty for a sink.
+	// DestinationID is empty for a sink, except in the outbox of a request.
 	DestinationID string
 }
 
-// MakeEffectOutboxKey returns the outbox that stores effect.
+// MakeEffectOutboxKey returns the outbox that stores effect, which is no request to a sink.
 func MakeEffectOutboxKey(sender Key, effect *keelsonv1.Effect) OutboxKey {
 	if effect.Sink != "" {
 		return OutboxKey{Sender: sender, Destination: PoolKey{PoolOfSink, effect.Sink}}

@@ -66,7 +66,7 @@ func (w *Workflow) ListTimers() (timers []Timer, isLoaded bool) {
 func (w *Workflow) RemoveTimer(batch *partition.Batch, next *Control, timer Timer) {
 	batch.Delete(w.MakeTimerKey(timer.Name))
 	batch.Delete(w.MakeEntry(timer.Time, timer.Name))
-	DecrementCount(&next.TimerCount)
+	next.subtractTimer(timer.Name)
 }
 
 // DiscardTimers removes the selected timers. TryReadTimers must have succeeded, and batch must not have changed any timer.

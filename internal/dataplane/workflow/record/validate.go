@@ -89,7 +89,7 @@ func (p *Partition) ValidateTransfer(request *wire.TransferRequest) error {
 			return fmt.Errorf("a message of the transfer has a cause of %d bytes, expected %d", length, CauseBytes)
 		}
 		err = errors.Join(err, ValidateMessage(request.SenderType, request.SenderId, message.Method, message.Payload), validateDelay(message.DelayMs),
-			limits.ValidateMetadata(message.Metadata))
+			limits.ValidateMetadata(message.Metadata), validateTransferredRequest(message))
 	}
 	return errors.Join(err, ValidateName("sender type", request.SenderType), limits.ValidatePartitionKey("sender ID", request.SenderId))
 }
@@ -111,10 +111,13 @@ func ValidateResult(workflow Key, result *keelsonv1.TaskResult) error {
 	size := 0
 	keyBytes := 3 * (len(workflow.Type) + len(workflow.ID))
 	for index, effect := range result.Effects {
-		if err := errors.Join(validateEffect(effect), validateBusinessKey(effect)); err != nil {
+		if err := errors.Join(validateEffect(effect), validateBusinessKey(effect), validateReplyTarget(effect, result.Disposition)); err != nil {
 			return fmt.Errorf("effect %d: %w", index, err)
 		}
 		size += keyBytes + effect.SizeVT() + 2*len(effect.WorkflowId)
+		if effect.ReplyTarget != nil {
+			size += keyBytes + len(effect.WorkflowId)
+		}
 	}
 	for index, change := range result.Timers {
 		err := ValidateName("timer name", change.Name)

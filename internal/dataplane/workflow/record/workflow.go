@@ -128,7 +128,7 @@ func (w *Workflow) WriteControl(batch *partition.Batch, previous Control) {
 			FailureCount: next.FailureCount, LastError: next.LastError, RunFailed: next.RunFailed,
 			FailedCause: []byte(next.FailedCause), MayBeResident: next.MayBeResident,
 			SavedMessageFailureCount: next.SavedMessageFailureCount, SavedRunFailureCount: next.SavedRunFailureCount,
-			HasMessageLoss: next.HasMessageLoss, HasRunLoss: next.HasRunLoss,
+			HasMessageLoss: next.HasMessageLoss, HasRunLoss: next.HasRunLoss, RequestCount: next.RequestCount,
 			InboxBase: next.InboxBase, DeadLetterVersion: next.DeadLetterVersion, DeadLetterCount: next.DeadLetterCount,
 		}))
 	}

@@ -30,7 +30,7 @@ func (s *Service) newPrimaryState(primary partition.Primary) *primaryState {
 		Partition: p, operator: maintenance.NewOperator(p), inspector: maintenance.NewInspector(p),
 		retention: maintenance.NewRetention(p), purger: maintenance.NewPurger(p), repairer: maintenance.NewRepairer(p),
 	}
-	p.Records.Observer = state
+	p.Records.Observer, p.Outboxes.Requesters = state, p.Instances
 	p.Schedule.Workflows, p.Schedule.Outboxes, p.Schedule.VisitMarker = p.Instances, p.Outboxes, state.visitMarker
 	return state
 }

@@ -1,0 +1,124 @@
+package outbox
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// maxFullDiskOutputBytes bounds a result that is stored on a full disk, where it replaces the request's outbox.
+const maxFullDiskOutputBytes = 1 << 10
+
+// Requesters holds the request records that belong to the outboxes of requests to sinks.
+type Requesters interface {
+	// FindRequestDeadline returns the steady time from which no attempt may start, or 0 if none may start now or later. The
+	// time must be known.
+	FindRequestDeadline(requester record.Key, name string) (deadline id.Time, isLoaded bool)
+	// TryReadRequester names the rows of ProposeResult.
+	TryReadRequester(requester record.Key, name string) (isLoaded bool)
+	// ProposeResult adds the result of a request to batch, unless it is too late, and proposes batch. The time must be known.
+	ProposeResult(batch *partition.Batch, requester record.Key, name string, result *keelsonv1.Reply, output []byte)
+}
+
+// admitAttempt reports whether an attempt of the outbox's request may start. If not, it has suspended or unloaded the outbox.
+func (o *outbox) admitAttempt() bool {
+	s := o.sender
+	if !s.records.ReadClock().IsKnown || s.records.IsDiskFull() {
+		o.postponeAttempt()
+		return false
+	}
+	var isLoaded bool
+	if o.deadline, isLoaded = s.Requesters.FindRequestDeadline(o.key.Sender, o.key.DestinationID); !isLoaded {
+		o.suspendForLoad(o.ResumeWork)
+		return false
+	}
+	if o.deadline == 0 {
+		batch := s.records.BeginBatch()
+		s.removeRequest(batch, o.key)
+		s.records.Propose(*batch, nil)
+		o.unload()
+	}
+	return o.deadline != 0
+}
+
+// postponeAttempt leaves the outbox, whose row is loaded, to the schedule without a write.
+func (o *outbox) postponeAttempt() {
+	s := o.sender
+	entry := s.records.MakeOutboxEntry(s.records.GetOutbox(o.key))
+	s.schedule.RevisitEntry(o.key.Destination, schedule.QueueOfRetries, entry, schedule.TimePollInterval, s.records.IsDiskFull)
+	o.unload()
+}
+
+// measureRemainingTime returns the time until the timeout of the outbox's request. It is 0 while the time is unknown.
+func (o *outbox) measureRemainingTime() time.Duration {
+	clocks := o.sender.records.ReadClocks()
+	if !clocks.IsKnown {
+		return 0
+	}
+	return time.Duration(o.deadline-clocks.GetSteadyTime()) * time.Microsecond
+}
+
+// finishAttempt is finishDelivery for a worker's answer to a request.
+func (o *outbox) finishAttempt(result *keelsonv1.DeliveryResult) {
+	s, key := o.sender, o.key
+	failure := result.Error
+	if result.DeliveredCount > 0 {
+		failure = ""
+	} else if !result.IsPermanent || failure == "" {
+		o.finishDelivery(0, failure)
+		return
+	}
+	if err := limits.ValidateValue("the sink's output", result.Output); err != nil {
+		o.finishDelivery(0, err.Error())
+		return
+	}
+	o.endDelivery()
+	hasOutbox := s.records.TryReadOutbox(key)
+	switch {
+	case !s.Requesters.TryReadRequester(key.Sender, key.DestinationID) || !hasOutbox:
+		retained := proto.CloneOf(result)
+		o.suspendForLoad(func() { o.finishAttempt(retained) })
+	case o.sentCount == 0:
+		o.finishDelivery(0, "")
+	case !s.records.ReadClock().IsKnown:
+		o.finishDelivery(0, "the result arrived while the node did not have the cluster's time")
+	case len(result.Output) > maxFullDiskOutputBytes && s.records.IsDiskFull():
+		o.finishDelivery(0, fmt.Sprintf("the disk is full, and the sink's output has %d bytes", len(result.Output)))
+	default:
+		batch := s.records.BeginBatch()
+		stored := s.records.GetOutbox(key)
+		o.removeEffects(batch, stored.Control, 1)
+		s.deleteOutbox(batch, stored)
+		o.unload()
+		s.Requesters.ProposeResult(batch, key.Sender, key.DestinationID, record.MakeReply(failure), result.Output)
+	}
+}
+
+// removeRequest deletes the outbox of a request without a delivery. Its row must be loaded.
+func (s *Sender) removeRequest(batch *partition.Batch, key record.OutboxKey) {
+	if stored := s.records.GetOutbox(key); stored.CountEffects() > 0 {
+		batch.Delete(s.records.MakeEffectKey(key, 0))
+		s.deleteOutbox(batch, stored)
+		s.addEffectCount(batch, -1)
+		s.updatePurgeScans(key, -1)
+	}
+}
+
+// WithdrawRequest deletes the outbox of a request that has timed out, so that it waits for no worker. Its row must be loaded.
+func (s *Sender) WithdrawRequest(batch *partition.Batch, key record.OutboxKey) {
+	s.removeRequest(batch, key)
+	s.schedule.RecheckQueues(key.Destination)
+	if loaded := s.outboxes[key]; loaded != nil {
+		if loaded.sentCount = 0; loaded.pool.IsWaitingForWorker(&loaded.waitLink) {
+			loaded.unload()
+		}
+	}
+}
