@@ -91,7 +91,7 @@ func New(t testing.TB, options Options) *Cluster {
 	}
 	registerSources()
 	if options.Exclusive {
-		acquireAllSlots(t)
+		RunExclusively(t)
 	} else {
 		acquireSlot(t)
 	}

@@ -157,8 +157,13 @@ func listSlots(t testing.TB) []*flock.Flock {
 // slotHolders has the name of each test of this process that holds a slot.
 var slotHolders sync.Map
 
+func markSlotHolder(t testing.TB) {
+	slotHolders.Store(t.Name(), true)
+	t.Cleanup(func() { slotHolders.Delete(t.Name()) })
+}
+
 // acquireSlot holds one slot until the test ends. Further clusters of the test and its subtests share it: a wait for a
-// second slot would deadlock with acquireAllSlots.
+// second slot would deadlock with RunExclusively.
 func acquireSlot(t testing.TB) {
 	const pollInterval = 50 * time.Millisecond
 	for name := t.Name(); name != "."; name = path.Dir(name) {
@@ -166,8 +171,7 @@ func acquireSlot(t testing.TB) {
 			return
 		}
 	}
-	slotHolders.Store(t.Name(), true)
-	t.Cleanup(func() { slotHolders.Delete(t.Name()) })
+	markSlotHolder(t)
 	for slots := listSlots(t); ; time.Sleep(pollInterval) {
 		for _, slot := range slots {
 			if isLocked, err := slot.TryLock(); err != nil {
@@ -179,8 +183,10 @@ func acquireSlot(t testing.TB) {
 	}
 }
 
-// acquireAllSlots holds every slot until the test ends. It takes them in order, so two callers cannot deadlock.
-func acquireAllSlots(t testing.TB) {
+// RunExclusively is Options.Exclusive for all clusters of the test and its subtests, which may run beside each other. It
+// takes every slot in order, so two callers cannot deadlock.
+func RunExclusively(t testing.TB) {
+	markSlotHolder(t)
 	for _, slot := range listSlots(t) {
 		if err := slot.Lock(); err != nil {
 			t.Fatalf("acquire a cluster slot: %v", err)

@@ -87,6 +87,8 @@ func BenchmarkOverloadOfLinks(b *testing.B) {
 }
 
 func TestOverloadOfLinksEndsWithItsCause(t *testing.T) {
+	// The pauses that other clusters cause would be correct verdicts.
+	harness.RunExclusively(t)
 	for _, queueDelay := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond} {
 		t.Run(queueDelay.String(), func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,19 @@
+# The tests of real processes run after the others
+
+## Problem
+
+`go test ./...` starts one package for each core. For its first three minutes, the simulator, the manager's models and the compiler kept the load average of a 32-core machine
+near 100, while up to 16 clusters of real processes ran. `Options.Exclusive` kept other clusters away from a test, but none of those.
+
+`TestOverloadOfLinksEndsWithItsCause` failed in that period with one verdict of death, 5 s after its overload of the links had ended. The node was up again 150 ms later.
+A node without a processor for 350 ms equals a paused one, and must be declared dead, so the test's set-up did not provide what its assertion assumes.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Allow one verdict, or repeat a failed test | Rejected: the test would no longer detect the fault that it was written for |
+| A higher priority for the servers | Needs root |
+| **Two phases, and no other cluster beside that test** | Chosen. No assertion, limit or workload changes |
+
+The cause is inferred from the time of the verdict; the node's scheduling was not traced.
