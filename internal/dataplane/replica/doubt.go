@@ -42,14 +42,6 @@ type restartState struct {
 	minimumNumber id.ConfigurationNumber
 }
 
-// absentReplica is a member that the admission has listed and that the store lacks. An earlier process may have held it.
-type absentReplica struct {
-	number id.ConfigurationNumber
-	level  wire.DoubtLevel
-	// isInitial is true if the member can be created again as a voter.
-	isInitial bool
-}
-
 // AdmitReplicas applies the manager's admission. The driver calls it once, before any message or command. storeLevel is
 // the doubt about the whole WAL. token is random for each process and not 0. isLocal selects the partitions of this Host.
 func (h *Host) AdmitReplicas(
@@ -63,18 +55,12 @@ func (h *Host) AdmitReplicas(
 		}
 		return max(storeLevel, savedLevel)
 	}
+	h.admitAbsentReplicas(admission, isLocal, func(partitionID id.Partition) wire.DoubtLevel {
+		return getLevel(partitionID, wire.DoubtLevel_DOUBT_LEVEL_NONE)
+	})
 	numbers := map[id.Partition]id.ConfigurationNumber{}
-	for index, encoded := range admission.GetPartitions() {
-		partitionID := id.Partition(encoded)
-		if !isLocal(partitionID) {
-			continue
-		}
-		numbers[partitionID] = id.ConfigurationNumber(admission.Numbers[index])
-		level := getLevel(partitionID, wire.DoubtLevel_DOUBT_LEVEL_NONE)
-		if r := h.replicas[partitionID]; (r == nil || r.role == roleTombstone) && level != wire.DoubtLevel_DOUBT_LEVEL_NONE {
-			isInitial := index >= len(admission.ReplicaIds) || id.Replica(admission.ReplicaIds[index]).IsInitial()
-			h.absentReplicas[partitionID] = absentReplica{numbers[partitionID], level, isInitial}
-		}
+	for index, partitionID := range admission.GetPartitions() {
+		numbers[id.Partition(partitionID)] = id.ConfigurationNumber(admission.Numbers[index])
 	}
 	for _, r := range h.listReplicas() {
 		if r.role == roleTombstone {
@@ -111,11 +97,7 @@ func (h *Host) SaveDoubts() (isSaved bool) {
 		r.restart.saveDoubt()
 		isSaved = isSaved && r.restart.savedDoubtLevel >= r.restart.getDoubtLevel()
 	}
-	for partitionID, absent := range h.absentReplicas {
-		_, isDropped := h.dropped[partitionID]
-		isSaved = isSaved && (!absent.isInitial || isDropped || h.replicas[partitionID] != nil)
-	}
-	return isSaved
+	return isSaved && !h.hasUnsavedAbsentDoubt()
 }
 
 func (s *restartState) getDoubtLevel() wire.DoubtLevel {
@@ -144,8 +126,7 @@ func (s *restartState) admitCreatedReplica() {
 	r := s.replica
 	s.doubt = nil
 	s.minimumNumber = 0
-	if absent, isAbsent := r.host.absentReplicas[r.partition]; isAbsent {
-		delete(r.host.absentReplicas, r.partition)
+	if absent, isInDoubt := r.host.absent.takeDoubt(r.partition, r.id); isInDoubt {
 		s.startDoubt(absent.number, absent.level)
 	}
 	s.saveDoubt()
@@ -312,7 +293,7 @@ func (h *Host) StopReplicas() (doubted []id.Partition) {
 			doubted = append(doubted, r.partition)
 		}
 	}
-	for partitionID := range h.absentReplicas {
+	for partitionID := range h.absent.doubts {
 		doubted = append(doubted, partitionID)
 	}
 	slices.Sort(doubted)

@@ -127,7 +127,7 @@ type Host struct {
 	doubtToken uint64
 	// admissionNumber is the argument of SetAdmissionNumber.
 	admissionNumber uint64
-	absentReplicas  map[id.Partition]absentReplica
+	absent          absentReplicas
 	// isStopped is set by StopReplicas.
 	isStopped bool
 
@@ -144,15 +144,15 @@ type Host struct {
 // NewHost returns a Host without replicas. The driver passes it the WAL with Replay, then calls SetTime and Recover.
 func NewHost(config Config) *Host {
 	h := &Host{
-		config:         config,
-		environment:    config.Environment,
-		loadBudget:     loading.NewBudget(cmp.Or(config.LoadBytes, loading.DefaultBudgetBytes)),
-		replicas:       map[id.Partition]*replica{},
-		replayers:      map[id.Partition]*entrylog.Replayer{},
-		dropped:        map[id.Partition]droppedPartition{},
-		droppedBases:   map[uint64]*wire.LogBase{},
-		congested:      map[id.Node]bool{},
-		absentReplicas: map[id.Partition]absentReplica{},
+		config:       config,
+		environment:  config.Environment,
+		loadBudget:   loading.NewBudget(cmp.Or(config.LoadBytes, loading.DefaultBudgetBytes)),
+		replicas:     map[id.Partition]*replica{},
+		replayers:    map[id.Partition]*entrylog.Replayer{},
+		dropped:      map[id.Partition]droppedPartition{},
+		droppedBases: map[uint64]*wire.LogBase{},
+		congested:    map[id.Node]bool{},
+		absent:       absentReplicas{doubts: map[id.Partition]absentDoubt{}},
 	}
 	h.transfers = transfer.NewHost(transfer.Config{
 		Environment: config.Environment, Store: config.Store, DamageLog: config.DamageLog, PollDamage: h.PollDamage,

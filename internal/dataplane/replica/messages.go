@@ -87,7 +87,7 @@ func (r *replica) handleResponse(from partition.Address, message *wire.PeerMessa
 func (h *Host) handleMisaddressed(existing *replica, from partition.Address, message *wire.PeerMessage) {
 	switch message.Type {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET:
-		if canCreate(existing, message) && id.ConfigurationNumber(message.Number) >= h.absentReplicas[id.Partition(message.Partition)].number {
+		if canCreate(existing, message) && id.ConfigurationNumber(message.Number) >= h.absent.getMinimumNumber(id.Partition(message.Partition)) {
 			h.createFollower(existing, from, message)
 		}
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH,

@@ -47,6 +47,9 @@ func (rt *RestartTracker) AnswerRestart(n *view.Node, heartbeat *wire.Heartbeat,
 		response.ReplicaAdmission.MarkIsCurrent = isMarkCurrent(n.Record, heartbeat)
 		response.ReplicaAdmission.Suspected = n.FindHistory(heartbeat.StoreId).GetSuspected()
 	}
+	if heartbeat.AwaitsCompleteAdmission && !rt.isRebuildIncomplete() {
+		response.CompleteAdmission = rt.makeReplicaAdmission(n)
+	}
 	if heartbeat.CleanStop == nil {
 		return
 	}
@@ -63,7 +66,8 @@ func isMarkCurrent(r *wire.NodeRecord, heartbeat *wire.Heartbeat) bool {
 	for _, earlier := range slices.Backward(r.EarlierIncarnations) {
 		switch {
 		case earlier == 0:
-			// The record starts here, as after a manager rebuild.
+			// The record starts here, as after a manager rebuild. A copy may have run before that.
+			return false
 		case !slices.Contains(heartbeat.MarkedIncarnations, earlier):
 			return false
 		case slices.Contains(heartbeat.ActivatedIncarnations, earlier):
@@ -82,15 +86,23 @@ func (rt *RestartTracker) recordAdmission(n *view.Node, heartbeat *wire.Heartbea
 	n.Record.AdmissionNumber = max(n.Record.AdmissionNumber, heartbeat.AdmissionNumber, firstNumber) + 1
 }
 
+// isRebuildIncomplete reports whether a manager rebuild has yet to find the members of a partition.
+func (rt *RestartTracker) isRebuildIncomplete() bool {
+	return rt.term.IsRebuildStarting() || rt.tables.CountRebuilding() > 0
+}
+
 // makeReplicaAdmission lists every number that an earlier process can have promised, since a number is committed
 // before it is sent.
 func (rt *RestartTracker) makeReplicaAdmission(n *view.Node) *wire.ReplicaAdmission {
 	// An unlisted replica is no member in this generation, unless a manager rebuild has yet to find its configuration.
-	generation := rt.term.GetGeneration() + 1
-	if rt.term.IsRebuildStarting() || rt.tables.CountRebuilding() > 0 {
-		generation = rt.term.GetGeneration()
+	generation := rt.term.GetGeneration()
+	admission := &wire.ReplicaAdmission{
+		IsIncomplete: rt.isRebuildIncomplete(), FirstNumber: uint64(id.MakeNumber(generation, 0)),
+		UnlistedNumber: uint64(id.MakeNumber(generation+1, 0)),
 	}
-	admission := &wire.ReplicaAdmission{UnlistedNumber: uint64(id.MakeNumber(generation, 0))}
+	if admission.IsIncomplete {
+		admission.UnlistedNumber = admission.FirstNumber
+	}
 	if n.Record.CleanStop.GetNextIncarnation() == n.Record.Incarnation {
 		admission.CleanStop = &wire.CleanStop{DoubtedPartitions: n.Record.CleanStop.DoubtedPartitions}
 	}

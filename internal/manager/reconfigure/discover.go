@@ -7,6 +7,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // CanRebuild reports whether the configuration of p is unknown and one of its latest history has a reachable quorum.
@@ -16,9 +17,29 @@ func (rc *Reconfigurer) CanRebuild(p *view.Partition) bool {
 	}
 	history := rc.lists.FindLatestHistory(p)
 	return slices.ContainsFunc(p.Task.InventoryResponses, func(s view.Answer) bool {
-		return view.IsInHistory(s.Response, history) &&
+		return isAdoptable(p, s.Response, history) &&
 			state.MeetsRequirement(s.Response.Configuration, rc.nodes.IsReachable)
 	})
+}
+
+// isAdoptable reports whether response belongs to history, and no other response of p shows that its voters have been
+// replaced. Only a rollback can give such voters a quorum again, and a tombstone may be all that is left of the others.
+func isAdoptable(p *view.Partition, response *wire.ReplicaResponse, history *wire.ForcedRecovery) bool {
+	current, joint := state.GetRequiredVoters(response.Configuration)
+	isSuccessor := func(s view.Answer) bool {
+		later := s.Response.GetConfiguration()
+		if later.GetNumber() <= response.Configuration.GetNumber() || later.RecoveryCount != history.RecoveryCount {
+			return false
+		}
+		voters, _ := state.GetRequiredVoters(later)
+		return !haveSameMembers(voters, current) && !haveSameMembers(voters, joint)
+	}
+	return view.IsInHistory(response, history) && !slices.ContainsFunc(p.Task.InventoryResponses, isSuccessor) &&
+		(p.Task.Attempt == nil || !slices.ContainsFunc(p.Task.Attempt.Answers, isSuccessor))
+}
+
+func haveSameMembers(a, b []state.Member) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(m state.Member) bool { return !slices.Contains(b, m) })
 }
 
 // discoverConfiguration seals every replica that any response names, until one response's own requirement is met by
@@ -34,7 +55,7 @@ func (rc *Reconfigurer) discoverConfiguration(p *view.Partition, a *view.Attempt
 	history := rc.lists.FindLatestHistory(p)
 	for index := range a.Answers {
 		s := &a.Answers[index]
-		if s.IsSealed() && view.IsInHistory(s.Response, history) && (best == nil || view.CompareLogs(s.Response,
+		if s.IsSealed() && isAdoptable(p, s.Response, history) && (best == nil || view.CompareLogs(s.Response,
 			best.Response) > 0) && state.MeetsRequirement(s.Response.Configuration, promotion.MatchCovered(a, s)) {
 			best = s
 		}

@@ -54,7 +54,7 @@ func NewRebuilder(
 	}
 }
 
-// storeAnswer has neither hasList nor isListAbsent if the list is damaged.
+// storeAnswer has neither hasList nor isListAbsent if the list is damaged or may be outdated.
 type storeAnswer struct{ hasList, isListAbsent, hasReplicas bool }
 
 // expectedStore is a store for which the rebuild waits. Store 0 stands for any store of the node.
@@ -73,8 +73,9 @@ func (rb *Rebuilder) recordRebuildAnswer(n *view.Node, inventory *wire.ReplicaRe
 		rb.answers = map[id.Store]storeAnswer{}
 	}
 	rb.answers[n.Condition.Store] = storeAnswer{
-		hasList: report.GetStoreList() != nil, isListAbsent: report.GetListAbsent(),
-		hasReplicas: len(inventory.ReplicaResponses) > 0,
+		hasList:      report.GetStoreList() != nil && !report.MayBeOutdated,
+		isListAbsent: report.GetListAbsent() && !report.MayBeOutdated,
+		hasReplicas:  len(inventory.ReplicaResponses) > 0,
 	}
 	rb.configuredStores = nil
 	if list := report.GetStoreList(); list.GetVersion().Compare(rb.list.GetVersion()) > 0 {

@@ -54,6 +54,8 @@ type admission struct {
 	number   uint64
 	// awaitsActivation is as in wire.Heartbeat.
 	awaitsActivation bool
+	// awaitsCompleteAdmission is as in wire.Heartbeat.
+	awaitsCompleteAdmission bool
 	// pendingPeers have not answered.
 	pendingPeers []*wire.NodeRoute
 	checkTime    time.Duration
@@ -111,6 +113,10 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wi
 // none, and a higher number after a manager rebuild.
 func (a *Agent) adoptAdmission(response *wire.HeartbeatResponse) {
 	check := &a.admission
+	if check.awaitsCompleteAdmission && response.CompleteAdmission != nil {
+		check.awaitsCompleteAdmission = false
+		a.host.CompleteAdmission(response.CompleteAdmission)
+	}
 	switch {
 	case check.phase < phaseActivating && response.AdmissionNumber >= check.number:
 		check.replicas, check.number = response.ReplicaAdmission, response.AdmissionNumber
@@ -133,6 +139,7 @@ func (a *Agent) activateNode() {
 		return
 	}
 	check.phase, check.awaitsActivation = phaseActivating, false
+	check.awaitsCompleteAdmission = check.replicas.GetIsIncomplete()
 	if check.replicas.GetSuspected() {
 		a.host.RaiseDoubtLevel(wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED)
 	} else if !check.replicas.GetMarkIsCurrent() {

@@ -113,6 +113,8 @@ type Host interface {
 	SaveStoreList(list *wire.StoreList)
 	// Activate starts the data plane, and then calls Agent.HandleActivated.
 	Activate(admission *wire.ReplicaAdmission, incarnation uint64)
+	// CompleteAdmission follows an Activate whose admission was incomplete.
+	CompleteAdmission(admission *wire.ReplicaAdmission)
 	// StopReplicas ends all work of the data plane for good, and then calls Agent.HandleReplicasStopped.
 	StopReplicas()
 	// HandleCommands executes commands.ReplicaCommands. If commands.InventoryId is not 0, it then calls Agent.SendResponses with all replicas.

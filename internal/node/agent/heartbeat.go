@@ -173,6 +173,7 @@ func (a *Agent) sendHeartbeat() {
 	}
 	heartbeat.ManagerContactDuration = int64(a.managers.getContactDuration(a.now))
 	heartbeat.AdmissionNumber, heartbeat.AwaitsActivation = a.admission.number, a.admission.awaitsActivation
+	heartbeat.AwaitsCompleteAdmission = a.admission.awaitsCompleteAdmission
 	if !a.IsActive() {
 		heartbeat.MarkedIncarnations, heartbeat.Suspected = a.admission.markedIncarnations, a.identity.IsSuspected
 	}

@@ -65,5 +65,6 @@ func (a *Agent) makeMembershipReport(inventoryID uint64) *wire.MembershipReport 
 	}
 	report := &wire.MembershipReport{StoreList: a.storeList.savedList}
 	report.ListAbsent = report.StoreList == nil && a.identity.StoreList == nil && !a.identity.IsStoreListDamaged
+	report.MayBeOutdated = a.identity.IsSuspected && a.admission.awaitsCompleteAdmission
 	return report
 }

@@ -43,9 +43,20 @@ func (n *Node) admitReplicas(admission *wire.ReplicaAdmission, incarnation uint6
 	n.logger.Info("restart judged", "doubt", level.String(), "clean_stop", admission.GetCleanStop() != nil,
 		"mark_is_current", admission.GetMarkIsCurrent())
 	n.driver.RunOnShards(AllShards, func(s *Shard) {
-		s.AdmitReplicas(admission, level, incarnation, func(partitionID id.Partition) bool { return n.FindShard(partitionID) == s })
+		s.AdmitReplicas(admission, level, incarnation, n.matchShard(s))
 	})
 	n.driver.ScheduleTask(QueueControl, 0, n.saveDoubts)
+}
+
+func (n *Node) matchShard(s *Shard) func(id.Partition) bool {
+	return func(partitionID id.Partition) bool { return n.FindShard(partitionID) == s }
+}
+
+func (h agentHost) CompleteAdmission(admission *wire.ReplicaAdmission) {
+	h.scheduleControlTask(func() error {
+		h.driver.RunOnShards(AllShards, func(s *Shard) { s.CompleteAdmission(admission, h.matchShard(s)) })
+		return nil
+	})
 }
 
 // saveDoubts moves the doubt from the store as a whole to its replicas' state records. The evidence is cleared only when

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // The rollback family restores old disks whose high-water marks are stale: the holders have restarted or are silent,
 // and the manager was down or cut off. Other faults continue meanwhile.
-var _ = registerFamily(family{name: "rollback", faults: []fault{
+var _ = registerFamily(family{name: "rollback", setUp: setUpRollback, faults: []fault{
+	{"much older node disk and erased manager", 1, injectRebuildFault(rollBackNodeBeforeRebuild)},
 	{"old node disk with stale marks", 2, rollBackNodeWithStaleMarks},
 	{"old manager disk with stale marks", 1, rollBackMemberWithStaleMarks},
 }})
@@ -44,6 +46,72 @@ func rollBackNodeWithStaleMarks(i *injector) bool {
 		w.restoreImageUnseen(target, image, w.drawRestoreMethod())
 		w.runAfter(w.drawDelay(100*time.Millisecond), target.startMachine)
 		i.hideHolders(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == target || n == lagging }))
+	})
+	return true
+}
+
+// earlyImages holds an image of each store from its first activation, which can precede the table, and one from before
+// the latest change of the voters.
+type earlyImages struct{ first, beforeChange map[id.Store]*nodeImage }
+
+func setUpRollback(w *world) {
+	if !w.isSelected("rollback") || !w.isSelected("rebuild") {
+		return
+	}
+	images := getState[earlyImages](w)
+	*images = earlyImages{map[id.Store]*nodeImage{}, map[id.Store]*nodeImage{}}
+	capture := func(n *node, images map[id.Store]*nodeImage) {
+		w.runAfter(0, func() {
+			if n.isActive && images[n.storeID] == nil && !w.oracle.getStore(n.storeID).isDamaged {
+				images[n.storeID] = n.captureImage()
+			}
+		})
+	}
+	w.hooks.onActivation.subscribe(func(n *node) { capture(n, images.first) })
+	w.hooks.onCommand.subscribe(func(event commandEvent) {
+		if event.command.Type == wire.CommandType_COMMAND_TYPE_SET_LEARNERS {
+			capture(chooseValue(w.random, w.nodes...), images.beforeChange)
+		}
+	})
+}
+
+// rollBackNodeBeforeRebuild restarts every server, so that nothing holds a high-water mark, and leaves a minority of
+// one partition's voters silent.
+func rollBackNodeBeforeRebuild(i *injector) bool {
+	w := i.world
+	var voters []*node
+	for _, voter := range chooseValue(w.random, w.oracle.partitions...).current.GetNewVoters() {
+		voters = append(voters, w.nodesByID[id.Node(voter.NodeId)])
+	}
+	if len(voters) < 3 || !w.isSelected("rebuild") {
+		return false
+	}
+	voters = chooseNodes(w, voters, len(voters))
+	target, lagging, silent := voters[0], voters[1:1+len(voters)/2], voters[1+len(voters)/2:]
+	images := getState[earlyImages](w)
+	image := chooseValue(w.random, images.first, images.beforeChange)[target.storeID]
+	if image == nil || !target.isActive || !w.oracle.canLoseStore(target.storeID) || image.hostPrefix != target.hostPrefix {
+		return false
+	}
+	duration := w.drawDelay(300 * time.Millisecond)
+	w.network.cutLinks(duration, func(_, to *machine) bool {
+		return slices.ContainsFunc(lagging, func(n *node) bool { return n.machine == to })
+	})
+	w.runAfter(duration, func() {
+		if !i.canSuspendFaults() || target.storeID != image.storeID || !w.oracle.canLoseStore(image.storeID) {
+			return
+		}
+		w.counters["path: node disk rolled back before a rebuild"]++
+		loseAllMemberDisks(i)
+		w.restoreImageUnseen(target, image, w.drawRestoreMethod())
+		w.runAfter(w.drawDelay(100*time.Millisecond), target.startMachine)
+		for _, other := range w.nodes {
+			if slices.Contains(silent, other) {
+				other.restartAfter(2*silenceDuration, false)
+			} else if other != target {
+				i.killProcess(other.machine)
+			}
+		}
 	})
 	return true
 }

@@ -27,6 +27,10 @@ type node struct {
 	mayBeRemoved bool
 	// provenFiles is the disk on which a crash has left no reason for a doubt, or nil.
 	provenFiles *memdisk.Disk
+	// recordedGeneration is that of the latest manager that has recorded a process of the node.
+	recordedGeneration id.Generation
+	// provenGeneration is recordedGeneration at the crash that has set provenFiles.
+	provenGeneration id.Generation
 	nodeProcess
 }
 

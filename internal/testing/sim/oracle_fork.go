@@ -239,6 +239,7 @@ func (o *forkOracle) permitLateLoss(n *node, record *partitionRecord, entry entr
 func (o *forkOracle) observeHeartbeat(receiver *managerMachine, heartbeat *wire.Heartbeat) {
 	if heartbeat != nil && receiver.member.IsLeader() &&
 		receiver.member.GetState().GetIncarnation(id.Node(heartbeat.NodeId)) == heartbeat.Incarnation {
+		o.world.nodesByID[id.Node(heartbeat.NodeId)].recordedGeneration = receiver.member.GetState().Identity.Generation
 		o.heartbeatTimes[heartbeatPath{receiver, id.Store(heartbeat.StoreId)}] = o.world.now
 		if !slices.ContainsFunc(o.world.managers, func(m *managerMachine) bool { return m != receiver && m.member != nil && m.member.IsLeader() }) {
 			o.lastHeartbeatTimes[id.Store(heartbeat.StoreId)] = o.world.now

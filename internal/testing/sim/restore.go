@@ -88,7 +88,7 @@ func (n *node) recordProof(losesPower bool) {
 	if n.isActive && n.device.log != nil {
 		n.provenFiles = nil
 		if log := n.device.log; n.countDoubts() == 0 && log.GetDurable() == log.GetEnd() && n.evidence.GetDoubtLevel() == 0 {
-			n.provenFiles = n.device.files
+			n.provenFiles, n.provenGeneration = n.device.files, n.recordedGeneration
 		}
 	}
 	if losesPower {
@@ -96,10 +96,11 @@ func (n *node) recordProof(losesPower bool) {
 	}
 }
 
-// checkDoubts requires that a crash of the process alone makes no failover wait.
+// checkDoubts requires that a crash of the process alone makes no failover wait, unless a rebuild has lost the
+// manager's record of that process.
 func (n *node) checkDoubts(responses []*wire.ReplicaResponse) {
 	identity := getState[identityFaults](n.world)
-	if n.provenFiles != n.device.files || identity.hasSwapped || identity.clone != nil {
+	if n.provenFiles != n.device.files || identity.hasSwapped || identity.clone != nil || n.provenGeneration != n.generation {
 		return
 	}
 	for _, response := range responses {

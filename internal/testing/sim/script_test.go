@@ -39,6 +39,11 @@ func runScriptWith(t *testing.T, nodeCount int, configure func(p *parameters), s
 
 // playScript is runScriptWith without t.Parallel.
 func playScript(t *testing.T, nodeCount int, configure func(p *parameters), steps func(s *script)) {
+	playScriptAfter(t, nodeCount, configure, func(*script) {}, steps)
+}
+
+// playScriptAfter is playScript with a function that runs before the table exists.
+func playScriptAfter(t *testing.T, nodeCount int, configure func(p *parameters), prepare, steps func(s *script)) {
 	s := &script{world: newWorld(*scriptSeed, nil)}
 	s.isScripted = true
 	if *tracesScripts {
@@ -52,6 +57,7 @@ func playScript(t *testing.T, nodeCount int, configure func(p *parameters), step
 	configure(&s.parameters)
 	s.workload.isStopped = true
 	result := s.runScenario(func() {
+		prepare(s)
 		s.phases.waitForTable()
 		s.commitWrite()
 		s.runFor(time.Second)

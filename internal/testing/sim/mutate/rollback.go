@@ -70,3 +70,31 @@ var _ = registerMutants([]mutant{
 		"cluster/highwater/history.go", "if mark.Incarnation == 0 || ", "if true || ",
 	}}},
 })
+
+// The rules for a rollback that meets a manager rebuild.
+var _ = registerMutants([]mutant{
+	{name: "unlisted-replica-created-without-doubt", test: "TestRebuildDoubtsReplicaThatRollbackRemoved", edits: []edit{{
+		"dataplane/replica/absent.go", "if admission.GetIsIncomplete() {", "if false {",
+	}}},
+	{name: "created-replica-never-in-doubt", focus: "rebuild,rollback", edits: []edit{{
+		"dataplane/replica/absent.go", "if !isInDoubt && replicaID.IsInitial() {", "if false {",
+	}}},
+	{name: "restart-ends-unlisted-doubt", test: "TestDoubtAboutUnlistedReplicasSurvivesRestart", edits: []edit{{
+		"dataplane/replica/doubt.go", " && !h.hasUnsavedAbsentDoubt()", "",
+	}}},
+	{name: "unlisted-doubt-never-ends", test: "TestDoubtAboutUnlistedReplicasEndsWithRebuild", edits: []edit{{
+		"manager/nodes/restart.go", "if heartbeat.AwaitsCompleteAdmission && ", "if false && ",
+	}}},
+	{name: "earlier-generation-creates-replica", testPackage: "dataplane/replica", test: "TestPrimaryOfEarlierGenerationCreatesNoReplica", edits: []edit{{
+		"dataplane/replica/absent.go", "return max(a.firstNumber, a.doubts[partitionID].number)", "return a.doubts[partitionID].number",
+	}}},
+	{name: "rebuild-adopts-superseded-voters", test: "TestRebuildAdoptsNoSupersededConfiguration", edits: []edit{{
+		"manager/reconfigure/discover.go", "return !haveSameMembers(voters, current)", "return false && !haveSameMembers(voters, current)",
+	}}},
+	{name: "rebuild-trusts-memory-mark", test: "TestOriginalLacksNoWriteOfCopyAfterRebuild", edits: []edit{{
+		"manager/nodes/restart.go", "may have run before that.\n\t\t\treturn false", "may have run before that.",
+	}}},
+	{name: "rebuild-counts-suspected-store-list", test: "TestRebuildCountsNoSuspectedStoreList", edits: []edit{{
+		"manager/recovery/rebuild_wait.go", "!= nil && !report.MayBeOutdated", "!= nil",
+	}}},
+})

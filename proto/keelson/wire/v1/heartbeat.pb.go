@@ -157,8 +157,10 @@ type Heartbeat struct {
 	AdmissionNumber uint64 `protobuf:"fixed64,75,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
 	// A suspected node has passed its peers' check, and becomes active once ReplicaAdmission.suspected is set.
 	AwaitsActivation bool `protobuf:"varint,76,opt,name=awaits_activation,json=awaitsActivation,proto3" json:"awaits_activation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The process was activated with an incomplete ReplicaAdmission, and asks for HeartbeatResponse.complete_admission.
+	AwaitsCompleteAdmission bool `protobuf:"varint,77,opt,name=awaits_complete_admission,json=awaitsCompleteAdmission,proto3" json:"awaits_complete_admission,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -495,6 +497,13 @@ func (x *Heartbeat) GetAdmissionNumber() uint64 {
 func (x *Heartbeat) GetAwaitsActivation() bool {
 	if x != nil {
 		return x.AwaitsActivation
+	}
+	return false
+}
+
+func (x *Heartbeat) GetAwaitsCompleteAdmission() bool {
+	if x != nil {
+		return x.AwaitsCompleteAdmission
 	}
 	return false
 }
@@ -918,8 +927,10 @@ type HeartbeatResponse struct {
 	RequestedMarks []*PeerMark `protobuf:"bytes,72,rep,name=requested_marks,json=requestedMarks,proto3" json:"requested_marks,omitempty"`
 	// From cluster version 5 on: rises with each admitted process of the node, also across manager rebuilds.
 	AdmissionNumber uint64 `protobuf:"fixed64,73,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The answer to Heartbeat.awaits_complete_admission, once the members of all partitions are known.
+	CompleteAdmission *ReplicaAdmission `protobuf:"bytes,74,opt,name=complete_admission,json=completeAdmission,proto3" json:"complete_admission,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1071,12 +1082,20 @@ func (x *HeartbeatResponse) GetAdmissionNumber() uint64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetCompleteAdmission() *ReplicaAdmission {
+	if x != nil {
+		return x.CompleteAdmission
+	}
+	return nil
+}
+
 // CleanStop proves that a store's high-water mark is final, so that the replicas of its next process are not in doubt.
 type CleanStop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The process that stopped.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The replicas that were still in doubt. They remain so.
+	// Partition 0 stands for every replica that the store lacks.
 	DoubtedPartitions []uint64 `protobuf:"fixed64,2,rep,packed,name=doubted_partitions,json=doubtedPartitions,proto3" json:"doubted_partitions,omitempty"`
 	// In a NodeRecord: the first process that was admitted afterwards.
 	NextIncarnation uint64 `protobuf:"fixed64,3,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
@@ -1151,7 +1170,11 @@ type ReplicaAdmission struct {
 	// StoreHistory.suspected.
 	Suspected bool `protobuf:"varint,6,opt,name=suspected,proto3" json:"suspected,omitempty"`
 	// The store's replica ID in each of partitions. Release 0.4.0 omits them.
-	ReplicaIds    []uint64 `protobuf:"varint,7,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	ReplicaIds []uint64 `protobuf:"varint,7,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	// Set while a manager rebuild has yet to find the members of a partition, which partitions may therefore lack.
+	IsIncomplete bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// No primary of this generation has a lower number. Release 0.4.0 omits it.
+	FirstNumber   uint64 `protobuf:"fixed64,9,opt,name=first_number,json=firstNumber,proto3" json:"first_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1258,20 @@ func (x *ReplicaAdmission) GetReplicaIds() []uint64 {
 	return nil
 }
 
+func (x *ReplicaAdmission) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *ReplicaAdmission) GetFirstNumber() uint64 {
+	if x != nil {
+		return x.FirstNumber
+	}
+	return 0
+}
+
 // QuarantinedData describes files that a node has set aside.
 type QuarantinedData struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1301,7 +1338,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xea\r\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xa6\x0e\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1353,7 +1390,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x13marked_incarnations\x18I \x03(\x06R\x12markedIncarnations\x12\x1c\n" +
 	"\tsuspected\x18J \x01(\bR\tsuspected\x12)\n" +
 	"\x10admission_number\x18K \x01(\x06R\x0fadmissionNumber\x12+\n" +
-	"\x11awaits_activation\x18L \x01(\bR\x10awaitsActivationJ\x06\b\xab\x01\x10\xac\x01\"y\n" +
+	"\x11awaits_activation\x18L \x01(\bR\x10awaitsActivation\x12:\n" +
+	"\x19awaits_complete_admission\x18M \x01(\bR\x17awaitsCompleteAdmissionJ\x06\b\xab\x01\x10\xac\x01\"y\n" +
 	"\bPeerMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
@@ -1385,7 +1423,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\vSampledRate\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xa8\x06\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xfa\x06\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1406,11 +1444,12 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x11replica_admission\x18; \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x10replicaAdmission\x120\n" +
 	"\x14clean_stop_committed\x18< \x01(\bR\x12cleanStopCommitted\x12B\n" +
 	"\x0frequested_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\x0erequestedMarks\x12)\n" +
-	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumberJ\x04\b\x06\x10\aJ\x06\b\xab\x01\x10\xac\x01\"\x87\x01\n" +
+	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumber\x12P\n" +
+	"\x12complete_admission\x18J \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x11completeAdmissionJ\x04\b\x06\x10\aJ\x06\b\xab\x01\x10\xac\x01\"\x87\x01\n" +
 	"\tCleanStop\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12doubted_partitions\x18\x02 \x03(\x06R\x11doubtedPartitions\x12)\n" +
-	"\x10next_incarnation\x18\x03 \x01(\x06R\x0fnextIncarnation\"\x97\x02\n" +
+	"\x10next_incarnation\x18\x03 \x01(\x06R\x0fnextIncarnation\"\xdf\x02\n" +
 	"\x10ReplicaAdmission\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\x06R\n" +
@@ -1422,7 +1461,9 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x0fmark_is_current\x18\x05 \x01(\bR\rmarkIsCurrent\x12\x1c\n" +
 	"\tsuspected\x18\x06 \x01(\bR\tsuspected\x12\x1f\n" +
 	"\vreplica_ids\x18\a \x03(\x04R\n" +
-	"replicaIds\"\\\n" +
+	"replicaIds\x12#\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\x12!\n" +
+	"\ffirst_number\x18\t \x01(\x06R\vfirstNumber\"\\\n" +
 	"\x0fQuarantinedData\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
@@ -1485,12 +1526,13 @@ var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
 	15, // 14: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
 	10, // 15: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
 	2,  // 16: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
-	9,  // 17: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 17: keelson.wire.v1.HeartbeatResponse.complete_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	9,  // 18: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }

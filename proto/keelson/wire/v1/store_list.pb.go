@@ -423,7 +423,9 @@ type MembershipReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	StoreList *StoreList             `protobuf:"bytes,1,opt,name=store_list,json=storeList,proto3" json:"store_list,omitempty"`
 	// store_list is unset because the directory has no such file, and not because that file is damaged.
-	ListAbsent    bool `protobuf:"varint,3,opt,name=list_absent,json=listAbsent,proto3" json:"list_absent,omitempty"`
+	ListAbsent bool `protobuf:"varint,3,opt,name=list_absent,json=listAbsent,proto3" json:"list_absent,omitempty"`
+	// The directory may be an outdated copy, so it may lack a later list that the store has acknowledged.
+	MayBeOutdated bool `protobuf:"varint,4,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +474,13 @@ func (x *MembershipReport) GetListAbsent() bool {
 	return false
 }
 
+func (x *MembershipReport) GetMayBeOutdated() bool {
+	if x != nil {
+		return x.MayBeOutdated
+	}
+	return false
+}
+
 var File_keelson_wire_v1_store_list_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
@@ -509,12 +518,13 @@ const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x06R\x06number\"\x85\x01\n" +
 	"\x0fStoreListRecord\x128\n" +
 	"\tpublished\x18\x01 \x01(\v2\x1a.keelson.wire.v1.StoreListR\tpublished\x128\n" +
-	"\tconfirmed\x18\x02 \x01(\v2\x1a.keelson.wire.v1.StoreListR\tconfirmed\"t\n" +
+	"\tconfirmed\x18\x02 \x01(\v2\x1a.keelson.wire.v1.StoreListR\tconfirmed\"\x9c\x01\n" +
 	"\x10MembershipReport\x129\n" +
 	"\n" +
 	"store_list\x18\x01 \x01(\v2\x1a.keelson.wire.v1.StoreListR\tstoreList\x12\x1f\n" +
 	"\vlist_absent\x18\x03 \x01(\bR\n" +
-	"listAbsentJ\x04\b\x02\x10\x03B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"listAbsent\x12&\n" +
+	"\x0fmay_be_outdated\x18\x04 \x01(\bR\rmayBeOutdatedJ\x04\b\x02\x10\x03B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_store_list_proto_rawDescOnce sync.Once
