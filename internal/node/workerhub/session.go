@@ -226,9 +226,10 @@ func (s *workerSession) checkLiveness() {
 		s.silentTicks = 0
 		s.pingAge = 0
 	}
+	timeout := max(pingTimeoutTicks*tickInterval, time.Duration(s.registration.GetPingTimeoutMs())*time.Millisecond)
 	switch {
-	case s.pingAge >= pingTimeoutTicks:
-		s.stream.Close(fmt.Errorf("no answer to a ping within %v", pingTimeoutTicks*tickInterval))
+	case time.Duration(s.pingAge)*tickInterval >= timeout:
+		s.stream.Close(fmt.Errorf("no answer to a ping within %v", timeout))
 	case s.pingAge > 0:
 		s.pingAge++
 	case s.ticksSincePing >= idlePingTicks || s.silentTicks >= busyPingTicks && s.unansweredCount.Load() > 0:

@@ -356,6 +356,9 @@ type Registration struct {
 	// This process had a stream to this node that ended, although the process neither exited nor stalled for 600 ms. The
 	// node attributes the end of this stream to the link too, and not to its tasks.
 	FollowsLinkFailure bool `protobuf:"varint,8,opt,name=follows_link_failure,json=followsLinkFailure,proto3" json:"follows_link_failure,omitempty"`
+	// Extends the time for the answer to a ping, up to 60,000, for a runtime in which one handler can stall all threads. The
+	// work of a worker whose machine fails then waits that long.
+	PingTimeoutMs uint32 `protobuf:"varint,9,opt,name=ping_timeout_ms,json=pingTimeoutMs,proto3" json:"ping_timeout_ms,omitempty"`
 	// The subscriptions whose changes the worker consumes.
 	Subscriptions []string `protobuf:"bytes,40,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -446,6 +449,13 @@ func (x *Registration) GetFollowsLinkFailure() bool {
 		return x.FollowsLinkFailure
 	}
 	return false
+}
+
+func (x *Registration) GetPingTimeoutMs() uint32 {
+	if x != nil {
+		return x.PingTimeoutMs
+	}
+	return 0
 }
 
 func (x *Registration) GetSubscriptions() []string {
@@ -1910,7 +1920,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x04ping\x18\b \x01(\bR\x04ping\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x14\n" +
 	"\x05error\x18\n" +
-	" \x01(\tR\x05error\"\xef\x02\n" +
+	" \x01(\tR\x05error\"\x97\x03\n" +
 	"\fRegistration\x12\x1f\n" +
 	"\vworker_name\x18\x01 \x01(\tR\n" +
 	"workerName\x12\x1a\n" +
@@ -1920,7 +1930,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x12retired_task_count\x18\x05 \x01(\rR\x10retiredTaskCount\x12\x16\n" +
 	"\x06tables\x18\x06 \x03(\tR\x06tables\x12>\n" +
 	"\x1bsupports_concurrency_limits\x18\a \x01(\bR\x19supportsConcurrencyLimits\x120\n" +
-	"\x14follows_link_failure\x18\b \x01(\bR\x12followsLinkFailure\x12$\n" +
+	"\x14follows_link_failure\x18\b \x01(\bR\x12followsLinkFailure\x12&\n" +
+	"\x0fping_timeout_ms\x18\t \x01(\rR\rpingTimeoutMs\x12$\n" +
 	"\rsubscriptions\x18( \x03(\tR\rsubscriptions\"\xf3\x01\n" +
 	"\fWorkflowType\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

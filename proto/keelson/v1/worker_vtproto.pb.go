@@ -312,6 +312,11 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.PingTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PingTimeoutMs))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.FollowsLinkFailure {
 		i--
 		if m.FollowsLinkFailure {
@@ -1827,6 +1832,9 @@ func (m *Registration) SizeVT() (n int) {
 	if m.FollowsLinkFailure {
 		n += 2
 	}
+	if m.PingTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PingTimeoutMs))
+	}
 	if len(m.Subscriptions) > 0 {
 		for _, s := range m.Subscriptions {
 			l = len(s)
@@ -3263,6 +3271,25 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsLinkFailure = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PingTimeoutMs", wireType)
+			}
+			m.PingTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PingTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subscriptions", wireType)
@@ -7945,6 +7972,25 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FollowsLinkFailure = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PingTimeoutMs", wireType)
+			}
+			m.PingTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PingTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subscriptions", wireType)

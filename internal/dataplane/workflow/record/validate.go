@@ -34,6 +34,7 @@ const (
 	// maxRegistrationNames bounds the types, sinks, methods and resident IDs of one worker.
 	maxRegistrationNames = 10_000
 	maxErrorBytes        = 2 << 10
+	maxPingTimeoutMs     = 60_000
 )
 
 // TruncateError returns valid UTF-8 of a bounded size.
@@ -162,6 +163,9 @@ func ValidateRegistration(registration *keelsonv1.Registration) error {
 	if count > maxRegistrationNames {
 		return fmt.Errorf("the registration has %d tables, types, sinks, methods and resident IDs; the limit is %d",
 			count, maxRegistrationNames)
+	}
+	if timeoutMs := registration.PingTimeoutMs; timeoutMs > maxPingTimeoutMs {
+		return fmt.Errorf("the ping timeout is %d ms; the limit is %d ms", timeoutMs, maxPingTimeoutMs)
 	}
 	problems := []error{ValidateName("worker name", registration.WorkerName)}
 	registered := map[PoolKey]bool{}
