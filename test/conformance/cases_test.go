@@ -23,6 +23,7 @@ var independentCases = map[string]func(s suite, workflowID string){
 	"concurrency": checkConcurrency, "client": checkClient, "fence": checkFence,
 	"unknown fields": checkUnknownFields, "defaults": checkDefaults, "inputs": checkInputs, "lossy state": checkLossyState,
 	"timer range": checkTimerRange, "business keys": checkBusinessKeys,
+	"sink requests": checkSinkRequests, "workflow requests": checkWorkflowRequests,
 	"metadata": checkMetadata, "queries": checkQueries,
 }
 

@@ -72,11 +72,13 @@ func runGoWorker(transport string) (err error) {
 	interpreter := workflow.NewType[state]("conformance")
 	interpreter.HandlerTimeout, interpreter.MaxAttempts = 2*time.Second, 3
 	workflow.Handle(interpreter, execute, g.runActions)
+	workflow.HandleReply(interpreter, replyMethod, logReply)
 	resident := workflow.NewType[state]("conformance_resident")
 	resident.SetRun(g.runResident, "singleton")
 	worker := workflow.NewWorker(workflow.Config{Endpoints: endpoints, Name: g.name})
 	worker.Register(interpreter, resident, newValuesType())
 	worker.RegisterSink("conformance", g.deliverEffect)
+	workflow.RegisterReplySink(worker, replySink, g.answerRequest)
 	if transport == "native" {
 		return worker.Run(ctx)
 	}
@@ -157,6 +159,10 @@ func (g *goWorker) runAction(step *workflow.Step[state], next action) (reads []s
 		step.EmitWithKey("conformance", next.Key, next.Value)
 	case "send":
 		step.SendAfter(delay, next.Key, execute.With(next.Actions))
+	case "request_sink":
+		step.RequestSink(replySink, next.Value, workflow.Request{Name: next.Key, ReplyMethod: replyMethod, Timeout: delay})
+	case "request_workflow":
+		step.RequestWorkflow(next.Key, execute.With(next.Actions), workflow.Request{Name: next.Value, ReplyMethod: replyMethod, Timeout: delay})
 	case "set_timer":
 		step.SetTimer(next.Key, delay, execute.With(next.Actions))
 	case "cancel_timer":

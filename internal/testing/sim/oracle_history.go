@@ -51,6 +51,9 @@ func (o *historyOracle) recordRelay(operation *checker.Operation, relayID string
 }
 
 func (o *historyOracle) recordTransfer(transfer *wire.TransferRequest) {
+	if transfer.Type != shipmentType {
+		return
+	}
 	for _, message := range transfer.Messages {
 		cents := int64(binary.BigEndian.Uint64(message.Payload))
 		o.forwardCauses[cents] = append(o.forwardCauses[cents], string(message.Cause))

@@ -64,8 +64,8 @@ func (n *node) connectWorker(connected *worker) {
 		id: dispatch.WorkerID(len(n.sessions) + 1), node: n, worker: connected, nodeProcess: n.process, workerProcess: connected.process,
 	}
 	n.sessions = append(n.sessions, session)
-	registration := &keelsonv1.Registration{WorkerName: connected.name, Sinks: []string{billingSink}}
-	for _, name := range []string{shipmentType, relayType} {
+	registration := &keelsonv1.Registration{WorkerName: connected.name, Sinks: []string{billingSink, providerSink}}
+	for _, name := range []string{shipmentType, relayType, requesterType} {
 		// A parked workflow would need an operator.
 		registration.Types = append(registration.Types, &keelsonv1.WorkflowType{
 			Name: name, HandlerTimeoutMs: uint32(handlerTimeout / time.Millisecond), MaxAttempts: 1000,
@@ -121,6 +121,10 @@ func (s *workerSession) handleBatch(batch *keelsonv1.NodeBatch) {
 		})
 	}
 	for _, delivery := range batch.Deliveries {
+		if delivery.Sink == providerSink {
+			getState[requestOracle](w).runAttempt(s, delivery)
+			continue
+		}
 		result := &keelsonv1.DeliveryResult{Id: delivery.Id}
 		for _, effect := range delivery.Effects {
 			delivered := checker.Delivery{
@@ -162,6 +166,8 @@ func runHandler(w *world, task *keelsonv1.Task) *keelsonv1.TaskResult {
 			Name: fmt.Sprintf("%x", task.Input), DueTime: task.Time + w.drawTailDelay(time.Second).Microseconds(), Method: methodForward, Input: task.Input,
 			Relative: true,
 		}}
+	case methodAsk, methodAnswer, methodReply:
+		getState[requestOracle](w).runHandler(task, result)
 	case methodSetCanary:
 		result.Timers = []*keelsonv1.TimerChange{makeCanaryTimer(task)}
 	case methodForward:
@@ -177,6 +183,11 @@ type workflowOutput struct{ *node }
 func (o workflowOutput) SendToWorker(workerID dispatch.WorkerID, batch *keelsonv1.NodeBatch) {
 	for _, task := range batch.Tasks {
 		o.world.hooks.onTask.notify(task)
+	}
+	for _, delivery := range batch.Deliveries {
+		if delivery.Sink == providerSink {
+			getState[requestOracle](o.world).checkAttempt(delivery.Effects[0].Payload)
+		}
 	}
 	session := o.sessions[workerID-1]
 	session.isBroken = session.isBroken || !sendMessage(o.machine, session.worker.machine, deliverInOrder, batch, session.handleBatch)

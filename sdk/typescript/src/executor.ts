@@ -2,6 +2,7 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import { formatError } from "./encoding.js";
 import {
   type Delivery,
+  DeliveryResultSchema,
   type ItemReadResult,
   type NodeBatch,
   type StepOutcome,
@@ -12,6 +13,7 @@ import {
 } from "./gen/keelson/v1/worker_pb.js";
 import { decodeInput, decodeJson } from "./json.js";
 import type { ConcurrencyLimiter } from "./limiter.js";
+import { decodeReply, encodeOutput, getReplyHandler, PermanentError } from "./request.js";
 import { type ItemReader, Step } from "./step.js";
 import type { Stream } from "./stream.js";
 import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
@@ -109,7 +111,9 @@ export class Executor {
     }
     const readItems: ItemReader = (read) =>
       this.#sendRequest(signal, (id) => this.stream.send({ reads: [{ ...read, id, taskId: task.id }] }));
-    return Step.execute(task, workflow.createState, readItems, signal, this.#findHandler(workflow, task));
+    const result = await Step.execute(task, workflow.createState, readItems, signal, this.#findHandler(workflow, task));
+    for (const { replyTarget } of result.effects) if (replyTarget) getReplyHandler(workflow, replyTarget.method);
+    return result;
   }
 
   /** Applies the concurrency limit of a task or a delivery. If mayNeverEnd is set, it counts for EARLY_LOSS_WINDOW_MS only. */
@@ -125,6 +129,10 @@ export class Executor {
       const handler = this.#residentSteps.get(task.stepRequestId);
       if (!handler) throw new Error(`step request ${task.stepRequestId} was cancelled`);
       return handler;
+    }
+    if (task.reply) {
+      const [handleReply, reply] = [getReplyHandler(workflow, task.method), decodeReply(task.reply, task.input)];
+      return async (step) => void (await handleReply(step, reply));
     }
     // A method name comes from a caller, and must not select an inherited property such as "constructor".
     const handler = Object.hasOwn(workflow.methods, task.method) ? workflow.methods[task.method] : undefined;
@@ -177,7 +185,9 @@ export class Executor {
   }
 
   async #answerDelivery(delivery: Delivery, signal: AbortSignal): Promise<void> {
-    const result = { id: delivery.id, deliveredCount: 0, error: "" };
+    const result = create(DeliveryResultSchema, { id: delivery.id });
+    const timeoutMs = Number(delivery.requestTimeoutMs);
+    const deadline = timeoutMs > 0 ? performance.now() + timeoutMs : Number.POSITIVE_INFINITY;
     try {
       const sink = this.registry.sinks.get(delivery.sink);
       if (!sink) throw new Error(`sink "${delivery.sink}" is not registered`);
@@ -186,21 +196,25 @@ export class Executor {
       for (const { idempotencyKey, payload, metadata } of delivery.effects) {
         signal.throwIfAborted();
         if (result.deliveredCount > 0 && performance.now() - start >= DELIVERY_REPORT_INTERVAL_MS) break;
-        await sink(
+        if (performance.now() >= deadline) throw new Error("the request has timed out");
+        const output = await sink(
           {
             idempotencyKey,
             workflowType: delivery.type,
             workflowId: delivery.workflowId,
             table: delivery.table,
             metadata,
+            failureCount: result.deliveredCount === 0 ? delivery.failureCount : 0,
             payload: decodeJson<never>("payload", payload),
           },
           signal,
         );
+        if (timeoutMs > 0) result.output = encodeOutput(output);
         result.deliveredCount++;
       }
     } catch (error) {
       result.error = formatError(error);
+      result.isPermanent = error instanceof PermanentError;
     }
     this.stream.send({ deliveryResults: [result] });
   }

@@ -13,6 +13,7 @@ export type { Item } from "./gen/keelson/v1/store_pb.js";
 export { type DescribeResponse, WorkflowStatus, type WorkflowSummary } from "./gen/keelson/v1/workflow_pb.js";
 export { OutcomeUnknownError, type RequestOptions } from "./invoker.js";
 export type { Condition, ExpiryOptions, Mutation, ScanOptions } from "./items.js";
+export { PermanentError, type Reply, type ReplyHandler, type ReplyOptions } from "./request.js";
 export type { Step } from "./step.js";
 export { RegistrationError } from "./stream.js";
 export { runWorker, type WorkerOptions } from "./worker.js";

@@ -21,6 +21,7 @@ import {
 } from "./gen/keelson/v1/worker_pb.js";
 import { type ExpiryOptions, encodeCondition, encodeMutation, type ScanOptions, scanPages } from "./items.js";
 import { encodeJson } from "./json.js";
+import { encodeReplyTarget, type ReplyOptions } from "./request.js";
 import { StoredState } from "./state.js";
 import type { InputOf, MethodName, WorkflowReference } from "./workflow.js";
 
@@ -176,6 +177,30 @@ export class Step<State> {
         delayMs: BigInt(checkDelay(delayMs)),
       }),
     );
+  }
+
+  /** Asks a sink. The attempts have one idempotency key, and wait for no other request. Exactly one reply step follows. */
+  requestSink(sink: string, payload: unknown, options: ReplyOptions & { businessKey?: string }): void {
+    this.#makeRequest(options, () => this.emit(sink, payload, options));
+  }
+
+  /** Is `send` with exactly one reply step, for the handler's output or error. Like a call, it is not retried after an error. */
+  requestWorkflow<W extends WorkflowReference, M extends MethodName<W>>(
+    workflow: W,
+    id: string,
+    method: M,
+    input: InputOf<W, M>,
+    options: ReplyOptions,
+  ): void {
+    this.#makeRequest(options, () => this.send(workflow, id, method, input));
+  }
+
+  #makeRequest(options: ReplyOptions, addEffect: () => void): void {
+    if (!this.#task.acceptsRequests)
+      throw new Error("a request needs cluster version 5; run `keelson cluster finalize-upgrade`");
+    const replyTarget = encodeReplyTarget(options);
+    addEffect();
+    for (const effect of this.#openResult.effects.slice(-1)) effect.replyTarget = replyTarget;
   }
 
   /** Sets or moves the timer with a name. It invokes method at a time, or after a delay in milliseconds. */

@@ -45,12 +45,17 @@ export async function runWorker(options: WorkerOptions): Promise<void> {
 function checkWorkflow({
   name,
   createState,
+  methods,
+  replies = {},
   handlerTimeoutMs = 0,
   maxAttempts = 0,
   residentIds = [],
 }: AnyWorkflow): void {
   checkString("name", name);
   getDefaults(createState);
+  for (const method of Object.keys(replies))
+    if (Object.hasOwn(methods, method))
+      throw new TypeError(`workflow "${name}" has "${method}" in methods and in replies`);
   checkInteger("handlerTimeoutMs", handlerTimeoutMs, 0n, 2n ** 32n - 1n);
   checkInteger("maxAttempts", maxAttempts, 0n, 2n ** 32n - 1n);
   for (const residentId of residentIds) checkString("residentIds", residentId);
@@ -85,9 +90,9 @@ class Worker {
       tables: options.tables,
       sinks: Object.keys(sinks),
       supportsConcurrencyLimits: true,
-      types: workflows.map(({ name, methods, handlerTimeoutMs, maxAttempts, run, residentIds }) => ({
+      types: workflows.map(({ name, methods, replies, handlerTimeoutMs, maxAttempts, run, residentIds }) => ({
         name,
-        methods: Object.keys(methods),
+        methods: Object.keys({ ...methods, ...replies }),
         handlerTimeoutMs,
         maxAttempts,
         resident: run !== undefined,

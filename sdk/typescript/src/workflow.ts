@@ -1,4 +1,5 @@
 import type { Metadata } from "./encoding.js";
+import type { ReplyHandler } from "./request.js";
 import type { Step } from "./step.js";
 
 /** Runs one step. It may run more than once, and only one run commits: act on the outside through `step.emit`. */
@@ -28,6 +29,8 @@ export interface Workflow<State, Methods extends Handlers<State> = Handlers<Stat
    */
   createState: () => State;
   methods: Methods;
+  /** The handlers of the replies to `step.requestSink` and `step.requestWorkflow`. No call, message or timer can run one. */
+  replies?: Record<string, ReplyHandler<State>>;
   /** The node fences a handler after this time. The default is 30,000. */
   handlerTimeoutMs?: number;
   /** The node parks a workflow after this many consecutive failures. The default is 10. */
@@ -80,9 +83,14 @@ export interface SinkEffect<Payload> {
   workflowId: string;
   table: string;
   payload: Payload;
+  /** The number of consecutive failed attempts that the node has recorded before this one. */
+  failureCount: number;
   /** That of the step that emitted the effect. */
   metadata: Metadata;
 }
 
-/** Receives effects at least once, in order for each workflow. If it throws, the delivery is repeated. */
-export type Sink<Payload = never> = (effect: SinkEffect<Payload>, signal: AbortSignal) => void | Promise<void>;
+/**
+ * Receives effects at least once, in order for each workflow. If it throws, the delivery is repeated. For a request, its
+ * result is the reply's output, a PermanentError ends the attempts, and signal aborts at the timeout.
+ */
+export type Sink<Payload = never> = (effect: SinkEffect<Payload>, signal: AbortSignal) => unknown;

@@ -4,7 +4,16 @@ import { once } from "node:events";
 import { appendFileSync, existsSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, declareWorkflow, defineWorkflow, runWorker, type SinkEffect, type Step } from "../src/index.js";
+import {
+  Client,
+  declareWorkflow,
+  defineWorkflow,
+  PermanentError,
+  type Reply,
+  runWorker,
+  type SinkEffect,
+  type Step,
+} from "../src/index.js";
 
 interface Action {
   op: string;
@@ -63,6 +72,14 @@ async function executeAction(
       return step.emit("conformance", value, { businessKey: key });
     case "send":
       return step.send(peer, key, "execute", actions, { delayMs: number });
+    case "request_sink":
+      return step.requestSink("conformance_reply", value, { name: key, replyMethod: "log_reply", timeoutMs: number });
+    case "request_workflow":
+      return step.requestWorkflow(peer, key, "execute", actions, {
+        name: value,
+        replyMethod: "log_reply",
+        timeoutMs: number,
+      });
     case "set_timer":
       return step.setTimer(key, number, "execute", actions);
     case "cancel_timer":
@@ -100,10 +117,27 @@ async function executeAction(
   }
 }
 
+function logReply(step: Step<State>, reply: Reply<State>): void {
+  const detail = reply.status === "ok" ? reply.output.log.join() : reply.status === "failed" ? reply.error : "";
+  step.state.log.push(`${reply.name} ${reply.status} ${reply.pendingCount} ${reply.sink}${reply.workflowId} ${detail}`);
+  step.putItem(`key/${reply.name}`, reply.idempotencyKey);
+}
+
+async function answerRequest(effect: SinkEffect<string>, signal: AbortSignal): Promise<State> {
+  const { workflowId, idempotencyKey, payload, failureCount } = effect;
+  recordEvent("attempted", workflowId, idempotencyKey, payload);
+  if (payload === "decline") throw new PermanentError("declined");
+  if (payload === "down" || (payload === "retry" && failureCount === 0)) throw new Error("the provider is down");
+  if (payload === "hang") await waitForAbort(signal);
+  signal.throwIfAborted();
+  return { log: [payload] };
+}
+
 const conformance = defineWorkflow({
   name: "conformance",
   handlerTimeoutMs: 2000,
   maxAttempts: 3,
+  replies: { log_reply: logReply },
   createState: (): State => ({ log: [] }),
   methods: {
     async execute(step, actions: Action[] | null) {
@@ -161,7 +195,7 @@ await runWorker({
   endpoints,
   name,
   workflows: [conformance, resident, values],
-  sinks: { conformance: recordDelivery },
+  sinks: { conformance: recordDelivery, conformance_reply: answerRequest },
   signal: shutdown.signal,
 });
 client.close();
