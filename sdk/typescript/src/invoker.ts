@@ -24,7 +24,7 @@ const TRANSIENT_CODES = [Code.Unavailable, Code.DeadlineExceeded, Code.Canceled]
 /** A repetition would get the same refusal, from a node or from a proxy. */
 export const CREDENTIAL_CODES = [Code.Unauthenticated, Code.PermissionDenied];
 /** With "not-applied", these are the logged result of a request ID, whichever attempt produced it. */
-const LOGGED_CODES = [Code.FailedPrecondition, Code.Aborted, Code.NotFound];
+const LOGGED_CODES = [Code.FailedPrecondition, Code.Aborted];
 
 export interface RequestOptions {
   timeoutMs?: number;
