@@ -146,7 +146,7 @@ func (o *operation) waitAfterShedding() bool {
 	minBackoff := c.streak.RecordShed(time.Since(c.startTime), c.successCount.Load(), random)
 	c.mutex.Unlock()
 	o.updateThrottleTime()
-	o.resend.shedDeadline = time.Now().Add(time.Until(o.deadline) / waitDivisor)
+	o.resend.shedDeadline = time.Now().Add(retry.GetMaxWait(time.Until(o.deadline)))
 	wait.Sleep(o.getBoundedContext(), max(o.retry.DrawBackoff(random), minBackoff))
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -63,14 +64,14 @@ func (l *callLimiter) acquirePermit(ctx context.Context, now time.Time, remainin
 		l.mutex.Unlock()
 		return true
 	}
-	if l.queue.isTooLong(now, remaining) {
+	if l.queue.rejectOperation(now, remaining) {
 		l.mutex.Unlock()
 		return false
 	}
-	waiter := l.queue.addWaiter(now)
+	waiter := l.queue.addWaiter(now, remaining)
 	l.mutex.Unlock()
 
-	timer := time.NewTimer(remaining / waitDivisor)
+	timer := time.NewTimer(retry.GetMaxWait(remaining))
 	defer timer.Stop()
 	select {
 	case <-waiter.granted:

@@ -3,23 +3,23 @@ package client
 import (
 	"container/list"
 	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 )
 
-const (
-	// maxWaitingCount bounds the operations in one permitQueue, and the shed ones that wait to be resent.
-	maxWaitingCount = 8192
-	// An operation is rejected if the oldest waiter has waited for the operation's remaining time divided by
-	// rejectionDivisor. Otherwise it waits for its remaining time divided by waitDivisor.
-	rejectionDivisor = 8
-	waitDivisor      = 2
-)
+// maxWaitingCount bounds the operations in one permitQueue, and the shed ones that wait to be resent.
+const maxWaitingCount = 8192
 
-// permitQueue holds the operations that wait for a limit on calls in flight, oldest first. A caller with a short deadline
-// fails fast, and a bulk loader waits. The mutex of its owner guards it.
-type permitQueue struct{ waiters list.List }
+// permitQueue holds the operations that wait for a limit on calls in flight, oldest first. The mutex of its owner guards it.
+type permitQueue struct {
+	waiters list.List
+	policy  retry.WaitPolicy
+}
 
 type permitWaiter struct {
 	startTime time.Time
+	// remaining is the time from startTime to the operation's deadline.
+	remaining time.Duration
 	element   *list.Element
 	// granted is closed when the waiter has a permit.
 	granted chan struct{}
@@ -27,15 +27,22 @@ type permitWaiter struct {
 
 func (q *permitQueue) isEmpty() bool { return q.waiters.Len() == 0 }
 
-// isTooLong reports whether an operation with the remaining time to its deadline should fail at once.
-func (q *permitQueue) isTooLong(now time.Time, remaining time.Duration) bool {
-	oldest := q.waiters.Front()
-	return oldest != nil &&
-		(q.waiters.Len() >= maxWaitingCount || now.Sub(oldest.Value.(*permitWaiter).startTime) > remaining/rejectionDivisor)
+func (q *permitQueue) describeWaiters() retry.WaitingCalls {
+	if q.isEmpty() {
+		return retry.WaitingCalls{}
+	}
+	oldest := q.waiters.Front().Value.(*permitWaiter)
+	return retry.WaitingCalls{Count: q.waiters.Len(), OldestAge: time.Since(oldest.startTime), OldestTimeout: oldest.remaining}
 }
 
-func (q *permitQueue) addWaiter(now time.Time) *permitWaiter {
-	waiter := &permitWaiter{startTime: now, granted: make(chan struct{})}
+// rejectOperation reports whether an operation with the remaining time to its deadline fails at once.
+func (q *permitQueue) rejectOperation(now time.Time, remaining time.Duration) bool {
+	waiting := q.describeWaiters()
+	return waiting.Count >= maxWaitingCount || waiting.Count > 0 && q.policy.RejectCall(now.Sub(clockOrigin), waiting.OldestAge, remaining)
+}
+
+func (q *permitQueue) addWaiter(now time.Time, remaining time.Duration) *permitWaiter {
+	waiter := &permitWaiter{startTime: now, remaining: remaining, granted: make(chan struct{})}
 	waiter.element = q.waiters.PushBack(waiter)
 	return waiter
 }
@@ -51,6 +58,9 @@ func (q *permitQueue) removeWaiter(waiter *permitWaiter) (isGranted bool) {
 		return true
 	default:
 		q.waiters.Remove(waiter.element)
+		if time.Since(waiter.startTime) >= retry.GetMaxWait(waiter.remaining) {
+			q.policy.RecordFailure(time.Since(clockOrigin), waiter.remaining)
+		}
 		return false
 	}
 }

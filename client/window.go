@@ -32,7 +32,7 @@ type callWindow struct {
 }
 
 func (w *callWindow) tryAcquirePermit(now time.Duration) bool {
-	if !w.queue.isEmpty() || !w.control.HasRoom(now, w.permitCount, 0) {
+	if !w.queue.isEmpty() || !w.control.HasRoom(now, w.permitCount, retry.WaitingCalls{}) {
 		return false
 	}
 	w.permitCount++
@@ -40,7 +40,7 @@ func (w *callWindow) tryAcquirePermit(now time.Duration) bool {
 }
 
 func (w *callWindow) grantPermits() {
-	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.permitCount, w.queue.waiters.Len()) {
+	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.permitCount, w.queue.describeWaiters()) {
 		w.permitCount++
 		w.queue.grantOldest()
 	}
@@ -114,10 +114,10 @@ func readDelays(payload []byte) (reported reportedDelays) {
 func (c *connection) joinWindowQueue(now time.Time, remaining time.Duration, mayReject bool) *permitWaiter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if mayReject && !c.window.isSilent && c.window.queue.isTooLong(now, remaining) {
+	if mayReject && !c.window.isSilent && c.window.queue.rejectOperation(now, remaining) {
 		return nil
 	}
-	waiter := c.window.queue.addWaiter(now)
+	waiter := c.window.queue.addWaiter(now, remaining)
 	c.window.grantPermits()
 	c.startMonitoringLocked()
 	return waiter
@@ -149,7 +149,7 @@ func (o *operation) waitForWindow(target *peer, connected *connection, now time.
 	if waiter == nil {
 		return false, true
 	}
-	timer := time.NewTimer(remaining / waitDivisor)
+	timer := time.NewTimer(retry.GetMaxWait(remaining))
 	defer timer.Stop()
 	_, silent := connected.getSilence()
 	var changed <-chan struct{}

@@ -62,8 +62,7 @@ The model of an overloaded link must keep its queue below 250 ms. It had no back
 
 ## Still open
 
-- A round trip above about 310 ms that lasts for seconds fails calls until it is adopted: half a second's worth at 500 ms. A call waits two round trips, and is refused after an eighth of its timeout.
-- A longer path on which TCP has a backlog for several rounds fails 5 to 6 s of calls. `TestMuchLongerPathFailsNoCall` has both cases.
+- A longer path on which TCP has a backlog for several rounds fails some seconds of calls (`TestLongerPathWithBacklogFailsNoCall`). Without a backlog, a round trip of 500 ms fails none since [calls wait longer](../rehearsal-with-balancing.md).
 - While a queue is confirmed, a step of 45 to 120 ms renews the confirmation, and can hold the limit below 1 until TCP's minimum expires (`TestSlightlyLongerPathAfterBacklogEndsPauses`).
   Hundreds of clients at the lowest limit hold a real queue of that size.
 - TypeScript: 500 ms for 1 s fails 0.2 s of calls, because the spike ends before the third ping.

@@ -27,7 +27,7 @@ const (
 	minConfirmingBacklog, minConfirmingBacklogCount = 200 * time.Millisecond, 2
 	// Without a confirmation, the limit yields so that a call waits for at most maxWaitRoundCount round trips. If the delay
 	// has another cause, a lower limit only divides the throughput. If it is a queue, that stays below a sixteenth of the
-	// timeout times the overload factor, because calls are rejected after a wait of an eighth.
+	// timeout times the overload factor, because only the arrivals of an eighth count.
 	maxWaitRoundCount = 2
 	// A lower QuorumDelay than minQuorumDelay may be a delayed acknowledgement.
 	minQuorumDelay = 45 * time.Millisecond
@@ -106,10 +106,25 @@ func (w *Window) MakeSuccessor() Window {
 	}
 }
 
-// HasRoom reports whether another call may start. waitingCount calls wait for that.
-func (w *Window) HasRoom(now time.Duration, inFlightCount, waitingCount int) bool {
+// WaitingCalls describes the calls that wait for room in a Window.
+type WaitingCalls struct {
+	Count int
+	// OldestAge is the time for which the first has waited, and OldestTimeout what remained to its deadline before that.
+	OldestAge, OldestTimeout time.Duration
+}
+
+// countRecent estimates the arrivals of the last OldestTimeout divided by rejectionDivisor.
+func (c WaitingCalls) countRecent() float64 {
+	if period := c.OldestTimeout / rejectionDivisor; c.OldestAge > period {
+		return float64(c.Count) * float64(period) / float64(c.OldestAge)
+	}
+	return float64(c.Count)
+}
+
+// HasRoom reports whether another call may start.
+func (w *Window) HasRoom(now time.Duration, inFlightCount int, waiting WaitingCalls) bool {
 	return float64(inFlightCount) < w.limit && (w.limit >= 1 || now >= w.resumeTime) ||
-		now >= w.confirmedUntil && waitingCount > maxWaitRoundCount*inFlightCount
+		now >= w.confirmedUntil && waiting.countRecent() > float64(maxWaitRoundCount*inFlightCount)
 }
 
 // IsCongested reports whether a queue has recently held the limit down. Silence then suggests lost packets, not a failure.

@@ -60,11 +60,11 @@ func (m *pathModel) runPhase(delay, jitter, duration time.Duration) (result path
 			c.waiting = append(c.waiting, m.now)
 		}
 		for ; len(c.waiting) > 0; c.waiting = c.waiting[1:] {
-			if m.now-c.waiting[0] > modelWaitLimit {
+			if c.rejectOldest(m.now) {
 				result.failureCount++
 				continue
 			}
-			if !c.window.HasRoom(m.now, c.inFlightCount, len(c.waiting)) {
+			if !c.hasRoom(m.now) {
 				result.lastWaitTime = m.now - startTime
 				break
 			}
@@ -171,11 +171,16 @@ func TestLimitRecoversOnPathThatResemblesQueue(t *testing.T) {
 }
 
 func TestMuchLongerPathFailsNoCall(t *testing.T) {
+	if result := newPathModel(100, true, 0).runPhase(500*time.Millisecond, 0, time.Minute); result.failureCount != 0 {
+		t.Errorf("%d of 6000 calls failed", result.failureCount)
+	}
+}
+
+func TestLongerPathWithBacklogFailsNoCall(t *testing.T) {
 	for name, test := range map[string]struct {
 		delay, jitter     time.Duration
 		backlogRoundCount int
 	}{
-		"long round trip":    {500 * time.Millisecond, 0, 0},
 		"backlog":            {230 * time.Millisecond, 0, 3},
 		"backlog and jitter": {130 * time.Millisecond, 60 * time.Millisecond, 3},
 	} {

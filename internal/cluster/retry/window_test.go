@@ -10,7 +10,7 @@ import (
 )
 
 // linkModel is one link with an unbounded FIFO queue, as TCP makes it look, and clients with an open loop. A call that
-// finds no room in its client's Window waits there for modelWaitLimit. Time advances in steps of 1 ms.
+// finds no room in its client's Window waits there as its WaitPolicy allows. Time advances in steps of 1 ms.
 type linkModel struct {
 	capacity, offeredRate float64
 	// pathDelay, and up to jitter, is the round trip without a queue.
@@ -27,16 +27,28 @@ type linkModel struct {
 	responses    map[time.Duration][]modelCall
 }
 
-const modelWaitLimit, modelTimeout = 625 * time.Millisecond, 5 * time.Second
+const modelTimeout = 5 * time.Second
 
 // modelBufferDelay is the part of the queue that is in the network. The rest waits in the sockets, as a backlog.
 const modelBufferDelay = 200 * time.Millisecond
 
 type modelClient struct {
 	window        Window
+	policy        WaitPolicy
 	inFlightCount int
 	waiting       []time.Duration
 	lastResponse  time.Duration
+}
+
+func (c *modelClient) hasRoom(now time.Duration) bool {
+	return c.window.HasRoom(now, c.inFlightCount, WaitingCalls{Count: len(c.waiting), OldestAge: now - c.waiting[0], OldestTimeout: modelTimeout})
+}
+
+func (c *modelClient) rejectOldest(now time.Duration) bool {
+	if now-c.waiting[0] > GetMaxWait(modelTimeout) {
+		c.policy.RecordFailure(now, modelTimeout)
+	}
+	return c.policy.RejectCall(now, now-c.waiting[0], modelTimeout)
 }
 
 type modelCall struct {
@@ -94,11 +106,11 @@ func (m *linkModel) runPhase(load float64, duration time.Duration) (result model
 
 func (m *linkModel) sendCalls(c *modelClient) (failureCount int) {
 	for ; len(c.waiting) > 0; c.waiting = c.waiting[1:] {
-		if m.now-c.waiting[0] > modelWaitLimit {
+		if c.rejectOldest(m.now) {
 			failureCount++
 			continue
 		}
-		if !m.isUnlimited && !c.window.HasRoom(m.now, c.inFlightCount, len(c.waiting)) {
+		if !m.isUnlimited && !c.hasRoom(m.now) {
 			break
 		}
 		c.inFlightCount++
@@ -140,6 +152,14 @@ func TestOverloadOfLinkEndsWithItsCause(t *testing.T) {
 				t.Error("expected 90% of the capacity with a queue below 250 ms, and no failure 3 s later")
 			}
 		})
+	}
+}
+
+func TestShortOverloadFailsNoCall(t *testing.T) {
+	m := newLinkModel(1, 1000)
+	m.runPhase(0.5, 5*time.Second)
+	if during, after := m.runPhase(2, 2*time.Second), m.runPhase(0.5, 10*time.Second); during.failureRate+after.failureRate != 0 {
+		t.Errorf("during: %+v; after: %+v", during, after)
 	}
 }
 
@@ -187,7 +207,7 @@ func TestSingleDelayHardlyLimitsConnection(t *testing.T) {
 	for _, delay := range []time.Duration{time.Millisecond, time.Second} {
 		w.AddSample(time.Second, RoundSample{StartTime: time.Second, NetworkDelay: delay, InFlightCount: 1})
 	}
-	if !w.HasRoom(time.Second, 1, 0) || w.IsCongested(time.Second) {
+	if !w.HasRoom(time.Second, 1, WaitingCalls{}) || w.IsCongested(time.Second) {
 		t.Errorf("the limit is %v", w.limit)
 	}
 }
@@ -197,7 +217,7 @@ func TestLackOfProcessorTimeNeverPausesConnection(t *testing.T) {
 	for now := time.Duration(0); now < time.Hour; now += time.Second {
 		delay := time.Duration(random.Int64N(int64(time.Second)))
 		w.AddSample(now, RoundSample{StartTime: now, NetworkDelay: delay, QuorumDelay: 40 * time.Millisecond, InFlightCount: 1})
-		if !w.HasRoom(now, minUnconfirmedLimit-1, 0) || w.IsCongested(now) {
+		if !w.HasRoom(now, minUnconfirmedLimit-1, WaitingCalls{}) || w.IsCongested(now) {
 			t.Fatalf("the limit is %v at %v", w.limit, now)
 		}
 	}
