@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 		"cluster/retry/window.go", " || (w.streak.count == 0 || now >= w.confirmedUntil) && now-startTime > idleTarget", "",
 	}}},
 	{name: "unconfirmed-limit-never-yields", testPackage: "cluster/retry", test: "TestLackOfProcessorTimeFailsNoCall", edits: []edit{{
-		"cluster/retry/window.go", "waitingCount > maxWaitRoundCount*inFlightCount", "false",
+		"cluster/retry/window.go", "waiting.countRecent() > float64(maxWaitRoundCount*inFlightCount)", "false",
 	}}},
 	{name: "small-quorum-delay-counts", testPackage: "cluster/retry", test: "TestDelaySpikeBetweenNodesEndsWithItsCause", edits: []edit{{
 		"cluster/retry/window.go", "sample.QuorumDelay < minQuorumDelay", "false",
