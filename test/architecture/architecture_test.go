@@ -35,7 +35,7 @@ var purePackages = []string{
 	"dataplane/workflow/outbox", "dataplane/workflow/record", "dataplane/workflow/schedule", "dataplane/workflow/stuck",
 	"dataplane/workflow/workflowcore",
 	"dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",
-	"dataplane/transfer",
+	"dataplane/staging", "dataplane/transfer",
 	"dataplane/entrylog",
 	"manager/consensus", "manager/managercore", "manager/placement", "manager/state", "manager/view", "manager/nodes",
 	"manager/weight",

@@ -22,7 +22,7 @@ var importTable = map[string]importRule{
 	"dataplane": {
 		// replica follows the services, which therefore reach it only through the interfaces of partition.
 		order: `partition job kv workflow/record workflow/dispatch workflow/schedule workflow/stuck workflow/outbox
-			workflow/activation workflow/maintenance workflow/workflowcore loading entrylog transfer replica shard`,
+			workflow/activation workflow/maintenance staging workflow/workflowcore loading entrylog transfer replica shard`,
 		dependencies: "cluster storage/run",
 	},
 	"storage": {

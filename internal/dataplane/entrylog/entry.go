@@ -57,7 +57,7 @@ func Decode(entry *wire.Entry) (content Content, err error) {
 		err = content.Scrub.UnmarshalVT(entry.Payload)
 	case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE:
 		content.StartsTerm = true
-	case wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
+	case wire.EntryKind_ENTRY_KIND_CONFIG_FINAL, wire.EntryKind_ENTRY_KIND_SPLIT:
 	default:
 		err = fmt.Errorf("unknown kind %d of the entry at index %d", entry.Kind, entry.Index)
 	}
@@ -127,9 +127,10 @@ func ChangesRows(entry *wire.Entry) bool {
 	return len(GetBatch(entry)) > 0 || entry.Kind == wire.EntryKind_ENTRY_KIND_EXTENT
 }
 
-// IsConfiguration reports whether entry is a ConfigChange or a ConfigFinal.
+// IsConfiguration reports whether entry is a ConfigChange, a ConfigFinal or a SPLIT entry.
 func IsConfiguration(entry *wire.Entry) bool {
-	return entry.Kind == wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE || entry.Kind == wire.EntryKind_ENTRY_KIND_CONFIG_FINAL
+	return entry.Kind == wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE || entry.Kind == wire.EntryKind_ENTRY_KIND_CONFIG_FINAL ||
+		entry.Kind == wire.EntryKind_ENTRY_KIND_SPLIT
 }
 
 // DecodeConfiguration returns nil unless entry is a valid configuration entry.

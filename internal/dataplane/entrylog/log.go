@@ -50,6 +50,11 @@ func (l *Log) GetBase() *wire.LogBase { return l.base }
 // GetBaseIndex returns the index of GetBase.
 func (l *Log) GetBaseIndex() id.Index { return id.Index(l.base.Index) }
 
+// GetFirstIndex returns the base with which the partition's logs have started: 1, or the index of its parent's SPLIT entry.
+func (l *Log) GetFirstIndex() id.Index {
+	return id.Index(max(l.base.Configuration.GetOrigin().GetIndex(), 1))
+}
+
 // CountEntries returns the number of entries after the base.
 func (l *Log) CountEntries() int { return len(l.positions) }
 

@@ -6,11 +6,14 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// shareEqualParts points decoded at the equal members and table of previous, which may be nil. Neither kind is ever
+// shareEqualParts points decoded at the equal members, table and origin of previous, which may be nil. None is ever
 // modified, and their copies would be a fifth of an idle replica's memory.
 func shareEqualParts(decoded, previous *wire.Configuration) {
 	if proto.Equal(decoded.Table, previous.GetTable()) {
 		decoded.Table = previous.GetTable()
+	}
+	if proto.Equal(decoded.Origin, previous.GetOrigin()) {
+		decoded.Origin = previous.GetOrigin()
 	}
 	for _, voters := range [][]*wire.Member{decoded.OldVoters, decoded.NewVoters} {
 		for index, voter := range voters {

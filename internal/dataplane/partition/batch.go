@@ -42,6 +42,11 @@ func (b *Batch) Delete(key []byte) { b.appendMutation(OperationDelete, key) }
 // DeleteRange appends a mutation that removes the keys in [start, end).
 func (b *Batch) DeleteRange(start, end []byte) { b.appendMutation(OperationDeleteRange, start, end) }
 
+// Add appends mutation.
+func (b *Batch) Add(mutation Mutation) {
+	b.appendMutation(mutation.Operation, mutation.Key, mutation.Value)
+}
+
 func (b *Batch) appendMutation(operation Operation, key []byte, valueParts ...[]byte) {
 	valueLength := 0
 	for _, part := range valueParts {

@@ -38,7 +38,12 @@ type Store interface {
 	// InstallExtent is ReplaceRange for puts that are a portable extent, which has passed run.VerifyPortable. Unless
 	// progress.Restoring is set, it may reuse the memory of extent.
 	InstallExtent(partition id.Partition, keyRange keys.Range, extent []byte, progress *wire.Progress)
-	// HasChunkBacklog reports whether so much of what these two methods took waits for the disk that copies must pause.
+	// PinRows saves progress, and returns the partition's present rows. The caller releases them or passes them to InstallClone.
+	PinRows(partition id.Partition, progress *wire.Progress) PinnedRows
+	// InstallClone replaces the content of keyRange with the rows that source has in cloned, and saves progress. It takes
+	// ownership of source. The rows must not be read before the driver's next flush.
+	InstallClone(partition id.Partition, keyRange keys.Range, source PinnedRows, cloned keys.RangeSet, progress *wire.Progress)
+	// HasChunkBacklog reports whether so much of what ReplaceRange and InstallExtent took waits for the disk that copies must pause.
 	HasChunkBacklog() bool
 	// WriteBackPartition makes the driver's next flush cover all earlier calls for partition.
 	WriteBackPartition(partition id.Partition)

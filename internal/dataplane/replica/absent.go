@@ -18,6 +18,8 @@ type absentReplicas struct {
 	// firstNumber is the lowest number of the manager's generation. A rebuilt manager cannot list the promises of
 	// the earlier ones.
 	firstNumber id.ConfigurationNumber
+	// storeLevel is the doubt about the whole WAL at the admission.
+	storeLevel wire.DoubtLevel
 }
 
 // absentDoubt belongs to a member that an earlier process may have held.
@@ -34,6 +36,7 @@ func (h *Host) admitAbsentReplicas(
 ) {
 	h.absent.firstNumber = id.ConfigurationNumber(admission.GetFirstNumber())
 	unlistedLevel := getLevel(unlistedPartitions)
+	h.absent.storeLevel = unlistedLevel
 	for _, index := range h.listAbsentIndexes(admission, isLocal) {
 		partitionID := id.Partition(admission.Partitions[index])
 		h.absent.addDoubt(partitionID, absentDoubt{
@@ -90,12 +93,16 @@ func (a *absentReplicas) addDoubt(partitionID id.Partition, absent absentDoubt) 
 	}
 }
 
-// takeDoubt returns the doubt of a replica that has just been created.
-func (a *absentReplicas) takeDoubt(partitionID id.Partition, replicaID id.Replica) (absent absentDoubt, isInDoubt bool) {
+// takeDoubt returns the doubt of a replica that has just been created. origin is nil unless it is the child of a split.
+func (a *absentReplicas) takeDoubt(partitionID id.Partition, replicaID id.Replica, origin *wire.Split) (absent absentDoubt, isInDoubt bool) {
 	absent, isInDoubt = a.doubts[partitionID]
 	delete(a.doubts, partitionID)
 	if !isInDoubt && replicaID.IsInitial() {
 		absent, isInDoubt = a.doubts[unlistedPartitions]
+	}
+	if !isInDoubt && replicaID.IsInitial() && origin != nil && id.ConfigurationNumber(origin.Number) < a.firstNumber {
+		// A rebuilt manager can take its list for complete before it learns of a split, and the evidence is then cleared.
+		return absentDoubt{number: a.firstNumber, level: max(a.storeLevel, wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN)}, true
 	}
 	return absent, isInDoubt
 }

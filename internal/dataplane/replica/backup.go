@@ -80,7 +80,7 @@ func (p *Primary) RaiseAge(age id.Time) { p.clock.ageOffset += max(age-p.GetAge(
 func (p *Primary) markBackupControlLost(discarded keys.RangeSet, batch *partition.Batch) {
 	key := keys.AppendPartitionPrefix(nil, p.GetOwnArea(), keys.KindBackupControl)
 	_, isDiscarded := discarded.FindOverlap(keys.Range{Start: key, End: keys.MakeSuccessor(key)})
-	if isDiscarded && p.GetID().GetIndex() == 0 {
+	if isDiscarded && keys.GetHash(p.GetRange().Start) == 0 {
 		batch.Put(key, mustMarshal(&wire.BackupControl{IsScheduleLost: true}))
 	}
 }

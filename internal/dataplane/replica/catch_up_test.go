@@ -457,7 +457,7 @@ func TestDeleteReachesOnlyFullVoter(t *testing.T) {
 	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
 	c.advanceTime(time.Minute)
 	var violation error
-	if _, found := c.nodes[2].store.Rows.Get(makeKey("a")); found {
+	if _, found := c.nodes[2].store.GetRows(testPartition).Get(makeKey("a")); found {
 		violation = errors.New("the full voter still has the item one minute after its deletion")
 	}
 	knownbug.ExpectFailure(t, violation)

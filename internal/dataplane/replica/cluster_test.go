@@ -145,6 +145,7 @@ func (n *testNode) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Durati
 	return 10 * time.Millisecond
 }
 func (n *testNode) RaisePeerHighWaterMark(id.Store, id.Position) {}
+func (n *testNode) RequestClone(transfer.CloneRequest)           {}
 func (n *testNode) ReportDamage(transfer.DamageReport)           {}
 func (n *testNode) HandleDivergence(id.Partition)                { n.hasDiverged = true }
 func (n *testNode) StartPrimary(partition.Primary)               {}
@@ -357,7 +358,7 @@ func (c *testCluster) requireOutcome(actual *outcome, expected outcome) {
 
 func (c *testCluster) requireValue(index int, name, expected string) {
 	c.t.Helper()
-	if actual, _ := c.nodes[index].store.Rows.Get(makeKey(name)); string(actual) != expected {
+	if actual, _ := c.nodes[index].store.GetRows(testPartition).Get(makeKey(name)); string(actual) != expected {
 		c.t.Fatalf("node %d has %q for key %q, expected %q", index, actual, name, expected)
 	}
 }
@@ -365,8 +366,8 @@ func (c *testCluster) requireValue(index int, name, expected string) {
 func (c *testCluster) requireSameData(first, second int) {
 	c.t.Helper()
 	keyRange := keys.MakePartitionRange(testPartition, layout.New(1))
-	firstRows := c.nodes[first].store.Rows.List(keyRange)
-	secondRows := c.nodes[second].store.Rows.List(keyRange)
+	firstRows := c.nodes[first].store.GetRows(testPartition).List(keyRange)
+	secondRows := c.nodes[second].store.GetRows(testPartition).List(keyRange)
 	if !reflect.DeepEqual(firstRows, secondRows) {
 		c.t.Fatalf("node %d has %q, node %d has %q", first, firstRows, second, secondRows)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -27,8 +28,10 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		r.handleDelete(command)
 		return
 	}
-	replacesTombstone := command.ReplacesTombstone && r != nil && r.role == roleTombstone && !r.isTableDropped &&
-		id.ConfigurationNumber(command.Number) > r.promised
+	// A tombstone that precedes the command's origin belongs to a split that a forced recovery has lost.
+	replacesTombstone := r != nil && r.role == roleTombstone && !r.isTableDropped &&
+		(command.ReplacesTombstone && id.ConfigurationNumber(command.Number) > r.promised ||
+			id.ConfigurationNumber(command.Configuration.GetOrigin().GetNumber()) > r.promised)
 	if replacesTombstone && !r.checkpoint.isDropDurable {
 		// After a crash, the new replica would find the deleted data. The manager repeats its command.
 		h.needsCheckpoint = h.needsCheckpoint || !r.checkpoint.isDropped
@@ -36,21 +39,17 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	}
 	if (r == nil || replacesTombstone) && command.Type == wire.CommandType_COMMAND_TYPE_SEAL && replicaID.IsInitial() &&
 		command.Configuration.GetTable() != nil {
-		if r == nil {
-			r = h.addReplica(partitionID)
-		}
-		r.setRole(roleSecondary)
-		r.copyEpoch = 0
-		r.id = replicaID
-		r.promised = id.InitialNumber
-		r.replaceLog(&wire.LogBase{Index: 1, Number: uint64(id.InitialNumber), Configuration: command.Configuration})
-		r.restart.admitCreatedReplica()
+		r = h.createInitialMember(r, command)
 	}
 	switch {
 	case r == nil:
 		h.environment.SendResponse(&wire.ReplicaResponse{Type: wire.ResponseType_RESPONSE_TYPE_ABSENT, Partition: command.Partition, Number: command.Number})
 	case r.role == roleTombstone || r.id != replicaID:
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
+	case command.Type == wire.CommandType_COMMAND_TYPE_SEAL && id.ConfigurationNumber(command.Number) >= r.promised &&
+		r.hasOtherOrigin(command.Configuration.GetOrigin().GetNumber()):
+		r.quarantineForConflict(nil)
+		r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
 	case command.Abandon:
 		r.handleAbandon(command)
 	case command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
@@ -75,7 +74,22 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		r.primary.setLearners(command.Learners)
 	case command.Type == wire.CommandType_COMMAND_TYPE_DISCARD_RANGES:
 		r.primary.discarder.discardRanges(command)
+	case command.Type == wire.CommandType_COMMAND_TYPE_PREPARE_SPLIT, command.Type == wire.CommandType_COMMAND_TYPE_SPLIT:
+		r.primary.splitter.handleCommand(command)
 	}
+}
+
+// createInitialMember replaces r, which is nil or a tombstone.
+func (h *Host) createInitialMember(r *replica, seal *wire.ReplicaCommand) *replica {
+	if r == nil {
+		r = h.addReplica(id.Partition(seal.Partition))
+	}
+	base := makeInitialBase(seal.Configuration)
+	r.setRole(roleSecondary)
+	r.id, r.promised, r.copyEpoch = id.Replica(seal.ReplicaId), id.ConfigurationNumber(base.Number), 0
+	r.restartAt(base)
+	r.restart.admitCreatedReplica()
+	return r
 }
 
 // ListReplicas returns a STATUS response for every replica and an ABSENT response for every tombstone and
@@ -114,7 +128,7 @@ func (r *replica) handleSeal(number id.ConfigurationNumber) {
 		r.promotable = number
 	}
 	r.restart.noteSeal()
-	r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, number)
+	r.cloneWait.answerSeal()
 }
 
 func (r *replica) handlePromote(command *wire.ReplicaCommand) {
@@ -152,7 +166,7 @@ func (r *replica) handleDelete(command *wire.ReplicaCommand) {
 	case r.isTableDropped:
 	case command.Type == wire.CommandType_COMMAND_TYPE_DROP:
 		r.isTableDropped = true
-		r.becomeTombstone(r.getConfiguration())
+		r.becomeTombstone(omitSplits(r.getConfiguration()))
 	case isVacant && replicaID > r.id, !isVacant && replicaID == r.id &&
 		r.promised <= id.ConfigurationNumber(configuration.GetNumber()):
 		reason := r.history.findReasonToKeep(configuration, command.Lineage)
@@ -165,6 +179,7 @@ func (r *replica) handleDelete(command *wire.ReplicaCommand) {
 			r.enterQuarantine(reason, configuration.GetRecoveryCount())
 			return
 		}
+		configuration.Origin = cmp.Or(configuration.Origin, r.getConfiguration().GetOrigin())
 		r.becomeTombstone(configuration)
 	case !isVacant && replicaID == r.id:
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))

@@ -127,7 +127,7 @@ func (c *confirmation) completeReads() {
 
 func (c *confirmation) failReads() {
 	reads := c.reads
-	c.reads = nil
+	c.reads, c.waitStart = nil, 0
 	c.primary.host.waitingReadCount -= len(reads)
 	for _, read := range reads {
 		read.done(false)

@@ -46,6 +46,7 @@ func (o dataOwner) AnnounceStatus() {
 
 func (o dataOwner) HandleCopyEnd() {
 	o.replica.hasGap = false
+	o.replica.cloneWait.continueWait()
 	o.replica.secondary.requestAcknowledgement()
 }
 

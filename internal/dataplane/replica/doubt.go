@@ -126,7 +126,7 @@ func (s *restartState) admitCreatedReplica() {
 	r := s.replica
 	s.doubt = nil
 	s.minimumNumber = 0
-	if absent, isInDoubt := r.host.absent.takeDoubt(r.partition, r.id); isInDoubt {
+	if absent, isInDoubt := r.host.absent.takeDoubt(r.partition, r.id, r.getConfiguration().GetOrigin()); isInDoubt {
 		s.startDoubt(absent.number, absent.level)
 	}
 	s.saveDoubt()

@@ -222,8 +222,8 @@ func (f *follower) handleMissing() {
 	case f.isLearner() && slices.ContainsFunc(p.members.followers, (*follower).isVoterWithPausedCopy):
 		// The stable index may not reach ConfigFinal until the learner is a voter. hasConsistentQuorum restores its invariant.
 		f.sendReset(p.finalIndex, false)
-	case f.Replica.IsInitial() && r.log.GetBaseIndex() == 1:
-		f.sendReset(1, false)
+	case f.Replica.IsInitial() && r.log.GetBaseIndex() == r.log.GetFirstIndex():
+		f.sendReset(r.log.GetFirstIndex(), false)
 	case f.Replica.IsInitial():
 		f.sendReset(r.stable, false)
 	}

@@ -18,6 +18,6 @@ func TestDeleteOfFullPrimaryReachesFullVoter(t *testing.T) {
 	c.nodes[0].diskState = partition.DiskFull
 	c.requireOutcome(c.putValue(0, "a", ""), outcomeSucceeded)
 	c.advanceTime(time.Minute)
-	_, found := full.store.Rows.Get(makeKey("a"))
+	_, found := full.store.GetRows(testPartition).Get(makeKey("a"))
 	testutil.RequireValue(t, "the presence of the deleted item on the full voter", found, false)
 }

@@ -54,6 +54,8 @@ type Config struct {
 	// returns its completion. After a miss it has changed nothing. It is nil if no service runs on the primaries.
 	// lost holds discarded, and the ranges that later batches of the same command delete.
 	PrepareDiscard func(primary partition.Primary, discarded, lost keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool)
+	// StartStaging begins the preparation of a split. See staging.Stager.Start. It is nil if no service runs on the primaries.
+	StartStaging func(primary partition.Primary, sliceBytes int, onResult func()) partition.Staging
 	// These fields are those of transfer.Config.
 	DamageLog                 partition.DamageLog
 	ChunkBytes, MaxChunkBytes int
@@ -277,7 +279,7 @@ func (h *Host) GetStatistics() Statistics {
 			statistics.Quarantined++
 			continue
 		}
-		if r.restart.doubt != nil {
+		if r.restart.doubt != nil && !r.data.IsRetired() {
 			statistics.InDoubt++
 		}
 		if r.role != roleTombstone {

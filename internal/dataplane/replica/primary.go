@@ -35,6 +35,12 @@ const (
 	primaryServing
 	// primaryReady also lets the manager finalize its configuration.
 	primaryReady
+	// primaryDraining has stopped serving for good, and waits until it can append SPLIT.
+	primaryDraining
+	// primarySplitting has appended SPLIT.
+	primarySplitting
+	// primarySplit has applied SPLIT, or its ConfigChange entry after that. It only replicates.
+	primarySplit
 	// primaryStopped is detached from its replica.
 	primaryStopped
 )
@@ -68,6 +74,7 @@ type Primary struct {
 	// proposedHorizon is nil until the term has an expiry entry.
 	proposedHorizon partition.Horizon
 	discarder       discarder
+	splitter        splitter
 
 	nextReadyResponse, nextStallResponse time.Duration
 }
@@ -88,13 +95,13 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: command.OldVoters, NewVoters: command.NewVoters, PrimaryNodeId: uint64(h.config.Node),
 			Table: command.Table, RecoveryCount: command.RecoveryCount, Forks: r.history.makeForks(promotion),
-			SuspectedNumber: command.SuspectedNumber,
+			SuspectedNumber: command.SuspectedNumber, Split: r.getConfiguration().GetSplit(), Origin: r.getConfiguration().GetOrigin(),
 		},
 	}
 	p.verification = transfer.MakeVerification(&r.data)
 	p.loader.SetTable(r.partition.GetTable())
 	p.voterSetHash = hashVoterSet(command.NewVoters)
-	p.confirmation.primary, p.discarder.primary = p, p
+	p.confirmation.primary, p.discarder.primary, p.splitter.primary = p, p, p
 	r.setRole(rolePrimary)
 	r.primary = p
 	p.loader.SetHorizon(r.data.GetHorizon())
@@ -128,7 +135,7 @@ func (p *Primary) updateMembers() {
 func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
 	r := p.replica
 	h := p.host
-	if p.state == primaryStopped {
+	if p.state >= primaryDraining && kind != wire.EntryKind_ENTRY_KIND_SPLIT {
 		panic("proposal on a stopped primary of partition " + r.partition.String())
 	}
 	index := r.log.GetLastIndex() + 1
@@ -159,7 +166,7 @@ func (p *Primary) advanceCommit() {
 		return
 	}
 	r.commit = max(r.commit, agreed)
-	r.stable = max(r.stable, min(r.commit, findAgreed(&p.members, p.members.quorum, r.durableIndex, getConsistentMatch)))
+	r.stable = max(r.stable, min(r.getStableLimit(), findAgreed(&p.members, p.members.quorum, r.durableIndex, getConsistentMatch)))
 	r.retain = r.durableIndex
 	for _, f := range p.members.followers {
 		r.retain = min(r.retain, f.match)
@@ -173,6 +180,7 @@ func (p *Primary) advanceCommit() {
 		p.state = primaryReady
 		p.respondReady()
 	}
+	p.splitter.advanceSplit()
 }
 
 func getConsistentMatch(f *follower) id.Index { return f.consistentMatch }
@@ -211,12 +219,15 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 	}
 	p.addUnappliedBytes(-len(entry.Payload) - entrylog.OverheadBytes)
 	p.overlay.removeEntry(entry)
-	switch index {
-	case p.changeIndex:
+	switch {
+	case entry.Kind == wire.EntryKind_ENTRY_KIND_SPLIT, index == p.changeIndex && p.configuration.Split != nil:
+		p.state = primarySplit
+		p.respondReady()
+	case index == p.changeIndex:
 		p.startClock()
 		p.state = primaryServing
 		h.config.Observer.StartPrimary(p)
-	case p.finalIndex:
+	case index == p.finalIndex:
 		p.updateMembers()
 		r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 	}
@@ -227,11 +238,16 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 	p.completions = fifo.DropPrefix(p.completions, count)
 }
 
+// respondReady sends READY or SPLIT_COMMITTED, if the term has reached one of them.
 func (p *Primary) respondReady() {
-	if p.state == primaryReady {
-		p.replica.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_READY, p.replica.promised)
-		p.nextReadyResponse = p.host.now + readyResponseInterval
+	responseType := wire.ResponseType_RESPONSE_TYPE_READY
+	if p.state == primarySplit {
+		responseType = wire.ResponseType_RESPONSE_TYPE_SPLIT_COMMITTED
+	} else if p.state != primaryReady {
+		return
 	}
+	p.replica.responder.sendResponse(responseType, p.replica.promised)
+	p.nextReadyResponse = p.host.now + readyResponseInterval
 }
 
 // finalizeConfiguration leaves the joint phase after the manager has made this configuration current.
@@ -244,6 +260,7 @@ func (p *Primary) finalizeConfiguration() {
 		p.finalIndex = p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL, mustMarshal(&wire.Configuration{
 			Number: change.Number, NewVoters: change.NewVoters, PrimaryNodeId: change.PrimaryNodeId,
 			Table: change.Table, RecoveryCount: change.RecoveryCount, Forks: change.Forks, SuspectedNumber: change.SuspectedNumber,
+			Origin: change.Origin,
 		}))
 		p.updateMembers()
 	}
@@ -256,7 +273,9 @@ func (p *Primary) isFinalized() bool {
 }
 
 func (p *Primary) setLearners(learners []*wire.Member) {
-	p.learners = learners
+	if p.state < primaryDraining {
+		p.learners = learners
+	}
 	p.updateMembers()
 	p.replica.scheduleMaintenance()
 	p.replica.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.replica.promised)
@@ -264,17 +283,22 @@ func (p *Primary) setLearners(learners []*wire.Member) {
 
 // stopServing ends the term. The replica never serves under this number again.
 func (p *Primary) stopServing() {
-	wasServing := p.isServing()
-	p.state = primaryStopped
 	p.replica.setRole(roleSecondary)
 	p.addUnappliedBytes(-p.unappliedBytes)
 	p.replica.log.EvictThrough(&p.host.entryCache, p.replica.getApplied())
+	p.verification.Stop()
+	p.stopServices(primaryStopped)
+}
+
+// stopServices fails the waiting requests, and enters next.
+func (p *Primary) stopServices(next primaryState) {
+	wasServing := p.isServing()
+	p.state = next
 	for _, completion := range p.completions {
 		completion.done(false)
 	}
 	p.completions = nil
 	p.confirmation.failReads()
-	p.verification.Stop()
 	p.loader.Stop()
 	if wasServing {
 		p.host.config.Observer.StopPrimary(p)
@@ -291,14 +315,18 @@ func (p *Primary) flushMessages() {
 func (p *Primary) handleTick() {
 	r := p.replica
 	h := p.host
-	isActive := p.writeWaitStart != 0 || p.finalIndex == 0
+	if p.splitter.handleTick(); p.state == primaryStopped {
+		return
+	}
+	awaitsManager := p.finalIndex == 0 || p.state > primaryDraining
+	isActive := p.writeWaitStart != 0 || awaitsManager
 	for _, f := range p.members.followers {
 		isActive = f.handleTick() || isActive
 	}
 	p.evictEntries()
 	p.confirmation.hedgeRound()
 	p.verification.Continue()
-	if p.finalIndex == 0 && h.now >= p.nextReadyResponse {
+	if awaitsManager && h.now >= p.nextReadyResponse {
 		p.respondReady()
 	}
 	if (p.areWritesStalled() || p.AreReadsStalled()) && h.now >= p.nextStallResponse {

@@ -327,7 +327,7 @@ func TestScrubFindsDivergedReplica(t *testing.T) {
 		c := newTestCluster(t)
 		c.putValue(0, "a", "1")
 		c.advanceTime(time.Second)
-		c.nodes[damaged].store.Rows.Set(memstore.Row{Key: makeKey("a"), Value: []byte("2")})
+		c.nodes[damaged].store.GetRows(testPartition).Set(memstore.Row{Key: makeKey("a"), Value: []byte("2")})
 		c.nodes[0].host.StartScrub()
 		c.advanceTime(time.Second)
 		for index, node := range c.nodes {

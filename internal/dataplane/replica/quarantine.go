@@ -55,7 +55,7 @@ func (r *replica) handleQuarantinedCommand(command *wire.ReplicaCommand) {
 		return
 	case isAddressed && command.Type == wire.CommandType_COMMAND_TYPE_DELETE_QUARANTINED && number == r.promised:
 		// A release raises the promised number, so a delayed command cannot delete a later quarantine of this replica.
-		r.becomeTombstone(r.getConfiguration())
+		r.becomeTombstone(omitSplits(r.getConfiguration()))
 	}
 	r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, number)
 }

@@ -62,6 +62,7 @@ type replica struct {
 
 	logSource logSource
 	backfill  backfill
+	cloneWait cloneWait
 
 	checkpoint checkpointState
 
@@ -72,7 +73,7 @@ type replica struct {
 func (h *Host) newReplica(partitionID id.Partition, log entrylog.Log) *replica {
 	r := &replica{host: h, partition: partitionID, log: log}
 	r.secondary.replica, r.history.replica, r.logSource.replica, r.responder.replica = r, r, r, r
-	r.restart.replica, r.backfill.replica = r, r
+	r.restart.replica, r.backfill.replica, r.cloneWait.replica = r, r, r
 	r.data.Initialize(h.transfers, dataOwner{r}, partitionID, &r.log)
 	return r
 }
@@ -119,6 +120,7 @@ func (r *replica) handleTick() {
 	r.restart.handleTick()
 	if !r.host.isStopped {
 		r.data.HandleTick()
+		r.cloneWait.continueWait()
 	}
 	switch {
 	case r.role == roleQuarantined:
@@ -200,7 +202,7 @@ func (r *replica) leaveTerm() {
 		r.setRole(roleSecondary)
 	}
 	r.prefetch = nil
-	r.promotable = 0
+	r.promotable, r.cloneWait.number = 0, 0
 	r.responder.pending = nil
 	r.secondary = secondary{replica: r}
 	if r.restart.doubt != nil {

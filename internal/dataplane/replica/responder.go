@@ -50,7 +50,7 @@ func (s *responder) makeResponse(responseType wire.ResponseType, number id.Confi
 	}
 	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS
 	if isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_SEALED ||
-		responseType == wire.ResponseType_RESPONSE_TYPE_ABSENT {
+		responseType == wire.ResponseType_RESPONSE_TYPE_ABSENT || responseType == wire.ResponseType_RESPONSE_TYPE_SPLIT_COMMITTED {
 		response.Configuration = r.getConfiguration()
 	}
 	if r.role == rolePrimary && (isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_STALLED) {

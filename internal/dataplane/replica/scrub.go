@@ -31,7 +31,7 @@ type scrubBallot struct {
 func (h *Host) StartScrub() (hasPrimary bool) {
 	var first, next *replica
 	for _, r := range h.replicas {
-		if r.role != rolePrimary || !r.primary.isFinalized() {
+		if r.role != rolePrimary || !r.primary.isFinalized() || !r.primary.isServing() {
 			continue
 		}
 		if first == nil || r.partition < first.partition {

@@ -60,12 +60,19 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 		panic("partition " + p.replica.partition.String() + ": proposal after a read of a row that is not loaded")
 	}
 	p.host.writeShares.AddUsage(p.GetID().GetTable(), len(batch), writeShareBytes)
+	var copies partition.Batch
+	if p.splitter.staging != nil {
+		batch, copies = p.splitter.mirrorBatch(batch)
+	}
 	if len(batch) > entrylog.MaxCopiedPayloadBytes {
 		batch = slices.Clone(batch)
 	}
 	index := p.appendEntry(wire.EntryKind_ENTRY_KIND_WRITE, batch)
 	if done != nil {
 		p.completions = append(p.completions, indexedCompletion{index, done})
+	}
+	if len(copies) > 0 {
+		p.appendEntry(wire.EntryKind_ENTRY_KIND_WRITE, slices.Clone(copies))
 	}
 }
 

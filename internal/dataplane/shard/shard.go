@@ -22,7 +22,7 @@ import (
 
 // Config holds the dependencies of a Shard.
 type Config struct {
-	// Host configures the replicas. Its Observer and PrepareDiscard are set by New.
+	// Host configures the replicas. Its Observer, PrepareDiscard and StartStaging are set by New.
 	Host replica.Config
 	// Workflows configures the workflow service. Its Items and Now are set by New.
 	Workflows workflowcore.Config
@@ -50,6 +50,7 @@ func New(config Config) *Shard {
 	s.Workflows = workflowcore.NewService(config.Workflows)
 	config.Host.Observer = s
 	config.Host.PrepareDiscard = s.prepareDiscard
+	config.Host.StartStaging = s.Workflows.StartStaging
 	s.Host = replica.NewHost(config.Host)
 	return s
 }
@@ -111,15 +112,16 @@ func (s *Shard) GetDeadline() time.Duration {
 // HandleRequest serves a request for a partition of this shard, and takes ownership of it.
 func (s *Shard) HandleRequest(request *wire.Request, respond partition.Responder) {
 	primary, hint := s.FindPrimary(id.Partition(request.Partition))
+	isSplit := primary == nil && s.IsSplit(id.Partition(request.Partition))
 	if request.Locate {
 		if primary != nil {
 			hint = &wire.PrimaryHint{Number: uint64(primary.GetNumber()), NodeId: uint64(s.config.Host.Node)}
 		}
-		respond(&wire.Response{Primary: hint})
+		respond(&wire.Response{Primary: hint, IsSplit: isSplit})
 		return
 	}
 	if primary == nil {
-		respond(&wire.Response{Code: wire.Code_CODE_NOT_PRIMARY, Primary: hint})
+		respond(&wire.Response{Code: wire.Code_CODE_NOT_PRIMARY, Primary: hint, IsSplit: isSplit})
 		return
 	}
 	if table := primary.GetTable(); table.GetSettings().GetRestoring() {

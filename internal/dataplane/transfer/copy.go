@@ -33,14 +33,17 @@ type copyState struct {
 	isRewound   bool
 	// isComplete is true once the copy waits for its flush.
 	isComplete bool
+	clone      cloneState
 }
 
 // StartCopy treats all rows as missing.
 func (d *Data) StartCopy() {
 	d.progress.CopyCursor = d.keyRange.Start
 	d.progress.CopiedBytes = 0
-	d.host.statistics.CopiesStarted++
 	d.continueCopy()
+	if !d.canClone() {
+		d.host.statistics.CopiesStarted++
+	}
 }
 
 func (d *Data) continueCopy() {

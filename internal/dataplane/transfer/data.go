@@ -129,10 +129,16 @@ func (d *Data) ListActiveHolds(age id.Time) []*wire.LogHold {
 
 // GetApplyLimit returns the highest index that may be applied: a copy's next chunk must not be older than the data.
 func (d *Data) GetApplyLimit() id.Index {
+	if d.copy == nil {
+		return math.MaxUint64
+	}
+	if d.awaitsClone() {
+		return d.GetApplied()
+	}
 	if attempt := d.fetcher.getAttempt(); attempt != nil && attempt.isCopy {
 		return attempt.firstIndex
 	}
-	if d.copy != nil && d.copy.isRewound && len(d.progress.CopyCursor) > 0 {
+	if d.copy.isRewound && len(d.progress.CopyCursor) > 0 {
 		return d.copy.sourceIndex
 	}
 	return math.MaxUint64
@@ -147,6 +153,8 @@ func (d *Data) ApplyContent(content *entrylog.Content) partition.Batch {
 		d.progress.LogHolds = entrylog.AddHold(d.progress.LogHolds, content.Hold)
 	case content.StartsTerm:
 		d.fetcher.resetBackoff()
+		// A forced recovery can continue a parent whose SPLIT entry it has lost.
+		d.progress.IsRetired = d.progress.IsRetired && d.log.FindConfiguration(d.GetApplied()+1).GetSplit() != nil
 		d.progress.Restoring = d.progress.Restoring && d.log.GetConfiguration().GetTable().GetSettings().GetRestoring()
 	case content.Extent != nil && d.copy == nil && len(d.Damage.ranges) == 0:
 		// A copy or a repair needs the mutations instead. No service reads while a table is restored.
@@ -167,6 +175,9 @@ func (d *Data) ApplyContent(content *entrylog.Content) partition.Batch {
 
 // FinishApplying installs a chunk, or ends a copy, that has waited for the applied entries.
 func (d *Data) FinishApplying() {
+	if d.awaitsClone() {
+		d.requestClone()
+	}
 	d.fetcher.maybeInstallChunk()
 	if d.copy != nil && !d.copy.isComplete && d.HasAllRows() && !d.isBehindCache() {
 		d.copy.isComplete = true

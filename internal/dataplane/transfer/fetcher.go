@@ -158,6 +158,8 @@ func (f *rangeFetcher) handleTick() {
 	switch {
 	case !isCopy && d.copy != nil:
 		d.stopFetcher() // The end of the copy starts the repair.
+	case d.awaitsClone():
+		d.requestClone()
 	case d.replica.GetStatus().IsQuarantined || h.environment.GetDiskState() >= partition.DiskFull:
 		f.endAttempt(maxPassDelay / 4)
 	case h.now < f.deadline:

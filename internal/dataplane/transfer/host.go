@@ -31,6 +31,8 @@ type Environment interface {
 	ReserveCopyBandwidth(direction CopyDirection, byteCount int) time.Duration
 	// HandleDivergence is called if a quorum agrees that a local range is wrong. That range then counts as damaged.
 	HandleDivergence(partition id.Partition)
+	// RequestClone makes the driver pass the result of the parent's Data.Retire, or nil, to the child's Data.FinishClone.
+	RequestClone(request CloneRequest)
 	// ReportDamage is called when damage is found, turns out to be lost or is repaired. It may retain report.
 	ReportDamage(report DamageReport)
 }
@@ -59,6 +61,8 @@ type Statistics struct {
 	// RepairedBytes is the size of the rows that have replaced damaged ranges.
 	RepairedBytes                               uint64
 	CopiesStarted, CopiedBytes, ScrubbedEntries uint64
+	// Clones counts the replicas that have taken their data from their parent's.
+	Clones uint64
 	// InvalidChunks counts the chunks that were dropped for a wrong checksum.
 	InvalidChunks uint64
 }

@@ -64,7 +64,7 @@ func (d *Data) restoreProgress(saved *wire.Progress) {
 		CopyEpoch: saved.CopyEpoch, AppliedIndex: saved.AppliedIndex, CopyCursor: saved.CopyCursor,
 		CopyIndex:   saved.CopyIndex,
 		CopiedBytes: saved.CopiedBytes, ScrubCursor: saved.ScrubCursor, ExpiryHorizon: saved.ExpiryHorizon,
-		LogHolds: saved.LogHolds, CopyNumber: saved.CopyNumber,
+		LogHolds: saved.LogHolds, CopyNumber: saved.CopyNumber, IsRetired: saved.IsRetired,
 	}
 	if len(saved.DamagedRanges) > 0 {
 		d.progress.CopyCursor = saved.ActualCopyCursor

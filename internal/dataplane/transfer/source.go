@@ -79,7 +79,7 @@ func (s *Source) clipChunk(request *wire.Chunk, refusal *wire.PeerMessage) keys.
 		keyRange = keyRange.Intersect(keys.Range{Start: request.StartKey, End: request.EndKey})
 	}
 	if d.copy != nil {
-		refusal.Copying = true
+		refusal.Copying = !d.IsCloning() // A requester gives its data up if all voters are copying.
 		return keys.Range{}
 	}
 	damaged, found := d.Damage.findOverlap(keyRange)

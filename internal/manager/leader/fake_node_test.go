@@ -106,7 +106,7 @@ func (n *fakeNode) StopPrimary(partition.Primary) {}
 
 func (n *fakeNode) requireAcknowledgedWrites(primary partition.Primary) {
 	for _, value := range n.cluster.acknowledged[primary.GetID()] {
-		if _, found := n.disk.Store.Rows.Get(makeValueKey(primary, value)); !found {
+		if _, found := n.disk.Store.GetRows(primary.GetID()).Get(makeValueKey(primary, value)); !found {
 			n.cluster.t.Fatalf("the primary of number %v of partition %v lacks an acknowledged write", primary.GetNumber(), primary.GetID())
 		}
 	}

@@ -40,6 +40,8 @@ type Engine interface {
 	AppendCursors(cursors []Cursor, partitionID id.Partition, query *partition.Query) []Cursor
 	// OpenSnapshot is AppendCursors for rows that no later Commit changes. It may block, and run during a Commit.
 	OpenSnapshot(partitionID id.Partition, query *partition.Query) []Cursor
+	// PinRows returns the present rows of a partition, for Change.Clone. It does not block.
+	PinRows(partitionID id.Partition) partition.PinnedRows
 	// EstimateSize returns the approximate size on disk of a partition, which has keyRange.
 	EstimateSize(partitionID id.Partition, keyRange keys.Range) uint64
 	// MeasureUsage is not for a hot path.
@@ -93,6 +95,14 @@ type Change struct {
 	Extent []byte
 	// IsCopying is true while further chunks will replace the rest of the partition.
 	IsCopying bool
+	// Clone is nil, or holds the rows in place of Rows. Deleted then covers all earlier rows of the partition.
+	Clone *Clone
+}
+
+// Clone is the rows that Source, a result of Engine.PinRows, has in Ranges. The caller releases Source after the commit.
+type Clone struct {
+	Source partition.PinnedRows
+	Ranges keys.RangeSet
 }
 
 // Cursor yields the puts and deletes that one source has for a query, in the order of the query. It never blocks.

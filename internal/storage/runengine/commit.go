@@ -69,7 +69,7 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 	}
 	var horizon partition.Horizon
 	if !change.IsChunk { // The base run holds no delete.
-		horizon = decodeHorizon(change.Progress)
+		horizon = decodeProgress(change.Progress).ExpiryHorizon
 	}
 	for row := range change.Rows {
 		deleteIfExpired(&row, horizon)
@@ -119,9 +119,17 @@ func (e *Engine) installChange(change *engine.Change, written writtenChange) {
 		e.requestSyncLocked(reclaimDelay)
 	}
 	p.policy.recordCommit(change)
-	e.recordErasureLocked(p, deleted)
+	if change.IsDropped && p.current.isRetired {
+		e.erasure.deletionCount++ // The clones have listed the files that outlive it.
+	} else {
+		e.recordErasureLocked(p, deleted)
+	}
 	for _, running := range p.merges {
 		running.recordDeletion(deleted)
+	}
+	if change.Clone != nil {
+		e.installLocked(p, e.cloneRunsLocked(p, change.Clone), progress)
+		return
 	}
 	sequence := uint64(baseSequence)
 	if !written.isBase {

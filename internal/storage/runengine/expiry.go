@@ -16,12 +16,13 @@ import (
 // deletedRatio of the range. Under a steady load a secondary merges at about that point anyway.
 const expiredShare = 1.0 / 3
 
-func decodeHorizon(progress []byte) partition.Horizon {
-	var decoded wire.Progress
+// decodeProgress returns an empty message for a record that is damaged.
+func decodeProgress(progress []byte) *wire.Progress {
+	decoded := &wire.Progress{}
 	if decoded.UnmarshalVT(progress) != nil {
-		return nil
+		decoded.Reset()
 	}
-	return decoded.ExpiryHorizon
+	return decoded
 }
 
 func deleteIfExpired(row *partition.Mutation, horizon partition.Horizon) {

@@ -86,7 +86,8 @@ func (m *mergePlan) getOutputSequence() uint64 {
 // planMerge returns false if the partition needs no merge that can start now.
 func (s *mergeScheduler) planMerge(p *partitionState, maxInputBytes int64) (plan mergePlan, isNeeded bool) {
 	runs := p.current.runs
-	if len(runs) == 0 {
+	// A retired partition merges only so that its runs slow down no other partition.
+	if len(runs) == 0 || p.current.isRetired && len(runs) < behindRunCount {
 		return plan, false
 	}
 	// Runs that are newer than those of the running merges are independent of them.

@@ -50,6 +50,7 @@ type version struct {
 	// progress is nil if the partition has no progress record.
 	progress       []byte
 	horizon        partition.Horizon
+	isRetired      bool
 	referenceCount atomic.Int32
 	// absentItemCount is that of the partition.
 	absentItemCount *atomic.Int64
@@ -194,7 +195,8 @@ func (v *version) iterateSegments(yield func(*segment) bool) {
 // installLocked makes a new version current.
 func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []byte) {
 	previous := p.current
-	next := &version{runs: runs, progress: progress, horizon: decodeHorizon(progress)}
+	decoded := decodeProgress(progress)
+	next := &version{runs: runs, progress: progress, horizon: decoded.ExpiryHorizon, isRetired: decoded.IsRetired}
 	next.absentItemCount = &p.policy.absentItemCount
 	next.referenceCount.Store(1)
 	for added := range next.iterateSegments {

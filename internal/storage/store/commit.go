@@ -19,7 +19,7 @@ const (
 	diskFullRetryDelay = 500 * time.Millisecond
 )
 
-// commitJob is the commit of one layer, or the point in a partition's commits at which a snapshot must be open.
+// commitJob is the commit of one layer, or the point in a partition's commits at which a snapshot must be open or a pin taken.
 type commitJob struct {
 	// change lacks its rows and deletions, which are in layer.
 	change engine.Change
@@ -36,6 +36,7 @@ type commitJob struct {
 	partition *partitionStore
 	sizeBytes int64
 	snapshot  *snapshotRead
+	pin       *rowPin
 	// isFetched is true for a chunk that HasChunkBacklog limits. Admission control limits all other jobs.
 	isFetched bool
 	// needsErasure is true if DB.erasingLayerCount includes the layer.
@@ -141,9 +142,14 @@ func (db *DB) commitJobs(jobs []*commitJob) error {
 	for _, job := range jobs {
 		if job.snapshot != nil {
 			job.snapshot.openCursors()
+		} else if job.pin != nil {
+			job.pin.pinRows(db.engine, job.change.Partition)
 		} else if pending := job.layer.Load(); pending != nil {
 			change := job.change
 			change.Deleted, change.Rows, change.Extent = pending.deleted, pending.iterateRows, pending.extent
+			if pending.source != nil {
+				change.Clone = &engine.Clone{Source: pending.source.rows, Ranges: pending.cloned}
+			}
 			changes = append(changes, change)
 		}
 	}
@@ -160,7 +166,10 @@ func (db *DB) commitJobs(jobs []*commitJob) error {
 }
 
 func (j *commitJob) releaseLayer() {
-	if j.layer.Swap(nil) != nil {
+	if released := j.layer.Swap(nil); released != nil {
+		if released.source != nil {
+			released.source.Release()
+		}
 		j.getBacklog().Add(-j.sizeBytes)
 		if j.needsErasure {
 			j.partition.shard.db.erasingLayerCount.Add(-1)
@@ -184,6 +193,9 @@ func (db *DB) commitDrops(queued []*commitJob) error {
 			continue
 		}
 		earlier := slices.DeleteFunc(slices.Clone(queued[:index]), func(job *commitJob) bool { return job.change.Partition != drop.change.Partition })
+		if slices.ContainsFunc(earlier, func(job *commitJob) bool { return job.pin.isPending() }) {
+			continue // A clone needs the earlier layers.
+		}
 		for _, job := range earlier {
 			if job.snapshot != nil {
 				job.snapshot.openCursors()

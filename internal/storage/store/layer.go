@@ -21,6 +21,9 @@ type layer struct {
 	// A chunk has its rows in chunk, or in extent, which is decoded only for a read.
 	chunk  partition.Batch
 	extent []byte
+	// A clone is a chunk whose rows are those of source in cloned. No read sees them.
+	source *rowPin
+	cloned keys.RangeSet
 
 	sortOnce sync.Once
 	isSorted atomic.Bool

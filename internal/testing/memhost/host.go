@@ -175,4 +175,10 @@ func (e environment) GetSyncDuration() time.Duration                            
 func (e environment) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Duration { return 0 }
 func (e environment) RaisePeerHighWaterMark(id.Store, id.Position)                   {}
 func (e environment) HandleDivergence(id.Partition)                                  {}
-func (e environment) ReportDamage(transfer.DamageReport)                             {}
+
+// RequestClone answers in a load, so that the caller decides when.
+func (e environment) RequestClone(request transfer.CloneRequest) {
+	e.StartLoad(partition.FunctionLoad{OnRead: func() {}, OnFinish: func() { e.FinishClone(request, e.OfferClone(request)) }})
+}
+
+func (e environment) ReportDamage(transfer.DamageReport) {}

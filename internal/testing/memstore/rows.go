@@ -62,6 +62,16 @@ func (r Rows) List(keyRange keys.Range) (rows []Row) {
 	return rows
 }
 
+// ListPuts returns the rows of ranges as puts in key order.
+func (r Rows) ListPuts(ranges keys.RangeSet) (puts partition.Batch) {
+	for _, keyRange := range ranges {
+		for _, row := range r.List(keyRange) {
+			puts.Put(row.Key, row.Value)
+		}
+	}
+	return puts
+}
+
 // ApplyBatch executes batch. It passes each change to onChange unless that is nil.
 func (r Rows) ApplyBatch(batch partition.Batch, onChange func(previous, next Row)) {
 	setRow := func(next Row) {

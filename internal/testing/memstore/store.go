@@ -13,7 +13,7 @@ import (
 
 // Store is a partition.Store. A Clone stands for the state that a flush has made durable.
 type Store struct {
-	Rows Rows
+	rows map[id.Partition]Rows
 	// IsCold makes every read miss the cache.
 	IsCold bool
 	// ReadBytes is the size of the rows of all reads.
@@ -25,11 +25,23 @@ type Store struct {
 var _ partition.Store = (*Store)(nil)
 
 // New returns an empty Store.
-func New() *Store { return &Store{Rows: NewRows(), progress: map[id.Partition][]byte{}} }
+func New() *Store { return &Store{rows: map[id.Partition]Rows{}, progress: map[id.Partition][]byte{}} }
 
 // Clone returns an independent copy.
 func (s *Store) Clone() *Store {
-	return &Store{Rows: s.Rows.Clone(), IsCold: s.IsCold, progress: maps.Clone(s.progress)}
+	clone := &Store{rows: map[id.Partition]Rows{}, IsCold: s.IsCold, progress: maps.Clone(s.progress)}
+	for partitionID, rows := range s.rows {
+		clone.rows[partitionID] = rows.Clone()
+	}
+	return clone
+}
+
+// GetRows returns the rows of a partition, which the caller may change.
+func (s *Store) GetRows(partitionID id.Partition) Rows {
+	if _, exists := s.rows[partitionID]; !exists {
+		s.rows[partitionID] = NewRows()
+	}
+	return s.rows[partitionID]
 }
 
 // PrefetchRows implements partition.Store.
@@ -37,7 +49,7 @@ func (s *Store) PrefetchRows(id.Partition, []partition.Batch) {}
 
 // Apply implements partition.Store.
 func (s *Store) Apply(partitionID id.Partition, batch partition.Batch, progress *wire.Progress) {
-	s.Rows.ApplyBatch(slices.Clone(batch), nil)
+	s.GetRows(partitionID).ApplyBatch(slices.Clone(batch), nil)
 	encoded, err := progress.MarshalVT()
 	if err != nil {
 		panic(err)
@@ -56,6 +68,24 @@ func (s *Store) InstallExtent(partitionID id.Partition, keyRange keys.Range, ext
 	s.ReplaceRange(partitionID, keyRange, run.DecodePortable(extent), progress)
 }
 
+// pinnedRows implements partition.PinnedRows.
+type pinnedRows struct{ Rows }
+
+func (pinnedRows) Release() {}
+
+// PinRows implements partition.Store.
+func (s *Store) PinRows(partitionID id.Partition, progress *wire.Progress) partition.PinnedRows {
+	s.Apply(partitionID, nil, progress)
+	return pinnedRows{s.GetRows(partitionID).Clone()}
+}
+
+// InstallClone implements partition.Store.
+func (s *Store) InstallClone(
+	partitionID id.Partition, keyRange keys.Range, source partition.PinnedRows, cloned keys.RangeSet, progress *wire.Progress,
+) {
+	s.ReplaceRange(partitionID, keyRange, source.(pinnedRows).ListPuts(cloned), progress)
+}
+
 // HasChunkBacklog implements partition.Store.
 func (s *Store) HasChunkBacklog() bool { return false }
 
@@ -64,8 +94,8 @@ func (s *Store) WriteBackPartition(id.Partition) {}
 
 // Drop implements partition.Store.
 func (s *Store) Drop(partitionID id.Partition, keyRange keys.Range) {
-	for _, row := range s.Rows.List(keyRange) {
-		s.Rows.Set(Row{Key: row.Key})
+	for _, row := range s.GetRows(partitionID).List(keyRange) {
+		s.GetRows(partitionID).Set(Row{Key: row.Key})
 	}
 	delete(s.progress, partitionID)
 }
@@ -84,8 +114,8 @@ func (s *Store) LoadProgress(partitionID id.Partition) *wire.Progress {
 }
 
 // EstimateSize implements partition.Store.
-func (s *Store) EstimateSize(_ id.Partition, keyRange keys.Range) (byteCount uint64) {
-	s.Rows.Scan(keyRange, false, func(key, value []byte) bool {
+func (s *Store) EstimateSize(partitionID id.Partition, keyRange keys.Range) (byteCount uint64) {
+	s.GetRows(partitionID).Scan(keyRange, false, func(key, value []byte) bool {
 		byteCount += uint64(len(key) + len(value))
 		return true
 	})
@@ -96,16 +126,19 @@ func (s *Store) EstimateSize(_ id.Partition, keyRange keys.Range) (byteCount uin
 func (s *Store) WaitForCapacity() {}
 
 // GetCache implements partition.Store.
-func (s *Store) GetCache(id.Partition) partition.Cache { return rowCache{s} }
+func (s *Store) GetCache(partitionID id.Partition) partition.Cache { return rowCache{s, partitionID} }
 
 // rowCache holds every row or none.
-type rowCache struct{ store *Store }
+type rowCache struct {
+	store     *Store
+	partition id.Partition
+}
 
 func (c rowCache) Get(key []byte) (value []byte, found, isCached bool) {
 	if c.store.IsCold {
 		return nil, false, false
 	}
-	value, found = c.store.Rows.Get(key)
+	value, found = c.store.GetRows(c.partition).Get(key)
 	return value, found, true
 }
 
@@ -113,7 +146,7 @@ func (c rowCache) Scan(keyRange keys.Range, reverse bool, visit func(key, value 
 	if c.store.IsCold {
 		return false
 	}
-	c.store.Rows.Scan(keyRange, reverse, visit)
+	c.store.GetRows(c.partition).Scan(keyRange, reverse, visit)
 	return true
 }
 
@@ -122,7 +155,7 @@ func (c rowCache) AddRange(keys.Range, []partition.Mutation)       {}
 func (c rowCache) BeginRead(query *partition.Query) partition.Read { return c.BeginSnapshot(query) }
 
 func (c rowCache) BeginSnapshot(query *partition.Query) partition.Read {
-	read := c.store.Rows.ReadQuery(query)
+	read := c.store.GetRows(c.partition).ReadQuery(query)
 	c.store.ReadBytes += read.rows.ByteCount
 	return read
 }

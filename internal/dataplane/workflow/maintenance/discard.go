@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -71,6 +72,10 @@ func (r *Repairer) PrepareDiscard(
 	}
 	if isAffected(record.KindNumberLimit) {
 		r.instances.RestoreNumberLimit(batch)
+	}
+	if counters := &r.records.Counters; counters.EffectCount > 0 && r.records.GetClusterVersion() >= id.ClusterVersion5 {
+		counters.EffectExcess = record.ExcessOfDiscard
+		r.records.SaveEffectCount(batch)
 	}
 	needsReindex := isAffected(record.KindSchedule) || isAffected(record.KindListing)
 	if needsReindex {

@@ -16,24 +16,8 @@ import (
 // A purge leaves jobs for stored replies, and for the senders of its messages. Their keys start with
 // record.MarkerOfErasure.
 
-// The types of jobs, in the order in which they run.
-const (
-	// jobOfSenderList + partition key holds the suffix of the first record.KindSender record that has no jobOfSender.
-	jobOfSenderList = 'p'
-	// jobOfEarlierRequests + partition key holds the version of the purge, and the first request ID whose reply is not
-	// erased.
-	jobOfEarlierRequests = 'q'
-	// jobOfRequests is the same without the version. Only format 3 has it.
-	jobOfRequests = 'r'
-	// jobOfSessions + the bound of kv.EraseSessions has no value.
-	jobOfSessions = 's'
-	// jobOfSender + version + partition key + suffix of a record.KindSender record has no value. These run beside the
-	// others; see sender_erasure.go.
-	jobOfSender = 't'
-)
-
-func makeJobPrefix(records *record.Partition, jobType byte) []byte {
-	return append(records.MakeSchedulePrefix(record.MarkerOfErasure), jobType)
+func makeJobPrefix(records *record.Partition, kind record.JobKind) []byte {
+	return append(records.MakeSchedulePrefix(record.MarkerOfErasure), byte(kind))
 }
 
 // Erasure runs the jobs of one primary.
@@ -61,14 +45,14 @@ func (e *Erasure) FailWaiters() { e.takeWaiters()(false) }
 // storeJobs takes results of kv.EraseReplies and makeSenderJobs.
 func (e *Erasure) storeJobs(batch *partition.Batch, partitionKey, nextRequestID, nextSenderSuffix string) {
 	if nextSenderSuffix != "" {
-		batch.Put(append(makeJobPrefix(e.records, jobOfSenderList), partitionKey...), []byte(nextSenderSuffix))
+		batch.Put(append(makeJobPrefix(e.records, record.JobOfSenderList), partitionKey...), []byte(nextSenderSuffix))
 	}
 	if nextRequestID != "" {
 		purgeVersion := binary.BigEndian.AppendUint64(nil, e.records.GetNextVersion())
-		batch.Put(append(makeJobPrefix(e.records, jobOfEarlierRequests), partitionKey...), purgeVersion, []byte(nextRequestID))
+		batch.Put(append(makeJobPrefix(e.records, record.JobOfEarlierRequests), partitionKey...), purgeVersion, []byte(nextRequestID))
 	}
 	bound := e.items.GetSessionBound(e.records.Primary)
-	batch.Put(binary.BigEndian.AppendUint64(makeJobPrefix(e.records, jobOfSessions), uint64(bound)))
+	batch.Put(binary.BigEndian.AppendUint64(makeJobPrefix(e.records, record.JobOfSessions), uint64(bound)))
 }
 
 func (e *Erasure) waitForReplies(done partition.Completion) {
@@ -111,7 +95,7 @@ func (e *Erasure) prepareSlice() (batch partition.Batch, hasJob, isLoaded bool) 
 	prefix := primary.MakeSchedulePrefix(record.MarkerOfErasure)
 	var jobKey []byte
 	var cursor string
-	query := partition.Query{Range: keys.Range{Start: prefix, End: makeJobPrefix(primary, jobOfSender)}, RowLimit: 1}
+	query := partition.Query{Range: keys.Range{Start: prefix, End: makeJobPrefix(primary, record.JobOfSender)}, RowLimit: 1}
 	isLoaded = primary.TryScan(query, func(key, value []byte) bool {
 		jobKey, cursor = bytes.Clone(key), string(value)
 		return false
@@ -120,16 +104,16 @@ func (e *Erasure) prepareSlice() (batch partition.Batch, hasJob, isLoaded bool) 
 		return nil, false, isLoaded
 	}
 	var header []byte
-	switch subject := jobKey[len(prefix)+1:]; jobKey[len(prefix)] {
-	case jobOfSenderList:
+	switch subject := jobKey[len(prefix)+1:]; record.JobKind(jobKey[len(prefix)]) {
+	case record.JobOfSenderList:
 		if batch, cursor, isLoaded = makeSenderJobs(primary, string(subject), cursor); batch == nil {
 			batch = partition.Batch{} // The page is empty, and the job ends.
 		}
-	case jobOfEarlierRequests:
+	case record.JobOfEarlierRequests:
 		header = []byte(cursor[:8])
 		purgeVersion := binary.BigEndian.Uint64(header)
 		batch, cursor, isLoaded = kv.EraseReplies(primary.Primary, string(subject), cursor[8:], purgeVersion)
-	case jobOfRequests:
+	case record.JobOfRequests:
 		batch, cursor, isLoaded = kv.EraseReplies(primary.Primary, string(subject), cursor, math.MaxUint64)
 	default:
 		batch, isLoaded = e.items.EraseSessions(primary.Primary, id.Time(binary.BigEndian.Uint64(subject)))

@@ -2,10 +2,7 @@ package maintenance
 
 import (
 	"bytes"
-	"encoding/base64"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -20,32 +17,20 @@ const (
 	maxListBytes     = 1 << 20
 )
 
-func makePageToken(primary partition.Primary, position []byte) string {
-	return fmt.Sprintf("%d.%s", primary.GetID().GetIndex(), base64.RawURLEncoding.EncodeToString(position))
-}
-
-// makeListRange returns the part of the listing that remains after the request's page token.
-func makeListRange(primary partition.Primary, prefix []byte, request *keelsonv1.ListRequest) (keys.Range, error) {
+// makeListRange returns the part of the listing of workflowType, which may be empty, that remains after token.
+func makeListRange(prefix []byte, workflowType string, token pageToken) (keys.Range, error) {
 	start := bytes.Clone(prefix)
-	if request.Type != "" {
-		if err := record.ValidateName("workflow type", request.Type); err != nil {
+	if workflowType != "" {
+		if err := record.ValidateName("workflow type", workflowType); err != nil {
 			return keys.Range{}, err
 		}
-		start = record.AppendName(start, request.Type)
+		start = record.AppendName(start, workflowType)
 	}
 	bounds := keys.Range{Start: start, End: keys.MakePrefixEnd(start)}
-	if request.PageToken == "" {
-		return bounds, nil
-	}
-	index, position, found := strings.Cut(request.PageToken, ".")
-	suffix, err := base64.RawURLEncoding.DecodeString(position)
-	first := append(bytes.Clone(prefix), suffix...)
-	if !found || err != nil || index != strconv.Itoa(int(primary.GetID().GetIndex())) || len(suffix) > 0 && !bytes.HasPrefix(first, start) {
-		return keys.Range{}, fmt.Errorf("page token %.64q did not come from a list response with the same filter",
-			request.PageToken)
-	}
-	if len(suffix) > 0 {
-		bounds.Start = first
+	if position := token.getPosition(); len(position) > 0 {
+		if bounds.Start = append(bytes.Clone(prefix), position...); !bytes.HasPrefix(bounds.Start, start) {
+			return keys.Range{}, makeTokenError(token.encodeToken())
+		}
 	}
 	return bounds, nil
 }
@@ -58,25 +43,26 @@ func (i *Inspector) HandleList(request *keelsonv1.ListRequest, respond partition
 	} else if limit > maxListedEntries {
 		return fmt.Errorf("list limit is %d workflows; the limit is %d workflows", limit, maxListedEntries)
 	}
-	page := &keelsonv1.ListResponse{}
-	if nextIndex, exists := primary.GetTable().GetLayout().FindNextLeaf(primary.GetID().GetIndex()); exists {
-		page.NextPageToken = fmt.Sprintf("%d.", nextIndex)
+	token, err := parsePageToken(request.PageToken, primary.GetTable().GetLayout(), primary.GetID().GetIndex())
+	if err != nil {
+		return err
 	}
+	page := &keelsonv1.ListResponse{NextPageToken: token.encodeNextPartition()}
 	fillPage := i.listWorkflows
 	if request.Stuck {
 		fillPage = i.listStuckWorkflows
 	}
-	if err := fillPage(request, limit, page); err != nil {
+	if err := fillPage(request, token, limit, page); err != nil {
 		return err
 	}
 	respondAfterBarrier(primary, record.MakeBodyResponse(page), respond)
 	return nil
 }
 
-func (i *Inspector) listWorkflows(request *keelsonv1.ListRequest, limit int, page *keelsonv1.ListResponse) error {
+func (i *Inspector) listWorkflows(request *keelsonv1.ListRequest, token pageToken, limit int, page *keelsonv1.ListResponse) error {
 	primary := i.records
 	prefix := primary.MakePrefix(record.KindListing)
-	bounds, err := makeListRange(primary, prefix, request)
+	bounds, err := makeListRange(prefix, request.Type, token)
 	if err != nil {
 		return err
 	}
@@ -84,7 +70,7 @@ func (i *Inspector) listWorkflows(request *keelsonv1.ListRequest, limit int, pag
 	size := 0
 	isLoaded := primary.GetCommitted().TryScan(partition.Query{Range: bounds, RowLimit: limit + 1}, func(key, value []byte) bool {
 		if len(page.Workflows) == limit || visitedCount == maxListedEntries || size >= maxListBytes {
-			page.NextPageToken = makePageToken(primary, key[len(prefix):])
+			page.NextPageToken = token.encodePosition(key[len(prefix):])
 			return false
 		}
 		visitedCount++

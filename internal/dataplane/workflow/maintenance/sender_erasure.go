@@ -30,7 +30,7 @@ func makeSenderJobs(
 	primary *record.Partition, partitionKey, firstSuffix string,
 ) (batch partition.Batch, nextSuffix string, isLoaded bool) {
 	// With the version, the success of an earlier purge's request deletes no job of a later purge.
-	jobPrefix := record.AppendID(binary.BigEndian.AppendUint64(makeJobPrefix(primary, jobOfSender), primary.GetNextVersion()), partitionKey)
+	jobPrefix := record.AppendID(binary.BigEndian.AppendUint64(makeJobPrefix(primary, record.JobOfSender), primary.GetNextVersion()), partitionKey)
 	prefix := primary.MakeIDPrefix(partitionKey, record.KindSender)
 	query := partition.Query{RowLimit: MaxListedSenders}
 	query.Range = keys.Range{Start: append(slices.Clip(prefix), firstSuffix...), End: keys.MakePrefixEnd(prefix)}
@@ -64,13 +64,13 @@ func newSenderErasure(p Partition) *senderErasure {
 
 func (e *senderErasure) startPass() {
 	if !e.scan.IsRunning() {
-		e.cursor = makeJobPrefix(e.records, jobOfSender)
+		e.cursor = makeJobPrefix(e.records, record.JobOfSender)
 		e.scan.Start()
 	}
 }
 
 func (e *senderErasure) runSlice() job.Result {
-	prefix := makeJobPrefix(e.records, jobOfSender)
+	prefix := makeJobPrefix(e.records, record.JobOfSender)
 	var jobKeys [][]byte
 	query := partition.Query{Range: keys.Range{Start: e.cursor, End: keys.MakePrefixEnd(prefix)}, RowLimit: maxErasureRequests}
 	isLoaded := e.records.TryScan(query, func(key, _ []byte) bool {

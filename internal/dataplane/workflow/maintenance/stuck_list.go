@@ -51,10 +51,10 @@ func (p *stuckPage) admitKey(key []byte, isFull bool) bool {
 	return p.nextKey == nil
 }
 
-func (i *Inspector) listStuckWorkflows(request *keelsonv1.ListRequest, limit int, page *keelsonv1.ListResponse) error {
+func (i *Inspector) listStuckWorkflows(request *keelsonv1.ListRequest, token pageToken, limit int, page *keelsonv1.ListResponse) error {
 	schedulePrefix := i.records.MakePrefix(record.KindSchedule)
 	prefix := slices.Clip(schedulePrefix[:len(schedulePrefix)-1])
-	bounds, err := makeListRange(i.records, prefix, &keelsonv1.ListRequest{PageToken: request.PageToken})
+	bounds, err := makeListRange(prefix, "", token)
 	if err == nil && request.Type != "" {
 		err = record.ValidateName("workflow type", request.Type)
 	}
@@ -78,7 +78,7 @@ func (i *Inspector) listStuckWorkflows(request *keelsonv1.ListRequest, limit int
 	}
 	page.Workflows = collected.summaries
 	if collected.nextKey != nil {
-		page.NextPageToken = makePageToken(i.records, collected.nextKey[len(prefix):])
+		page.NextPageToken = token.encodePosition(collected.nextKey[len(prefix):])
 	}
 	return nil
 }

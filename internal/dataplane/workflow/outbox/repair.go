@@ -16,7 +16,8 @@ import (
 //
 // An effect can also outlive its outbox: a discard can delete the control record alone, and an earlier release can have
 // drained such an outbox. The partition's count of effects then exceeds the sum of its outboxes. Each primary compares the
-// two, and after a difference scans the partition and corrects the count.
+// two, and after a difference scans the partition and corrects the count. The child of a split starts with the
+// count of its parent, and lowers that without a scan.
 
 const (
 	// maxAuditedOutboxes bounds the outboxes that one event adds up. With more, the comparison waits for auditRetryDelay.
@@ -117,15 +118,16 @@ func (a *audit) compareCounts() job.Result {
 		return job.Finish()
 	}
 	sum, isComplete, isLoaded := a.sumOutboxes()
-	switch {
+	switch counters := &records.Counters; {
 	case !records.TryReadCounters() || !isLoaded:
 		return job.Load()
 	case !isComplete || !job.WriteSpace.IsAvailable(records):
 		return job.Repeat(auditRetryDelay)
-	case sum >= records.Counters.EffectCount:
-	case a.isSearched:
+	case sum >= counters.EffectCount && counters.EffectExcess == record.ExcessUnexplained:
+	case sum >= counters.EffectCount || a.isSearched || counters.EffectExcess == record.ExcessOfSplit:
 		var batch partition.Batch
-		a.sender.addEffectCount(&batch, -int64(records.Counters.EffectCount-sum))
+		counters.EffectCount, counters.EffectExcess = min(sum, counters.EffectCount), record.ExcessUnexplained
+		records.SaveEffectCount(&batch)
 		records.Propose(batch, nil)
 	default:
 		a.searchCursor = records.GetScanStart()

@@ -163,7 +163,7 @@ func (s *Sender) addEffectCount(batch *partition.Batch, delta int64) {
 	count := &s.records.Counters.EffectCount
 	// The counter is too low after the operator has discarded it.
 	*count += uint64(max(delta, -int64(*count)))
-	s.records.WriteCounter(batch, record.KindEffectCount, *count)
+	s.records.SaveEffectCount(batch)
 }
 
 // releaseEffects starts the delivery of effects that have committed.

@@ -28,12 +28,35 @@ const (
 
 // Markers follow the entries, where every new primary finds them without an additional read.
 const (
+	// MarkerOfSplit shows that the areas of the partition's children may hold staged records.
+	MarkerOfSplit PoolKind = 0xfb
 	// MarkerOfStuckWork + cause shows that the partition may have stuck work.
 	MarkerOfStuckWork PoolKind = 0xfc
 	// MarkerOfErasure + job type + subject is a job that a purge has left.
 	MarkerOfErasure PoolKind = 0xfd
 	// MarkerOfRepair holds the cursor of the reindexing after a discard. With the suffix 'p', it holds that of the pruning.
 	MarkerOfRepair PoolKind = 0xfe
+)
+
+// IsMarker reports whether k starts a marker and no entry.
+func (k PoolKind) IsMarker() bool { return k >= 0xf0 }
+
+// JobKind follows MarkerOfErasure in the key of a job.
+type JobKind byte
+
+// The kinds of jobs, in the order in which they run.
+const (
+	// JobOfSenderList + partition key holds the suffix of the first KindSender record that has no JobOfSender.
+	JobOfSenderList JobKind = 'p'
+	// JobOfEarlierRequests + partition key holds the version of the purge, and the first request ID whose reply is not
+	// erased.
+	JobOfEarlierRequests JobKind = 'q'
+	// JobOfRequests is the same without the version. Only format 3 has it.
+	JobOfRequests JobKind = 'r'
+	// JobOfSessions + the bound of kv.EraseSessions has no value.
+	JobOfSessions JobKind = 's'
+	// JobOfSender + version + partition key + suffix of a KindSender record has no value. These run beside the others.
+	JobOfSender JobKind = 't'
 )
 
 // DueTimeBytes is the size of the due time in an entry.

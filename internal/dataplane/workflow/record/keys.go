@@ -45,7 +45,7 @@ const (
 	KindListing keys.Kind = 'l'
 	// KindNumberLimit holds the first activation counter that no primary has reserved.
 	KindNumberLimit keys.Kind = 'a'
-	// KindEffectCount holds the number of undelivered effects.
+	// KindEffectCount holds the number of undelivered effects, and possibly a CountExcess.
 	KindEffectCount keys.Kind = 'n'
 	// KindTimeOffset holds a TimeOffset.
 	KindTimeOffset keys.Kind = 'z'

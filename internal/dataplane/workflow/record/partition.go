@@ -40,6 +40,7 @@ type Partition struct {
 type Counters struct {
 	IsLoaded                 bool
 	NumberLimit, EffectCount uint64
+	EffectExcess             CountExcess
 	TimeOffset               TimeOffset
 	CutMark                  CutMark
 }
@@ -97,13 +98,14 @@ func (p *Partition) TryReadCounters() (isLoaded bool) {
 		return true
 	}
 	numberLimit, hasNumberLimit := p.ReadCounter(KindNumberLimit)
-	effectCount, hasEffectCount := p.ReadCounter(KindEffectCount)
+	storedCount, _, hasEffectCount := p.TryGet(p.MakePrefix(KindEffectCount), nil)
+	effectCount, effectExcess := decodeEffectCount(storedCount)
 	timeOffset, hasTimeOffset := p.readTimeOffset()
 	cutMark, hasCutMark := p.readCutMark()
 	if !hasNumberLimit || !hasEffectCount || !hasTimeOffset || !hasCutMark {
 		return false
 	}
-	p.Counters = Counters{true, max(numberLimit, 1), effectCount, timeOffset, cutMark}
+	p.Counters = Counters{true, max(numberLimit, 1), effectCount, effectExcess, timeOffset, cutMark}
 	return true
 }
 

@@ -61,10 +61,11 @@ func moveConfigurationNumber(storedMessage []byte) {
 	}
 }
 
-// GetOriginalID returns the ID that the partition had before any restore. The idempotency keys of format 1 contain it.
+// GetOriginalID returns the ID that the partition had before any restore or split. The idempotency keys of format 1 contain it.
 func (p *Partition) GetOriginalID() id.Partition {
+	table := p.GetID().GetTable()
 	if origin := p.GetTable().GetSettings().GetOrigin(); origin != nil {
-		return id.MakePartition(id.Table(origin.OriginalTableId), p.GetID().GetIndex())
+		table = id.Table(origin.OriginalTableId)
 	}
-	return p.GetID()
+	return id.MakePartition(table, p.GetTable().GetLayout().GetRoot(p.GetID().GetIndex()))
 }

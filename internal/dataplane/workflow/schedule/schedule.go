@@ -184,7 +184,7 @@ func (s *Schedule) loadQueueSlice(start []byte, queueCount int) {
 			s.jobs.LoadAndRetry(func() { s.loadQueueSlice(start, queueCount) })
 			return
 		}
-		if kind := record.PoolKind(first[len(prefix)]); kind >= record.MarkerOfStuckWork {
+		if kind := record.PoolKind(first[len(prefix)]); kind.IsMarker() {
 			start = s.VisitMarker(kind, first)
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/staging"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/maintenance"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/stuck"
@@ -17,6 +18,8 @@ type primaryState struct {
 	retention *maintenance.Retention
 	purger    *maintenance.Purger
 	repairer  *maintenance.Repairer
+	// stager is nil until getStager has been called.
+	stager *staging.Stager
 }
 
 func (s *Service) newPrimaryState(primary partition.Primary) *primaryState {
@@ -64,11 +67,25 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 	state.Stuck.EndReports()
 }
 
+// StartStaging is staging.Stager.Start for a started primary.
+func (s *Service) StartStaging(primary partition.Primary, sliceBytes int, onResult func()) partition.Staging {
+	return s.primaries[primary.GetID()].getStager().Start(sliceBytes, onResult)
+}
+
+func (p *primaryState) getStager() *staging.Stager {
+	if p.stager == nil {
+		p.stager = staging.NewStager(p.Records.Primary, p.Jobs)
+	}
+	return p.stager
+}
+
 func (p *primaryState) visitMarker(kind record.PoolKind, key []byte) (next []byte) {
 	switch kind {
 	case record.MarkerOfStuckWork:
 		p.Stuck.LoadMarker(key)
 		return keys.MakeSuccessor(key)
+	case record.MarkerOfSplit:
+		p.getStager().HandleMarker()
 	case record.MarkerOfErasure:
 		p.purger.Erasure.StartJobs()
 	default:

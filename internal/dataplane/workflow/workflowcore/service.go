@@ -168,8 +168,13 @@ func (s *Service) MarkCut(primary partition.Primary, epoch uint64, done func(rec
 // PrepareDiscard is maintenance.Repairer.PrepareDiscard.
 func (s *Service) PrepareDiscard(
 	primary partition.Primary, discarded, lost keys.RangeSet, batch *partition.Batch,
-) (_ partition.Completion, isLoaded bool) {
-	return s.primaries[primary.GetID()].repairer.PrepareDiscard(discarded, lost, batch)
+) (done partition.Completion, isLoaded bool) {
+	state := s.primaries[primary.GetID()]
+	done, isLoaded = state.repairer.PrepareDiscard(discarded, lost, batch)
+	if isLoaded && primary.GetClusterVersion() >= id.ClusterVersion5 && primary.GetTable().GetLayout().CanSplit(primary.GetID().GetIndex()) {
+		state.getStager().PrepareDiscard(discarded, batch)
+	}
+	return done, isLoaded
 }
 
 type (

@@ -6,7 +6,7 @@ var _ = registerMutants([]mutant{
 		"manager/view/task.go", "cmp.Compare(a.LastNumber, b.LastNumber), ", "",
 	}}},
 	{name: "seal-not-durable", edits: []edit{{
-		"dataplane/replica/commands.go", "r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED", "r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_SEALED",
+		"dataplane/replica/child.go", "r.responder.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED", "r.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_SEALED",
 	}}},
 	{name: "skip-old-quorum", edits: []edit{
 		{"dataplane/replica/members.go", "m.quorum.Old = addMembers(oldVoters)", "addMembers(oldVoters)"},

@@ -1514,10 +1514,8 @@ type PeerMessage struct {
 	Damaged bool `protobuf:"varint,27,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// APPEND_ACCEPTED, CONFIRMED, COMMIT_REQUEST: the sender's HeartbeatResponse.admission_number.
 	AdmissionNumber uint64 `protobuf:"fixed64,40,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
-	// APPEND_ACCEPTED: the sender could not clone its data, because it is full, damaged or in doubt.
-	CannotSplit   bool `protobuf:"varint,50,opt,name=cannot_split,json=cannotSplit,proto3" json:"cannot_split,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -1767,13 +1765,6 @@ func (x *PeerMessage) GetAdmissionNumber() uint64 {
 	return 0
 }
 
-func (x *PeerMessage) GetCannotSplit() bool {
-	if x != nil {
-		return x.CannotSplit
-	}
-	return false
-}
-
 // Chunk is the content of the key range [start_key, end_key) at one applied index.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2010,7 +2001,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"is_retired\x18( \x01(\bR\tisRetired\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xdb\b\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xb8\b\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -2049,8 +2040,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
 	"doubtToken\x12\x18\n" +
 	"\adamaged\x18\x1b \x01(\bR\adamaged\x12)\n" +
-	"\x10admission_number\x18( \x01(\x06R\x0fadmissionNumber\x12!\n" +
-	"\fcannot_split\x182 \x01(\bR\vcannotSplitJ\x04\b\x0f\x10\x10\"\xb7\x02\n" +
+	"\x10admission_number\x18( \x01(\x06R\x0fadmissionNumberJ\x04\b\x0f\x10\x10\"\xb7\x02\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
