@@ -24,6 +24,8 @@ type load struct {
 	onlyPart [1]loadPart
 	// sparePuts is the memory of a row that an earlier use of the load has read.
 	sparePuts partition.Batch
+	// keyBuffer holds the keys of the queries.
+	keyBuffer []byte
 	// The first readCount parts have been read, and have byteCount bytes.
 	readCount, byteCount int
 
@@ -143,6 +145,11 @@ func (l *load) finishPart() {
 // Finish implements partition.Load.
 func (l *load) Finish() {
 	l.queue.runningCount--
+	for index := range l.parts {
+		if read, isStepped := l.parts[index].read.(partition.SteppedRead); isStepped {
+			read.Release()
+		}
+	}
 	if !l.loader.isStopped {
 		l.completeRound()
 	}
@@ -195,7 +202,7 @@ func (l *load) releaseReference() {
 			return
 		}
 		released.setCharge(0)
-		loader, parent, sparePuts := released.loader, released.parent, released.sparePuts
+		loader, parent, sparePuts, keyBuffer := released.loader, released.parent, released.sparePuts, released.keyBuffer
 		for index := range released.parts {
 			if part := &released.parts[index]; part.row != nil {
 				// A row that another load has pinned may refer to this one's result.
@@ -209,6 +216,9 @@ func (l *load) releaseReference() {
 		}
 		loader.host.GetRangePool().loads.ReleaseObject(released, maxFreeCount)
 		released.sparePuts = sparePuts
+		if cap(keyBuffer) <= maxReusedKeyBytes {
+			released.keyBuffer = keyBuffer[:0]
+		}
 		released = parent
 	}
 }

@@ -12,7 +12,7 @@
 package loading
 
 import (
-	"bytes"
+	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -43,6 +43,8 @@ type Loader struct {
 	// misses and missError come from the reads since the last LoadMisses or DiscardMisses.
 	misses    []partition.Query
 	missError *partition.LoadError
+	// keyBuffer holds the keys of misses, and passes to their load.
+	keyBuffer []byte
 
 	// running holds the loads whose completion has not run, and current is the one whose completion is running.
 	running []*load
@@ -89,10 +91,16 @@ func (l *Loader) getRow(key []byte, summarize partition.Summarizer) (value []byt
 	value, found, isLoaded = l.cache.Get(key)
 	if !isLoaded {
 		query := partition.Query{Summarize: summarize}
-		query.Start = bytes.Clone(key)
+		query.Start = l.copyKey(key)
 		l.misses = append(l.misses, query)
 	}
 	return value, found, isLoaded
+}
+
+func (l *Loader) copyKey(key []byte) []byte {
+	start := len(l.keyBuffer)
+	l.keyBuffer = append(l.keyBuffer, key...)
+	return slices.Clip(l.keyBuffer[start:])
 }
 
 // TryScan implements partition.Reader.
@@ -124,8 +132,7 @@ func (l *Loader) TryScan(query partition.Query, visit func(key, value []byte) bo
 	} else if query.RowLimit != 0 {
 		query.RowLimit = rowLimitGrowth * visitedCount
 	}
-	query.Start = bytes.Clone(query.Start)
-	query.End = bytes.Clone(query.End)
+	query.Start, query.End = l.copyKey(query.Start), l.copyKey(query.End)
 	l.misses = append(l.misses, query)
 	return false
 }
@@ -165,7 +172,7 @@ func (l *Loader) IsRetrying() bool { return l.current != nil }
 // DiscardMisses forgets the misses of an event that will not run again.
 func (l *Loader) DiscardMisses() {
 	clear(l.misses)
-	l.misses = l.misses[:0]
+	l.misses, l.keyBuffer = l.misses[:0], l.keyBuffer[:0]
 	l.missError = nil
 }
 
@@ -177,8 +184,9 @@ func (l *Loader) LoadMisses(done partition.LoadCompletion) {
 	started := l.host.GetRangePool().loads.TakeObject()
 	*started = load{
 		loader: l, done: done, err: l.missError, parent: l.current, referenceCount: 1, runningIndex: len(l.running),
-		sparePuts: started.sparePuts,
+		sparePuts: started.sparePuts, keyBuffer: started.keyBuffer,
 	}
+	started.keyBuffer, l.keyBuffer = l.keyBuffer, started.keyBuffer
 	if started.parent != nil {
 		started.parent.referenceCount++
 	}

@@ -3,6 +3,7 @@ package loading
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -34,6 +35,8 @@ type pinnedRow struct {
 	key, value     []byte
 	found          bool
 	referenceCount int
+	// keyStorage holds a key of the usual size.
+	keyStorage [80]byte
 }
 
 func (l *Loader) pinRow(key []byte) *pinnedRow {
@@ -43,8 +46,9 @@ func (l *Loader) pinRow(key []byte) *pinnedRow {
 			l.rows = map[string]*pinnedRow{}
 		}
 		row = l.host.GetRangePool().rows.TakeObject()
-		row.key = key
-		l.rows[string(key)] = row
+		// The key does not change until unpinRow has deleted it from the map.
+		row.key = append(row.keyStorage[:0], key...)
+		l.rows[unsafe.String(unsafe.SliceData(row.key), len(row.key))] = row
 	}
 	row.referenceCount++
 	return row

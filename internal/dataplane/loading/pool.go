@@ -8,6 +8,7 @@ const (
 	// rangeOverheadBytes and rowOverheadBytes approximate the memory of a pinnedRange and of an element of its rows.
 	rangeOverheadBytes, rowOverheadBytes = 160, 56
 	maxFreeCount, maxReusedRowBytes      = 128, 4 << 10
+	maxReusedKeyBytes                    = 512
 )
 
 // RangePool reuses the memory of loads and their ranges, which is most of what a cold read would allocate. The Loaders of one

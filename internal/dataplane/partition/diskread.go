@@ -36,6 +36,8 @@ const (
 // SteppedRead is a Read that a driver's loop can perform. Execute continues after any step whose reads have ended.
 type SteppedRead interface {
 	Advance(rows *Rows, pending *[]DiskRead) Step
+	// Release ends the use of a read that is complete or has had no step. Its rows stay valid.
+	Release()
 }
 
 // SteppedLoad is a Load that a driver's loop can perform. After StepDone the driver omits Read. Otherwise Read continues

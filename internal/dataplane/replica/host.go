@@ -112,6 +112,7 @@ type Host struct {
 	// serviceLoadCount is the number of loads that services wait for, and serviceLoadDelay the duration of the latest one.
 	serviceLoadCount int
 	serviceLoadDelay time.Duration
+	freeServiceLoads partition.FreeList[serviceLoad]
 	rangePool        loading.RangePool
 	entryCache       entrylog.Cache
 	entryGroup       entryGroup

@@ -40,11 +40,13 @@ func (l *serviceLoad) Advance(pending *[]partition.DiskRead) partition.Step {
 func (l *serviceLoad) IsLarge() bool { return l.Load.(partition.SteppedLoad).IsLarge() }
 
 func (l *serviceLoad) Finish() {
-	l.host.serviceLoadCount--
-	l.host.serviceLoadDelay = l.host.now - l.start
+	h, finished := l.host, l.Load
+	h.serviceLoadCount--
+	h.serviceLoadDelay = h.now - l.start
+	h.freeServiceLoads.ReleaseObject(l, maxServiceLoads)
 	// The read may have found damage.
-	l.host.PollDamage()
-	l.Load.Finish()
+	h.PollDamage()
+	finished.Finish()
 }
 
 // loaderHost is a replica as the loading.Host of its primary.
@@ -53,7 +55,9 @@ type loaderHost struct{ replica *replica }
 func (l loaderHost) StartLoad(load partition.Load) {
 	h := l.replica.host
 	h.serviceLoadCount++
-	h.environment.StartLoad(&serviceLoad{load, h, h.now})
+	started := h.freeServiceLoads.TakeObject()
+	*started = serviceLoad{load, h, h.now}
+	h.environment.StartLoad(started)
 }
 
 func (l loaderHost) GetRangePool() *loading.RangePool { return &l.replica.host.rangePool }

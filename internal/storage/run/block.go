@@ -131,13 +131,41 @@ func hashBlock(salt uint64, blockNumber int, block []byte) uint64 {
 	return xxh3.HashSeed(block[checksumBytes:], salt+uint64(blockNumber))
 }
 
+// readRowHeader returns the three varints of a row. Most rows have short keys and a value below 4 KiB.
+func (r *fieldReader) readRowHeader() (sharedLength, unsharedLength, tag uint64) {
+	if data := r.data; len(data) >= 4 && (data[0]|data[1]|data[3])&0x80 == 0 && data[2] >= 0x80 {
+		r.data = data[4:]
+		return uint64(data[0]), uint64(data[1]), uint64(data[2]&0x7f) | uint64(data[3])<<7
+	}
+	return r.readVarint(), r.readVarint(), r.readVarint()
+}
+
+// boundComparer compares ascending keys with one bound. Most keys of a block repeat the byte that decided the last comparison.
+type boundComparer struct {
+	bound []byte
+	// If decisiveLength is positive, the previous key is below bound, and so is each key that shares that many of its bytes.
+	decisiveLength int
+}
+
+// isBelow takes the next key, which has sharedLength bytes in common with the previous one.
+func (c *boundComparer) isBelow(key []byte, sharedLength int) bool {
+	return c.decisiveLength > 0 && sharedLength >= c.decisiveLength || c.compareKey(key)
+}
+
+func (c *boundComparer) compareKey(key []byte) (isBelow bool) {
+	length := measureCommonPrefix(key, c.bound)
+	c.decisiveLength = length + 1
+	return length < len(c.bound) && (length == len(key) || key[length] < c.bound[length])
+}
+
 func (d *BlockDecoder) decodeRows(payload []byte, bounds Bounds) (isValid bool) {
 	clear(d.rows)
 	d.rows = d.rows[:0]
 	d.keys = d.keys[:0]
 	input := fieldReader{data: payload}
+	startComparer, endComparer := boundComparer{bound: bounds.Start}, boundComparer{bound: bounds.End}
 	for len(input.data) > 0 {
-		sharedLength, unsharedLength, tag := input.readVarint(), input.readVarint(), input.readVarint()
+		sharedLength, unsharedLength, tag := input.readRowHeader()
 		unshared, value := input.readBytes(unsharedLength), input.readBytes(tag>>kindBits)
 		kind := tag & (1<<kindBits - 1)
 		if input.hasFailed || sharedLength > uint64(len(d.key)) || kind > kindDelete {
@@ -151,16 +179,15 @@ func (d *BlockDecoder) decodeRows(payload []byte, bounds Bounds) (isValid bool) 
 			return false
 		}
 		if bounds.Start != nil {
-			order := bytes.Compare(d.key, bounds.Start)
-			if order < 0 {
+			if startComparer.isBelow(d.key, int(sharedLength)) {
 				continue
 			}
-			if bounds.IsOneKey && order > 0 {
+			if bounds.IsOneKey && !bytes.Equal(d.key, bounds.Start) {
 				break
 			}
 			bounds.Start = nil
 		}
-		if bounds.End != nil && bytes.Compare(d.key, bounds.End) >= 0 {
+		if bounds.End != nil && !endComparer.isBelow(d.key, int(sharedLength)) {
 			break
 		}
 		if len(d.keys) >= maxSliceKeyBytes {

@@ -82,10 +82,21 @@ const (
 	MatchPossible
 )
 
+// KeyFilter is the filter of an Index by itself, which a caller can keep beside its other data. The zero value rejects nothing.
+type KeyFilter struct{ filter filter }
+
+// GetKeyFilter returns a KeyFilter that refers to x's encoding.
+func (x *Index) GetKeyFilter() KeyFilter { return KeyFilter{x.filter} }
+
+// RejectsLookup is true only if MatchLookup returns MatchNone. It reads one cache line.
+func (f KeyFilter) RejectsLookup(lookup *Lookup) bool {
+	return lookup.hasFilterKey && len(f.filter) > 0 && !f.filter.mayContain(lookup.hash, filterProbeCount)
+}
+
 // MatchLookup consults only memory.
 func (x *Index) MatchLookup(lookup *Lookup) Match {
 	switch {
-	case lookup.hasFilterKey && !x.filter.mayContain(lookup.hash, filterProbeCount),
+	case x.GetKeyFilter().RejectsLookup(lookup),
 		lookup.hasOnlyItems && !x.sortKeys.overlapsBounds(lookup.lowSortKey, lookup.highSortKey):
 		return MatchNone
 	case lookup.itemKey != nil && len(x.itemFilter) > 0 &&

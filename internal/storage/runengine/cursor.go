@@ -34,11 +34,6 @@ const (
 
 // runCursor reads one run. It implements engine.Cursor, and is its own partition.DiskRead.
 type runCursor struct {
-	cursorPosition
-	decoder run.BlockDecoder
-}
-
-type cursorPosition struct {
 	engine      *Engine
 	partitionID id.Partition
 	// pinned is nil if the caller has pinned the version.
@@ -58,15 +53,20 @@ type cursorPosition struct {
 
 	// The blocks [firstBlock, endBlock) of extent are unread, and hold the keys of clipped.
 	extent               *extent
+	file                 *dataFile
 	clipped              keys.Range
 	firstBlock, endBlock int
 
-	// buffer is for the pages from windowOffset of the file, which hold the blocks [windowFirst, windowEnd).
+	// buffer is for the pages from windowOffset of the file. Its bytes [dataStart, dataEnd) hold the blocks [windowFirst, windowEnd).
 	buffer                 *alignedBuffer
 	windowOffset           int64
+	dataStart, dataEnd     int
 	windowFirst, windowEnd int
 	windowBytes            int
 	isWindowRead           bool
+	// decoder is nil before the first block. Most queries close it in the same step, so the next one finds its memory in the
+	// processor's cache.
+	decoder *run.BlockDecoder
 	// isInBlock is true while the decoder has a further slice of the next block.
 	isInBlock bool
 	// decodedBytes is the size of the largest block that admitBlock has announced.
@@ -84,9 +84,10 @@ type cursorPosition struct {
 	deletedRange keys.Range
 }
 
-// Queries need many cursors with few rows each, and merges and snapshots few cursors with whole blocks.
+// Queries decode few rows of a block, and merges and snapshots whole blocks.
 var (
-	cursorPools      [readForMerge + 1]sync.Pool
+	cursorPool       sync.Pool
+	decoderPools     [readForMerge + 1]sync.Pool
 	maxKeptRowCounts = [...]int{readForQuery: 256, readForSnapshot: 4096, readForMerge: 4096}
 )
 
@@ -123,7 +124,7 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 	defer e.releaseVersion(pinned)
 	lookup, firstCursor := run.MakeLookup(query.Range), len(cursors)
 	for index := range pinned.runs {
-		segments := pinned.runs[index].findSegments(query.Range)
+		segments := pinned.runs[index].findCandidates(query.Range, &lookup)
 		if !pinned.needsRead(segments, &lookup) {
 			continue
 		}
@@ -141,7 +142,7 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 }
 
 func (e *Engine) newCursor(partitionID id.Partition, segments []segment, keyRange keys.Range, purpose readPurpose) *runCursor {
-	c, _ := cursorPools[purpose].Get().(*runCursor)
+	c, _ := cursorPool.Get().(*runCursor)
 	if c == nil {
 		c = &runCursor{}
 	}
@@ -162,9 +163,12 @@ func (c *runCursor) Close() {
 		c.engine.releaseVersion(c.pinned)
 	}
 	c.buffer.release()
-	c.cursorPosition = cursorPosition{purpose: c.purpose}
-	c.decoder.Reset(maxKeptRowCounts[c.purpose])
-	cursorPools[c.purpose].Put(c)
+	if c.decoder != nil {
+		c.decoder.Reset(maxKeptRowCounts[c.purpose])
+		decoderPools[c.purpose].Put(c.decoder)
+	}
+	*c = runCursor{}
+	cursorPool.Put(c)
 }
 
 // ReadRows implements engine.Cursor.
@@ -221,7 +225,7 @@ func (c *runCursor) openSegment() {
 	} else {
 		opened, c.segments = &c.segments[0], c.segments[1:]
 	}
-	c.extent = opened.extent
+	c.extent, c.file = opened.extent, opened.extent.file
 	c.clipped = c.keyRange
 	if c.keyRange.End != nil {
 		c.clipped = c.keyRange.Intersect(opened.Range)
@@ -242,7 +246,8 @@ func (c *runCursor) planWindow(blockNumber, maxBytes int) {
 	}
 	c.windowFirst, c.windowEnd, c.isWindowRead = first, end, false
 	c.windowOffset = (c.extent.offset + index.GetBlockOffset(first)) &^ (wal.PageSize - 1)
-	c.buffer = c.buffer.resize(wal.AlignUp(c.locateBlock(end)))
+	c.dataStart, c.dataEnd = c.locateBlock(first), c.locateBlock(end)
+	c.buffer = c.buffer.resize(wal.AlignUp(c.dataEnd))
 }
 
 // locateBlock returns the position of a block in the buffer.
@@ -250,7 +255,11 @@ func (c *runCursor) locateBlock(blockNumber int) int {
 	return int(c.extent.offset + c.extent.index.GetBlockOffset(blockNumber) - c.windowOffset)
 }
 
+// getBlock reads no index entry for a window of one block, because the wait for the disk has evicted it from the processor's cache.
 func (c *runCursor) getBlock(blockNumber int) []byte {
+	if c.windowEnd == c.windowFirst+1 {
+		return c.buffer.data[c.dataStart:c.dataEnd]
+	}
 	return c.buffer.data[c.locateBlock(blockNumber):c.locateBlock(blockNumber+1)]
 }
 
@@ -270,13 +279,18 @@ func (c *runCursor) admitBlock(blockNumber int) bool {
 
 // decodeBlock returns the next slice of a block.
 func (c *runCursor) decodeBlock(blockNumber int) (rows []partition.Mutation, err error) {
+	if c.decoder == nil {
+		if c.decoder, _ = decoderPools[c.purpose].Get().(*run.BlockDecoder); c.decoder == nil {
+			c.decoder = &run.BlockDecoder{}
+		}
+	}
 	if c.isInBlock {
 		rows, err = c.decoder.DecodeSlice()
 	} else {
 		block := c.getBlock(blockNumber)
 		bounds := run.Bounds{Start: c.clipped.Start, End: c.clipped.End, IsOneKey: c.clipped.End == nil, IsReverse: c.isReverse}
 		if rows, err = c.decoder.DecodeBlock(c.extent.index, blockNumber, block, bounds); c.output != nil && err == nil {
-			c.output.OfferBlock(&c.decoder, block)
+			c.output.OfferBlock(c.decoder, block)
 		}
 	}
 	if err == nil {
@@ -335,28 +349,28 @@ func (c *runCursor) BeginTransfer() (partition.Transfer, bool) {
 	if c.isWindowRead || c.isSuspect || c.needsExecute || len(c.buffer.data) > maxTransferBytes {
 		return partition.Transfer{}, false
 	}
-	handle := c.engine.files.tryAcquireHandle(c.extent.file)
+	handle := c.engine.files.tryAcquireHandle(c.file)
 	direct, isDirect := handle.(wal.DirectFile)
 	if !isDirect {
 		if handle != nil {
-			c.engine.files.releaseHandle(c.extent.file)
+			c.engine.files.releaseHandle(c.file)
 		}
 		return partition.Transfer{}, false
 	}
 	c.engine.reads.BeginOperation()
 	// Whole pages would nearly double the bytes of a typical read.
 	mask := direct.ReadAlignment - 1
-	c.transferStart = c.locateBlock(c.windowFirst) &^ mask
-	buffer := c.buffer.data[c.transferStart : (c.locateBlock(c.windowEnd)+mask)&^mask]
+	c.transferStart = c.dataStart &^ mask
+	buffer := c.buffer.data[c.transferStart : (c.dataEnd+mask)&^mask]
 	return partition.Transfer{Descriptor: direct.Descriptor, Offset: c.windowOffset + int64(c.transferStart), Buffer: buffer}, true
 }
 
 // FinishTransfer implements partition.DiskRead.
 func (c *runCursor) FinishTransfer(byteCount int) {
 	c.engine.reads.EndOperation()
-	c.engine.files.releaseHandle(c.extent.file)
+	c.engine.files.releaseHandle(c.file)
 	// Most failures only mean that the submission would have had to wait.
-	if c.needsExecute = c.transferStart+byteCount < c.locateBlock(c.windowEnd); !c.needsExecute {
+	if c.needsExecute = c.transferStart+byteCount < c.dataEnd; !c.needsExecute {
 		c.finishRead(true)
 	}
 }
@@ -397,13 +411,13 @@ func (c *runCursor) Execute() {
 }
 
 func (c *runCursor) readWindow() error {
-	return c.engine.readPages(c.extent.file, c.buffer.data, c.windowOffset, c.locateBlock(c.windowEnd))
+	return c.engine.readPages(c.file, c.buffer.data, c.windowOffset, c.dataEnd)
 }
 
 // verifyBlock reads one block into the window. It returns the cause if the block is damaged.
 func (c *runCursor) verifyBlock(blockNumber int) (cause, err error) {
 	c.planWindow(blockNumber, 0)
-	return c.engine.confirmDamage(c.extent.file, func() error {
+	return c.engine.confirmDamage(c.file, func() error {
 		if err := c.readWindow(); err != nil {
 			return err
 		}
@@ -419,7 +433,7 @@ func (c *runCursor) verifyBlock(blockNumber int) (cause, err error) {
 // unreadable file is not discovered one block at a time.
 func (c *runCursor) reportBadBlocks(cause error) error {
 	index := c.extent.index
-	c.engine.markDamaged(c.extent.file, cause)
+	c.engine.markDamaged(c.file, cause)
 	isDamaged := func(blockNumber int) bool {
 		cause, _ := c.verifyBlock(blockNumber)
 		return cause != nil

@@ -56,7 +56,9 @@ type dataFile struct {
 
 	handle    wal.File
 	userCount int
-	element   *list.Element
+	// isRecent is true if the file was used since it last moved to the front of fileTable.open.
+	isRecent bool
+	element  *list.Element
 }
 
 func formatFileName(number uint64) string { return fmt.Sprintf("%012d%s", number, dataSuffix) }
@@ -80,7 +82,7 @@ func isResourceError(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-// fileTable keeps the most recently used files open.
+// fileTable keeps the recently used files open, by the CLOCK algorithm.
 type fileTable struct {
 	fileSystem   wal.FS
 	directory    string
@@ -88,7 +90,7 @@ type fileTable struct {
 
 	// mutex is never held during I/O.
 	mutex sync.Mutex
-	// open holds each open *dataFile, the most recently used first.
+	// open holds each open *dataFile, the next to be closed last.
 	open list.List
 }
 
@@ -102,7 +104,7 @@ func (t *fileTable) tryAcquireHandle(file *dataFile) wal.File {
 	defer t.mutex.Unlock()
 	if file.handle != nil {
 		file.userCount++
-		t.open.MoveToFront(file.element)
+		file.isRecent = true
 	}
 	return file.handle
 }
@@ -141,7 +143,11 @@ func (t *fileTable) addHandle(file *dataFile, opened wal.File) wal.File {
 	for element := t.open.Back(); element != nil && t.open.Len() > t.maxOpenCount; {
 		candidate := element.Value.(*dataFile)
 		element = element.Prev()
-		if candidate.userCount == 0 {
+		if candidate.isRecent {
+			candidate.isRecent = false
+			t.open.MoveToFront(candidate.element)
+			element = t.open.Back()
+		} else if candidate.userCount == 0 {
 			surplus = append(surplus, t.detachHandleLocked(candidate))
 		}
 	}

@@ -23,7 +23,7 @@ func (v *version) MayContain(key []byte) bool {
 	lookup := run.MakeLookup(keyRange)
 	// The oldest run has most keys.
 	for index := len(v.runs) - 1; index >= 0; index-- {
-		if v.needsRead(v.runs[index].findSegments(keyRange), &lookup) {
+		if v.needsRead(v.runs[index].findCandidates(keyRange, &lookup), &lookup) {
 			return true
 		}
 	}

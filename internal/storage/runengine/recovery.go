@@ -235,11 +235,13 @@ func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.Rang
 		last := &runs[len(runs)-1]
 		if member, exists := makeSegment(source, source.index.Range).clipTo(keyRange); exists {
 			last.segments = append(last.segments, member)
-			last.sizeBytes += member.sizeBytes
 			loadedCount++
 			addOwnerLocked(p, last.segments[len(last.segments)-1:])
 		}
 		p.lastSequence = max(p.lastSequence, listed.RunSequence)
+	}
+	for index, loaded := range runs {
+		runs[index] = makeRun(loaded.sequence, loaded.segments)
 	}
 	if err := new(wire.Progress).UnmarshalVT(stored.Progress); err != nil {
 		r.logDamagedFile(r.files.directory, fmt.Errorf("the progress of partition %v: %w", p.id, err))

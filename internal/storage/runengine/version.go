@@ -41,6 +41,9 @@ type sortedRun struct {
 	sequence  uint64
 	segments  []segment
 	sizeBytes int64
+	// filter is that of the extent if the run has one segment. A lookup would otherwise miss the processor's cache five times
+	// on its way to a filter that rejects it.
+	filter run.KeyFilter
 }
 
 // version is one state of a partition.
@@ -110,6 +113,14 @@ func (r *sortedRun) findSegments(keyRange keys.Range) []segment {
 	return rest[:sort.Search(len(rest), func(index int) bool { return bytes.Compare(rest[index].Start, keyRange.End) >= 0 })]
 }
 
+// findCandidates is findSegments, unless the run's filter rejects lookup, which is that of keyRange.
+func (r *sortedRun) findCandidates(keyRange keys.Range, lookup *run.Lookup) []segment {
+	if r.filter.RejectsLookup(lookup) {
+		return nil
+	}
+	return r.findSegments(keyRange)
+}
+
 // matchSegments returns the best match of any of segments.
 func matchSegments(segments []segment, lookup *run.Lookup) (best run.Match) {
 	for index := 0; index < len(segments) && best != run.MatchPossible; index++ {
@@ -127,7 +138,7 @@ func reviewRow(row *partition.Mutation, older []sortedRun) (deletedBytes int64, 
 	keyRange := keys.Range{Start: row.Key}
 	lookup := run.MakeLookup(keyRange)
 	for index := range older {
-		if found := older[index].findSegments(keyRange); matchSegments(found, &lookup) == run.MatchPossible {
+		if found := older[index].findCandidates(keyRange, &lookup); matchSegments(found, &lookup) == run.MatchPossible {
 			deletedBytes += found[0].extent.index.EstimateLargeRow(row.Key)
 			isNeeded = true
 		}
@@ -139,6 +150,9 @@ func makeRun(sequence uint64, segments []segment) sortedRun {
 	made := sortedRun{sequence: sequence, segments: segments}
 	for _, member := range segments {
 		made.sizeBytes += member.sizeBytes
+	}
+	if len(segments) == 1 {
+		made.filter = segments[0].extent.index.GetKeyFilter()
 	}
 	return made
 }

@@ -79,7 +79,7 @@ type memtable struct {
 
 	// tree and unordered together hold the rows that are no session records.
 	tree      *btree.BTreeG[orderedRow]
-	unordered []rowAddress
+	unordered []unorderedRow
 	// bounds holds the keys of startBound and endBound.
 	bounds keys.Range
 }
@@ -151,7 +151,7 @@ func (m *memtable) prepareRecord(key []byte, valueLength int) (_ rowRecord, isFi
 	}
 	at, record := m.appendRecord(key, valueLength, spareBytes)
 	*slot = tag<<32 | uint64(at)
-	m.unordered = append(m.unordered, at)
+	m.unordered = append(m.unordered, unorderedRow{getHashTag(key), at})
 	return record, isFirstWrite
 }
 

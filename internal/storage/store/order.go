@@ -12,10 +12,24 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 )
 
 // These addresses stand for the bounds of a scan.
 const startBound, endBound rowAddress = math.MaxUint32 - 1, math.MaxUint32
+
+// A scan of one partition key builds no tree while the memtable has at most maxFilteredRows rows, and the key at most
+// maxSelectedRows. Passing over a row costs about a thousandth of its insertion.
+const maxFilteredRows, maxSelectedRows = 2048, 32
+
+// unorderedRow has the getHashTag of its key.
+type unorderedRow struct {
+	hashTag uint32
+	at      rowAddress
+}
+
+// getHashTag returns the low half of the hash of key's partition key. The high half selects the partition.
+func getHashTag(key []byte) uint32 { return binary.BigEndian.Uint32(key[run.MinKeyBytes-4:]) }
 
 // orderedRow orders a row of a memtable. The first bytes of its key decide most comparisons: the table and the hash,
 // and for the records of the partition itself their kind and time.
@@ -66,14 +80,14 @@ func (m *memtable) releaseOrder() {
 
 // visitRange visits the puts and deletes of a range without session records, until visit returns false.
 func (m *memtable) visitRange(keyRange keys.Range, reverse bool, visit func(partition.Mutation) bool) {
-	if m.recordCount == len(m.sessions) {
+	if m.recordCount == len(m.sessions) || m.tryVisitPartitionKey(keyRange, reverse, visit) {
 		return
 	}
 	if m.tree == nil {
 		m.tree = btree.NewWithFreeListG(treeDegree, func(a, b orderedRow) bool { return m.compareRows(a, b) < 0 }, freeTreeNodes)
 	}
-	for _, at := range m.unordered {
-		m.tree.ReplaceOrInsert(makeOrderedRow(m.getRecord(at).getKey(), at))
+	for _, row := range m.unordered {
+		m.tree.ReplaceOrInsert(makeOrderedRow(m.getRecord(row.at).getKey(), row.at))
 	}
 	m.unordered = m.unordered[:0]
 	m.bounds = keyRange
@@ -89,6 +103,37 @@ func (m *memtable) visitRange(keyRange keys.Range, reverse bool, visit func(part
 	m.tree.DescendLessOrEqual(end, func(row orderedRow) bool {
 		return m.compareRows(row, start) >= 0 && (m.compareRows(row, end) == 0 || visitRow(row))
 	})
+}
+
+// tryVisitPartitionKey is visitRange without the tree. It returns false, and has visited nothing, if the scan needs that.
+func (m *memtable) tryVisitPartitionKey(keyRange keys.Range, reverse bool, visit func(partition.Mutation) bool) (isDone bool) {
+	start := keyRange.Start
+	if m.tree != nil || len(m.unordered) > maxFilteredRows || len(start) < run.MinKeyBytes ||
+		!bytes.HasPrefix(keyRange.End, start[:run.MinKeyBytes]) {
+		return false
+	}
+	hashTag, selected := getHashTag(start), make([]rowAddress, 0, maxSelectedRows)
+	for _, row := range m.unordered {
+		if row.hashTag != hashTag {
+			continue
+		}
+		if record := m.getRecord(row.at); record.getState() != rowRemoved && keyRange.Contains(record.getKey()) {
+			if len(selected) == maxSelectedRows {
+				return false
+			}
+			selected = append(selected, row.at)
+		}
+	}
+	slices.SortFunc(selected, func(a, b rowAddress) int { return bytes.Compare(m.getRecord(a).getKey(), m.getRecord(b).getKey()) })
+	if reverse {
+		slices.Reverse(selected)
+	}
+	for _, at := range selected {
+		if !visit(m.getRecord(at).getMutation()) {
+			break
+		}
+	}
+	return true
 }
 
 // sortScratch is the memory of sortRows.

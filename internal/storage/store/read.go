@@ -28,12 +28,7 @@ type layeredRead struct {
 	partitionID id.Partition
 	query       *partition.Query
 	horizon     partition.Horizon
-	// readState is nil once the read is done.
-	*readState
-}
-
-// readState is the memory of a layeredRead.
-type readState struct {
+	isDone      bool
 	// copied holds the rows of the active memtable in the order of the query.
 	copied partition.Batch
 	layers []*layer
@@ -46,22 +41,24 @@ type readState struct {
 	active    engine.SliceCursor
 }
 
-var readStatePool = sync.Pool{New: func() any { return &readState{} }}
+var readPool = sync.Pool{New: func() any { return &layeredRead{} }}
 
-func (p *partitionStore) makeRead(query *partition.Query) layeredRead {
-	return layeredRead{db: p.shard.db, partitionID: p.id, query: query, horizon: p.horizon, readState: readStatePool.Get().(*readState)}
+func (p *partitionStore) newRead(query *partition.Query) *layeredRead {
+	r := readPool.Get().(*layeredRead)
+	r.db, r.partitionID, r.query, r.horizon, r.isDone = p.shard.db, p.id, query, p.horizon, false
+	return r
 }
 
 // BeginRead implements partition.Cache.
 func (p *partitionStore) BeginRead(query *partition.Query) partition.Read {
-	read := p.makeRead(query)
+	read := p.newRead(query)
 	if query.End != nil && p.active != nil && !read.copyRows(p.active) {
 		read.copied = nil
 		p.shard.freezePartition(p)
 	}
 	// A single key is not cached, so no memtable above the newest chunk that covers it has its row.
 	read.layers = p.appendLayers(nil, query.End != nil)
-	return &read
+	return read
 }
 
 // isPresent is false for a delete and for an expired item. Both hide older rows, and neither counts towards a limit.
@@ -99,23 +96,22 @@ func (r *layeredRead) copyRows(table *memtable) (isCopied bool) {
 // startMerge takes the engine's cursors.
 func (r *layeredRead) startMerge(rows *partition.Rows, cursors []engine.Cursor) {
 	rows.ResetFor(r.query)
-	s := r.readState
-	s.isMerging = true
-	s.merger.Reset(r.query)
+	r.isMerging = true
+	r.merger.Reset(r.query)
 	if len(r.copied) > 0 {
-		s.rows = slices.AppendSeq(s.rows[:0], r.copied.IterateMutations())
-		s.active.Rows = s.rows
-		s.merger.AddSource(&s.active, nil)
+		r.rows = slices.AppendSeq(r.rows[:0], r.copied.IterateMutations())
+		r.active.Rows = r.rows
+		r.merger.AddSource(&r.active, nil)
 	}
 	var hidden keys.RangeSet
 	for _, pending := range r.layers {
-		s.merger.AddSource(&layerCursor{layer: pending, query: r.query}, hidden)
+		r.merger.AddSource(&layerCursor{layer: pending, query: r.query}, hidden)
 		for _, deleted := range pending.deleted.ListOverlapping(r.query.Range) {
 			hidden = hidden.Add(deleted)
 		}
 	}
 	for _, cursor := range cursors {
-		s.merger.AddSource(cursor, hidden)
+		r.merger.AddSource(cursor, hidden)
 	}
 }
 
@@ -145,32 +141,32 @@ func (r *layeredRead) admitReads(rows *partition.Rows, reads []partition.DiskRea
 	return rows.AdmitBytes(r.query, r.merger.MeasureLargeBuffers())
 }
 
-func (s *readState) closeMerge() {
-	s.isMerging = false
-	s.merger.Close()
-	clear(s.cursors)
-	clear(s.rows)
-	s.rows, s.active.Rows = s.rows[:0], nil
+func (r *layeredRead) closeMerge() {
+	r.isMerging = false
+	r.merger.Close()
+	clear(r.cursors)
+	clear(r.rows)
+	r.rows, r.active.Rows = r.rows[:0], nil
 }
 
-func (r *layeredRead) releaseState() {
+// Release implements partition.SteppedRead.
+func (r *layeredRead) Release() {
 	if cap(r.copied) > maxReusedCopyBytes {
 		r.copied = nil
 	}
-	r.copied, r.layers = r.copied[:0], nil
-	readStatePool.Put(r.readState)
-	r.readState = nil
+	r.db, r.query, r.horizon, r.copied, r.layers = nil, nil, nil, r.copied[:0], nil
+	readPool.Put(r)
 }
 
 func (r *layeredRead) advanceMerge(rows *partition.Rows, pending *[]partition.DiskRead, maxBytes int) (partition.Step, error) {
-	for r.readState != nil {
+	for !r.isDone {
 		if !r.isMerging {
 			r.cursors = r.db.engine.AppendCursors(r.cursors[:0], r.partitionID, r.query)
 			r.startMerge(rows, r.cursors)
 		}
 		step, err := r.mergeRows(rows, pending, maxBytes)
 		if step == partition.StepDone && err == nil {
-			r.releaseState()
+			r.isDone = true
 		} else if !errors.Is(err, engine.ErrStale) {
 			return step, err
 		}
@@ -209,7 +205,7 @@ func executeSteps(advance func(pending *[]partition.DiskRead) (partition.Step, e
 // snapshotRead is a partition.Read of the state at its start. The engine may have any prefix of its layers when the
 // cursors are opened, but nothing later.
 type snapshotRead struct {
-	read     layeredRead
+	read     *layeredRead
 	openOnce sync.Once
 	cursors  []engine.Cursor
 }
@@ -217,7 +213,7 @@ type snapshotRead struct {
 // BeginSnapshot implements partition.Cache.
 func (p *partitionStore) BeginSnapshot(query *partition.Query) partition.Read {
 	p.shard.freezePartition(p)
-	snapshot := &snapshotRead{read: p.makeRead(new(*query))}
+	snapshot := &snapshotRead{read: p.newRead(new(*query))}
 	snapshot.read.layers = p.appendLayers(nil, true)
 	p.shard.db.pushJob(&commitJob{snapshot: snapshot, change: engine.Change{Partition: p.id}})
 	return snapshot
@@ -230,7 +226,7 @@ func (s *snapshotRead) openCursors() {
 
 func (s *snapshotRead) Execute(rows *partition.Rows) bool {
 	s.openCursors()
-	r := &s.read
+	r := s.read
 	if cap(rows.Puts) == 0 && r.query.VisitRow == nil {
 		rows.Puts = make(partition.Batch, 0, min(r.query.ByteLimit+r.query.ByteLimit/8, maxReservedSnapshotBytes))
 	}

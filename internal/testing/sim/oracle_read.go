@@ -165,6 +165,8 @@ func (r *checkedRead) Advance(rows *partition.Rows, pending *[]partition.DiskRea
 	return step
 }
 
+func (r *checkedRead) Release() { r.read.(partition.SteppedRead).Release() }
+
 func (r *checkedRead) checkResult(result *partition.Rows) {
 	if limit := r.query.MaxRowBytes; result.OversizedBytes != 0 && (limit == 0 || result.OversizedBytes <= limit) {
 		r.cache.reportWrongRead("a read", fmt.Errorf("OversizedBytes is %d with MaxRowBytes %d", result.OversizedBytes, limit))
