@@ -103,6 +103,16 @@ func (a Admin) MovePrimary(ctx context.Context, request *keelsonv1.MovePrimaryRe
 	return invokeMethod[keelsonv1.MovePrimaryResponse](ctx, a.client, destination{}, "MovePrimary", request)
 }
 
+// SplitPartition calls AdminService.SplitPartition.
+func (a Admin) SplitPartition(ctx context.Context, request *keelsonv1.SplitPartitionRequest) (*keelsonv1.SplitPartitionResponse, error) {
+	return invokeMethod[keelsonv1.SplitPartitionResponse](ctx, a.client, destination{}, "SplitPartition", request)
+}
+
+// SplitTable calls AdminService.SplitTable.
+func (a Admin) SplitTable(ctx context.Context, request *keelsonv1.SplitTableRequest) (*keelsonv1.SplitTableResponse, error) {
+	return invokeMethod[keelsonv1.SplitTableResponse](ctx, a.client, destination{}, "SplitTable", request)
+}
+
 // ForceRecover calls AdminService.ForceRecover.
 func (a Admin) ForceRecover(ctx context.Context, request *keelsonv1.ForceRecoverRequest) (*keelsonv1.ForceRecoverResponse, error) {
 	return invokeMethod[keelsonv1.ForceRecoverResponse](ctx, a.client, destination{}, "ForceRecover", request)

@@ -30,8 +30,8 @@ var importTable = map[string]importRule{
 		dependencies: "dataplane/partition",
 	},
 	"manager": {
-		order: `weight placement state view nodes promotion reconfigure scheduler recovery admin leader consensus managercore
-			managerserver`,
+		order: `weight placement state view nodes promotion reconfigure scheduler split recovery admin leader consensus
+			managercore managerserver`,
 		dependencies: "cluster dataplane/partition dataplane/entrylog rpc storage/datadir storage/medium storage/restart storage/wal",
 	},
 	"rpc": {

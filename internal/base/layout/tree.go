@@ -16,7 +16,7 @@ func (l Layout) GetDepth(index uint32) int {
 	if index < l.rootCount {
 		return 0
 	}
-	return bits.Len32(index/l.rootCount+1) - 1
+	return bits.Len64(uint64(index/l.rootCount)+1) - 1
 }
 
 // GetParent returns the partition whose split creates index. exists is false for a root.

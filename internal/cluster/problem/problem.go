@@ -33,6 +33,7 @@ const (
 	Quarantine    Kind = "quarantine"
 	RackSpread    Kind = "rack_spread"
 	RepairBlocked Kind = "repair_blocked"
+	SplitBlocked  Kind = "split_blocked"
 	StorageDebt   Kind = "storage_debt"
 	StoreReplaced Kind = "store_replaced"
 	StuckHandler  Kind = "stuck_handler"
@@ -65,6 +66,7 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 	Quarantine:    {warning, "operations/runbooks.md#the-status-names-quarantined-data"},
 	RackSpread:    {warning, "operations/runbooks.md#partitions-span-too-few-racks"},
 	RepairBlocked: {warning, "operations/runbooks.md#repair-is-slow"},
+	SplitBlocked:  {warning, "operations/runbooks.md#a-partition-cannot-split"},
 	StorageDebt:   {warning, "operations/runbooks.md#storage-is-behind"},
 	StoreReplaced: {warning, "operations/recovery.md#a-volume-was-not-mounted"},
 	StuckHandler:  {warning, "operations/runbooks.md#a-handler-is-stuck"},

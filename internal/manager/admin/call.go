@@ -55,6 +55,8 @@ type Call struct {
 	// inspected is the partition whose replicas were asked for their status, and answers has a slot for each.
 	inspected *view.Partition
 	answers   []view.Answer
+	// inspectionTime is when they were asked.
+	startTime, inspectionTime time.Duration
 	// suffixQuery is the request that the call has sent to a node, or nil.
 	suffixQuery *suffixQuery
 }
@@ -68,7 +70,7 @@ func (cs *Calls) StartCall(invocation *wire.Invocation, respond partition.Respon
 	}
 	call := &Call{
 		calls: cs, session: invocation.Session, isMonitoring: slices.Contains(monitoringMethods, invocation.Method),
-		respond: respond,
+		respond: respond, startTime: cs.term.Now,
 	}
 	cs.pending = append(cs.pending, call)
 	return call
@@ -176,12 +178,27 @@ func (c *Call) requirePartition(tableName, expectedID string, index uint32) *vie
 	if t == nil || !c.requireTableID(t, expectedID) {
 		return nil
 	}
-	if int(index) >= len(t.Partitions) {
+	p := t.FindLeaf(index)
+	switch {
+	case p != nil:
+	case t.Leaves.IsSplit(index):
+		c.refuseSplitPartition(t, index)
+	case t.Leaves.CountSplits() == 0:
 		c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q has partitions 0 to %d, not %d", t.Info.Name,
 			len(t.Partitions)-1, index)
-		return nil
+	default:
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q has no partition %d", t.Info.Name, index)
 	}
-	return &t.Partitions[index]
+	return p
+}
+
+func (c *Call) refuseSplitPartition(t *view.Table, index uint32) {
+	var names []string
+	for leaf := range t.Leaves.IterateBelow(index) {
+		names = append(names, fmt.Sprint(leaf))
+	}
+	c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s/%d is split; its keys are in the partitions %s",
+		t.Info.Name, index, view.FormatNames(names))
 }
 
 // requireNode returns the node with a name, or fails the call and returns nil.
@@ -196,7 +213,7 @@ func (c *Call) requireNode(name string) *view.Node {
 // inspectReplicas calls done once every reachable replica of p has reported its status, or after inspectionTimeout.
 func (cs *Calls) inspectReplicas(call *Call, p *view.Partition, done func()) {
 	deadline := cs.term.Now + inspectionTimeout
-	call.inspected = p
+	call.inspected, call.inspectionTime = p, cs.term.Now
 	for _, m := range listKnownReplicas(p) {
 		call.answers = append(call.answers, view.Answer{Member: m})
 		if cs.nodes.IsReachable(m) {
@@ -206,6 +223,8 @@ func (cs *Calls) inspectReplicas(call *Call, p *view.Partition, done func()) {
 	call.poll = func() {
 		if p.Table.IsDropped {
 			call.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q was dropped", p.Table.Info.Name)
+		} else if p.IsSplit {
+			call.refuseSplitPartition(p.Table, p.ID.GetIndex())
 		} else if cs.term.Now >= deadline || !cs.nodes.IsAwaiting(call.answers) {
 			done()
 		}

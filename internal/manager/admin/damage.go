@@ -181,7 +181,7 @@ func (ph *PartitionHandler) discardRanges(call *Call, p *view.Partition, lost ke
 	sendTime := deadline
 	ph.term.Commands.RunAfterCommit(func() { sendTime = ph.term.Now })
 	call.poll = func() {
-		isServing := !p.Table.IsDropped && p.PendingNumber == 0 && ph.nodes.HasPrimary(p) && ph.canKeepItems(p, request)
+		isServing := !p.IsRemoved() && p.PendingNumber == 0 && ph.nodes.HasPrimary(p) && ph.canKeepItems(p, request)
 		var status *wire.ReplicaResponse
 		if isServing {
 			status = view.FindAnswer(call.answers, p.GetPrimaryMember()).GetResponse()
@@ -193,7 +193,7 @@ func (ph *PartitionHandler) discardRanges(call *Call, p *view.Partition, lost ke
 			ph.work.MarkDirty(p)
 			response.Discarded = true
 			call.respondWithResult(response)
-		case ph.term.Now >= deadline || p.Table.IsDropped:
+		case ph.term.Now >= deadline || p.IsRemoved():
 			call.respondWithError(wire.Code_CODE_UNAVAILABLE, "partition %s did not commit the deletion within %s: %s",
 				p.GetName(), discardTimeout, ph.nodes.DescribeVoters(p))
 		case isServing && ph.term.Now >= sendTime:

@@ -17,17 +17,18 @@ type Dispatcher struct {
 	recoveryHandler   *RecoveryHandler
 	clockHandler      *ClockHandler
 	reporter          *Reporter
+	splitHandler      *SplitHandler
 }
 
 func NewDispatcher(
 	calls *Calls, tableHandler *TableHandler, nodeHandler *NodeHandler, partitionHandler *PartitionHandler,
 	quarantineHandler *QuarantineHandler, suffixHandler *SuffixHandler, recoveryHandler *RecoveryHandler,
-	clockHandler *ClockHandler, reporter *Reporter,
+	clockHandler *ClockHandler, reporter *Reporter, splitHandler *SplitHandler,
 ) *Dispatcher {
 	return &Dispatcher{
 		calls: calls, tableHandler: tableHandler, nodeHandler: nodeHandler, partitionHandler: partitionHandler,
 		quarantineHandler: quarantineHandler, suffixHandler: suffixHandler, recoveryHandler: recoveryHandler,
-		clockHandler: clockHandler, reporter: reporter,
+		clockHandler: clockHandler, reporter: reporter, splitHandler: splitHandler,
 	}
 }
 
@@ -84,6 +85,10 @@ func (dp *Dispatcher) startHandler(call *Call, invocation *wire.Invocation) {
 		invokeHandler(call, body, dp.partitionHandler.handleDescribePartition)
 	case "MovePrimary":
 		invokeHandler(call, body, dp.partitionHandler.handleMovePrimary)
+	case "SplitPartition":
+		invokeHandler(call, body, dp.splitHandler.handleSplitPartition)
+	case "SplitTable":
+		invokeHandler(call, body, dp.splitHandler.handleSplitTable)
 	case "ListQuarantine":
 		dp.quarantineHandler.handleListQuarantine(call)
 	case "DeleteQuarantine":

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +25,9 @@ import (
 
 // recoveryCountBits is the width of a recovery count in a version.
 const recoveryCountBits = 16
+
+// A recovery of a child without a survivor waits up to cloneTimeout for a clone of its parent.
+const cloneTimeout, cloneRetryInterval = 3 * time.Second, 100 * time.Millisecond
 
 // RecoveryHandler answers the calls that accept a loss: a forced recovery, and a rebuild without some nodes.
 type RecoveryHandler struct {
@@ -72,6 +76,9 @@ func (rh *RecoveryHandler) handleForceRecover(call *Call, request *keelsonv1.For
 		rh.partitionHandler.findObsoleteReplica(p, rh.nodes.FindNode(request.Source)) != nil:
 		rh.recoverFromObsoleteReplica(call, p, request)
 	case request.Source == "" || rh.nodes.FindNode(request.Source) != nil:
+		if p.Health.IsUnavailable() && p.Sequence <= rh.term.Commands.AppliedSequence {
+			rh.reconfigurer.CreateChildReplicas(p)
+		}
 		rh.calls.inspectReplicas(call, p, func() { rh.recoverFromSurvivors(call, p, request) })
 	default:
 		rh.quarantineHandler.requireQuarantine(call, request.Source,
@@ -84,8 +91,9 @@ func (rh *RecoveryHandler) recoverFromSurvivors(call *Call, p *view.Partition, r
 	canVote := func(m state.Member) bool {
 		isAbsent := view.FindAnswer(call.answers, m).GetResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT
 		// The next SEAL creates an initial member that has neither a replica nor a tombstone.
+		_, isCreatable := p.FindCreation(m)
 		return rh.nodes.IsReachable(m) &&
-			(!isAbsent || m.Replica.IsInitial() && view.FindAnswer(call.answers, m).Response.ReplicaId == 0)
+			(!isAbsent || isCreatable && view.FindAnswer(call.answers, m).Response.ReplicaId == 0)
 	}
 	// Voters that reach the manager but not each other have a quorum and never get a primary.
 	// Neither do voters whose stores have all lost their data.
@@ -121,12 +129,30 @@ func (rh *RecoveryHandler) recoverFromSurvivors(call *Call, p *view.Partition, r
 		survivors = prependLongestLog(survivors, call.answers)
 	}
 	survivors = preferRowsBeforeGap(survivors, selected)
+	if len(survivors) == 0 && slices.ContainsFunc(call.answers, func(s view.Answer) bool { return mayStillClone(p, s) }) &&
+		rh.term.Now < call.startTime+cloneTimeout {
+		call.poll = func() {
+			if rh.term.Now >= call.inspectionTime+cloneRetryInterval {
+				call.poll, call.answers = nil, nil
+				rh.handleForceRecover(call, request)
+			}
+		}
+		return
+	}
 	if request.Source != "" && len(survivors) == 0 {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 			"node %q has not reported a consistent replica of partition %s", request.Source, p.GetName())
 		return
 	}
 	rh.recoverPartition(call, p, request, survivors[:min(len(survivors), int(id.MaxInitialReplica))])
+}
+
+// mayStillClone reports whether the replica of s is incomplete or absent, although its node has the parent of p.
+func mayStillClone(p *view.Partition, s view.Answer) bool {
+	index, hasParent := p.Table.Leaves.GetLayout().GetParent(p.ID.GetIndex())
+	parent := p.Table.Parents[index]
+	return hasParent && parent != nil && s.Response != nil && !s.Response.Tombstone && s.Response.Quarantine == nil &&
+		slices.ContainsFunc(parent.Replicas, func(replica view.ParentReplica) bool { return replica.Node == s.Node })
 }
 
 // prependLongestLog adds the incomplete replica with the most advanced log that continues that of survivors[0], if
@@ -206,7 +232,7 @@ func (rh *RecoveryHandler) recoverFromQuarantine(
 ) {
 	index := slices.IndexFunc(entries,
 		func(entry QuarantineEntry) bool { return id.Partition(entry.replica.GetPartition()) == p.ID })
-	if index < 0 || !entries[index].Consistent || p.Table.IsDropped {
+	if index < 0 || !entries[index].Consistent || p.IsRemoved() {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%q holds no complete copy of partition %s",
 			request.Source, p.GetName())
 		return

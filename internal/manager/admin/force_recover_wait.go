@@ -23,7 +23,7 @@ func (rh *RecoveryHandler) respondAfterAbandonment(
 	deadline := rh.term.Now + abandonCallTimeout
 	call.poll = func() {
 		switch names := rh.listUnconfirmedNodes(p, recovery.AbandonedNodes); {
-		case len(names) == 0 || p.Table.IsDropped:
+		case len(names) == 0 || p.IsRemoved():
 			call.finishCall(&wire.Response{Body: body})
 		case rh.term.Now >= deadline:
 			call.respondWithError(wire.Code_CODE_UNAVAILABLE,
@@ -50,9 +50,10 @@ func (rh *RecoveryHandler) listUnconfirmedNodes(p *view.Partition, abandonedName
 func (rh *RecoveryHandler) repeatForceRecover(call *Call, request *keelsonv1.ForceRecoverRequest, body []byte) {
 	var recovery keelsonv1.ForceRecoverResponse
 	t := rh.tables.FindTable(request.Table)
-	if recovery.UnmarshalVT(body) != nil || !recovery.Started || t == nil || t.DescribeTable().Id != recovery.TableId {
+	if recovery.UnmarshalVT(body) != nil || !recovery.Started || t == nil || t.DescribeTable().Id != recovery.TableId ||
+		t.FindLeaf(request.Partition) == nil {
 		call.finishCall(&wire.Response{Body: body})
 		return
 	}
-	rh.respondAfterAbandonment(call, &t.Partitions[request.Partition], &recovery, body)
+	rh.respondAfterAbandonment(call, t.FindLeaf(request.Partition), &recovery, body)
 }

@@ -50,7 +50,10 @@ func NewPartitionHandler(
 // listKnownReplicas returns the replicas of the record or, if the configuration is unknown, of the inventories.
 func listKnownReplicas(p *view.Partition) []state.Member {
 	members := p.ListMembers()
-	if len(p.Voters) == 0 && p.Task != nil {
+	if len(p.Voters) == 0 && (p.Task == nil || len(p.Task.InventoryResponses) == 0) {
+		return state.ListChildVoters(p.Table.GetRecordedOrigin(p.ID.GetIndex()))
+	}
+	if len(p.Voters) == 0 {
 		for _, s := range p.Task.InventoryResponses {
 			current, joint := state.GetRequiredVoters(s.Response.Configuration)
 			if s.Response.Quarantine == nil {
@@ -70,7 +73,7 @@ func listKnownReplicas(p *view.Partition) []state.Member {
 func (ph *PartitionHandler) handleDescribePartition(call *Call, request *keelsonv1.DescribePartitionRequest) {
 	index := request.Partition
 	if t := ph.tables.FindTable(request.Table); t != nil && request.PartitionKey != "" {
-		index = t.Info.GetLayout().FindKey(request.PartitionKey)
+		index = t.Leaves.FindKey(request.PartitionKey)
 	}
 	if p := call.requirePartition(request.Table, "", index); p != nil {
 		ph.calls.inspectReplicas(call, p, func() { call.respondWithResult(ph.describePartition(p, call.answers)) })
@@ -214,6 +217,8 @@ func (ph *PartitionHandler) handleMovePrimary(call *Call, request *keelsonv1.Mov
 	deadline := ph.term.Now + scheduler.MoveTimeout
 	call.poll = func() {
 		switch {
+		case p.IsSplit:
+			call.refuseSplitPartition(p.Table, p.ID.GetIndex())
 		case p.Primary == n.ID && p.PendingNumber == 0 && ph.nodes.HasPrimary(p) && !p.Table.IsDropped:
 			ph.work.GetTask(p).PinEnd = ph.term.Now + PinDuration
 			ph.work.MarkDirty(p)
@@ -277,7 +282,7 @@ func (ph *PartitionHandler) describeAbsentStores(p *view.Partition) string {
 // describeReconfiguration returns nil if p has none in progress.
 func (ph *PartitionHandler) describeReconfiguration(p *view.Partition) *keelsonv1.Reconfiguration {
 	if p.Task == nil || p.Task.Attempt == nil {
-		return nil
+		return ph.describeSplit(p)
 	}
 	a := p.Task.Attempt
 	step := "propose"
@@ -294,6 +299,21 @@ func (ph *PartitionHandler) describeReconfiguration(p *view.Partition) *keelsonv
 		Step: step, Reason: string(a.Reason),
 		OldVoters: ph.nodes.ListNames(p.Voters), NewVoters: ph.nodes.ListNames(p.GetNewVoters()),
 		ElapsedSeconds: (ph.term.Now - a.StartTime).Seconds(),
+	}
+}
+
+// describeSplit returns nil if p has none in progress.
+func (ph *PartitionHandler) describeSplit(p *view.Partition) *keelsonv1.Reconfiguration {
+	if p.Task == nil || p.Task.Split == nil {
+		return nil
+	}
+	step, names := "prepare", ph.nodes.ListNames(p.Voters)
+	if p.Task.Split.IsPrepared {
+		step = "split"
+	}
+	return &keelsonv1.Reconfiguration{
+		Table: p.Table.Info.Name, Partition: p.ID.GetIndex(), Number: p.Number.String(), Step: step, Reason: string(view.ReasonSplit),
+		OldVoters: names, NewVoters: names, ElapsedSeconds: (ph.term.Now - p.Task.Split.StartTime).Seconds(),
 	}
 }
 

@@ -108,7 +108,7 @@ func (re *Reporter) addDoubtProblems(problems *problem.List) {
 	partitionCounts, awaitedNames := map[bool]int{}, map[bool][]string{}
 	for _, t := range re.tables.All {
 		for index := 0; t.UnavailableCount > 0 && index < len(t.Partitions); index++ {
-			if p := &t.Partitions[index]; promotion.IsAwaitingHolders(p) {
+			if p := t.Partitions[index]; promotion.IsAwaitingHolders(p) {
 				a := p.Task.Attempt
 				partitionCounts[a.IsWaitUnbounded]++
 				awaitedNames[a.IsWaitUnbounded] = append(awaitedNames[a.IsWaitUnbounded], re.nodes.ListNames(a.AwaitedVoters)...)

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/recovery"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
+	"github.com/dilworth-freight/keelson/internal/manager/split"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -35,18 +37,19 @@ type Reporter struct {
 	partitionHandler  *PartitionHandler
 	quarantineHandler *QuarantineHandler
 	clockHandler      *ClockHandler
+	planner           *split.Planner
 }
 
 func NewReporter(
 	term *view.Term, work *view.WorkQueue, lists *view.StoreLists, nodeSet *view.NodeSet, tables *view.TableSet,
 	stalls *reconfigure.StallLimiter, repairQueue *scheduler.RepairQueue, dropper *recovery.Dropper,
 	publisher *recovery.Publisher, rebuilder *recovery.Rebuilder, nodeHandler *NodeHandler,
-	partitionHandler *PartitionHandler, quarantineHandler *QuarantineHandler, clockHandler *ClockHandler,
+	partitionHandler *PartitionHandler, quarantineHandler *QuarantineHandler, clockHandler *ClockHandler, planner *split.Planner,
 ) *Reporter {
 	return &Reporter{
 		term: term, work: work, lists: lists, nodes: nodeSet, tables: tables, stalls: stalls, repairQueue: repairQueue,
 		dropper: dropper, publisher: publisher, rebuilder: rebuilder, nodeHandler: nodeHandler,
-		partitionHandler: partitionHandler, quarantineHandler: quarantineHandler, clockHandler: clockHandler,
+		partitionHandler: partitionHandler, quarantineHandler: quarantineHandler, clockHandler: clockHandler, planner: planner,
 	}
 }
 
@@ -82,7 +85,7 @@ func (re *Reporter) MakeStatus() *keelsonv1.GetStatusResponse {
 		}
 	}
 	for _, t := range re.tables.All {
-		status.PartitionCount += uint32(t.Info.GetLayout().CountLeaves())
+		status.PartitionCount += uint32(len(t.Partitions))
 		status.PartitionsWithoutPrimary += uint32(t.UnavailableCount)
 		status.PartitionsUnderReplicated += uint32(t.UnderReplicatedCount)
 		status.PartitionsOnTooFewRacks += uint32(t.RackDependentCount)
@@ -97,6 +100,7 @@ func (re *Reporter) MakeStatus() *keelsonv1.GetStatusResponse {
 	} else {
 		re.addClusterProblems(&problems, status)
 		re.addNodeProblems(&problems)
+		problems.Add(problem.SplitBlocked, re.planner.ListWarnings()...)
 	}
 	re.quarantineHandler.summarizeQuarantine(&problems, status)
 	re.clockHandler.describeClocks(&problems, status)
@@ -130,9 +134,12 @@ func (re *Reporter) summarizeOperations(status *keelsonv1.GetStatusResponse) {
 
 func (re *Reporter) handleGetPartitionMap(call *Call, request *keelsonv1.GetPartitionMapRequest) {
 	if t := call.requireTable(request.Table); t != nil {
-		response := &keelsonv1.GetPartitionMapResponse{Health: make([]byte, len(t.Partitions))}
-		for index := range t.Partitions {
-			response.Health[index] = byte(t.Partitions[index].Health.State)
+		response := &keelsonv1.GetPartitionMapResponse{Health: make([]byte, 0, len(t.Partitions))}
+		for index, slot := range t.Leaves.IterateSlots() {
+			response.Health = append(response.Health, byte(t.Partitions[slot].Health.State))
+			if t.Leaves.CountSplits() > 0 {
+				response.Indexes = append(response.Indexes, index)
+			}
 		}
 		call.respondWithResult(response)
 	}
@@ -142,7 +149,7 @@ func (re *Reporter) handleListOperations(call *Call, request *keelsonv1.ListOper
 	limit := int(min(cmp.Or(request.Limit, defaultOperationLimit), maxOperationLimit))
 	var reconfiguring, copying []*view.Partition
 	for _, p := range re.work.Active {
-		if p.Task.Attempt != nil {
+		if p.Task.Attempt != nil || p.Task.Split != nil {
 			reconfiguring = append(reconfiguring, p)
 		}
 		if p.HasLearner() {
@@ -150,7 +157,7 @@ func (re *Reporter) handleListOperations(call *Call, request *keelsonv1.ListOper
 		}
 	}
 	slices.SortFunc(reconfiguring, func(a, b *view.Partition) int {
-		return cmp.Or(cmp.Compare(a.Task.Attempt.StartTime, b.Task.Attempt.StartTime), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(cmp.Compare(getStartTime(a.Task), getStartTime(b.Task)), cmp.Compare(a.ID, b.ID))
 	})
 	slices.SortFunc(copying, func(a, b *view.Partition) int {
 		return cmp.Or(cmp.Compare(a.Task.Copy.StartTime, b.Task.Copy.StartTime), cmp.Compare(a.ID, b.ID))
@@ -163,4 +170,12 @@ func (re *Reporter) handleListOperations(call *Call, request *keelsonv1.ListOper
 		response.Copies = append(response.Copies, re.partitionHandler.describeCopy(p))
 	}
 	call.respondWithResult(response)
+}
+
+// getStartTime returns that of the attempt of t, or else of its split.
+func getStartTime(t *view.Task) time.Duration {
+	if t.Attempt != nil {
+		return t.Attempt.StartTime
+	}
+	return t.Split.StartTime
 }

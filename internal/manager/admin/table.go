@@ -10,19 +10,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/manager/recovery"
+	"github.com/dilworth-freight/keelson/internal/manager/split"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-const (
-	// maxPartitionCount bounds the partitions of all tables together.
-	maxPartitionCount = 1 << 20
-	// maxNodeReplicaCount bounds the mean number of replicas on a node after the creation of a table.
-	maxNodeReplicaCount = 50_000
-	maxTableCount       = 1024
-)
+const maxTableCount = 1024
 
 var tableNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
 
@@ -49,8 +45,8 @@ func NewTableHandler(
 // ValidateTableShape returns an error if a table cannot have these counts of partitions and replicas.
 func ValidateTableShape(partitionCount, replicaCount int) error {
 	var partitionErr, replicaErr error
-	if partitionCount < 1 || partitionCount > maxPartitionCount {
-		partitionErr = fmt.Errorf("partition count is %d; it must be from 1 to %d", partitionCount, maxPartitionCount)
+	if partitionCount < 1 || partitionCount > view.MaxPartitionCount {
+		partitionErr = fmt.Errorf("partition count is %d; it must be from 1 to %d", partitionCount, view.MaxPartitionCount)
 	}
 	if replicaCount != 1 && (replicaCount < 3 || replicaCount > int(id.MaxInitialReplica)) {
 		replicaErr = fmt.Errorf("replica count is %d; it must be from 3 to %d, or 1 for development", replicaCount,
@@ -64,23 +60,26 @@ func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateT
 		th.awaitListedTable(call, tableID)
 		return
 	}
-	partitionCount := int(request.PartitionCount)
+	partitionCount := max(int(request.PartitionCount), len(request.LeafIndexes))
 	replicaCount := cmp.Or(int(request.ReplicaCount), view.DefaultReplicaCount)
-	totalPartitionCount := partitionCount
-	totalReplicaCount := partitionCount * replicaCount
-	for _, t := range th.tables.All {
-		totalPartitionCount += len(t.Partitions)
-		totalReplicaCount += len(t.Partitions) * int(t.Info.ReplicaCount)
+	totalPartitionCount, totalReplicaCount := th.tables.CountPartitions()
+	totalPartitionCount += partitionCount
+	totalReplicaCount += partitionCount * replicaCount
+	leaves, shapeErr := layout.NewLeaves(layout.New(request.PartitionCount)), ValidateTableShape(partitionCount, replicaCount)
+	if shapeErr == nil && len(request.LeafIndexes) > 0 {
+		leaves, shapeErr = layout.ParseLeaves(leaves.GetLayout(), request.LeafIndexes)
 	}
-	shapeErr := ValidateTableShape(partitionCount, replicaCount)
+	version := th.term.State.GetClusterVersion()
 	nodeCount := th.nodes.CountEligibleNodes()
-	settings := makeInitialSettings(request)
+	settings := split.AddDefaultThresholds(makeInitialSettings(request), version)
 	switch {
 	case !tableNamePattern.MatchString(request.Name):
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
 			"table name %.80q must have 1 to 64 letters, digits, '_', '.' or '-', and start with a letter or digit", request.Name)
 	case shapeErr != nil:
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", shapeErr)
+	case leaves.CountSplits() > 0 && version < id.ClusterVersion5:
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%s", split.DescribeOldVersion(version))
 	case th.term.IsRebuildStarting():
 		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
 	case th.dropper.FindDrop(request.Name) != nil:
@@ -93,14 +92,14 @@ func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateT
 	case len(th.tables.All) >= maxTableCount:
 		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the cluster has reached its limit of %d tables",
 			maxTableCount)
-	case totalPartitionCount > maxPartitionCount:
+	case totalPartitionCount > view.MaxPartitionCount:
 		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED,
-			"the cluster would have %d partitions; the limit is %d", totalPartitionCount, maxPartitionCount)
-	case totalReplicaCount > nodeCount*maxNodeReplicaCount:
+			"the cluster would have %d partitions; the limit is %d", totalPartitionCount, view.MaxPartitionCount)
+	case totalReplicaCount > nodeCount*view.MaxNodeReplicaCount:
 		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "each node would have %d replicas; the limit is %d",
-			totalReplicaCount/nodeCount, maxNodeReplicaCount)
+			totalReplicaCount/nodeCount, view.MaxNodeReplicaCount)
 	case call.acceptSettings(settings):
-		t := th.tables.CreateTable(request.Name, uint32(partitionCount), uint32(replicaCount), settings)
+		t := th.tables.CreateTable(request.Name, leaves, uint32(replicaCount), settings)
 		th.calls.recordCall(call, &wire.AdminCallRecord{TableId: t.Info.Id})
 		th.awaitListedTable(call, id.Table(t.Info.Id))
 	}
@@ -215,8 +214,8 @@ func (th *TableHandler) resolveDropTarget(call *Call, request *keelsonv1.DropTab
 	if t.IsDropped || request.Force {
 		return t
 	}
-	for index := range t.Partitions {
-		if p := &t.Partitions[index]; !th.dropper.CanFence(p) {
+	for _, p := range t.Partitions {
+		if !th.dropper.CanFence(p) {
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "table %q was not dropped: %s", t.Info.Name,
 				th.dropper.DescribeUnfenceable(p))
 			return nil

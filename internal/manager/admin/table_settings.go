@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/manager/split"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -112,6 +113,11 @@ func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
 			"primary_zone needs cluster version 5, but the cluster has version %d; run `keelson cluster finalize-upgrade`", version)
 		return false
 	}
+	if version := c.calls.term.State.GetClusterVersion(); settings != nil && version < id.ClusterVersion5 &&
+		(settings.SplitBytes != nil || settings.SplitOperationsPerSecond != nil) {
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%s", split.DescribeOldVersion(version))
+		return false
+	}
 	if rate := settings.GetNodeBytesPerSecond(); rate != 0 && rate < minNodeBytesPerSecond {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
 			"node_bytes_per_second is %d; it must be 0 or at least %d", rate, minNodeBytesPerSecond)
@@ -125,6 +131,7 @@ func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
 	if err := errors.Join(
 		limits.ValidateTTL("default_ttl", settings.GetDefaultTtl()),
 		limits.ValidateTTL("workflow_retention", settings.GetWorkflowRetention()),
+		split.ValidateThresholds(settings),
 	); err != nil {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return false

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -107,7 +108,9 @@ func startBenchmarkCluster(b testing.TB, partitionCount int) *benchmarkCluster {
 	c.sendHeartbeats()
 	c.sendHeartbeats()
 	c.managerTime, c.longestCall = 0, 0
-	c.measureWork(func() { c.leader.tables.CreateTable("default", uint32(partitionCount), 3, nil) })
+	c.measureWork(func() {
+		c.leader.tables.CreateTable("default", layout.NewLeaves(layout.New(uint32(partitionCount))), 3, nil)
+	})
 	c.exchangeMessages()
 	c.sendHeartbeats()
 	c.runUntilIdle()

@@ -267,7 +267,7 @@ func (c *fakeCluster) wipeNode(n *fakeNode) {
 }
 
 func (c *fakeCluster) getPartition(index int) *view.Partition {
-	return &c.leader.tables.FindTable("").Partitions[index]
+	return c.leader.tables.FindTable("").Partitions[index]
 }
 
 // listVoters returns the nodes of a partition's voters, the primary first.

@@ -15,6 +15,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/recovery"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
+	"github.com/dilworth-freight/keelson/internal/manager/split"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 )
@@ -52,6 +53,10 @@ type Leader struct {
 	balancer          *scheduler.Balancer
 	maintainer        *scheduler.Maintainer
 	handovers         *scheduler.HandoverTracker
+	splitter          *split.Splitter
+	planner           *split.Planner
+	parents           *split.ParentCollector
+	resolver          *recovery.SplitResolver
 	dropper           *recovery.Dropper
 	publisher         *recovery.Publisher
 	rebuilder         *recovery.Rebuilder
@@ -84,7 +89,11 @@ func (l *Leader) loadState() {
 	l.repairer.UpdateTopology()
 	l.work.BalanceTime = l.term.Now + l.term.Options.BalanceDelay
 	for _, tableID := range slices.Sorted(maps.Keys(l.term.State.Tables)) {
-		l.tables.AddTable(l.term.State.Tables[tableID].TableRecord)
+		stored := l.term.State.Tables[tableID]
+		t := l.tables.AddTable(stored.TableRecord, stored.Leaves.Clone())
+		for index, record := range stored.Parents {
+			t.GetParent(index).Record = record
+		}
 	}
 }
 
@@ -99,7 +108,7 @@ func (l *Leader) loadPartitions() {
 			if budget < 0 {
 				return
 			}
-			p := &t.Partitions[t.LoadedCount]
+			p := t.Partitions[t.LoadedCount]
 			l.tables.ReplaceRecord(p, records[t.LoadedCount])
 			if p.Change == state.NoChange && l.nodes.HasPrimary(p) {
 				l.reconcilePartition(p)
@@ -153,6 +162,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		l.window.AdvanceWindow()
 		l.stalls.AdvanceStalls()
 		l.repairQueue.RefillCredit()
+		l.splitter.AdvanceSplits()
 		l.reconcileDirty()
 		l.repairer.ScheduleRepairs()
 		isTick := now >= l.nextTick
@@ -191,7 +201,10 @@ func (l *Leader) handleTick() {
 	l.inventories.RequestInventories()
 	l.rebuilder.SealAbandonedReplicas()
 	placement.CompareDisks(l.nodes.Loads)
+	l.resolver.ResolveEvidence()
 	l.bootstrapCluster()
+	l.parents.CollectParents()
+	l.planner.StartSplits()
 	l.balancer.BalanceCluster()
 }
 

@@ -1,7 +1,9 @@
 package leader
 
 import (
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/manager/split"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 )
 
@@ -9,7 +11,7 @@ func (l *Leader) reconcileDirty() {
 	count := min(len(l.work.Dirty), maxReconcileCount)
 	for _, p := range l.work.Dirty[:count] {
 		p.IsDirty = false
-		if !p.Table.IsDropped {
+		if !p.IsRemoved() {
 			l.reconcilePartition(p)
 		}
 	}
@@ -60,8 +62,8 @@ func (l *Leader) bootstrapCluster() {
 		l.nodes.CountEligibleNodes() < max(o.BootstrapNodeCount, o.BootstrapReplicaCount):
 		return
 	case l.tables.FindTable(routing.DefaultTableName) == nil && l.dropper.FindDrop(routing.DefaultTableName) == nil:
-		l.tables.CreateTable(routing.DefaultTableName, uint32(o.BootstrapPartitionCount),
-			uint32(o.BootstrapReplicaCount), nil)
+		l.tables.CreateTable(routing.DefaultTableName, layout.NewLeaves(layout.New(uint32(o.BootstrapPartitionCount))),
+			uint32(o.BootstrapReplicaCount), split.AddDefaultThresholds(nil, l.term.ProposedClusterVersion))
 	}
 	l.term.IsBootstrapped = true
 	l.term.Commands.GetOpen().Message.Bootstrapped = true

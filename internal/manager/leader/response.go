@@ -38,6 +38,10 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 		if p := l.tables.FindPartition(id.Partition(response.Partition)); p != nil {
 			l.handleResponse(n, p, response)
 		}
+		if response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT {
+			l.resolver.AddResponse(n, response)
+			l.resolver.ResolveNewEvidence()
+		}
 	}
 }
 
@@ -50,6 +54,8 @@ func (l *Leader) handleResponse(n *view.Node, p *view.Partition, response *wire.
 	switch {
 	case number == view.InspectionNumber:
 		l.handleInspection(p, sender, response)
+	case response.Type == wire.ResponseType_RESPONSE_TYPE_SPLIT_COMMITTED:
+		l.splitter.HandleCommit(p, response)
 	case number == p.PendingNumber:
 		if p.Task != nil && p.Task.Attempt != nil {
 			l.reconfigurer.HandleAttemptResponse(p, sender, response)
@@ -64,6 +70,7 @@ func (l *Leader) handleResponse(n *view.Node, p *view.Partition, response *wire.
 		}
 	case p.PendingNumber == 0 && p.Incarnation != 0 && sender == p.GetPrimaryMember():
 		l.maintainer.HandlePrimaryResponse(p, response)
+		l.splitter.HandlePrimaryResponse(p, response)
 	}
 }
 

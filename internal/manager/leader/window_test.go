@@ -20,7 +20,7 @@ func TestFailingPromotionsDelayNoOtherFailover(t *testing.T) {
 	c.nodes[1].isCutOff = true
 	c.killNodes(c.nodes[0])
 	c.runFor(25 * time.Second)
-	p := &c.leader.tables.FindTable("events").Partitions[0]
+	p := c.leader.tables.FindTable("events").Partitions[0]
 	c.killNodes(c.nodesByID[p.Primary])
 	c.runUntil(time.Second, "the connected partition has a primary", func() bool { return c.leader.nodes.HasPrimary(p) })
 }

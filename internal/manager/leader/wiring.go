@@ -12,6 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/recovery"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
+	"github.com/dilworth-freight/keelson/internal/manager/split"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 )
@@ -50,10 +51,14 @@ func NewLeader(
 		redundancy,
 	)
 	l.handovers = scheduler.NewHandoverTracker(l.term, l.work, l.nodes)
+	l.splitter = split.NewSplitter(l.term, l.work, l.lists, l.nodes, l.tables, l.sender, l.reconfigurer)
+	l.planner = split.NewPlanner(l.term, l.nodes, l.tables, l.repairQueue, l.splitter)
+	l.parents = split.NewParentCollector(l.term, l.nodes, l.tables, l.sender, redundancy)
+	l.resolver = recovery.NewSplitResolver(l.term, l.work, l.lists, l.nodes, l.tables, l.sender)
 	l.dropper = recovery.NewDropper(l.term, l.nodes, l.tables, l.sender, l.registry)
 	l.publisher = recovery.NewPublisher(l.term, l.work, l.lists, l.nodes, l.tables, l.registry, l.dropper)
 	l.rebuilder = recovery.NewRebuilder(
-		l.term, l.work, l.lists, l.nodes, l.tables, l.sender, l.reconfigurer, l.publisher,
+		l.term, l.work, l.lists, l.nodes, l.tables, l.sender, l.reconfigurer, l.publisher, l.resolver,
 	)
 	l.inventories = recovery.NewInventoryScanner(
 		l.term, l.work, l.lists, l.nodes, l.tables, l.sender, l.reconfigurer, l.rebuilder,
@@ -77,11 +82,11 @@ func NewLeader(
 	clockHandler := admin.NewClockHandler(l.term, l.nodes, l.tables, l.clock)
 	l.reporter = admin.NewReporter(
 		l.term, l.work, l.lists, l.nodes, l.tables, l.stalls, l.repairQueue, l.dropper, l.publisher, l.rebuilder,
-		l.nodeHandler, l.partitionHandler, l.quarantineHandler, clockHandler,
+		l.nodeHandler, l.partitionHandler, l.quarantineHandler, clockHandler, l.planner,
 	)
 	l.dispatcher = admin.NewDispatcher(
 		l.calls, l.tableHandler, l.nodeHandler, l.partitionHandler, l.quarantineHandler, suffixHandler, recoveryHandler,
-		clockHandler, l.reporter,
+		clockHandler, l.reporter, admin.NewSplitHandler(l.term, l.planner),
 	)
 	l.RaiseClusterVersion(cmp.Or(options.ClusterVersion, id.NewestClusterVersion))
 	l.term.Commands.RunAfterCommit(l.loadState)

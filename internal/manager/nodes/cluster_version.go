@@ -28,8 +28,7 @@ func (rg *Registry) ListNeededVotersBelow(version id.ClusterVersion) []string {
 	isBelow := func(m state.Member) bool { return rg.nodes.GetNode(m.Node).MaxClusterVersion < version }
 	needed := map[string]bool{}
 	for _, t := range rg.tables.All {
-		for index := range t.Partitions {
-			p := &t.Partitions[index]
+		for _, p := range t.Partitions {
 			if p.HasQuorum(func(m state.Member) bool { return rg.nodes.CanVote(p, m) && !isBelow(m) }) {
 				continue
 			}

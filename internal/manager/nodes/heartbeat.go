@@ -66,6 +66,7 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 		n.StoppingSince = rg.term.Now
 	}
 	n.IsStalled = heartbeat.DiskStalled
+	n.SplitCandidates = heartbeat.SplitCandidates
 	n.Signals, n.CostliestPartitions = decodeSignals(heartbeat, n.Signals), heartbeat.Load.GetCostliestPartitions()
 	n.IsFull = heartbeat.DiskFull
 	n.UsedBytes, n.DiskTotalBytes, n.DiskFreeBytes = heartbeat.UsedBytes, heartbeat.DiskTotalBytes, heartbeat.DiskFreeBytes

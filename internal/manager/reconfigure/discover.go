@@ -15,6 +15,9 @@ func (rc *Reconfigurer) CanRebuild(p *view.Partition) bool {
 	if len(p.Voters) > 0 || p.Task == nil {
 		return false
 	}
+	if voters := listUnreportedVoters(p); voters != nil {
+		return state.HasMajority(voters, rc.nodes.IsReachable)
+	}
 	history := rc.lists.FindLatestHistory(p)
 	return slices.ContainsFunc(p.Task.InventoryResponses, func(s view.Answer) bool {
 		return isAdoptable(p, s.Response, history) &&
@@ -42,10 +45,21 @@ func haveSameMembers(a, b []state.Member) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(m state.Member) bool { return !slices.Contains(b, m) })
 }
 
+// listUnreportedVoters returns the initial members of a child of which no inventory has shown a trace. The lost manager may
+// not have created it.
+func listUnreportedVoters(p *view.Partition) []state.Member {
+	if len(p.Task.InventoryResponses) > 0 {
+		return nil
+	}
+	return state.ListChildVoters(p.Table.GetRecordedOrigin(p.ID.GetIndex()))
+}
+
 // discoverConfiguration seals every replica that any response names, until one response's own requirement is met by
 // sealed replicas that are not ahead of it. That response's configuration then becomes the record, and the attempt
 // continues as any other.
 func (rc *Reconfigurer) discoverConfiguration(p *view.Partition, a *view.Attempt) {
+	initial := listUnreportedVoters(p)
+	rc.sealReplicas(p, a, initial, initial)
 	for _, known := range slices.Concat(p.Task.InventoryResponses, a.Answers) {
 		current, joint := state.GetRequiredVoters(known.Response.GetConfiguration())
 		rc.sealReplicas(p, a, current, current)

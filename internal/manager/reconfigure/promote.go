@@ -155,8 +155,11 @@ func (rc *Reconfigurer) makePromotion(p *view.Partition, a *view.Attempt) *wire.
 	return &wire.ReplicaCommand{
 		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Number: uint64(p.PendingNumber),
 		Unverified: a.IsUnverified, Admissions: rc.listAdmissions(p),
-		Lineage: &wire.Lineage{RecoveryCount: getRecoveryCount(a, p), Forks: a.Source.Response.Configuration.GetForks()},
-		Source:  a.Source.EncodeMember(), LastNumber: a.Source.Response.LastNumber,
+		Lineage: &wire.Lineage{
+			RecoveryCount: getRecoveryCount(a, p), Forks: a.Source.Response.Configuration.GetForks(),
+			OriginNumber: a.Source.Response.Configuration.GetOrigin().GetNumber(),
+		},
+		Source: a.Source.EncodeMember(), LastNumber: a.Source.Response.LastNumber,
 		LastIndex: a.Source.Response.LastIndex,
 		Configuration: &wire.Configuration{
 			Number: uint64(p.PendingNumber), OldVoters: state.EncodeMembers(p.Voters),
@@ -175,7 +178,8 @@ func (rc *Reconfigurer) getSuspectedNumber(p *view.Partition, a *view.Attempt) u
 		configuration := answer.Response.GetConfiguration()
 		return configuration != nil && !answer.Response.Suspected && configuration.SuspectedNumber <= inherited
 	}
-	if p.ID.GetIndex() == 0 && rc.term.State.GetClusterVersion() >= id.ClusterVersion5 && a.Source.Response.Suspected &&
+	holdsFirstHash := p.Table.Leaves.FindHash(0) == p.ID.GetIndex()
+	if holdsFirstHash && rc.term.State.GetClusterVersion() >= id.ClusterVersion5 && a.Source.Response.Suspected &&
 		!slices.ContainsFunc(a.Answers, isUnsuspected) {
 		return uint64(p.PendingNumber)
 	}

@@ -165,6 +165,11 @@ func (rc *Reconfigurer) sealReplicas(p *view.Partition, a *view.Attempt, members
 			a.Answers = append(a.Answers, view.Answer{Member: m})
 			s = &a.Answers[len(a.Answers)-1]
 		}
+		origin, isCreatable := p.FindCreation(m)
+		isAbsent := s.Response != nil && s.Response.ReplicaId == 0
+		if s.LacksOrigin && isAbsent && isCreatable {
+			*s = view.Answer{Member: m}
+		}
 		if s.Response != nil {
 			// A later process refuses the PROMOTE, and that would cost the partition its sealed waits.
 			s.Response.Promotable = s.Response.Promotable && s.Incarnation == rc.nodes.GetNode(m.Node).Condition.Incarnation
@@ -173,16 +178,34 @@ func (rc *Reconfigurer) sealReplicas(p *view.Partition, a *view.Attempt, members
 		rc.sender.SendWithBackoff(p, m, &s.Seal, func() *wire.ReplicaCommand {
 			command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(p.PendingNumber), RecoveryCount: p.RecoveryCount}
 			command.IsSoleVoter = p.RecoveryCount > 0 && len(p.Voters) == 1 && p.PendingVoters == nil
-			if m.Replica.IsInitial() && creationVoters != nil {
+			s.LacksOrigin = m.Replica.IsInitial() && !isCreatable
+			if isCreatable && creationVoters != nil {
 				command.ReplacesTombstone = p.IsRestartingEmpty
-				command.Configuration = &wire.Configuration{
-					Number: uint64(id.InitialNumber), NewVoters: state.EncodeMembers(creationVoters),
-					Table:         p.Table.GetCommittedInfo(),
-					RecoveryCount: p.RecoveryCount,
-				}
+				command.Configuration = makeInitialConfiguration(p, creationVoters, origin)
 			}
 			return command
 		})
+	}
+}
+
+func makeInitialConfiguration(p *view.Partition, voters []state.Member, origin *wire.Split) *wire.Configuration {
+	return &wire.Configuration{
+		Number: uint64(id.InitialNumber), NewVoters: state.EncodeMembers(voters), Table: p.Table.GetCommittedInfo(),
+		RecoveryCount: max(p.RecoveryCount, origin.GetRecoveryCount()), Origin: origin,
+	}
+}
+
+// CreateChildReplicas makes the reachable initial members of p clone their parent, although p may lack a quorum.
+func (rc *Reconfigurer) CreateChildReplicas(p *view.Partition) {
+	origin := p.Table.GetRecordedOrigin(p.ID.GetIndex())
+	voters := state.ListChildVoters(origin)
+	for _, m := range voters {
+		if rc.nodes.IsReachable(m) && (len(p.Voters) == 0 || slices.Contains(p.Voters, m)) {
+			rc.sender.SendCommand(p, m, &wire.ReplicaCommand{
+				Type: wire.CommandType_COMMAND_TYPE_SEAL, Configuration: makeInitialConfiguration(p, voters, origin),
+				Number: uint64(max(p.Number, p.PendingNumber, id.MakeNumber(rc.term.GetGeneration(), 0))), RecoveryCount: p.RecoveryCount,
+			})
+		}
 	}
 }
 

@@ -83,6 +83,7 @@ func (sc *InventoryScanner) HandleInventory(n *view.Node, replicaResponses *wire
 	var dropCommands []*wire.ReplicaCommand
 	for _, response := range replicaResponses.ReplicaResponses {
 		partition := id.Partition(response.Partition)
+		sc.rebuilder.resolver.AddResponse(n, response)
 		if p := sc.tables.FindPartition(partition); p != nil {
 			sc.CheckReplica(p, state.Member{Node: n.ID, Store: n.Condition.Store, Replica: id.Replica(response.ReplicaId)}, response)
 		} else if sc.tables.Dropped[partition.GetTable()] && !response.TableDropped {
@@ -90,6 +91,7 @@ func (sc *InventoryScanner) HandleInventory(n *view.Node, replicaResponses *wire
 				&wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_DROP, Partition: response.Partition})
 		}
 	}
+	sc.rebuilder.resolver.ResolveNewEvidence()
 	sc.term.Commands.RunAfterCommit(func() {
 		for _, command := range dropCommands {
 			sc.sender.QueueCommand(n, command)
@@ -117,7 +119,7 @@ func (sc *InventoryScanner) CheckReplica(p *view.Partition, m state.Member, resp
 		sc.tables.TrackPresence(p, m, response)
 	case len(p.Voters) == 0:
 		if p.Table.IsDiscovered {
-			sc.rebuilder.recordInventoryResponse(p, m, response)
+			recordInventoryResponse(sc.work, p, m, response)
 		}
 	case response.Tombstone:
 		sc.tables.TrackPresence(p, m, response)

@@ -79,20 +79,37 @@ func (co *StoreCollector) UpdateQuarantinedStores(n *view.Node, heartbeat *wire.
 	}
 }
 
+// listLeaves returns the leaves that hold the data of partition now.
+func (co *StoreCollector) listLeaves(partition id.Partition) []*view.Partition {
+	if t := co.tables.ByID[partition.GetTable()]; t != nil {
+		return t.ListLeavesBelow(partition.GetIndex())
+	}
+	return nil
+}
+
 // explainOperatorQuarantine returns why only the operator may delete a replica of a quarantined store, or "".
 func (co *StoreCollector) explainOperatorQuarantine(replica *wire.ReplicaResponse) string {
 	partition := id.Partition(replica.Partition)
 	promised := id.ConfigurationNumber(replica.Promised)
-	switch p := co.tables.FindPartition(partition); {
+	leaves, forks := co.listLeaves(partition), []*wire.Fork(nil)
+	if p := co.tables.FindPartition(partition); p != nil {
+		forks = p.Redundancy.Forks
+	} else if t := co.tables.ByID[partition.GetTable()]; t != nil && t.Parents[partition.GetIndex()] != nil {
+		forks = t.Parents[partition.GetIndex()].Record.Forks
+	}
+	isOfOtherHistory := func(p *view.Partition) bool { return replica.Configuration.GetRecoveryCount() != p.RecoveryCount }
+	switch {
 	case co.tables.Dropped[partition.GetTable()]:
 		return ""
 	case replica.Quarantine != nil:
 		return "it was quarantined before its store was"
-	case p == nil:
+	case co.tables.ByID[partition.GetTable()] == nil:
 		return "the manager does not know its table"
-	case replica.Configuration.GetRecoveryCount() != p.RecoveryCount:
+	case len(leaves) == 0:
+		return "it descends from a split that the partition has lost"
+	case slices.ContainsFunc(leaves, isOfOtherHistory):
 		return "a forced recovery may have abandoned its writes"
-	case isBeyondFork(replica, p.Redundancy.Forks):
+	case isBeyondFork(replica, forks):
 		return "it may hold acknowledged writes that the partition has lost"
 	case promised != id.InitialNumber && promised.GetGeneration() != co.term.GetGeneration():
 		return "it took no part in the manager rebuild"
@@ -106,9 +123,10 @@ func (co *StoreCollector) ExplainQuarantinedReplica(replica *wire.ReplicaRespons
 	if reason := co.explainOperatorQuarantine(replica); reason != "" {
 		return reason
 	}
-	if p := co.tables.FindPartition(id.Partition(replica.Partition)); p != nil &&
-		!co.redundancy.MayHaveIntactVoters(p, scheduler.CountFullRedundancy(p)) {
-		return "its partition is not fully redundant"
+	for _, p := range co.listLeaves(id.Partition(replica.Partition)) {
+		if !co.redundancy.MayHaveIntactVoters(p, scheduler.CountFullRedundancy(p)) {
+			return "its partition is not fully redundant"
+		}
 	}
 	return ""
 }
@@ -143,9 +161,13 @@ func (co *StoreCollector) listRequirements(
 		return co.redundancy.MayHaveIntactVoters(p, required.voterCount)
 	}
 	for _, replica := range store.Replicas {
-		p := co.tables.FindPartition(id.Partition(replica.Partition))
-		if co.explainOperatorQuarantine(replica) != "" || p != nil && !addRequirement(p) {
+		if co.explainOperatorQuarantine(replica) != "" {
 			return nil, false
+		}
+		for _, p := range co.listLeaves(id.Partition(replica.Partition)) {
+			if !addRequirement(p) {
+				return nil, false
+			}
 		}
 	}
 	if !store.Incomplete {
@@ -160,8 +182,7 @@ func (co *StoreCollector) listRequirements(
 		isListed[required.partition] = true
 	}
 	for _, t := range co.tables.All {
-		for index := range t.Partitions {
-			p := &t.Partitions[index]
+		for _, p := range t.Partitions {
 			isAtRisk := p.RecoveryCount != 0 || p.Health.IsUnderReplicated
 			if isAtRisk && !isListed[p] && (p.RecoveryCount != 0 || !addRequirement(p)) {
 				return nil, false

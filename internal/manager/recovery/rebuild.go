@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -59,7 +60,7 @@ func (rb *Rebuilder) DiscoverTable(info *wire.Table) {
 // tombstone proves that, so it keeps its data under another name.
 func (rb *Rebuilder) addDiscoveredTable(info *wire.Table) {
 	older := rb.tables.FindTable(info.Name)
-	t := rb.tables.AddTable(&wire.TableRecord{Table: info, Discovered: true})
+	t := rb.tables.AddTable(&wire.TableRecord{Table: info, Discovered: true}, layout.NewLeaves(info.GetLayout()))
 	if older != nil {
 		if older.Info.Revision > info.Revision {
 			older = t
@@ -72,11 +73,11 @@ func (rb *Rebuilder) addDiscoveredTable(info *wire.Table) {
 	rb.tables.WriteTable(t)
 }
 
-func (rb *Rebuilder) recordInventoryResponse(p *view.Partition, m state.Member, response *wire.ReplicaResponse) {
-	t := rb.work.GetTask(p)
+func recordInventoryResponse(work *view.WorkQueue, p *view.Partition, m state.Member, response *wire.ReplicaResponse) {
+	t := work.GetTask(p)
 	t.InventoryResponses = append(slices.DeleteFunc(t.InventoryResponses,
 		func(s view.Answer) bool { return s.Node == m.Node }), view.Answer{Member: m, Response: response})
-	rb.work.MarkDirty(p)
+	work.MarkDirty(p)
 }
 
 // SealAbandonedReplicas deposes the primaries of abandoned configurations while their partitions cannot be recovered,

@@ -33,6 +33,7 @@ type Rebuilder struct {
 	sender       *view.Sender
 	reconfigurer *reconfigure.Reconfigurer
 	publisher    *Publisher
+	resolver     *SplitResolver
 
 	nextAbandonedSeal time.Duration
 	// list is the newest that any node has reported.
@@ -46,11 +47,11 @@ type Rebuilder struct {
 
 func NewRebuilder(
 	term *view.Term, work *view.WorkQueue, lists *view.StoreLists, nodeSet *view.NodeSet, tables *view.TableSet,
-	sender *view.Sender, reconfigurer *reconfigure.Reconfigurer, publisher *Publisher,
+	sender *view.Sender, reconfigurer *reconfigure.Reconfigurer, publisher *Publisher, resolver *SplitResolver,
 ) *Rebuilder {
 	return &Rebuilder{
 		term: term, work: work, lists: lists, nodes: nodeSet, tables: tables, sender: sender,
-		reconfigurer: reconfigurer, publisher: publisher,
+		reconfigurer: reconfigurer, publisher: publisher, resolver: resolver,
 	}
 }
 
@@ -277,6 +278,7 @@ func (rb *Rebuilder) EndRebuildWait() {
 	for _, info := range rb.list.GetTables() {
 		rb.DiscoverTable(info)
 	}
+	rb.resolver.resolveTables()
 	rb.resumeTableCreations()
 	for _, p := range rb.work.Active {
 		if latest := rb.lists.FindLatestHistory(p); latest.RecoveryCount != 0 {

@@ -17,7 +17,7 @@ import (
 func (pb *Publisher) listIncompleteTables(list *wire.StoreList) (tableIDs []uint64) {
 	indexed := view.IndexList(list)
 	for _, t := range pb.tables.All {
-		if t.UnavailableCount > 0 && isCreationResumable(t, indexed) {
+		if t.UnavailableCount > 0 && t.Leaves.CountSplits() == 0 && isCreationResumable(t, indexed) {
 			tableIDs = append(tableIDs, t.Info.Id)
 		}
 	}
@@ -27,8 +27,8 @@ func (pb *Publisher) listIncompleteTables(list *wire.StoreList) (tableIDs []uint
 
 func isCreationResumable(t *view.Table, list *view.IndexedList) (isResumable bool) {
 	isUnlisted := func(m state.Member) bool { return !list.HasStore(m.Store) }
-	for index := range t.Partitions {
-		switch p := &t.Partitions[index]; {
+	for _, p := range t.Partitions {
+		switch {
 		case p.IsUnplaced():
 			isResumable = true
 		case len(p.Voters) == 0 || p.RecoveryCount != 0 || slices.ContainsFunc(p.Voters, isUnlisted):
@@ -47,14 +47,13 @@ func (rb *Rebuilder) resumeTableCreations() {
 	}
 	for _, tableID := range rb.list.IncompleteTables {
 		t := rb.tables.ByID[id.Table(tableID)]
-		if t == nil {
+		if t == nil || t.Leaves.CountSplits() > 0 {
 			continue
 		}
-		for index := range t.Partitions {
-			p := &t.Partitions[index]
+		for _, p := range t.Partitions {
 			if (p.Task == nil || len(p.Task.InventoryResponses) == 0) &&
 				len(rb.nodes.ListQuarantineNodes(nil, p)) == 0 {
-				t.UncreatedIndexes = append(t.UncreatedIndexes, uint32(index))
+				t.UncreatedIndexes = append(t.UncreatedIndexes, p.ID.GetIndex())
 			}
 		}
 		rb.tables.WriteTable(t)

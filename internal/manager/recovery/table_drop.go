@@ -90,7 +90,7 @@ func (dr *Dropper) DescribeBlockedDrop(d *TableDrop) string {
 	if d.IsForced || d.fencedCount == len(d.Table.Partitions) {
 		return ""
 	}
-	p := &d.Table.Partitions[d.fencedCount]
+	p := d.Table.Partitions[d.fencedCount]
 	if dr.CanFence(p) || d.hasTombstoneQuorum(p) {
 		return ""
 	}
@@ -179,7 +179,7 @@ func (dr *Dropper) AdvanceDrops() {
 
 func (dr *Dropper) advanceDrop(d *TableDrop) {
 	partitions := d.Table.Partitions
-	for d.fencedCount < d.batchEnd && dr.isFenced(d, &partitions[d.fencedCount]) {
+	for d.fencedCount < d.batchEnd && dr.isFenced(d, partitions[d.fencedCount]) {
 		delete(d.tombstones, partitions[d.fencedCount].ID)
 		d.fencedCount++
 	}
@@ -199,7 +199,7 @@ func (dr *Dropper) advanceDrop(d *TableDrop) {
 	}
 	d.retryTime = dr.term.Now + dropRetryInterval
 	for index := d.fencedCount; index < d.batchEnd; index++ {
-		p := &partitions[index]
+		p := partitions[index]
 		for _, m := range p.ListMembers() {
 			if dr.nodes.IsReachable(m) && !d.hasTombstone(p, m) {
 				dr.sender.SendCommand(p, m,

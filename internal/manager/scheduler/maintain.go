@@ -107,7 +107,8 @@ func (mt *Maintainer) MaintainPartition(p *view.Partition) {
 		mt.work.WakeAt(p, t.FailureTime+reconfigure.FailureMemory)
 	} else if mt.term.Now < t.PinEnd {
 		mt.work.WakeAt(p, t.PinEnd)
-	} else if !isLeaving && !isChanging && t.MoveTarget == 0 && len(t.ObsoleteReplicas)+len(t.AbandonedReplicas) == 0 {
+	} else if !isLeaving && !isChanging && t.MoveTarget == 0 && t.Split == nil &&
+		len(t.ObsoleteReplicas)+len(t.AbandonedReplicas) == 0 {
 		mt.work.ReleaseTask(p)
 	}
 }
@@ -334,6 +335,7 @@ func (mt *Maintainer) HandlePrimaryResponse(p *view.Partition, response *wire.Re
 			}
 		}
 		if response.Primary && response.Finalized {
+			t.OriginNumber = response.Configuration.GetOrigin().GetNumber()
 			mt.redundancy.recordRedundancy(p, response)
 		}
 	}

@@ -10,7 +10,7 @@ func (bl *Balancer) movePrimariesToZones() (moveCount int) {
 	for _, t := range bl.tables.All {
 		remainingCount := t.RemotePrimaryCount
 		for index := 0; index < len(t.Partitions) && remainingCount > 0; index++ {
-			p := &t.Partitions[index]
+			p := t.Partitions[index]
 			if !p.HasRemotePrimary {
 				continue
 			}

@@ -57,7 +57,7 @@ func listNextUnplaced(t *view.Table, maxCount int) (partitions []*view.Partition
 		t.PlacementIndex++
 	}
 	for index := t.PlacementIndex; index < len(t.Partitions) && len(partitions) < maxCount; index++ {
-		if p := &t.Partitions[index]; p.IsUnplaced() {
+		if p := t.Partitions[index]; p.IsUnplaced() {
 			partitions = append(partitions, p)
 		}
 	}

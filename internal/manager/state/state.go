@@ -45,11 +45,6 @@ type State struct {
 	nodeVersion uint64
 }
 
-type TableState struct {
-	*wire.TableRecord
-	Records []PartitionRecord
-}
-
 // NewState returns the state before the first command.
 func NewState(identity Identity) *State {
 	return &State{
@@ -98,23 +93,20 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 	}
 	s.applyNodes(command, update)
 	s.applyTables(command, update)
+	for _, encoded := range command.Parents {
+		if table := s.Tables[id.Partition(encoded.Partition).GetTable()]; table != nil {
+			if err := table.applyParent(encoded, update); err != nil {
+				return err
+			}
+		}
+	}
 	for _, encoded := range command.Partitions {
-		partition := id.Partition(encoded.Partition)
-		table := s.Tables[partition.GetTable()]
-		if table == nil {
-			continue // The same command dropped the table.
+		// The table is missing if the same command has dropped it.
+		if table := s.Tables[id.Partition(encoded.Partition).GetTable()]; table != nil {
+			if err := table.applyPartition(encoded, update); err != nil {
+				return err
+			}
 		}
-		if int(partition.GetIndex()) >= len(table.Records) {
-			return fmt.Errorf("manager command names partition %s of a table with %d partitions", partition,
-				len(table.Records))
-		}
-		stored := &table.Records[partition.GetIndex()]
-		next := decodeRecord(encoded)
-		if stored.Number != next.Number || stored.Incarnation != next.Incarnation ||
-			!slices.Equal(stored.Voters, next.Voters) {
-			update.Partitions = append(update.Partitions, next.makeRoute(partition))
-		}
-		*stored = next
 	}
 	if command.RoutingVersion != 0 {
 		update.Version = command.RoutingVersion
@@ -165,7 +157,7 @@ func (s *State) applyTables(command *wire.ManagerCommand, update *wire.RoutingUp
 			continue
 		}
 		if s.Tables[tableID] == nil {
-			s.Tables[tableID] = &TableState{Records: slices.Repeat([]PartitionRecord{{Change: NoChange}}, encoded.Table.GetLayout().GetIndexLimit())}
+			s.Tables[tableID] = newTableState(encoded.Table)
 		}
 		s.Tables[tableID].TableRecord = encoded
 		update.Tables = append(update.Tables, encoded.Table)
@@ -174,9 +166,9 @@ func (s *State) applyTables(command *wire.ManagerCommand, update *wire.RoutingUp
 
 // Snapshot is a copy of a State that later commands do not change.
 type Snapshot struct {
-	// Command lacks the partitions. records[i] holds those of command.Tables[i].
+	// Command lacks the partitions. tables[i] holds those of command.Tables[i].
 	Command *wire.ManagerCommand
-	records [][]PartitionRecord
+	tables  []TableState
 }
 
 // Capture copies the state without serializing it.
@@ -194,12 +186,16 @@ func (s *State) Capture() Snapshot {
 	for _, table := range slices.Sorted(maps.Keys(s.DroppedTables)) {
 		command.DroppedTables = append(command.DroppedTables, uint64(table))
 	}
-	var records [][]PartitionRecord
+	var tables []TableState
 	for _, table := range slices.Sorted(maps.Keys(s.Tables)) {
 		command.Tables = append(command.Tables, s.Tables[table].TableRecord)
-		records = append(records, slices.Clone(s.Tables[table].Records))
+		stored := s.Tables[table]
+		for _, index := range slices.Sorted(maps.Keys(stored.Parents)) {
+			command.Parents = append(command.Parents, stored.Parents[index])
+		}
+		tables = append(tables, TableState{Leaves: stored.Leaves.Clone(), Records: slices.Clone(stored.Records)})
 	}
-	return Snapshot{command, records}
+	return Snapshot{command, tables}
 }
 
 // Encode returns the argument of State.Restore.
@@ -213,10 +209,10 @@ func (s Snapshot) Encode() ([]byte, error) {
 	field := command.ProtoReflect().Descriptor().Fields().ByName("partitions").Number()
 	encoded := &wire.PartitionRecord{}
 	for tableIndex, table := range command.Tables {
-		info := table.Table
-		snapshot = slices.Grow(snapshot, info.GetLayout().CountLeaves()*(recordBytes+memberBytes*int(info.ReplicaCount)))
-		for index, r := range s.records[tableIndex] {
-			size := r.EncodeRecord(id.MakePartition(id.Table(info.Id), uint32(index)), encoded).SizeVT()
+		info, captured := table.Table, s.tables[tableIndex]
+		snapshot = slices.Grow(snapshot, len(captured.Records)*(recordBytes+memberBytes*int(info.ReplicaCount)))
+		for index, slot := range captured.Leaves.IterateSlots() {
+			size := captured.Records[slot].EncodeRecord(id.MakePartition(id.Table(info.Id), index), encoded).SizeVT()
 			snapshot = protowire.AppendVarint(protowire.AppendTag(snapshot, field, protowire.BytesType), uint64(size))
 			snapshot = slices.Grow(snapshot, size)[:len(snapshot)+size]
 			if _, err := encoded.MarshalToSizedBufferVT(snapshot); err != nil {

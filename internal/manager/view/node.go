@@ -51,6 +51,7 @@ type Node struct {
 	MaxClusterVersion                        id.ClusterVersion
 	HeartbeatTime, StoppingSince             time.Duration
 	Signals                                  weight.Signals
+	SplitCandidates                          []*wire.SplitCandidate
 	CostliestPartitions                      []*wire.PartitionCost
 	// PrimaryReturnDeadline bounds AwaitsPrimaries. HotMoveTime is that of the latest move of a hot partition from or to it.
 	PrimaryReturnDeadline, HotMoveTime time.Duration

@@ -30,10 +30,12 @@ type Partition struct {
 	// Task is nil while the partition needs nothing.
 	Task *Task
 	// CountedPrimary is the node whose PrimaryCount includes this partition: its primary, or the intended one.
-	CountedPrimary  *Node
-	Health          Health
-	Redundancy      Redundancy
-	IsDirty         bool
+	CountedPrimary *Node
+	Health         Health
+	Redundancy     Redundancy
+	IsDirty        bool
+	// IsSplit is true once the children have replaced the partition. It then has an empty record and no task.
+	IsSplit         bool
 	isRackDependent bool
 	isZoneDependent bool
 	// HasRemotePrimary is true if CountedPrimary is outside the primary zone, and a reachable voter is inside it.
@@ -56,6 +58,9 @@ type Health struct {
 func (h Health) IsUnavailable() bool {
 	return h.State >= keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY
 }
+
+// IsRemoved reports whether the partition is split or its table is dropped.
+func (p *Partition) IsRemoved() bool { return p.IsSplit || p.Table.IsDropped }
 
 func (p *Partition) isCopying(m state.Member) bool {
 	return p.Task != nil && slices.Contains(p.Task.CopyingVoters, m)

@@ -9,10 +9,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// MaxPartitionCount bounds the partitions of all tables together.
+	MaxPartitionCount = 1 << 20
+	// MaxNodeReplicaCount bounds the mean number of replicas on a node after the creation of a table or a split.
+	MaxNodeReplicaCount = 50_000
 )
 
 // RepairListCount is the number of repair priorities.
@@ -47,7 +55,13 @@ type Table struct {
 	Info         *wire.Table
 	IsDiscovered bool
 	IsDropped    bool
-	Partitions   []Partition
+	Leaves       layout.Leaves
+	// Partitions has an element for each slot of Leaves.
+	Partitions []*Partition
+	// Parents holds, by index, the split partitions that still have a record or known replicas.
+	Parents map[uint32]*Parent
+	// HasSplitEvidence is true while a known replica descends from a leaf, or is not classified yet.
+	HasSplitEvidence bool
 	// earlierInfo is the latest revision before those that ReplaceTableInfo has in flight, or nil if it has none.
 	earlierInfo *wire.Table
 	// UncreatedIndexes is as in wire.TableRecord.
@@ -70,22 +84,47 @@ type Table struct {
 	Repairs        TableRepairs
 }
 
-func (ts *TableSet) AddTable(encoded *wire.TableRecord) *Table {
-	count := encoded.Table.GetLayout().GetIndexLimit()
+// AddTable adds a table whose partitions have no records yet. It takes ownership of leaves.
+func (ts *TableSet) AddTable(encoded *wire.TableRecord, leaves layout.Leaves) *Table {
 	t := &Table{
-		Info: encoded.Table, IsDiscovered: encoded.Discovered, Partitions: make([]Partition, count),
-		VoterlessCount:   encoded.Table.GetLayout().CountLeaves(),
-		UncreatedIndexes: encoded.UncreatedIndexes,
+		Info: encoded.Table, IsDiscovered: encoded.Discovered, UncreatedIndexes: encoded.UncreatedIndexes,
+		Leaves: leaves, Partitions: make([]*Partition, leaves.Count()), Parents: map[uint32]*Parent{},
 	}
-	for index := range t.Partitions {
-		p := &t.Partitions[index]
-		*p = Partition{PartitionRecord: state.PartitionRecord{Change: state.NoChange}, ID: id.MakePartition(id.Table(t.Info.Id), uint32(index)), Table: t}
-		p.setHealth(Health{State: keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM, IsUnderReplicated: true, isUpdating: p.HasOutdatedSettings()})
+	for index, slot := range leaves.IterateSlots() {
+		t.addPartition(index, slot)
 	}
 	ts.ByID[id.Table(t.Info.Id)] = t
 	ts.All = append(ts.All, t)
 	ts.Revision = max(ts.Revision, t.Info.Revision)
 	return t
+}
+
+func (t *Table) addPartition(index uint32, slot int) *Partition {
+	p := &Partition{PartitionRecord: state.PartitionRecord{Change: state.NoChange}, ID: t.GetPartitionID(index), Table: t}
+	p.setHealth(Health{State: keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM, IsUnderReplicated: true, isUpdating: p.HasOutdatedSettings()})
+	t.Partitions[slot] = p
+	t.VoterlessCount++
+	return p
+}
+
+func (t *Table) GetPartitionID(index uint32) id.Partition {
+	return id.MakePartition(id.Table(t.Info.Id), index)
+}
+
+// FindLeaf returns nil unless index is a leaf.
+func (t *Table) FindLeaf(index uint32) *Partition {
+	if slot, isLeaf := t.Leaves.FindSlot(index); isLeaf {
+		return t.Partitions[slot]
+	}
+	return nil
+}
+
+// ListLeavesBelow returns the leaves that are index or descend from it.
+func (t *Table) ListLeavesBelow(index uint32) (leaves []*Partition) {
+	for _, slot := range t.Leaves.IterateBelow(index) {
+		leaves = append(leaves, t.Partitions[slot])
+	}
+	return leaves
 }
 
 func (ts *TableSet) WriteTable(t *Table) {
@@ -104,29 +143,43 @@ func (ts *TableSet) FindTable(name string) *Table {
 	return nil
 }
 
+// FindPartition returns nil unless partition is a leaf.
 func (ts *TableSet) FindPartition(partition id.Partition) *Partition {
-	if t := ts.ByID[partition.GetTable()]; t != nil && int(partition.GetIndex()) < len(t.Partitions) {
-		return &t.Partitions[partition.GetIndex()]
+	if t := ts.ByID[partition.GetTable()]; t != nil {
+		return t.FindLeaf(partition.GetIndex())
 	}
 	return nil
 }
 
-func (ts *TableSet) CreateTable(
-	name string, partitionCount, replicaCount uint32, settings *keelsonv1.TableSettings,
-) *Table {
+// CountPartitions returns the leaves of all tables, and their replicas.
+func (ts *TableSet) CountPartitions() (partitionCount, replicaCount int) {
+	for _, t := range ts.All {
+		partitionCount += len(t.Partitions)
+		replicaCount += len(t.Partitions) * int(t.Info.ReplicaCount)
+	}
+	return partitionCount, replicaCount
+}
+
+// CreateTable takes ownership of leaves.
+func (ts *TableSet) CreateTable(name string, leaves layout.Leaves, replicaCount uint32, settings *keelsonv1.TableSettings) *Table {
 	// The highest ID is left out, because the end of a table's key range is the next ID.
 	tableID := id.Table(0)
 	for tableID == 0 || ts.ByID[tableID] != nil || ts.Dropped[tableID] {
 		tableID = id.Table(ts.term.Random.Uint64N(1<<id.TableBits - 1))
 	}
 	t := ts.AddTable(&wire.TableRecord{Table: &wire.Table{
-		Id: uint64(tableID), Name: name, PartitionCount: partitionCount, ReplicaCount: replicaCount,
+		Id: uint64(tableID), Name: name, PartitionCount: leaves.GetLayout().CountRoots(), ReplicaCount: replicaCount,
 		Revision: ts.MakeRevision(),
 		Settings: settings,
-	}})
-	ts.term.Options.Logger.Info("table created", "table", name, "partition_count", partitionCount, "replica_count",
+	}}, leaves)
+	ts.term.Options.Logger.Info("table created", "table", name, "partition_count", leaves.Count(), "replica_count",
 		replicaCount)
 	ts.WriteTable(t)
+	for index := range leaves.Iterate() {
+		if parent, exists := leaves.GetLayout().GetParent(index); exists && leaves.GetLayout().GetChildren(parent)[0] == index {
+			ts.writeParentRecord(&wire.ParentRecord{Partition: uint64(t.GetPartitionID(parent))})
+		}
+	}
 	return t
 }
 
@@ -140,8 +193,8 @@ func (ts *TableSet) ReplaceTableInfo(t *Table, info *wire.Table) {
 	t.earlierInfo = t.GetCommittedInfo()
 	t.Info = info
 	ts.WriteTable(t)
-	for index := range t.Partitions {
-		ts.UpdateHealth(&t.Partitions[index])
+	for _, p := range t.Partitions {
+		ts.UpdateHealth(p)
 	}
 	ts.term.Commands.RunAfterCommit(func() {
 		t.earlierInfo = nil
@@ -177,8 +230,7 @@ func (ts *TableSet) ForgetTable(t *Table) {
 		n.Partitions = slices.DeleteFunc(n.Partitions, func(p *Partition) bool { return p.Table == t })
 		n.Inventory = Inventory{}
 	}
-	for index := range t.Partitions {
-		p := &t.Partitions[index]
+	for _, p := range t.Partitions {
 		ts.adjustLoads(p, -1)
 		p.setCountedPrimary(nil)
 		ts.work.ReleaseTask(p)
@@ -187,8 +239,8 @@ func (ts *TableSet) ForgetTable(t *Table) {
 
 func (t *Table) DescribeTable() *keelsonv1.TableInfo {
 	return &keelsonv1.TableInfo{
-		Name: t.Info.Name, Id: fmt.Sprintf("%010x", t.Info.Id), PartitionCount: t.Info.PartitionCount,
-		ReplicaCount:             t.Info.ReplicaCount,
+		Name: t.Info.Name, Id: fmt.Sprintf("%010x", t.Info.Id), PartitionCount: uint32(len(t.Partitions)),
+		InitialPartitionCount: t.Info.PartitionCount, ReplicaCount: t.Info.ReplicaCount,
 		PartitionsWithoutPrimary: uint32(t.UnavailableCount), PartitionsUnderReplicated: uint32(t.UnderReplicatedCount),
 		PartitionsResizing: uint32(t.resizingCount), Dropping: t.IsDropped,
 		Settings: GetSettings(t.Info), PartitionsUpdating: uint32(t.updatingCount),
@@ -214,8 +266,8 @@ func (ts *TableSet) AdoptTableRevision(t *Table, reported *wire.Table) {
 		ts.ReplaceTableInfo(t, info)
 		// Replicas already have this revision, so no command may carry the committed one.
 		sequence := ts.term.Commands.GetOpen().sequence
-		for index := range t.Partitions {
-			t.Partitions[index].Sequence = sequence
+		for _, p := range t.Partitions {
+			p.Sequence = sequence
 		}
 	}
 }

@@ -19,6 +19,7 @@ const (
 	ReasonMove     Reason = "move primary"
 	ReasonMembers  Reason = "change voters"
 	ReasonSettings Reason = "change settings"
+	ReasonSplit    Reason = "split"
 )
 
 // Task is the volatile state of the work on one partition. A new Leader recovers it from the record and the
@@ -73,6 +74,11 @@ type Task struct {
 	AbandonedReplicas []Answer
 	DoubtWait         DoubtWait
 
+	// OriginNumber is that of the origin in the primary's latest status.
+	OriginNumber uint64
+	// Split is the split in progress, or nil.
+	Split *SplitRun
+
 	// InventoryResponses describe a partition whose configuration is unknown.
 	InventoryResponses []Answer
 }
@@ -124,13 +130,17 @@ type Answer struct {
 	// Incarnation is the process that was registered when a response to SEAL arrived.
 	Incarnation    uint64
 	Seal, Prefetch Resender
+	// LacksOrigin is true if the SEAL could not create this initial member of a child, because the origin was unknown.
+	LacksOrigin bool
 }
 
 // Reason is why an attempt began.
 type Reason string
 
 // IsPlanned reports whether the partition had a working primary when the attempt began.
-func (r Reason) IsPlanned() bool { return r == ReasonMove || r == ReasonMembers || r == ReasonSettings }
+func (r Reason) IsPlanned() bool {
+	return r == ReasonMove || r == ReasonMembers || r == ReasonSettings || r == ReasonSplit
+}
 
 func FindAnswer(slots []Answer, m state.Member) *Answer {
 	for index := range slots {

@@ -91,7 +91,7 @@ func (wq *WorkQueue) ReleaseTask(p *Partition) {
 }
 
 func (wq *WorkQueue) MarkTableDirty(t *Table) {
-	for index := range t.Partitions {
-		wq.MarkDirty(&t.Partitions[index])
+	for _, p := range t.Partitions {
+		wq.MarkDirty(p)
 	}
 }

@@ -574,8 +574,10 @@ func (x *GetPartitionMapRequest) GetTable() string {
 
 type GetPartitionMapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The PartitionHealth of each partition, by index.
-	Health        []byte `protobuf:"bytes,1,opt,name=health,proto3" json:"health,omitempty"`
+	// The PartitionHealth of each partition, in the order of their hash ranges.
+	Health []byte `protobuf:"bytes,1,opt,name=health,proto3" json:"health,omitempty"`
+	// The index of each. It is empty for a table without a split, whose partitions are in the order of their indexes.
+	Indexes       []uint32 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,13 @@ func (*GetPartitionMapResponse) Descriptor() ([]byte, []int) {
 func (x *GetPartitionMapResponse) GetHealth() []byte {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *GetPartitionMapResponse) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
 	}
 	return nil
 }
@@ -720,7 +729,7 @@ type Reconfiguration struct {
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Number    string                 `protobuf:"bytes,3,opt,name=number,proto3" json:"number,omitempty"`
-	// "propose", "seal", "promote" (which includes the catch-up) or "finalize".
+	// "propose", "seal", "promote" (which includes the catch-up) or "finalize". A split starts with "prepare" and "split".
 	Step           string   `protobuf:"bytes,4,opt,name=step,proto3" json:"step,omitempty"`
 	Reason         string   `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	OldVoters      []string `protobuf:"bytes,6,rep,name=old_voters,json=oldVoters,proto3" json:"old_voters,omitempty"`
@@ -928,13 +937,14 @@ func (x *Copy) GetSecondsLeft() float64 {
 }
 
 type TableInfo struct {
-	state                     protoimpl.MessageState `protogen:"open.v1"`
-	Name                      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id                        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	PartitionCount            uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	ReplicaCount              uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	PartitionsWithoutPrimary  uint32                 `protobuf:"varint,5,opt,name=partitions_without_primary,json=partitionsWithoutPrimary,proto3" json:"partitions_without_primary,omitempty"`
-	PartitionsUnderReplicated uint32                 `protobuf:"varint,6,opt,name=partitions_under_replicated,json=partitionsUnderReplicated,proto3" json:"partitions_under_replicated,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The partitions that are not split.
+	PartitionCount            uint32 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	ReplicaCount              uint32 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	PartitionsWithoutPrimary  uint32 `protobuf:"varint,5,opt,name=partitions_without_primary,json=partitionsWithoutPrimary,proto3" json:"partitions_without_primary,omitempty"`
+	PartitionsUnderReplicated uint32 `protobuf:"varint,6,opt,name=partitions_under_replicated,json=partitionsUnderReplicated,proto3" json:"partitions_under_replicated,omitempty"`
 	// Partitions whose number of voters differs from replica_count.
 	PartitionsResizing uint32 `protobuf:"varint,7,opt,name=partitions_resizing,json=partitionsResizing,proto3" json:"partitions_resizing,omitempty"`
 	// A drop has begun and is not complete.
@@ -942,8 +952,10 @@ type TableInfo struct {
 	Settings *TableSettings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Partitions whose primary does not have settings yet.
 	PartitionsUpdating uint32 `protobuf:"varint,10,opt,name=partitions_updating,json=partitionsUpdating,proto3" json:"partitions_updating,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The partition_count at the table's creation.
+	InitialPartitionCount uint32 `protobuf:"varint,20,opt,name=initial_partition_count,json=initialPartitionCount,proto3" json:"initial_partition_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *TableInfo) Reset() {
@@ -1046,13 +1058,22 @@ func (x *TableInfo) GetPartitionsUpdating() uint32 {
 	return 0
 }
 
+func (x *TableInfo) GetInitialPartitionCount() uint32 {
+	if x != nil {
+		return x.InitialPartitionCount
+	}
+	return 0
+}
+
 type CreateTableRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,2,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// 3 to 5, or 1 for development. 0 means 3.
-	ReplicaCount  uint32         `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	Settings      *TableSettings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	ReplicaCount uint32         `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	Settings     *TableSettings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	// For a restore: the table starts with these partitions, as if it had been created with partition_count and then split.
+	LeafIndexes   []uint32 `protobuf:"varint,5,rep,packed,name=leaf_indexes,json=leafIndexes,proto3" json:"leaf_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1132,13 @@ func (x *CreateTableRequest) GetReplicaCount() uint32 {
 func (x *CreateTableRequest) GetSettings() *TableSettings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *CreateTableRequest) GetLeafIndexes() []uint32 {
+	if x != nil {
+		return x.LeafIndexes
 	}
 	return nil
 }
@@ -1484,6 +1512,129 @@ func (x *UpdateTableResponse) GetTable() *TableInfo {
 	return nil
 }
 
+type SplitTableRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Table          string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	PartitionCount uint32                 `protobuf:"varint,2,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	// As in DropTableRequest.
+	TableId       string `protobuf:"bytes,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitTableRequest) Reset() {
+	*x = SplitTableRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitTableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitTableRequest) ProtoMessage() {}
+
+func (x *SplitTableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitTableRequest.ProtoReflect.Descriptor instead.
+func (*SplitTableRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SplitTableRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SplitTableRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *SplitTableRequest) GetTableId() string {
+	if x != nil {
+		return x.TableId
+	}
+	return ""
+}
+
+type SplitTableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The table has at least the requested partitions, and the new ones serve.
+	Complete bool       `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
+	Table    *TableInfo `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	// Why the remaining splits cannot start now, for at most 10 partitions.
+	Blockers      []string `protobuf:"bytes,3,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitTableResponse) Reset() {
+	*x = SplitTableResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitTableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitTableResponse) ProtoMessage() {}
+
+func (x *SplitTableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitTableResponse.ProtoReflect.Descriptor instead.
+func (*SplitTableResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SplitTableResponse) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *SplitTableResponse) GetTable() *TableInfo {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *SplitTableResponse) GetBlockers() []string {
+	if x != nil {
+		return x.Blockers
+	}
+	return nil
+}
+
 type DropTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
@@ -1499,7 +1650,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[18]
+	mi := &file_keelson_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1662,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[18]
+	mi := &file_keelson_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1675,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -1556,7 +1707,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[19]
+	mi := &file_keelson_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1719,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[19]
+	mi := &file_keelson_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1732,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type NodeInfo struct {
@@ -1632,7 +1783,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[20]
+	mi := &file_keelson_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1795,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[20]
+	mi := &file_keelson_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1808,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -1850,7 +2001,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[21]
+	mi := &file_keelson_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2013,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[21]
+	mi := &file_keelson_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2026,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type ListNodesResponse struct {
@@ -1888,7 +2039,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[22]
+	mi := &file_keelson_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2051,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[22]
+	mi := &file_keelson_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2064,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -1937,7 +2088,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[23]
+	mi := &file_keelson_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2100,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[23]
+	mi := &file_keelson_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2113,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -1999,7 +2150,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[24]
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2162,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[24]
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2175,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DrainNodeResponse) GetComplete() bool {
@@ -2064,7 +2215,7 @@ type UndrainNodeRequest struct {
 
 func (x *UndrainNodeRequest) Reset() {
 	*x = UndrainNodeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[25]
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2227,7 @@ func (x *UndrainNodeRequest) String() string {
 func (*UndrainNodeRequest) ProtoMessage() {}
 
 func (x *UndrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[25]
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2240,7 @@ func (x *UndrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*UndrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UndrainNodeRequest) GetNode() string {
@@ -2107,7 +2258,7 @@ type UndrainNodeResponse struct {
 
 func (x *UndrainNodeResponse) Reset() {
 	*x = UndrainNodeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2270,7 @@ func (x *UndrainNodeResponse) String() string {
 func (*UndrainNodeResponse) ProtoMessage() {}
 
 func (x *UndrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2283,7 @@ func (x *UndrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*UndrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type RemoveNodeRequest struct {
@@ -2146,7 +2297,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2309,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2322,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -2196,7 +2347,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2359,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2372,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type AcceptTimeRequest struct {
@@ -2234,7 +2385,7 @@ type AcceptTimeRequest struct {
 
 func (x *AcceptTimeRequest) Reset() {
 	*x = AcceptTimeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2397,7 @@ func (x *AcceptTimeRequest) String() string {
 func (*AcceptTimeRequest) ProtoMessage() {}
 
 func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2410,7 @@ func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTimeRequest.ProtoReflect.Descriptor instead.
 func (*AcceptTimeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AcceptTimeRequest) GetSettle() bool {
@@ -2279,7 +2430,7 @@ type AcceptTimeResponse struct {
 
 func (x *AcceptTimeResponse) Reset() {
 	*x = AcceptTimeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2442,7 @@ func (x *AcceptTimeResponse) String() string {
 func (*AcceptTimeResponse) ProtoMessage() {}
 
 func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2455,7 @@ func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTimeResponse.ProtoReflect.Descriptor instead.
 func (*AcceptTimeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcceptTimeResponse) GetStepSeconds() float64 {
@@ -2322,7 +2473,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2485,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2498,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -2359,7 +2510,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2522,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2535,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -2406,7 +2557,7 @@ type PlanUpgradeRequest struct {
 
 func (x *PlanUpgradeRequest) Reset() {
 	*x = PlanUpgradeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2569,7 @@ func (x *PlanUpgradeRequest) String() string {
 func (*PlanUpgradeRequest) ProtoMessage() {}
 
 func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2582,7 @@ func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PlanUpgradeRequest) GetBatchPercent() uint32 {
@@ -2457,7 +2608,7 @@ type UpgradeBatch struct {
 
 func (x *UpgradeBatch) Reset() {
 	*x = UpgradeBatch{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2620,7 @@ func (x *UpgradeBatch) String() string {
 func (*UpgradeBatch) ProtoMessage() {}
 
 func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2633,7 @@ func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeBatch.ProtoReflect.Descriptor instead.
 func (*UpgradeBatch) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UpgradeBatch) GetNodes() []string {
@@ -2504,7 +2655,7 @@ type PlanUpgradeResponse struct {
 
 func (x *PlanUpgradeResponse) Reset() {
 	*x = PlanUpgradeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2667,7 @@ func (x *PlanUpgradeResponse) String() string {
 func (*PlanUpgradeResponse) ProtoMessage() {}
 
 func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2680,7 @@ func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PlanUpgradeResponse) GetBatches() []*UpgradeBatch {
@@ -2558,7 +2709,7 @@ type DescribePartitionRequest struct {
 
 func (x *DescribePartitionRequest) Reset() {
 	*x = DescribePartitionRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2721,7 @@ func (x *DescribePartitionRequest) String() string {
 func (*DescribePartitionRequest) ProtoMessage() {}
 
 func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2734,7 @@ func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DescribePartitionRequest) GetTable() string {
@@ -2633,7 +2784,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2796,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2809,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplicaInfo) GetNode() string {
@@ -2774,7 +2925,7 @@ type DescribePartitionResponse struct {
 
 func (x *DescribePartitionResponse) Reset() {
 	*x = DescribePartitionResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2937,7 @@ func (x *DescribePartitionResponse) String() string {
 func (*DescribePartitionResponse) ProtoMessage() {}
 
 func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2950,7 @@ func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionResponse.ProtoReflect.Descriptor instead.
 func (*DescribePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DescribePartitionResponse) GetTable() string {
@@ -2893,7 +3044,7 @@ type MovePrimaryRequest struct {
 
 func (x *MovePrimaryRequest) Reset() {
 	*x = MovePrimaryRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3056,7 @@ func (x *MovePrimaryRequest) String() string {
 func (*MovePrimaryRequest) ProtoMessage() {}
 
 func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3069,7 @@ func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryRequest.ProtoReflect.Descriptor instead.
 func (*MovePrimaryRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MovePrimaryRequest) GetTable() string {
@@ -2958,7 +3109,7 @@ type MovePrimaryResponse struct {
 
 func (x *MovePrimaryResponse) Reset() {
 	*x = MovePrimaryResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3121,7 @@ func (x *MovePrimaryResponse) String() string {
 func (*MovePrimaryResponse) ProtoMessage() {}
 
 func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,12 +3134,136 @@ func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryResponse.ProtoReflect.Descriptor instead.
 func (*MovePrimaryResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MovePrimaryResponse) GetNumber() string {
 	if x != nil {
 		return x.Number
+	}
+	return ""
+}
+
+type SplitPartitionRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// As in DropTableRequest.
+	TableId       string `protobuf:"bytes,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitPartitionRequest) Reset() {
+	*x = SplitPartitionRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPartitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPartitionRequest) ProtoMessage() {}
+
+func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
+func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *SplitPartitionRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SplitPartitionRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *SplitPartitionRequest) GetTableId() string {
+	if x != nil {
+		return x.TableId
+	}
+	return ""
+}
+
+type SplitPartitionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition is split, and its children serve.
+	Complete bool `protobuf:"varint,1,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The indexes of the partitions with the lower and the upper half of its hashes.
+	Children []uint32 `protobuf:"varint,2,rep,packed,name=children,proto3" json:"children,omitempty"`
+	// What the split waits for, or empty.
+	Blocker       string `protobuf:"bytes,3,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitPartitionResponse) Reset() {
+	*x = SplitPartitionResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPartitionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPartitionResponse) ProtoMessage() {}
+
+func (x *SplitPartitionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPartitionResponse.ProtoReflect.Descriptor instead.
+func (*SplitPartitionResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *SplitPartitionResponse) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *SplitPartitionResponse) GetChildren() []uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+func (x *SplitPartitionResponse) GetBlocker() string {
+	if x != nil {
+		return x.Blocker
 	}
 	return ""
 }
@@ -3012,7 +3287,7 @@ type DiscardLostRangesRequest struct {
 
 func (x *DiscardLostRangesRequest) Reset() {
 	*x = DiscardLostRangesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3299,7 @@ func (x *DiscardLostRangesRequest) String() string {
 func (*DiscardLostRangesRequest) ProtoMessage() {}
 
 func (x *DiscardLostRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3312,7 @@ func (x *DiscardLostRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardLostRangesRequest.ProtoReflect.Descriptor instead.
 func (*DiscardLostRangesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DiscardLostRangesRequest) GetTable() string {
@@ -3094,7 +3369,7 @@ type DiscardLostRangesResponse struct {
 
 func (x *DiscardLostRangesResponse) Reset() {
 	*x = DiscardLostRangesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3381,7 @@ func (x *DiscardLostRangesResponse) String() string {
 func (*DiscardLostRangesResponse) ProtoMessage() {}
 
 func (x *DiscardLostRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3394,7 @@ func (x *DiscardLostRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardLostRangesResponse.ProtoReflect.Descriptor instead.
 func (*DiscardLostRangesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DiscardLostRangesResponse) GetRanges() []string {
@@ -3167,7 +3442,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3454,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3467,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ForceRecoverRequest) GetTable() string {
@@ -3275,7 +3550,7 @@ type ForceRecoverResponse struct {
 
 func (x *ForceRecoverResponse) Reset() {
 	*x = ForceRecoverResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3562,7 @@ func (x *ForceRecoverResponse) String() string {
 func (*ForceRecoverResponse) ProtoMessage() {}
 
 func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3575,7 @@ func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ForceRecoverResponse) GetSurvivingNodes() []string {
@@ -3381,7 +3656,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3668,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3681,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type InitClusterResponse struct {
@@ -3419,7 +3694,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3706,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3719,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -3482,7 +3757,7 @@ type QuarantineInfo struct {
 
 func (x *QuarantineInfo) Reset() {
 	*x = QuarantineInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3769,7 @@ func (x *QuarantineInfo) String() string {
 func (*QuarantineInfo) ProtoMessage() {}
 
 func (x *QuarantineInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3782,7 @@ func (x *QuarantineInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineInfo.ProtoReflect.Descriptor instead.
 func (*QuarantineInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *QuarantineInfo) GetId() string {
@@ -3595,7 +3870,7 @@ type ListQuarantineRequest struct {
 
 func (x *ListQuarantineRequest) Reset() {
 	*x = ListQuarantineRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3882,7 @@ func (x *ListQuarantineRequest) String() string {
 func (*ListQuarantineRequest) ProtoMessage() {}
 
 func (x *ListQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3895,7 @@ func (x *ListQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*ListQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 type ListQuarantineResponse struct {
@@ -3635,7 +3910,7 @@ type ListQuarantineResponse struct {
 
 func (x *ListQuarantineResponse) Reset() {
 	*x = ListQuarantineResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3922,7 @@ func (x *ListQuarantineResponse) String() string {
 func (*ListQuarantineResponse) ProtoMessage() {}
 
 func (x *ListQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3935,7 @@ func (x *ListQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*ListQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListQuarantineResponse) GetEntries() []*QuarantineInfo {
@@ -3687,7 +3962,7 @@ type DeleteQuarantineRequest struct {
 
 func (x *DeleteQuarantineRequest) Reset() {
 	*x = DeleteQuarantineRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +3974,7 @@ func (x *DeleteQuarantineRequest) String() string {
 func (*DeleteQuarantineRequest) ProtoMessage() {}
 
 func (x *DeleteQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3712,7 +3987,7 @@ func (x *DeleteQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*DeleteQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DeleteQuarantineRequest) GetId() string {
@@ -3730,7 +4005,7 @@ type DeleteQuarantineResponse struct {
 
 func (x *DeleteQuarantineResponse) Reset() {
 	*x = DeleteQuarantineResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +4017,7 @@ func (x *DeleteQuarantineResponse) String() string {
 func (*DeleteQuarantineResponse) ProtoMessage() {}
 
 func (x *DeleteQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +4030,7 @@ func (x *DeleteQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*DeleteQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 // SuffixInfo describes the file in which a node has saved the discarded end of a replica's log.
@@ -3778,7 +4053,7 @@ type SuffixInfo struct {
 
 func (x *SuffixInfo) Reset() {
 	*x = SuffixInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +4065,7 @@ func (x *SuffixInfo) String() string {
 func (*SuffixInfo) ProtoMessage() {}
 
 func (x *SuffixInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +4078,7 @@ func (x *SuffixInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuffixInfo.ProtoReflect.Descriptor instead.
 func (*SuffixInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SuffixInfo) GetId() string {
@@ -3872,7 +4147,7 @@ type ListSuffixesRequest struct {
 
 func (x *ListSuffixesRequest) Reset() {
 	*x = ListSuffixesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +4159,7 @@ func (x *ListSuffixesRequest) String() string {
 func (*ListSuffixesRequest) ProtoMessage() {}
 
 func (x *ListSuffixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +4172,7 @@ func (x *ListSuffixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuffixesRequest.ProtoReflect.Descriptor instead.
 func (*ListSuffixesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListSuffixesRequest) GetPageToken() string {
@@ -3921,7 +4196,7 @@ type ListSuffixesResponse struct {
 
 func (x *ListSuffixesResponse) Reset() {
 	*x = ListSuffixesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4208,7 @@ func (x *ListSuffixesResponse) String() string {
 func (*ListSuffixesResponse) ProtoMessage() {}
 
 func (x *ListSuffixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4221,7 @@ func (x *ListSuffixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuffixesResponse.ProtoReflect.Descriptor instead.
 func (*ListSuffixesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListSuffixesResponse) GetSuffixes() []*SuffixInfo {
@@ -3982,7 +4257,7 @@ type GetSuffixRequest struct {
 
 func (x *GetSuffixRequest) Reset() {
 	*x = GetSuffixRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4269,7 @@ func (x *GetSuffixRequest) String() string {
 func (*GetSuffixRequest) ProtoMessage() {}
 
 func (x *GetSuffixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4282,7 @@ func (x *GetSuffixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSuffixRequest.ProtoReflect.Descriptor instead.
 func (*GetSuffixRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetSuffixRequest) GetId() string {
@@ -4043,7 +4318,7 @@ type SuffixChange struct {
 
 func (x *SuffixChange) Reset() {
 	*x = SuffixChange{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	mi := &file_keelson_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4330,7 @@ func (x *SuffixChange) String() string {
 func (*SuffixChange) ProtoMessage() {}
 
 func (x *SuffixChange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	mi := &file_keelson_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4343,7 @@ func (x *SuffixChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuffixChange.ProtoReflect.Descriptor instead.
 func (*SuffixChange) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SuffixChange) GetIndex() uint64 {
@@ -4124,7 +4399,7 @@ type GetSuffixResponse struct {
 
 func (x *GetSuffixResponse) Reset() {
 	*x = GetSuffixResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[57]
+	mi := &file_keelson_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4411,7 @@ func (x *GetSuffixResponse) String() string {
 func (*GetSuffixResponse) ProtoMessage() {}
 
 func (x *GetSuffixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[57]
+	mi := &file_keelson_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4424,7 @@ func (x *GetSuffixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSuffixResponse.ProtoReflect.Descriptor instead.
 func (*GetSuffixResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetSuffixResponse) GetChanges() []*SuffixChange {
@@ -4176,7 +4451,7 @@ type DeleteSuffixRequest struct {
 
 func (x *DeleteSuffixRequest) Reset() {
 	*x = DeleteSuffixRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	mi := &file_keelson_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4463,7 @@ func (x *DeleteSuffixRequest) String() string {
 func (*DeleteSuffixRequest) ProtoMessage() {}
 
 func (x *DeleteSuffixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	mi := &file_keelson_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4476,7 @@ func (x *DeleteSuffixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSuffixRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSuffixRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DeleteSuffixRequest) GetId() string {
@@ -4219,7 +4494,7 @@ type DeleteSuffixResponse struct {
 
 func (x *DeleteSuffixResponse) Reset() {
 	*x = DeleteSuffixResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	mi := &file_keelson_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4231,7 +4506,7 @@ func (x *DeleteSuffixResponse) String() string {
 func (*DeleteSuffixResponse) ProtoMessage() {}
 
 func (x *DeleteSuffixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	mi := &file_keelson_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4519,7 @@ func (x *DeleteSuffixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSuffixResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSuffixResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 type ManagerInfo struct {
@@ -4262,7 +4537,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[60]
+	mi := &file_keelson_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4549,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[60]
+	mi := &file_keelson_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4562,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ManagerInfo) GetAddress() string {
@@ -4340,7 +4615,7 @@ type ListManagersRequest struct {
 
 func (x *ListManagersRequest) Reset() {
 	*x = ListManagersRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[61]
+	mi := &file_keelson_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4627,7 @@ func (x *ListManagersRequest) String() string {
 func (*ListManagersRequest) ProtoMessage() {}
 
 func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[61]
+	mi := &file_keelson_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4640,7 @@ func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersRequest.ProtoReflect.Descriptor instead.
 func (*ListManagersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 type ListManagersResponse struct {
@@ -4377,7 +4652,7 @@ type ListManagersResponse struct {
 
 func (x *ListManagersResponse) Reset() {
 	*x = ListManagersResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[62]
+	mi := &file_keelson_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4664,7 @@ func (x *ListManagersResponse) String() string {
 func (*ListManagersResponse) ProtoMessage() {}
 
 func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[62]
+	mi := &file_keelson_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4677,7 @@ func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListManagersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListManagersResponse) GetManagers() []*ManagerInfo {
@@ -4421,7 +4696,7 @@ type AddManagerRequest struct {
 
 func (x *AddManagerRequest) Reset() {
 	*x = AddManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[63]
+	mi := &file_keelson_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4708,7 @@ func (x *AddManagerRequest) String() string {
 func (*AddManagerRequest) ProtoMessage() {}
 
 func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[63]
+	mi := &file_keelson_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4721,7 @@ func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerRequest.ProtoReflect.Descriptor instead.
 func (*AddManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AddManagerRequest) GetAddress() string {
@@ -4464,7 +4739,7 @@ type AddManagerResponse struct {
 
 func (x *AddManagerResponse) Reset() {
 	*x = AddManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[64]
+	mi := &file_keelson_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4476,7 +4751,7 @@ func (x *AddManagerResponse) String() string {
 func (*AddManagerResponse) ProtoMessage() {}
 
 func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[64]
+	mi := &file_keelson_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4489,7 +4764,7 @@ func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerResponse.ProtoReflect.Descriptor instead.
 func (*AddManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 type RemoveManagerRequest struct {
@@ -4501,7 +4776,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[65]
+	mi := &file_keelson_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4513,7 +4788,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[65]
+	mi := &file_keelson_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4526,7 +4801,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RemoveManagerRequest) GetAddress() string {
@@ -4544,7 +4819,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[66]
+	mi := &file_keelson_v1_admin_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4831,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[66]
+	mi := &file_keelson_v1_admin_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4569,7 +4844,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{70}
 }
 
 type RebuildManagerRequest struct {
@@ -4580,7 +4855,7 @@ type RebuildManagerRequest struct {
 
 func (x *RebuildManagerRequest) Reset() {
 	*x = RebuildManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[67]
+	mi := &file_keelson_v1_admin_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4867,7 @@ func (x *RebuildManagerRequest) String() string {
 func (*RebuildManagerRequest) ProtoMessage() {}
 
 func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[67]
+	mi := &file_keelson_v1_admin_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4880,7 @@ func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerRequest.ProtoReflect.Descriptor instead.
 func (*RebuildManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{71}
 }
 
 type RebuildManagerResponse struct {
@@ -4619,7 +4894,7 @@ type RebuildManagerResponse struct {
 
 func (x *RebuildManagerResponse) Reset() {
 	*x = RebuildManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[68]
+	mi := &file_keelson_v1_admin_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4906,7 @@ func (x *RebuildManagerResponse) String() string {
 func (*RebuildManagerResponse) ProtoMessage() {}
 
 func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[68]
+	mi := &file_keelson_v1_admin_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4919,7 @@ func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerResponse.ProtoReflect.Descriptor instead.
 func (*RebuildManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{68}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RebuildManagerResponse) GetGeneration() string {
@@ -4678,7 +4953,7 @@ type ContinueRebuildRequest struct {
 
 func (x *ContinueRebuildRequest) Reset() {
 	*x = ContinueRebuildRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[69]
+	mi := &file_keelson_v1_admin_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4690,7 +4965,7 @@ func (x *ContinueRebuildRequest) String() string {
 func (*ContinueRebuildRequest) ProtoMessage() {}
 
 func (x *ContinueRebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[69]
+	mi := &file_keelson_v1_admin_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4703,7 +4978,7 @@ func (x *ContinueRebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContinueRebuildRequest.ProtoReflect.Descriptor instead.
 func (*ContinueRebuildRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{69}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ContinueRebuildRequest) GetGeneration() string {
@@ -4744,7 +5019,7 @@ type ContinueRebuildResponse struct {
 
 func (x *ContinueRebuildResponse) Reset() {
 	*x = ContinueRebuildResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[70]
+	mi := &file_keelson_v1_admin_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4756,7 +5031,7 @@ func (x *ContinueRebuildResponse) String() string {
 func (*ContinueRebuildResponse) ProtoMessage() {}
 
 func (x *ContinueRebuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[70]
+	mi := &file_keelson_v1_admin_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4769,7 +5044,7 @@ func (x *ContinueRebuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContinueRebuildResponse.ProtoReflect.Descriptor instead.
 func (*ContinueRebuildResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{70}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ContinueRebuildResponse) GetBlockers() []string {
@@ -4835,9 +5110,10 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x0eprimary_weight\x18\x02 \x01(\x01R\rprimaryWeight\x12#\n" +
 	"\rweight_reason\x18\x03 \x01(\tR\fweightReason\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"K\n" +
 	"\x17GetPartitionMapResponse\x12\x16\n" +
-	"\x06health\x18\x01 \x01(\fR\x06health\"-\n" +
+	"\x06health\x18\x01 \x01(\fR\x06health\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\rR\aindexes\"-\n" +
 	"\x15ListOperationsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"\x8b\x01\n" +
 	"\x16ListOperationsResponse\x12G\n" +
@@ -4864,7 +5140,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\a \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
 	"\x0felapsed_seconds\x18\b \x01(\x01R\x0eelapsedSeconds\x12!\n" +
-	"\fseconds_left\x18\t \x01(\x01R\vsecondsLeft\"\xb0\x03\n" +
+	"\fseconds_left\x18\t \x01(\x01R\vsecondsLeft\"\xe8\x03\n" +
 	"\tTableInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
@@ -4876,12 +5152,14 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\bdropping\x18\b \x01(\bR\bdropping\x125\n" +
 	"\bsettings\x18\t \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12/\n" +
 	"\x13partitions_updating\x18\n" +
-	" \x01(\rR\x12partitionsUpdating\"\xad\x01\n" +
+	" \x01(\rR\x12partitionsUpdating\x126\n" +
+	"\x17initial_partition_count\x18\x14 \x01(\rR\x15initialPartitionCount\"\xd0\x01\n" +
 	"\x12CreateTableRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x125\n" +
-	"\bsettings\x18\x04 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\"B\n" +
+	"\bsettings\x18\x04 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12!\n" +
+	"\fleaf_indexes\x18\x05 \x03(\rR\vleafIndexes\"B\n" +
 	"\x13CreateTableResponse\x12+\n" +
 	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"\x13\n" +
 	"\x11ListTablesRequest\"C\n" +
@@ -4902,7 +5180,15 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x10add_subscription\x18\x06 \x01(\tR\x0faddSubscription\x12/\n" +
 	"\x13remove_subscription\x18\a \x01(\tR\x12removeSubscription\"B\n" +
 	"\x13UpdateTableResponse\x12+\n" +
-	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"Y\n" +
+	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"m\n" +
+	"\x11SplitTableRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
+	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12\x19\n" +
+	"\btable_id\x18\x03 \x01(\tR\atableId\"y\n" +
+	"\x12SplitTableResponse\x12\x1a\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12+\n" +
+	"\x05table\x18\x02 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\x12\x1a\n" +
+	"\bblockers\x18\x03 \x03(\tR\bblockers\"Y\n" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\tR\atableId\x12\x14\n" +
@@ -5016,7 +5302,15 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x19\n" +
 	"\btable_id\x18\x04 \x01(\tR\atableId\"-\n" +
 	"\x13MovePrimaryResponse\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\tR\x06number\"\xf7\x01\n" +
+	"\x06number\x18\x01 \x01(\tR\x06number\"f\n" +
+	"\x15SplitPartitionRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x19\n" +
+	"\btable_id\x18\x03 \x01(\tR\atableId\"j\n" +
+	"\x16SplitPartitionResponse\x12\x1a\n" +
+	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12\x1a\n" +
+	"\bchildren\x18\x02 \x03(\rR\bchildren\x12\x18\n" +
+	"\ablocker\x18\x03 \x01(\tR\ablocker\"\xf7\x01\n" +
 	"\x18DiscardLostRangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
@@ -5159,7 +5453,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xc8\x19\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xee\x1a\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12K\n" +
 	"\n" +
@@ -5170,7 +5464,9 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"ListTables\x12\x1d.keelson.v1.ListTablesRequest\x1a\x1e.keelson.v1.ListTablesResponse\x12N\n" +
 	"\vSetReplicas\x12\x1e.keelson.v1.SetReplicasRequest\x1a\x1f.keelson.v1.SetReplicasResponse\x12N\n" +
-	"\vUpdateTable\x12\x1e.keelson.v1.UpdateTableRequest\x1a\x1f.keelson.v1.UpdateTableResponse\x12H\n" +
+	"\vUpdateTable\x12\x1e.keelson.v1.UpdateTableRequest\x1a\x1f.keelson.v1.UpdateTableResponse\x12K\n" +
+	"\n" +
+	"SplitTable\x12\x1d.keelson.v1.SplitTableRequest\x1a\x1e.keelson.v1.SplitTableResponse\x12H\n" +
 	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x12Q\n" +
 	"\fCreateBackup\x12\x1f.keelson.v1.CreateBackupRequest\x1a .keelson.v1.CreateBackupResponse\x12`\n" +
 	"\x11SetBackupSchedule\x12$.keelson.v1.SetBackupScheduleRequest\x1a%.keelson.v1.SetBackupScheduleResponse\x12Z\n" +
@@ -5190,7 +5486,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"AcceptTime\x12\x1d.keelson.v1.AcceptTimeRequest\x1a\x1e.keelson.v1.AcceptTimeResponse\x12`\n" +
 	"\x11DescribePartition\x12$.keelson.v1.DescribePartitionRequest\x1a%.keelson.v1.DescribePartitionResponse\x12N\n" +
-	"\vMovePrimary\x12\x1e.keelson.v1.MovePrimaryRequest\x1a\x1f.keelson.v1.MovePrimaryResponse\x12Q\n" +
+	"\vMovePrimary\x12\x1e.keelson.v1.MovePrimaryRequest\x1a\x1f.keelson.v1.MovePrimaryResponse\x12W\n" +
+	"\x0eSplitPartition\x12!.keelson.v1.SplitPartitionRequest\x1a\".keelson.v1.SplitPartitionResponse\x12Q\n" +
 	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12`\n" +
 	"\x11DiscardLostRanges\x12$.keelson.v1.DiscardLostRangesRequest\x1a%.keelson.v1.DiscardLostRangesResponse\x12W\n" +
 	"\x0eListQuarantine\x12!.keelson.v1.ListQuarantineRequest\x1a\".keelson.v1.ListQuarantineResponse\x12]\n" +
@@ -5219,7 +5516,7 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
@@ -5240,188 +5537,197 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*SetReplicasResponse)(nil),       // 16: keelson.v1.SetReplicasResponse
 	(*UpdateTableRequest)(nil),        // 17: keelson.v1.UpdateTableRequest
 	(*UpdateTableResponse)(nil),       // 18: keelson.v1.UpdateTableResponse
-	(*DropTableRequest)(nil),          // 19: keelson.v1.DropTableRequest
-	(*DropTableResponse)(nil),         // 20: keelson.v1.DropTableResponse
-	(*NodeInfo)(nil),                  // 21: keelson.v1.NodeInfo
-	(*ListNodesRequest)(nil),          // 22: keelson.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),         // 23: keelson.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),          // 24: keelson.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 25: keelson.v1.DrainNodeResponse
-	(*UndrainNodeRequest)(nil),        // 26: keelson.v1.UndrainNodeRequest
-	(*UndrainNodeResponse)(nil),       // 27: keelson.v1.UndrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 28: keelson.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 29: keelson.v1.RemoveNodeResponse
-	(*AcceptTimeRequest)(nil),         // 30: keelson.v1.AcceptTimeRequest
-	(*AcceptTimeResponse)(nil),        // 31: keelson.v1.AcceptTimeResponse
-	(*FinalizeUpgradeRequest)(nil),    // 32: keelson.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 33: keelson.v1.FinalizeUpgradeResponse
-	(*PlanUpgradeRequest)(nil),        // 34: keelson.v1.PlanUpgradeRequest
-	(*UpgradeBatch)(nil),              // 35: keelson.v1.UpgradeBatch
-	(*PlanUpgradeResponse)(nil),       // 36: keelson.v1.PlanUpgradeResponse
-	(*DescribePartitionRequest)(nil),  // 37: keelson.v1.DescribePartitionRequest
-	(*ReplicaInfo)(nil),               // 38: keelson.v1.ReplicaInfo
-	(*DescribePartitionResponse)(nil), // 39: keelson.v1.DescribePartitionResponse
-	(*MovePrimaryRequest)(nil),        // 40: keelson.v1.MovePrimaryRequest
-	(*MovePrimaryResponse)(nil),       // 41: keelson.v1.MovePrimaryResponse
-	(*DiscardLostRangesRequest)(nil),  // 42: keelson.v1.DiscardLostRangesRequest
-	(*DiscardLostRangesResponse)(nil), // 43: keelson.v1.DiscardLostRangesResponse
-	(*ForceRecoverRequest)(nil),       // 44: keelson.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),      // 45: keelson.v1.ForceRecoverResponse
-	(*InitClusterRequest)(nil),        // 46: keelson.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),       // 47: keelson.v1.InitClusterResponse
-	(*QuarantineInfo)(nil),            // 48: keelson.v1.QuarantineInfo
-	(*ListQuarantineRequest)(nil),     // 49: keelson.v1.ListQuarantineRequest
-	(*ListQuarantineResponse)(nil),    // 50: keelson.v1.ListQuarantineResponse
-	(*DeleteQuarantineRequest)(nil),   // 51: keelson.v1.DeleteQuarantineRequest
-	(*DeleteQuarantineResponse)(nil),  // 52: keelson.v1.DeleteQuarantineResponse
-	(*SuffixInfo)(nil),                // 53: keelson.v1.SuffixInfo
-	(*ListSuffixesRequest)(nil),       // 54: keelson.v1.ListSuffixesRequest
-	(*ListSuffixesResponse)(nil),      // 55: keelson.v1.ListSuffixesResponse
-	(*GetSuffixRequest)(nil),          // 56: keelson.v1.GetSuffixRequest
-	(*SuffixChange)(nil),              // 57: keelson.v1.SuffixChange
-	(*GetSuffixResponse)(nil),         // 58: keelson.v1.GetSuffixResponse
-	(*DeleteSuffixRequest)(nil),       // 59: keelson.v1.DeleteSuffixRequest
-	(*DeleteSuffixResponse)(nil),      // 60: keelson.v1.DeleteSuffixResponse
-	(*ManagerInfo)(nil),               // 61: keelson.v1.ManagerInfo
-	(*ListManagersRequest)(nil),       // 62: keelson.v1.ListManagersRequest
-	(*ListManagersResponse)(nil),      // 63: keelson.v1.ListManagersResponse
-	(*AddManagerRequest)(nil),         // 64: keelson.v1.AddManagerRequest
-	(*AddManagerResponse)(nil),        // 65: keelson.v1.AddManagerResponse
-	(*RemoveManagerRequest)(nil),      // 66: keelson.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),     // 67: keelson.v1.RemoveManagerResponse
-	(*RebuildManagerRequest)(nil),     // 68: keelson.v1.RebuildManagerRequest
-	(*RebuildManagerResponse)(nil),    // 69: keelson.v1.RebuildManagerResponse
-	(*ContinueRebuildRequest)(nil),    // 70: keelson.v1.ContinueRebuildRequest
-	(*ContinueRebuildResponse)(nil),   // 71: keelson.v1.ContinueRebuildResponse
-	(*Problem)(nil),                   // 72: keelson.v1.Problem
-	(*TableSettings)(nil),             // 73: keelson.v1.TableSettings
-	(*GetTrafficRequest)(nil),         // 74: keelson.v1.GetTrafficRequest
-	(*CreateBackupRequest)(nil),       // 75: keelson.v1.CreateBackupRequest
-	(*SetBackupScheduleRequest)(nil),  // 76: keelson.v1.SetBackupScheduleRequest
-	(*GetBackupStatusRequest)(nil),    // 77: keelson.v1.GetBackupStatusRequest
-	(*CancelBackupRequest)(nil),       // 78: keelson.v1.CancelBackupRequest
-	(*ListBackupsRequest)(nil),        // 79: keelson.v1.ListBackupsRequest
-	(*VerifyBackupRequest)(nil),       // 80: keelson.v1.VerifyBackupRequest
-	(*DeleteBackupsRequest)(nil),      // 81: keelson.v1.DeleteBackupsRequest
-	(*RestoreBackupRequest)(nil),      // 82: keelson.v1.RestoreBackupRequest
-	(*GetTrafficResponse)(nil),        // 83: keelson.v1.GetTrafficResponse
-	(*CreateBackupResponse)(nil),      // 84: keelson.v1.CreateBackupResponse
-	(*SetBackupScheduleResponse)(nil), // 85: keelson.v1.SetBackupScheduleResponse
-	(*GetBackupStatusResponse)(nil),   // 86: keelson.v1.GetBackupStatusResponse
-	(*CancelBackupResponse)(nil),      // 87: keelson.v1.CancelBackupResponse
-	(*ListBackupsResponse)(nil),       // 88: keelson.v1.ListBackupsResponse
-	(*VerifyBackupResponse)(nil),      // 89: keelson.v1.VerifyBackupResponse
-	(*DeleteBackupsResponse)(nil),     // 90: keelson.v1.DeleteBackupsResponse
-	(*RestoreBackupResponse)(nil),     // 91: keelson.v1.RestoreBackupResponse
+	(*SplitTableRequest)(nil),         // 19: keelson.v1.SplitTableRequest
+	(*SplitTableResponse)(nil),        // 20: keelson.v1.SplitTableResponse
+	(*DropTableRequest)(nil),          // 21: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),         // 22: keelson.v1.DropTableResponse
+	(*NodeInfo)(nil),                  // 23: keelson.v1.NodeInfo
+	(*ListNodesRequest)(nil),          // 24: keelson.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 25: keelson.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),          // 26: keelson.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 27: keelson.v1.DrainNodeResponse
+	(*UndrainNodeRequest)(nil),        // 28: keelson.v1.UndrainNodeRequest
+	(*UndrainNodeResponse)(nil),       // 29: keelson.v1.UndrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 30: keelson.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 31: keelson.v1.RemoveNodeResponse
+	(*AcceptTimeRequest)(nil),         // 32: keelson.v1.AcceptTimeRequest
+	(*AcceptTimeResponse)(nil),        // 33: keelson.v1.AcceptTimeResponse
+	(*FinalizeUpgradeRequest)(nil),    // 34: keelson.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 35: keelson.v1.FinalizeUpgradeResponse
+	(*PlanUpgradeRequest)(nil),        // 36: keelson.v1.PlanUpgradeRequest
+	(*UpgradeBatch)(nil),              // 37: keelson.v1.UpgradeBatch
+	(*PlanUpgradeResponse)(nil),       // 38: keelson.v1.PlanUpgradeResponse
+	(*DescribePartitionRequest)(nil),  // 39: keelson.v1.DescribePartitionRequest
+	(*ReplicaInfo)(nil),               // 40: keelson.v1.ReplicaInfo
+	(*DescribePartitionResponse)(nil), // 41: keelson.v1.DescribePartitionResponse
+	(*MovePrimaryRequest)(nil),        // 42: keelson.v1.MovePrimaryRequest
+	(*MovePrimaryResponse)(nil),       // 43: keelson.v1.MovePrimaryResponse
+	(*SplitPartitionRequest)(nil),     // 44: keelson.v1.SplitPartitionRequest
+	(*SplitPartitionResponse)(nil),    // 45: keelson.v1.SplitPartitionResponse
+	(*DiscardLostRangesRequest)(nil),  // 46: keelson.v1.DiscardLostRangesRequest
+	(*DiscardLostRangesResponse)(nil), // 47: keelson.v1.DiscardLostRangesResponse
+	(*ForceRecoverRequest)(nil),       // 48: keelson.v1.ForceRecoverRequest
+	(*ForceRecoverResponse)(nil),      // 49: keelson.v1.ForceRecoverResponse
+	(*InitClusterRequest)(nil),        // 50: keelson.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),       // 51: keelson.v1.InitClusterResponse
+	(*QuarantineInfo)(nil),            // 52: keelson.v1.QuarantineInfo
+	(*ListQuarantineRequest)(nil),     // 53: keelson.v1.ListQuarantineRequest
+	(*ListQuarantineResponse)(nil),    // 54: keelson.v1.ListQuarantineResponse
+	(*DeleteQuarantineRequest)(nil),   // 55: keelson.v1.DeleteQuarantineRequest
+	(*DeleteQuarantineResponse)(nil),  // 56: keelson.v1.DeleteQuarantineResponse
+	(*SuffixInfo)(nil),                // 57: keelson.v1.SuffixInfo
+	(*ListSuffixesRequest)(nil),       // 58: keelson.v1.ListSuffixesRequest
+	(*ListSuffixesResponse)(nil),      // 59: keelson.v1.ListSuffixesResponse
+	(*GetSuffixRequest)(nil),          // 60: keelson.v1.GetSuffixRequest
+	(*SuffixChange)(nil),              // 61: keelson.v1.SuffixChange
+	(*GetSuffixResponse)(nil),         // 62: keelson.v1.GetSuffixResponse
+	(*DeleteSuffixRequest)(nil),       // 63: keelson.v1.DeleteSuffixRequest
+	(*DeleteSuffixResponse)(nil),      // 64: keelson.v1.DeleteSuffixResponse
+	(*ManagerInfo)(nil),               // 65: keelson.v1.ManagerInfo
+	(*ListManagersRequest)(nil),       // 66: keelson.v1.ListManagersRequest
+	(*ListManagersResponse)(nil),      // 67: keelson.v1.ListManagersResponse
+	(*AddManagerRequest)(nil),         // 68: keelson.v1.AddManagerRequest
+	(*AddManagerResponse)(nil),        // 69: keelson.v1.AddManagerResponse
+	(*RemoveManagerRequest)(nil),      // 70: keelson.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),     // 71: keelson.v1.RemoveManagerResponse
+	(*RebuildManagerRequest)(nil),     // 72: keelson.v1.RebuildManagerRequest
+	(*RebuildManagerResponse)(nil),    // 73: keelson.v1.RebuildManagerResponse
+	(*ContinueRebuildRequest)(nil),    // 74: keelson.v1.ContinueRebuildRequest
+	(*ContinueRebuildResponse)(nil),   // 75: keelson.v1.ContinueRebuildResponse
+	(*Problem)(nil),                   // 76: keelson.v1.Problem
+	(*TableSettings)(nil),             // 77: keelson.v1.TableSettings
+	(*GetTrafficRequest)(nil),         // 78: keelson.v1.GetTrafficRequest
+	(*CreateBackupRequest)(nil),       // 79: keelson.v1.CreateBackupRequest
+	(*SetBackupScheduleRequest)(nil),  // 80: keelson.v1.SetBackupScheduleRequest
+	(*GetBackupStatusRequest)(nil),    // 81: keelson.v1.GetBackupStatusRequest
+	(*CancelBackupRequest)(nil),       // 82: keelson.v1.CancelBackupRequest
+	(*ListBackupsRequest)(nil),        // 83: keelson.v1.ListBackupsRequest
+	(*VerifyBackupRequest)(nil),       // 84: keelson.v1.VerifyBackupRequest
+	(*DeleteBackupsRequest)(nil),      // 85: keelson.v1.DeleteBackupsRequest
+	(*RestoreBackupRequest)(nil),      // 86: keelson.v1.RestoreBackupRequest
+	(*GetTrafficResponse)(nil),        // 87: keelson.v1.GetTrafficResponse
+	(*CreateBackupResponse)(nil),      // 88: keelson.v1.CreateBackupResponse
+	(*SetBackupScheduleResponse)(nil), // 89: keelson.v1.SetBackupScheduleResponse
+	(*GetBackupStatusResponse)(nil),   // 90: keelson.v1.GetBackupStatusResponse
+	(*CancelBackupResponse)(nil),      // 91: keelson.v1.CancelBackupResponse
+	(*ListBackupsResponse)(nil),       // 92: keelson.v1.ListBackupsResponse
+	(*VerifyBackupResponse)(nil),      // 93: keelson.v1.VerifyBackupResponse
+	(*DeleteBackupsResponse)(nil),     // 94: keelson.v1.DeleteBackupsResponse
+	(*RestoreBackupResponse)(nil),     // 95: keelson.v1.RestoreBackupResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
-	72, // 0: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
-	61, // 1: keelson.v1.GetStatusResponse.managers:type_name -> keelson.v1.ManagerInfo
+	76, // 0: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	65, // 1: keelson.v1.GetStatusResponse.managers:type_name -> keelson.v1.ManagerInfo
 	3,  // 2: keelson.v1.GetStatusResponse.outliers:type_name -> keelson.v1.Outlier
 	8,  // 3: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
 	9,  // 4: keelson.v1.ListOperationsResponse.copies:type_name -> keelson.v1.Copy
-	73, // 5: keelson.v1.TableInfo.settings:type_name -> keelson.v1.TableSettings
-	73, // 6: keelson.v1.CreateTableRequest.settings:type_name -> keelson.v1.TableSettings
+	77, // 5: keelson.v1.TableInfo.settings:type_name -> keelson.v1.TableSettings
+	77, // 6: keelson.v1.CreateTableRequest.settings:type_name -> keelson.v1.TableSettings
 	10, // 7: keelson.v1.CreateTableResponse.table:type_name -> keelson.v1.TableInfo
 	10, // 8: keelson.v1.ListTablesResponse.tables:type_name -> keelson.v1.TableInfo
 	10, // 9: keelson.v1.SetReplicasResponse.table:type_name -> keelson.v1.TableInfo
-	73, // 10: keelson.v1.UpdateTableRequest.settings:type_name -> keelson.v1.TableSettings
+	77, // 10: keelson.v1.UpdateTableRequest.settings:type_name -> keelson.v1.TableSettings
 	10, // 11: keelson.v1.UpdateTableResponse.table:type_name -> keelson.v1.TableInfo
-	21, // 12: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
-	35, // 13: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
-	0,  // 14: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
-	38, // 15: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
-	8,  // 16: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
-	9,  // 17: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	43, // 18: keelson.v1.DiscardLostRangesRequest.expected_plan:type_name -> keelson.v1.DiscardLostRangesResponse
-	45, // 19: keelson.v1.ForceRecoverRequest.expected_plan:type_name -> keelson.v1.ForceRecoverResponse
-	48, // 20: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
-	53, // 21: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
-	57, // 22: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
-	61, // 23: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
-	1,  // 24: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	74, // 25: keelson.v1.AdminService.GetTraffic:input_type -> keelson.v1.GetTrafficRequest
-	4,  // 26: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
-	6,  // 27: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
-	11, // 28: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
-	13, // 29: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	15, // 30: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
-	17, // 31: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
-	19, // 32: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
-	75, // 33: keelson.v1.AdminService.CreateBackup:input_type -> keelson.v1.CreateBackupRequest
-	76, // 34: keelson.v1.AdminService.SetBackupSchedule:input_type -> keelson.v1.SetBackupScheduleRequest
-	77, // 35: keelson.v1.AdminService.GetBackupStatus:input_type -> keelson.v1.GetBackupStatusRequest
-	78, // 36: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
-	79, // 37: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	80, // 38: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
-	81, // 39: keelson.v1.AdminService.DeleteBackups:input_type -> keelson.v1.DeleteBackupsRequest
-	82, // 40: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
-	22, // 41: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
-	24, // 42: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
-	26, // 43: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
-	28, // 44: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	34, // 45: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	32, // 46: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	30, // 47: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
-	37, // 48: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	40, // 49: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	44, // 50: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	42, // 51: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
-	49, // 52: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
-	51, // 53: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
-	54, // 54: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
-	56, // 55: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
-	59, // 56: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
-	46, // 57: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	62, // 58: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	64, // 59: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	66, // 60: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	68, // 61: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	70, // 62: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
-	2,  // 63: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	83, // 64: keelson.v1.AdminService.GetTraffic:output_type -> keelson.v1.GetTrafficResponse
-	5,  // 65: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	7,  // 66: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	12, // 67: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	14, // 68: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	16, // 69: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	18, // 70: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
-	20, // 71: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	84, // 72: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
-	85, // 73: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
-	86, // 74: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
-	87, // 75: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
-	88, // 76: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	89, // 77: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
-	90, // 78: keelson.v1.AdminService.DeleteBackups:output_type -> keelson.v1.DeleteBackupsResponse
-	91, // 79: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
-	23, // 80: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	25, // 81: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	27, // 82: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	29, // 83: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	36, // 84: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	33, // 85: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	31, // 86: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	39, // 87: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	41, // 88: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	45, // 89: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	43, // 90: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
-	50, // 91: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	52, // 92: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	55, // 93: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
-	58, // 94: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
-	60, // 95: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
-	47, // 96: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	63, // 97: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	65, // 98: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	67, // 99: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	69, // 100: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	71, // 101: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
-	63, // [63:102] is the sub-list for method output_type
-	24, // [24:63] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 12: keelson.v1.SplitTableResponse.table:type_name -> keelson.v1.TableInfo
+	23, // 13: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
+	37, // 14: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
+	0,  // 15: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
+	40, // 16: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
+	8,  // 17: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
+	9,  // 18: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
+	47, // 19: keelson.v1.DiscardLostRangesRequest.expected_plan:type_name -> keelson.v1.DiscardLostRangesResponse
+	49, // 20: keelson.v1.ForceRecoverRequest.expected_plan:type_name -> keelson.v1.ForceRecoverResponse
+	52, // 21: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
+	57, // 22: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
+	61, // 23: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
+	65, // 24: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	1,  // 25: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	78, // 26: keelson.v1.AdminService.GetTraffic:input_type -> keelson.v1.GetTrafficRequest
+	4,  // 27: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
+	6,  // 28: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
+	11, // 29: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
+	13, // 30: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	15, // 31: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
+	17, // 32: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
+	19, // 33: keelson.v1.AdminService.SplitTable:input_type -> keelson.v1.SplitTableRequest
+	21, // 34: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
+	79, // 35: keelson.v1.AdminService.CreateBackup:input_type -> keelson.v1.CreateBackupRequest
+	80, // 36: keelson.v1.AdminService.SetBackupSchedule:input_type -> keelson.v1.SetBackupScheduleRequest
+	81, // 37: keelson.v1.AdminService.GetBackupStatus:input_type -> keelson.v1.GetBackupStatusRequest
+	82, // 38: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
+	83, // 39: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	84, // 40: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
+	85, // 41: keelson.v1.AdminService.DeleteBackups:input_type -> keelson.v1.DeleteBackupsRequest
+	86, // 42: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
+	24, // 43: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
+	26, // 44: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
+	28, // 45: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
+	30, // 46: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
+	36, // 47: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	34, // 48: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	32, // 49: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	39, // 50: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	42, // 51: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	44, // 52: keelson.v1.AdminService.SplitPartition:input_type -> keelson.v1.SplitPartitionRequest
+	48, // 53: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	46, // 54: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
+	53, // 55: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	55, // 56: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	58, // 57: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
+	60, // 58: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
+	63, // 59: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
+	50, // 60: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	66, // 61: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	68, // 62: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	70, // 63: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	72, // 64: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	74, // 65: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
+	2,  // 66: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	87, // 67: keelson.v1.AdminService.GetTraffic:output_type -> keelson.v1.GetTrafficResponse
+	5,  // 68: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	7,  // 69: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	12, // 70: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	14, // 71: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	16, // 72: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	18, // 73: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
+	20, // 74: keelson.v1.AdminService.SplitTable:output_type -> keelson.v1.SplitTableResponse
+	22, // 75: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	88, // 76: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
+	89, // 77: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
+	90, // 78: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
+	91, // 79: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
+	92, // 80: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	93, // 81: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
+	94, // 82: keelson.v1.AdminService.DeleteBackups:output_type -> keelson.v1.DeleteBackupsResponse
+	95, // 83: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
+	25, // 84: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	27, // 85: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	29, // 86: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	31, // 87: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	38, // 88: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	35, // 89: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	33, // 90: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	41, // 91: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	43, // 92: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	45, // 93: keelson.v1.AdminService.SplitPartition:output_type -> keelson.v1.SplitPartitionResponse
+	49, // 94: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	47, // 95: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	54, // 96: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	56, // 97: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	59, // 98: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
+	62, // 99: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
+	64, // 100: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
+	51, // 101: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	67, // 102: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	69, // 103: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	71, // 104: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	73, // 105: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	75, // 106: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
+	66, // [66:107] is the sub-list for method output_type
+	25, // [25:66] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_admin_proto_init() }
@@ -5438,7 +5744,7 @@ func file_keelson_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   71,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,6 +54,8 @@ const (
 	// AdminServiceUpdateTableProcedure is the fully-qualified name of the AdminService's UpdateTable
 	// RPC.
 	AdminServiceUpdateTableProcedure = "/keelson.v1.AdminService/UpdateTable"
+	// AdminServiceSplitTableProcedure is the fully-qualified name of the AdminService's SplitTable RPC.
+	AdminServiceSplitTableProcedure = "/keelson.v1.AdminService/SplitTable"
 	// AdminServiceDropTableProcedure is the fully-qualified name of the AdminService's DropTable RPC.
 	AdminServiceDropTableProcedure = "/keelson.v1.AdminService/DropTable"
 	// AdminServiceCreateBackupProcedure is the fully-qualified name of the AdminService's CreateBackup
@@ -103,6 +105,9 @@ const (
 	// AdminServiceMovePrimaryProcedure is the fully-qualified name of the AdminService's MovePrimary
 	// RPC.
 	AdminServiceMovePrimaryProcedure = "/keelson.v1.AdminService/MovePrimary"
+	// AdminServiceSplitPartitionProcedure is the fully-qualified name of the AdminService's
+	// SplitPartition RPC.
+	AdminServiceSplitPartitionProcedure = "/keelson.v1.AdminService/SplitPartition"
 	// AdminServiceForceRecoverProcedure is the fully-qualified name of the AdminService's ForceRecover
 	// RPC.
 	AdminServiceForceRecoverProcedure = "/keelson.v1.AdminService/ForceRecover"
@@ -157,6 +162,9 @@ type AdminServiceClient interface {
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
 	// UpdateTable returns once every partition has the settings. After a timeout the change continues.
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
+	// SplitTable splits the shallowest partitions of a table until it has partition_count of them, and returns its progress
+	// after at most a second. Repeat the call until it is complete. No further split starts 3 s after the last call.
+	SplitTable(context.Context, *v1.SplitTableRequest) (*v1.SplitTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
 	// CreateBackup starts a job, or queues one behind the running job. GetBackupStatus shows its end.
@@ -187,6 +195,8 @@ type AdminServiceClient interface {
 	DescribePartition(context.Context, *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error)
 	// MovePrimary returns once the node is the primary.
 	MovePrimary(context.Context, *v1.MovePrimaryRequest) (*v1.MovePrimaryResponse, error)
+	// SplitPartition replaces a partition by two with half of its hashes each. Repeat the call as for SplitTable.
+	SplitPartition(context.Context, *v1.SplitPartitionRequest) (*v1.SplitPartitionResponse, error)
 	// ForceRecover restarts a partition that has lost its quorum from its surviving replicas. It can lose
 	// acknowledged writes. It returns once the reachable abandoned replicas have stopped serving.
 	ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error)
@@ -274,6 +284,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceUpdateTableProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("UpdateTable")),
+			connect.WithClientOptions(opts...),
+		),
+		splitTable: connect.NewClient[v1.SplitTableRequest, v1.SplitTableResponse](
+			httpClient,
+			baseURL+AdminServiceSplitTableProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SplitTable")),
 			connect.WithClientOptions(opts...),
 		),
 		dropTable: connect.NewClient[v1.DropTableRequest, v1.DropTableResponse](
@@ -384,6 +400,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("MovePrimary")),
 			connect.WithClientOptions(opts...),
 		),
+		splitPartition: connect.NewClient[v1.SplitPartitionRequest, v1.SplitPartitionResponse](
+			httpClient,
+			baseURL+AdminServiceSplitPartitionProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SplitPartition")),
+			connect.WithClientOptions(opts...),
+		),
 		forceRecover: connect.NewClient[v1.ForceRecoverRequest, v1.ForceRecoverResponse](
 			httpClient,
 			baseURL+AdminServiceForceRecoverProcedure,
@@ -475,6 +497,7 @@ type adminServiceClient struct {
 	listTables        *connect.Client[v1.ListTablesRequest, v1.ListTablesResponse]
 	setReplicas       *connect.Client[v1.SetReplicasRequest, v1.SetReplicasResponse]
 	updateTable       *connect.Client[v1.UpdateTableRequest, v1.UpdateTableResponse]
+	splitTable        *connect.Client[v1.SplitTableRequest, v1.SplitTableResponse]
 	dropTable         *connect.Client[v1.DropTableRequest, v1.DropTableResponse]
 	createBackup      *connect.Client[v1.CreateBackupRequest, v1.CreateBackupResponse]
 	setBackupSchedule *connect.Client[v1.SetBackupScheduleRequest, v1.SetBackupScheduleResponse]
@@ -493,6 +516,7 @@ type adminServiceClient struct {
 	acceptTime        *connect.Client[v1.AcceptTimeRequest, v1.AcceptTimeResponse]
 	describePartition *connect.Client[v1.DescribePartitionRequest, v1.DescribePartitionResponse]
 	movePrimary       *connect.Client[v1.MovePrimaryRequest, v1.MovePrimaryResponse]
+	splitPartition    *connect.Client[v1.SplitPartitionRequest, v1.SplitPartitionResponse]
 	forceRecover      *connect.Client[v1.ForceRecoverRequest, v1.ForceRecoverResponse]
 	discardLostRanges *connect.Client[v1.DiscardLostRangesRequest, v1.DiscardLostRangesResponse]
 	listQuarantine    *connect.Client[v1.ListQuarantineRequest, v1.ListQuarantineResponse]
@@ -574,6 +598,15 @@ func (c *adminServiceClient) SetReplicas(ctx context.Context, req *v1.SetReplica
 // UpdateTable calls keelson.v1.AdminService.UpdateTable.
 func (c *adminServiceClient) UpdateTable(ctx context.Context, req *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error) {
 	response, err := c.updateTable.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SplitTable calls keelson.v1.AdminService.SplitTable.
+func (c *adminServiceClient) SplitTable(ctx context.Context, req *v1.SplitTableRequest) (*v1.SplitTableResponse, error) {
+	response, err := c.splitTable.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -742,6 +775,15 @@ func (c *adminServiceClient) MovePrimary(ctx context.Context, req *v1.MovePrimar
 	return nil, err
 }
 
+// SplitPartition calls keelson.v1.AdminService.SplitPartition.
+func (c *adminServiceClient) SplitPartition(ctx context.Context, req *v1.SplitPartitionRequest) (*v1.SplitPartitionResponse, error) {
+	response, err := c.splitPartition.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ForceRecover calls keelson.v1.AdminService.ForceRecover.
 func (c *adminServiceClient) ForceRecover(ctx context.Context, req *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error) {
 	response, err := c.forceRecover.CallUnary(ctx, connect.NewRequest(req))
@@ -874,6 +916,9 @@ type AdminServiceHandler interface {
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
 	// UpdateTable returns once every partition has the settings. After a timeout the change continues.
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
+	// SplitTable splits the shallowest partitions of a table until it has partition_count of them, and returns its progress
+	// after at most a second. Repeat the call until it is complete. No further split starts 3 s after the last call.
+	SplitTable(context.Context, *v1.SplitTableRequest) (*v1.SplitTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
 	// CreateBackup starts a job, or queues one behind the running job. GetBackupStatus shows its end.
@@ -904,6 +949,8 @@ type AdminServiceHandler interface {
 	DescribePartition(context.Context, *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error)
 	// MovePrimary returns once the node is the primary.
 	MovePrimary(context.Context, *v1.MovePrimaryRequest) (*v1.MovePrimaryResponse, error)
+	// SplitPartition replaces a partition by two with half of its hashes each. Repeat the call as for SplitTable.
+	SplitPartition(context.Context, *v1.SplitPartitionRequest) (*v1.SplitPartitionResponse, error)
 	// ForceRecover restarts a partition that has lost its quorum from its surviving replicas. It can lose
 	// acknowledged writes. It returns once the reachable abandoned replicas have stopped serving.
 	ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error)
@@ -987,6 +1034,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceUpdateTableProcedure,
 		svc.UpdateTable,
 		connect.WithSchema(adminServiceMethods.ByName("UpdateTable")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceSplitTableHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSplitTableProcedure,
+		svc.SplitTable,
+		connect.WithSchema(adminServiceMethods.ByName("SplitTable")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceDropTableHandler := connect.NewUnaryHandlerSimple(
@@ -1097,6 +1150,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("MovePrimary")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceSplitPartitionHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSplitPartitionProcedure,
+		svc.SplitPartition,
+		connect.WithSchema(adminServiceMethods.ByName("SplitPartition")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceForceRecoverHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceForceRecoverProcedure,
 		svc.ForceRecover,
@@ -1193,6 +1252,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceSetReplicasHandler.ServeHTTP(w, r)
 		case AdminServiceUpdateTableProcedure:
 			adminServiceUpdateTableHandler.ServeHTTP(w, r)
+		case AdminServiceSplitTableProcedure:
+			adminServiceSplitTableHandler.ServeHTTP(w, r)
 		case AdminServiceDropTableProcedure:
 			adminServiceDropTableHandler.ServeHTTP(w, r)
 		case AdminServiceCreateBackupProcedure:
@@ -1229,6 +1290,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceDescribePartitionHandler.ServeHTTP(w, r)
 		case AdminServiceMovePrimaryProcedure:
 			adminServiceMovePrimaryHandler.ServeHTTP(w, r)
+		case AdminServiceSplitPartitionProcedure:
+			adminServiceSplitPartitionHandler.ServeHTTP(w, r)
 		case AdminServiceForceRecoverProcedure:
 			adminServiceForceRecoverHandler.ServeHTTP(w, r)
 		case AdminServiceDiscardLostRangesProcedure:
@@ -1294,6 +1357,10 @@ func (UnimplementedAdminServiceHandler) SetReplicas(context.Context, *v1.SetRepl
 
 func (UnimplementedAdminServiceHandler) UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.UpdateTable is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SplitTable(context.Context, *v1.SplitTableRequest) (*v1.SplitTableResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.SplitTable is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error) {
@@ -1366,6 +1433,10 @@ func (UnimplementedAdminServiceHandler) DescribePartition(context.Context, *v1.D
 
 func (UnimplementedAdminServiceHandler) MovePrimary(context.Context, *v1.MovePrimaryRequest) (*v1.MovePrimaryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.MovePrimary is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SplitPartition(context.Context, *v1.SplitPartitionRequest) (*v1.SplitPartitionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.SplitPartition is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error) {

@@ -159,8 +159,10 @@ type Heartbeat struct {
 	AwaitsActivation bool `protobuf:"varint,76,opt,name=awaits_activation,json=awaitsActivation,proto3" json:"awaits_activation,omitempty"`
 	// The process was activated with an incomplete ReplicaAdmission, and asks for HeartbeatResponse.complete_admission.
 	AwaitsCompleteAdmission bool `protobuf:"varint,77,opt,name=awaits_complete_admission,json=awaitsCompleteAdmission,proto3" json:"awaits_complete_admission,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Some of the node's primaries that exceed a threshold of their table for automatic splits.
+	SplitCandidates []*SplitCandidate `protobuf:"bytes,180,rep,name=split_candidates,json=splitCandidates,proto3" json:"split_candidates,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -508,6 +510,75 @@ func (x *Heartbeat) GetAwaitsCompleteAdmission() bool {
 	return false
 }
 
+func (x *Heartbeat) GetSplitCandidates() []*SplitCandidate {
+	if x != nil {
+		return x.SplitCandidates
+	}
+	return nil
+}
+
+type SplitCandidate struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// A clause such as "it holds 33 GiB".
+	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	// Why a split would not help, as a clause, or empty.
+	Obstacle      string `protobuf:"bytes,3,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitCandidate) Reset() {
+	*x = SplitCandidate{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitCandidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitCandidate) ProtoMessage() {}
+
+func (x *SplitCandidate) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitCandidate.ProtoReflect.Descriptor instead.
+func (*SplitCandidate) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SplitCandidate) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *SplitCandidate) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *SplitCandidate) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 // PeerMark is the highest durable position that a node has seen in the messages of another node's store.
 type PeerMark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -522,7 +593,7 @@ type PeerMark struct {
 
 func (x *PeerMark) Reset() {
 	*x = PeerMark{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +605,7 @@ func (x *PeerMark) String() string {
 func (*PeerMark) ProtoMessage() {}
 
 func (x *PeerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +618,7 @@ func (x *PeerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMark.ProtoReflect.Descriptor instead.
 func (*PeerMark) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PeerMark) GetNodeId() uint64 {
@@ -597,7 +668,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +680,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +693,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LoadReport) GetBusyShare() float32 {
@@ -670,7 +741,7 @@ type PartitionCost struct {
 
 func (x *PartitionCost) Reset() {
 	*x = PartitionCost{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +753,7 @@ func (x *PartitionCost) String() string {
 func (*PartitionCost) ProtoMessage() {}
 
 func (x *PartitionCost) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +766,7 @@ func (x *PartitionCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCost.ProtoReflect.Descriptor instead.
 func (*PartitionCost) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartitionCost) GetPartition() uint64 {
@@ -728,7 +799,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +811,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +824,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TrafficReport) GetRatePerSample() float32 {
@@ -800,7 +871,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +883,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +896,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint32 {
@@ -847,7 +918,7 @@ type SampledRate struct {
 
 func (x *SampledRate) Reset() {
 	*x = SampledRate{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +930,7 @@ func (x *SampledRate) String() string {
 func (*SampledRate) ProtoMessage() {}
 
 func (x *SampledRate) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +943,7 @@ func (x *SampledRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledRate.ProtoReflect.Descriptor instead.
 func (*SampledRate) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SampledRate) GetPartition() uint64 {
@@ -935,7 +1006,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1018,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1031,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1105,7 +1176,7 @@ type CleanStop struct {
 
 func (x *CleanStop) Reset() {
 	*x = CleanStop{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1188,7 @@ func (x *CleanStop) String() string {
 func (*CleanStop) ProtoMessage() {}
 
 func (x *CleanStop) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1201,7 @@ func (x *CleanStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
 func (*CleanStop) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CleanStop) GetIncarnation() uint64 {
@@ -1181,7 +1252,7 @@ type ReplicaAdmission struct {
 
 func (x *ReplicaAdmission) Reset() {
 	*x = ReplicaAdmission{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1264,7 @@ func (x *ReplicaAdmission) String() string {
 func (*ReplicaAdmission) ProtoMessage() {}
 
 func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1277,7 @@ func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAdmission.ProtoReflect.Descriptor instead.
 func (*ReplicaAdmission) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaAdmission) GetPartitions() []uint64 {
@@ -1285,7 +1356,7 @@ type QuarantinedData struct {
 
 func (x *QuarantinedData) Reset() {
 	*x = QuarantinedData{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1368,7 @@ func (x *QuarantinedData) String() string {
 func (*QuarantinedData) ProtoMessage() {}
 
 func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1381,7 @@ func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedData.ProtoReflect.Descriptor instead.
 func (*QuarantinedData) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuarantinedData) GetName() string {
@@ -1338,7 +1409,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xa6\x0e\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xf3\x0e\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1391,7 +1462,12 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\tsuspected\x18J \x01(\bR\tsuspected\x12)\n" +
 	"\x10admission_number\x18K \x01(\x06R\x0fadmissionNumber\x12+\n" +
 	"\x11awaits_activation\x18L \x01(\bR\x10awaitsActivation\x12:\n" +
-	"\x19awaits_complete_admission\x18M \x01(\bR\x17awaitsCompleteAdmissionJ\x06\b\xab\x01\x10\xac\x01\"y\n" +
+	"\x19awaits_complete_admission\x18M \x01(\bR\x17awaitsCompleteAdmission\x12K\n" +
+	"\x10split_candidates\x18\xb4\x01 \x03(\v2\x1f.keelson.wire.v1.SplitCandidateR\x0fsplitCandidatesJ\x06\b\xab\x01\x10\xac\x01\"`\n" +
+	"\x0eSplitCandidate\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1a\n" +
+	"\bobstacle\x18\x03 \x01(\tR\bobstacle\"y\n" +
 	"\bPeerMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
@@ -1489,50 +1565,52 @@ func file_keelson_wire_v1_heartbeat_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_heartbeat_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(Admission)(0),            // 0: keelson.wire.v1.Admission
 	(*Heartbeat)(nil),         // 1: keelson.wire.v1.Heartbeat
-	(*PeerMark)(nil),          // 2: keelson.wire.v1.PeerMark
-	(*LoadReport)(nil),        // 3: keelson.wire.v1.LoadReport
-	(*PartitionCost)(nil),     // 4: keelson.wire.v1.PartitionCost
-	(*TrafficReport)(nil),     // 5: keelson.wire.v1.TrafficReport
-	(*LatencyHistogram)(nil),  // 6: keelson.wire.v1.LatencyHistogram
-	(*SampledRate)(nil),       // 7: keelson.wire.v1.SampledRate
-	(*HeartbeatResponse)(nil), // 8: keelson.wire.v1.HeartbeatResponse
-	(*CleanStop)(nil),         // 9: keelson.wire.v1.CleanStop
-	(*ReplicaAdmission)(nil),  // 10: keelson.wire.v1.ReplicaAdmission
-	(*QuarantinedData)(nil),   // 11: keelson.wire.v1.QuarantinedData
-	(*ClockSample)(nil),       // 12: keelson.wire.v1.ClockSample
-	(*StoreListVersion)(nil),  // 13: keelson.wire.v1.StoreListVersion
-	(*ClusterTime)(nil),       // 14: keelson.wire.v1.ClusterTime
-	(*LeaderClock)(nil),       // 15: keelson.wire.v1.LeaderClock
+	(*SplitCandidate)(nil),    // 2: keelson.wire.v1.SplitCandidate
+	(*PeerMark)(nil),          // 3: keelson.wire.v1.PeerMark
+	(*LoadReport)(nil),        // 4: keelson.wire.v1.LoadReport
+	(*PartitionCost)(nil),     // 5: keelson.wire.v1.PartitionCost
+	(*TrafficReport)(nil),     // 6: keelson.wire.v1.TrafficReport
+	(*LatencyHistogram)(nil),  // 7: keelson.wire.v1.LatencyHistogram
+	(*SampledRate)(nil),       // 8: keelson.wire.v1.SampledRate
+	(*HeartbeatResponse)(nil), // 9: keelson.wire.v1.HeartbeatResponse
+	(*CleanStop)(nil),         // 10: keelson.wire.v1.CleanStop
+	(*ReplicaAdmission)(nil),  // 11: keelson.wire.v1.ReplicaAdmission
+	(*QuarantinedData)(nil),   // 12: keelson.wire.v1.QuarantinedData
+	(*ClockSample)(nil),       // 13: keelson.wire.v1.ClockSample
+	(*StoreListVersion)(nil),  // 14: keelson.wire.v1.StoreListVersion
+	(*ClusterTime)(nil),       // 15: keelson.wire.v1.ClusterTime
+	(*LeaderClock)(nil),       // 16: keelson.wire.v1.LeaderClock
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
-	5,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
-	12, // 1: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
-	9,  // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	11, // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
-	13, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
-	3,  // 5: keelson.wire.v1.Heartbeat.load:type_name -> keelson.wire.v1.LoadReport
-	2,  // 6: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
-	4,  // 7: keelson.wire.v1.LoadReport.costliest_partitions:type_name -> keelson.wire.v1.PartitionCost
-	6,  // 8: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
-	7,  // 9: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
-	7,  // 10: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
-	7,  // 11: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
-	0,  // 12: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
-	14, // 13: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	15, // 14: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
-	10, // 15: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	2,  // 16: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
-	10, // 17: keelson.wire.v1.HeartbeatResponse.complete_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	9,  // 18: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
+	13, // 1: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
+	10, // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	12, // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
+	14, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
+	4,  // 5: keelson.wire.v1.Heartbeat.load:type_name -> keelson.wire.v1.LoadReport
+	3,  // 6: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
+	2,  // 7: keelson.wire.v1.Heartbeat.split_candidates:type_name -> keelson.wire.v1.SplitCandidate
+	5,  // 8: keelson.wire.v1.LoadReport.costliest_partitions:type_name -> keelson.wire.v1.PartitionCost
+	7,  // 9: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
+	8,  // 10: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
+	8,  // 11: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
+	8,  // 12: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
+	0,  // 13: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
+	15, // 14: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	16, // 15: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
+	11, // 16: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	3,  // 17: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
+	11, // 18: keelson.wire.v1.HeartbeatResponse.complete_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	10, // 19: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }
@@ -1549,7 +1627,7 @@ func file_keelson_wire_v1_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_heartbeat_proto_rawDesc), len(file_keelson_wire_v1_heartbeat_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,9 +94,11 @@ type ManagerCommand struct {
 	// In a snapshot only.
 	RoutingVersion uint64 `protobuf:"varint,11,opt,name=routing_version,json=routingVersion,proto3" json:"routing_version,omitempty"`
 	// A cold start resumes from the latest one.
-	ClusterTime   *ClusterTime       `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
-	AdminCalls    []*AdminCallRecord `protobuf:"bytes,41,rep,name=admin_calls,json=adminCalls,proto3" json:"admin_calls,omitempty"`
-	StoreList     *StoreListRecord   `protobuf:"bytes,30,opt,name=store_list,json=storeList,proto3" json:"store_list,omitempty"`
+	ClusterTime *ClusterTime       `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	AdminCalls  []*AdminCallRecord `protobuf:"bytes,41,rep,name=admin_calls,json=adminCalls,proto3" json:"admin_calls,omitempty"`
+	StoreList   *StoreListRecord   `protobuf:"bytes,30,opt,name=store_list,json=storeList,proto3" json:"store_list,omitempty"`
+	// From cluster version 5 on. They are applied before partitions, whose records of split partitions are ignored.
+	Parents       []*ParentRecord `protobuf:"bytes,50,rep,name=parents,proto3" json:"parents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,77 @@ func (x *ManagerCommand) GetStoreList() *StoreListRecord {
 	return nil
 }
 
+func (x *ManagerCommand) GetParents() []*ParentRecord {
+	if x != nil {
+		return x.Parents
+	}
+	return nil
+}
+
+// ParentRecord marks a partition and its ancestors as split. So does the PartitionRecord of a descendant, so the state
+// keeps a ParentRecord only while it has an origin or forks.
+type ParentRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The children's origin, until all their replicas exist.
+	Split *Split `protobuf:"bytes,2,opt,name=split,proto3" json:"split,omitempty"`
+	// The partition's forks, which tell the old replicas that hold lost writes.
+	Forks         []*Fork `protobuf:"bytes,3,rep,name=forks,proto3" json:"forks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentRecord) Reset() {
+	*x = ParentRecord{}
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentRecord) ProtoMessage() {}
+
+func (x *ParentRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentRecord.ProtoReflect.Descriptor instead.
+func (*ParentRecord) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ParentRecord) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *ParentRecord) GetSplit() *Split {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
+func (x *ParentRecord) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
 type NodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -278,7 +351,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +363,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +376,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeRecord) GetId() uint64 {
@@ -457,7 +530,7 @@ type RestartWait struct {
 
 func (x *RestartWait) Reset() {
 	*x = RestartWait{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +542,7 @@ func (x *RestartWait) String() string {
 func (*RestartWait) ProtoMessage() {}
 
 func (x *RestartWait) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +555,7 @@ func (x *RestartWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartWait.ProtoReflect.Descriptor instead.
 func (*RestartWait) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestartWait) GetIncarnation() uint64 {
@@ -533,7 +606,7 @@ type SealedWait struct {
 
 func (x *SealedWait) Reset() {
 	*x = SealedWait{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +618,7 @@ func (x *SealedWait) String() string {
 func (*SealedWait) ProtoMessage() {}
 
 func (x *SealedWait) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +631,7 @@ func (x *SealedWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedWait.ProtoReflect.Descriptor instead.
 func (*SealedWait) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SealedWait) GetMember() *Member {
@@ -599,7 +672,7 @@ type StoreHistory struct {
 
 func (x *StoreHistory) Reset() {
 	*x = StoreHistory{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +684,7 @@ func (x *StoreHistory) String() string {
 func (*StoreHistory) ProtoMessage() {}
 
 func (x *StoreHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +697,7 @@ func (x *StoreHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHistory.ProtoReflect.Descriptor instead.
 func (*StoreHistory) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreHistory) GetStoreId() uint64 {
@@ -694,7 +767,7 @@ type ProcessStart struct {
 
 func (x *ProcessStart) Reset() {
 	*x = ProcessStart{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +779,7 @@ func (x *ProcessStart) String() string {
 func (*ProcessStart) ProtoMessage() {}
 
 func (x *ProcessStart) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +792,7 @@ func (x *ProcessStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStart.ProtoReflect.Descriptor instead.
 func (*ProcessStart) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProcessStart) GetIncarnation() uint64 {
@@ -749,7 +822,7 @@ type StoreHighWaterMark struct {
 
 func (x *StoreHighWaterMark) Reset() {
 	*x = StoreHighWaterMark{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +834,7 @@ func (x *StoreHighWaterMark) String() string {
 func (*StoreHighWaterMark) ProtoMessage() {}
 
 func (x *StoreHighWaterMark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +847,7 @@ func (x *StoreHighWaterMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHighWaterMark.ProtoReflect.Descriptor instead.
 func (*StoreHighWaterMark) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreHighWaterMark) GetNodeId() uint64 {
@@ -821,7 +894,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +906,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +919,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TableRecord) GetTable() *Table {
@@ -911,7 +984,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +996,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1009,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartitionRecord) GetPartition() uint64 {
@@ -1072,7 +1145,7 @@ type AdminCallRecord struct {
 
 func (x *AdminCallRecord) Reset() {
 	*x = AdminCallRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1157,7 @@ func (x *AdminCallRecord) String() string {
 func (*AdminCallRecord) ProtoMessage() {}
 
 func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1170,7 @@ func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCallRecord.ProtoReflect.Descriptor instead.
 func (*AdminCallRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdminCallRecord) GetSessionId() uint64 {
@@ -1153,7 +1226,7 @@ var File_keelson_wire_v1_manager_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\x1a keelson/wire/v1/store_list.proto\"\xa7\x06\n" +
+	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\x1a keelson/wire/v1/store_list.proto\"\xe0\x06\n" +
 	"\x0eManagerCommand\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
@@ -1176,7 +1249,12 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
 	"adminCalls\x12?\n" +
 	"\n" +
-	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xca\x05\n" +
+	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\x127\n" +
+	"\aparents\x182 \x03(\v2\x1d.keelson.wire.v1.ParentRecordR\aparents\"\x87\x01\n" +
+	"\fParentRecord\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12,\n" +
+	"\x05split\x18\x02 \x01(\v2\x16.keelson.wire.v1.SplitR\x05split\x12+\n" +
+	"\x05forks\x18\x03 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\xca\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1281,50 +1359,56 @@ func file_keelson_wire_v1_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(DrainMode)(0),             // 0: keelson.wire.v1.DrainMode
 	(*ManagerCommand)(nil),     // 1: keelson.wire.v1.ManagerCommand
-	(*NodeRecord)(nil),         // 2: keelson.wire.v1.NodeRecord
-	(*RestartWait)(nil),        // 3: keelson.wire.v1.RestartWait
-	(*SealedWait)(nil),         // 4: keelson.wire.v1.SealedWait
-	(*StoreHistory)(nil),       // 5: keelson.wire.v1.StoreHistory
-	(*ProcessStart)(nil),       // 6: keelson.wire.v1.ProcessStart
-	(*StoreHighWaterMark)(nil), // 7: keelson.wire.v1.StoreHighWaterMark
-	(*TableRecord)(nil),        // 8: keelson.wire.v1.TableRecord
-	(*PartitionRecord)(nil),    // 9: keelson.wire.v1.PartitionRecord
-	(*AdminCallRecord)(nil),    // 10: keelson.wire.v1.AdminCallRecord
-	(*ClusterTime)(nil),        // 11: keelson.wire.v1.ClusterTime
-	(*StoreListRecord)(nil),    // 12: keelson.wire.v1.StoreListRecord
-	(*CleanStop)(nil),          // 13: keelson.wire.v1.CleanStop
-	(*Member)(nil),             // 14: keelson.wire.v1.Member
-	(*Table)(nil),              // 15: keelson.wire.v1.Table
+	(*ParentRecord)(nil),       // 2: keelson.wire.v1.ParentRecord
+	(*NodeRecord)(nil),         // 3: keelson.wire.v1.NodeRecord
+	(*RestartWait)(nil),        // 4: keelson.wire.v1.RestartWait
+	(*SealedWait)(nil),         // 5: keelson.wire.v1.SealedWait
+	(*StoreHistory)(nil),       // 6: keelson.wire.v1.StoreHistory
+	(*ProcessStart)(nil),       // 7: keelson.wire.v1.ProcessStart
+	(*StoreHighWaterMark)(nil), // 8: keelson.wire.v1.StoreHighWaterMark
+	(*TableRecord)(nil),        // 9: keelson.wire.v1.TableRecord
+	(*PartitionRecord)(nil),    // 10: keelson.wire.v1.PartitionRecord
+	(*AdminCallRecord)(nil),    // 11: keelson.wire.v1.AdminCallRecord
+	(*ClusterTime)(nil),        // 12: keelson.wire.v1.ClusterTime
+	(*StoreListRecord)(nil),    // 13: keelson.wire.v1.StoreListRecord
+	(*Split)(nil),              // 14: keelson.wire.v1.Split
+	(*Fork)(nil),               // 15: keelson.wire.v1.Fork
+	(*CleanStop)(nil),          // 16: keelson.wire.v1.CleanStop
+	(*Member)(nil),             // 17: keelson.wire.v1.Member
+	(*Table)(nil),              // 18: keelson.wire.v1.Table
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
-	2,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
-	7,  // 1: keelson.wire.v1.ManagerCommand.high_water_marks:type_name -> keelson.wire.v1.StoreHighWaterMark
-	8,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
-	9,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
-	11, // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	10, // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
-	12, // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
-	0,  // 7: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
-	5,  // 8: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
-	13, // 9: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	3,  // 10: keelson.wire.v1.NodeRecord.restart_wait:type_name -> keelson.wire.v1.RestartWait
-	14, // 11: keelson.wire.v1.SealedWait.member:type_name -> keelson.wire.v1.Member
-	6,  // 12: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
-	3,  // 13: keelson.wire.v1.StoreHighWaterMark.restart_wait:type_name -> keelson.wire.v1.RestartWait
-	15, // 14: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	14, // 15: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	14, // 16: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	14, // 17: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	4,  // 18: keelson.wire.v1.PartitionRecord.sealed_waits:type_name -> keelson.wire.v1.SealedWait
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	3,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
+	8,  // 1: keelson.wire.v1.ManagerCommand.high_water_marks:type_name -> keelson.wire.v1.StoreHighWaterMark
+	9,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
+	10, // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
+	12, // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	11, // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
+	13, // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
+	2,  // 7: keelson.wire.v1.ManagerCommand.parents:type_name -> keelson.wire.v1.ParentRecord
+	14, // 8: keelson.wire.v1.ParentRecord.split:type_name -> keelson.wire.v1.Split
+	15, // 9: keelson.wire.v1.ParentRecord.forks:type_name -> keelson.wire.v1.Fork
+	0,  // 10: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
+	6,  // 11: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
+	16, // 12: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	4,  // 13: keelson.wire.v1.NodeRecord.restart_wait:type_name -> keelson.wire.v1.RestartWait
+	17, // 14: keelson.wire.v1.SealedWait.member:type_name -> keelson.wire.v1.Member
+	7,  // 15: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
+	4,  // 16: keelson.wire.v1.StoreHighWaterMark.restart_wait:type_name -> keelson.wire.v1.RestartWait
+	18, // 17: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	17, // 18: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	17, // 19: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	17, // 20: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	5,  // 21: keelson.wire.v1.PartitionRecord.sealed_waits:type_name -> keelson.wire.v1.SealedWait
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -1343,7 +1427,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_manager_proto_rawDesc), len(file_keelson_wire_v1_manager_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,124 @@
+package split
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// parentPollInterval is the time between two checks of a parent's children, and between two commands to its replicas.
+const parentPollInterval = 300 * time.Millisecond
+
+// ParentCollector deletes the replicas of split partitions, and then their records.
+type ParentCollector struct {
+	term       *view.Term
+	nodes      *view.NodeSet
+	tables     *view.TableSet
+	sender     *view.Sender
+	redundancy *scheduler.RedundancyTracker
+}
+
+func NewParentCollector(
+	term *view.Term, nodeSet *view.NodeSet, tables *view.TableSet, sender *view.Sender, redundancy *scheduler.RedundancyTracker,
+) *ParentCollector {
+	return &ParentCollector{term: term, nodes: nodeSet, tables: tables, sender: sender, redundancy: redundancy}
+}
+
+// CollectParents runs at each tick.
+func (pc *ParentCollector) CollectParents() {
+	if pc.term.IsOutdated || pc.term.IsRebuildStarting() {
+		return
+	}
+	for _, t := range pc.tables.All {
+		if len(t.Parents) == 0 {
+			continue
+		}
+		for _, index := range slices.Sorted(maps.Keys(t.Parents)) {
+			parent := t.Parents[index]
+			// The next inventory of an unreachable node finds its replica again.
+			parent.Replicas = slices.DeleteFunc(parent.Replicas, func(r view.ParentReplica) bool { return !pc.nodes.IsReachable(r.Member) })
+			switch {
+			case parent.Sequence > pc.term.Commands.AppliedSequence || pc.term.Now < parent.PollTime+parentPollInterval:
+			case len(parent.Replicas) > 0 || parent.Record.Split != nil:
+				parent.PollTime = pc.term.Now
+				pc.collectParent(t, parent, t.ListLeavesBelow(index))
+			case len(parent.Record.Forks) == 0:
+				delete(t.Parents, index)
+			default:
+				parent.Verified = nil
+			}
+		}
+	}
+}
+
+func (pc *ParentCollector) collectParent(t *view.Table, parent *view.Parent, leaves []*view.Partition) {
+	areRedundant := true
+	for _, p := range leaves {
+		pc.redundancy.RequestIntactVoters(p, scheduler.CountFullRedundancy(p))
+		areRedundant = areRedundant && pc.redundancy.HasIntactVoters(p, scheduler.CountFullRedundancy(p))
+	}
+	for _, replica := range parent.Replicas {
+		isOfOtherHistory := func(p *view.Partition) bool { return p.Incarnation != 0 && p.RecoveryCount != replica.RecoveryCount }
+		mayContinueReplica := func(p *view.Partition) bool { return !isOfOtherHistory(p) }
+		switch {
+		case !slices.ContainsFunc(leaves, mayContinueReplica) || areRedundant && slices.ContainsFunc(leaves, isOfOtherHistory):
+			// It may still serve, or hold the only copy of what a forced recovery of a leaf has lost.
+			pc.sendCommand(parent, replica, MakeAbandonCommand(leaves[0]))
+		case areRedundant && pc.verifyLeaves(parent, replica, leaves):
+			pc.sendCommand(parent, replica, makeDeleteCommand(parent, replica, leaves[0]))
+		}
+	}
+	if areRedundant && len(parent.Replicas) == 0 {
+		pc.tables.WriteParent(t, &wire.ParentRecord{Partition: parent.Record.Partition, Forks: parent.Record.Forks})
+	}
+}
+
+// verifyLeaves reports whether the leaves have no undetected damage that replica could repair, and otherwise requests the
+// reads that show it. A leaf on the same node shares the replica's files, or has just been copied.
+func (pc *ParentCollector) verifyLeaves(parent *view.Parent, replica view.ParentReplica, leaves []*view.Partition) (areVerified bool) {
+	areVerified = true
+	for _, p := range leaves {
+		switch {
+		case p.HasVoter(replica.Node, replica.Store) || parent.Verified[p.ID]:
+		case pc.redundancy.IsDataVerified(p):
+			if parent.Verified == nil {
+				parent.Verified = map[id.Partition]bool{}
+			}
+			parent.Verified[p.ID] = true
+		default:
+			pc.redundancy.RequestVerification(p)
+			areVerified = false
+		}
+	}
+	return areVerified
+}
+
+func (pc *ParentCollector) sendCommand(parent *view.Parent, replica view.ParentReplica, command *wire.ReplicaCommand) {
+	command.Partition, command.ReplicaId = parent.Record.Partition, uint64(replica.Replica)
+	pc.sender.QueueCommand(pc.nodes.GetNode(replica.Node), command)
+}
+
+// MakeAbandonCommand returns the command that quarantines a replica of an ancestor or of a descendant of leaf.
+func MakeAbandonCommand(leaf *view.Partition) *wire.ReplicaCommand {
+	return &wire.ReplicaCommand{
+		Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(leaf.Number), Abandon: true, RecoveryCount: leaf.RecoveryCount,
+	}
+}
+
+// makeDeleteCommand uses the number of a finalized leaf, which is above all those of its ancestors.
+func makeDeleteCommand(parent *view.Parent, replica view.ParentReplica, leaf *view.Partition) *wire.ReplicaCommand {
+	return &wire.ReplicaCommand{
+		Type: wire.CommandType_COMMAND_TYPE_DELETE, Number: uint64(leaf.Number),
+		Lineage: &wire.Lineage{RecoveryCount: replica.RecoveryCount, Forks: parent.Record.Forks, OriginNumber: replica.OriginNumber},
+		Configuration: &wire.Configuration{
+			Number: uint64(leaf.Number), Table: leaf.Table.GetCommittedInfo(), RecoveryCount: replica.RecoveryCount,
+			Split: cmp.Or(parent.Record.Split, &wire.Split{}),
+		},
+	}
+}

@@ -1,0 +1,154 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// SplitRun is the volatile state of one try to split a partition, under one configuration.
+type SplitRun struct {
+	Number id.ConfigurationNumber
+	// Voters are the nodes that the run keeps from other splits.
+	Voters              []state.Member
+	StartTime, SendTime time.Duration
+	IsPrepared          bool
+	// Refusal is the primary's reason for not splitting.
+	Refusal string
+}
+
+// Parent is a split partition.
+type Parent struct {
+	// Record is replaced and never modified.
+	Record *wire.ParentRecord
+	// Sequence is the command that holds Record.
+	Sequence uint64
+	// Replicas lists those that are known to exist on reachable nodes.
+	Replicas []ParentReplica
+	// Verified holds the leaves whose data has been read for the deletion of Replicas.
+	Verified map[id.Partition]bool
+	PollTime time.Duration
+}
+
+// ParentReplica is a replica of a split partition.
+type ParentReplica struct {
+	state.Member
+	RecoveryCount uint32
+	OriginNumber  uint64
+}
+
+// GetParent returns the state of the split partition index, and adds an empty one if necessary.
+func (t *Table) GetParent(index uint32) *Parent {
+	if t.Parents[index] == nil {
+		t.Parents[index] = &Parent{Record: &wire.ParentRecord{Partition: uint64(t.GetPartitionID(index))}, PollTime: Never}
+	}
+	return t.Parents[index]
+}
+
+// AddReplica replaces what is known about the node of replica.
+func (p *Parent) AddReplica(replica ParentReplica) {
+	p.RemoveReplica(replica.Node)
+	p.Replicas = append(p.Replicas, replica)
+}
+
+func (p *Parent) RemoveReplica(nodeID id.Node) {
+	p.Replicas = slices.DeleteFunc(p.Replicas, func(known ParentReplica) bool { return known.Node == nodeID })
+}
+
+// GetRecordedOrigin returns the split that has created the partition index, while its parent's record has it.
+func (t *Table) GetRecordedOrigin(index uint32) *wire.Split {
+	if parent, exists := t.Leaves.GetLayout().GetParent(index); exists && t.Parents[parent] != nil {
+		return t.Parents[parent].Record.Split
+	}
+	return nil
+}
+
+// FindOrigin returns the origin of p from its parent's record, or else the latest one that its replicas have reported.
+func (p *Partition) FindOrigin() *wire.Split {
+	origin := p.Table.GetRecordedOrigin(p.ID.GetIndex())
+	if origin != nil || p.Task == nil || p.IsRoot() {
+		return origin
+	}
+	answers := p.Task.InventoryResponses
+	if p.Task.Attempt != nil {
+		answers = slices.Concat(answers, p.Task.Attempt.Answers)
+	}
+	for _, answer := range answers {
+		reported := answer.Response.GetConfiguration().GetOrigin()
+		if reported.GetNumber() > origin.GetNumber() && answer.Response.Quarantine == nil {
+			origin = reported
+		}
+	}
+	return origin
+}
+
+// IsRoot reports whether p has no parent.
+func (p *Partition) IsRoot() bool { return p.ID.GetIndex() < p.Table.Info.PartitionCount }
+
+// FindCreation tells how a SEAL creates m if its node has neither the replica nor a tombstone: at origin, or empty if that
+// is nil. An empty replica of a child would be a vote without the parent's data, so it requires that p was created empty.
+func (p *Partition) FindCreation(m state.Member) (origin *wire.Split, isCreatable bool) {
+	if !m.Replica.IsInitial() || p.IsRoot() || p.IsRestartingEmpty {
+		return nil, m.Replica.IsInitial()
+	}
+	if origin = p.FindOrigin(); origin != nil {
+		return origin, slices.Contains(state.ListChildVoters(origin), m)
+	}
+	// A parent's record keeps the origin until both children have been finalized.
+	return nil, p.Number == id.InitialNumber && !p.Table.IsDiscovered
+}
+
+// WriteParent adds the record of a split partition to the open command.
+func (ts *TableSet) WriteParent(t *Table, record *wire.ParentRecord) {
+	parent := t.GetParent(id.Partition(record.Partition).GetIndex())
+	parent.Record, parent.Sequence = record, ts.writeParentRecord(record)
+}
+
+func (ts *TableSet) writeParentRecord(record *wire.ParentRecord) (sequence uint64) {
+	open := ts.term.Commands.GetOpen()
+	open.Message.Parents = append(open.Message.Parents, record)
+	return open.sequence
+}
+
+// ReplaceByDescendants ends the leaf p, and returns the leaves without voters that take its range. record describes p or a
+// descendant of it.
+func (ts *TableSet) ReplaceByDescendants(p *Partition, record *wire.ParentRecord) (leaves []*Partition) {
+	t, counter, settingsRevision := p.Table, p.Counter, p.SettingsRevision
+	if len(p.Voters) == 0 {
+		t.VoterlessCount--
+	}
+	ts.ReplaceRecord(p, state.PartitionRecord{Change: state.NoChange})
+	p.setHealth(Health{})
+	p.setCountedPrimary(nil)
+	ts.updateSpread(p)
+	ts.work.ReleaseTask(p)
+	p.IsSplit, p.RepairPriority = true, 0
+
+	t.Leaves.MarkSplit(id.Partition(record.Partition).GetIndex())
+	t.Partitions = append(t.Partitions, make([]*Partition, t.Leaves.Count()-len(t.Partitions))...)
+	ts.WriteParent(t, record)
+	for index, slot := range t.Leaves.IterateBelow(p.ID.GetIndex()) {
+		leaf := t.addPartition(index, slot)
+		// The numbers of a range rise across its splits.
+		ts.WriteRecord(leaf, state.PartitionRecord{Counter: counter, SettingsRevision: settingsRevision, Change: state.NoChange})
+		leaves = append(leaves, leaf)
+	}
+	return leaves
+}
+
+// KeepSplit records that a forced recovery of partition has not abandoned its split. A manager rebuild takes one with a
+// number above the origin's as the proof that the split was lost.
+func (sl *StoreLists) KeepSplit(partition id.Partition, split *wire.Split) {
+	if listed := sl.Recoveries[partition]; listed.GetNumber() > split.Number {
+		sl.Recoveries[partition] = &wire.ForcedRecovery{Partition: listed.Partition, RecoveryCount: listed.RecoveryCount, Number: split.Number}
+		sl.RecoveryRevision++
+	}
+}
+
+// MakeParentReplica describes the replica m from its response.
+func MakeParentReplica(m state.Member, configuration *wire.Configuration) ParentReplica {
+	return ParentReplica{m, configuration.GetRecoveryCount(), configuration.GetOrigin().GetNumber()}
+}
