@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -125,7 +126,7 @@ func TestSetReplicasGrowsAndShrinks(t *testing.T) {
 func TestPartlyPlacedTableIsCompletedByNextLeader(t *testing.T) {
 	const partitionCount = scheduler.PlacementBatchSize + 100
 	c := startCluster(t, 5, 5, 1, view.Options{})
-	large := c.leader.tables.CreateTable("large", partitionCount, 3, nil)
+	large := c.leader.tables.CreateTable("large", layout.NewLeaves(layout.New(partitionCount)), 3, nil)
 	for c.leader.Flush(c.now); !c.leader.lists.IsTableListed(large); c.leader.Flush(c.now) {
 		c.runStep()
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/manager/recovery"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -274,12 +275,12 @@ func TestContinuousChangesDoNotPreventConfirmation(t *testing.T) {
 	}
 	c.addNodes(60, 10)
 	c.runFor(20 * time.Second)
-	first := c.leader.tables.CreateTable("first", 1, 3, nil)
+	first := c.leader.tables.CreateTable("first", layout.NewLeaves(layout.New(1)), 3, nil)
 	for index := 0; !c.leader.lists.IsTableListed(first); index++ {
 		if index == 50 {
 			t.Fatal("the first table is not listed after 50 later ones")
 		}
-		c.leader.tables.CreateTable(fmt.Sprint("later-", index), 1, 3, nil)
+		c.leader.tables.CreateTable(fmt.Sprint("later-", index), layout.NewLeaves(layout.New(1)), 3, nil)
 		c.runFor(recovery.StoreListInterval / 2)
 	}
 }

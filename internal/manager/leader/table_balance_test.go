@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 )
 
 func TestRestartsKeepPrimariesOfEachTableEven(t *testing.T) {
 	const nodeCount, expectedCount = 8, 60
 	c := startCluster(t, nodeCount, nodeCount, nodeCount*expectedCount, view.Options{})
-	c.leader.tables.CreateTable("replicas-4", 20*nodeCount, 4, nil)
-	c.leader.tables.CreateTable("replicas-5", 20*nodeCount, 5, nil)
+	c.leader.tables.CreateTable("replicas-4", layout.NewLeaves(layout.New(20*nodeCount)), 4, nil)
+	c.leader.tables.CreateTable("replicas-5", layout.NewLeaves(layout.New(20*nodeCount)), 5, nil)
 	c.runFor(time.Second)
 	for _, n := range c.nodes {
 		c.killNodes(n)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/manager/admin"
 	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -202,6 +203,6 @@ func TestFrequentUpdatesDelayNoFailover(t *testing.T) {
 
 func TestFrequentUpdatesDelayNoTableCreation(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
-	created := c.leader.tables.CreateTable("orders", 1, 3, nil)
+	created := c.leader.tables.CreateTable("orders", layout.NewLeaves(layout.New(1)), 3, nil)
 	c.runWithPendingUpdates("the new table has a primary", func() bool { return created.UnavailableCount == 0 })
 }

@@ -153,9 +153,9 @@ func (r *clusterRecovery) listPartitions(minHealth keelsonv1.PartitionHealth) (p
 		if err != nil {
 			return nil, err
 		}
-		for index, health := range partitionMap.Health {
+		for position, health := range partitionMap.Health {
 			if keelsonv1.PartitionHealth(health) >= minHealth {
-				partitions = append(partitions, partitionRecovery{Table: table.Name, Partition: uint32(index), tableID: table.Id})
+				partitions = append(partitions, partitionRecovery{Table: table.Name, Partition: getMapIndex(partitionMap, position), tableID: table.Id})
 			}
 		}
 	}

@@ -14,9 +14,9 @@ import (
 const partitionHealthPrefix = "PARTITION_HEALTH_"
 
 func newPartitionCommand(connection *connectionFlags) *cobra.Command {
-	return newParentCommand("partition", "Inspect and repair partitions", newPartitionListCommand(connection),
+	return newParentCommand("partition", "Inspect, split and repair partitions", newPartitionListCommand(connection),
 		newPartitionDescribeCommand(connection), newMovePrimaryCommand(connection), newForceRecoverCommand(connection),
-		newDiscardLostCommand(connection))
+		newDiscardLostCommand(connection), newPartitionSplitCommand(connection))
 }
 
 func newPartitionListCommand(connection *connectionFlags) *cobra.Command {
@@ -34,7 +34,8 @@ func newPartitionListCommand(connection *connectionFlags) *cobra.Command {
 		}
 		rows := [][]any{{"PARTITION", "HEALTH"}}
 		objects := []map[string]any{}
-		for index, value := range response.Health {
+		for position, value := range response.Health {
+			index := getMapIndex(response, position)
 			if health := keelsonv1.PartitionHealth(value); !*unhealthy || health != keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY {
 				rows = append(rows, []any{index, formatEnum(health, partitionHealthPrefix)})
 				objects = append(objects, map[string]any{"partition": index, "health": health.String()})

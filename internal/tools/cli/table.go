@@ -13,7 +13,7 @@ import (
 func newTableCommand(connection *connectionFlags) *cobra.Command {
 	return newParentCommand("table", "Create, list, change and drop tables", newTableCreateCommand(connection),
 		newTableListCommand(connection), newTableSetReplicasCommand(connection), newTableSetCommand(connection),
-		newTableDropCommand(connection),
+		newTableSplitCommand(connection), newTableDropCommand(connection),
 		newPauseWorkflowsCommand(connection, true), newPauseWorkflowsCommand(connection, false))
 }
 
@@ -25,7 +25,7 @@ func newTableCreateCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	request := &keelsonv1.CreateTableRequest{}
-	command.Flags().Uint32Var(&request.PartitionCount, "partitions", 64, "partition count, which cannot change later")
+	command.Flags().Uint32Var(&request.PartitionCount, "partitions", 64, "initial partition count; splits can raise it")
 	command.Flags().Uint32Var(&request.ReplicaCount, "replicas", 3, "replica count: 3 to 5, or 1 for development")
 	request.Settings, _ = addSettingFlags(command.Flags())
 	wait := addWaitFlag(command)

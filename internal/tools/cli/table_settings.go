@@ -3,6 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"strconv"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -30,6 +31,19 @@ func addSettingFlags(flags *pflag.FlagSet) (settings *keelsonv1.TableSettings, l
 	fieldsByFlag["node-bytes-per-second"] = "node_bytes_per_second"
 	flags.Var((*byteSize)(&settings.NodeBytesPerSecond), "node-bytes-per-second",
 		"quota of bytes read and written on each node, such as 10MiB; 0 removes it")
+	// These two are absent unless they are given, so that a new table gets its defaults.
+	fieldsByFlag["split-bytes"] = "split_bytes"
+	flags.Func("split-bytes", "split a partition of about this `size`; 0 turns that off (a new table has 32GiB)", func(text string) error {
+		settings.SplitBytes = new(int64)
+		return (*byteSize)(settings.SplitBytes).Set(text)
+	})
+	fieldsByFlag["split-operations-per-second"] = "split_operations_per_second"
+	flags.Func("split-operations-per-second", "split a partition that serves this `rate` for 5 minutes; 0 turns that off (a new table has 5000)",
+		func(text string) error {
+			rate, err := strconv.ParseUint(text, 10, 32)
+			settings.SplitOperationsPerSecond = new(uint32(rate))
+			return err
+		})
 
 	return settings, func() (fields []string) {
 		flags.Visit(func(flag *pflag.Flag) {

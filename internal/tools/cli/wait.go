@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -24,6 +25,8 @@ type waitState struct {
 	doneCount, totalCount int
 	// blockers say why the work cannot proceed.
 	blockers []string
+	// interruption says what becomes of the work without the command. By default the cluster continues it.
+	interruption string
 }
 
 // addWaitFlag adds --wait, which is true by default.
@@ -49,7 +52,8 @@ func (s *commandSession) waitUntil(check func() (waitState, error)) error {
 		}
 		progress.showProgress(state.description, state.doneCount, state.totalCount)
 		if !wait.Sleep(s.command.Context(), interval) {
-			return fmt.Errorf("interrupted at %q (%d/%d); the cluster continues the work", state.description, state.doneCount, state.totalCount)
+			return fmt.Errorf("interrupted at %q (%d/%d); %s", state.description, state.doneCount, state.totalCount,
+				cmp.Or(state.interruption, "the cluster continues the work"))
 		}
 	}
 }

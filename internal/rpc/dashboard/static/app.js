@@ -959,17 +959,19 @@ var FIRST_UNHEALTHY_LEVEL = 3;
 var PartitionMap = class {
   #canvas = getElement("map");
   #health = new Uint8Array();
+  /** The index of the partition at each position. It is empty for a table without a split. */
+  #indexes = [];
   #emptyCaption = "";
   #zoom;
   constructor() {
     this.#canvas.addEventListener("click", (event) => {
       const range2 = this.#findRange(event);
-      if (range2 && range2.end - range2.start === 1) showView({ partition: String(range2.start) });
+      if (range2 && range2.end - range2.start === 1) showView({ partition: String(this.#getIndex(range2.start)) });
       else if (range2) this.setZoom(range2);
     });
     this.#canvas.addEventListener("mousemove", (event) => {
       const range2 = this.#findRange(event);
-      this.#canvas.title = range2 ? `${formatRange(range2)}: ${this.#getWorstLevel(range2)?.label}` : "";
+      this.#canvas.title = range2 ? `${this.#formatRange(range2)}: ${this.#getWorstLevel(range2)?.label}` : "";
     });
     getElement("zoom-out").addEventListener("click", () => this.setZoom(void 0));
     window.addEventListener("resize", () => this.#drawCells());
@@ -984,11 +986,12 @@ var PartitionMap = class {
     this.setHealth(new Uint8Array());
     updateContent("legend");
   }
-  setHealth(health) {
+  setHealth(health, indexes = []) {
     if (health.length !== this.#health.length) this.#zoom = void 0;
     this.#health = health;
+    this.#indexes = indexes;
     const levels = HEALTH_LEVELS.map((level) => ({ ...level, indexes: [] }));
-    for (const [index, value] of health.entries()) levels[value]?.indexes.push(index);
+    for (const [position, value] of health.entries()) levels[value]?.indexes.push(this.#getIndex(position));
     updateContent(
       "legend",
       ...levels.slice(1).map(
@@ -1053,13 +1056,19 @@ var PartitionMap = class {
       context.fillRect(cell % columnCount * cellPixels, Math.floor(cell / columnCount) * cellPixels, side, side);
     }
     const hint = partitionsPerCell > 1 ? `A cell shows the worst of ${partitionsPerCell}; click it to zoom.` : "Click one for details.";
-    updateContent("map-caption", cellCount > 0 ? `${formatRange(visible)}. ${hint}` : this.#emptyCaption);
+    updateContent("map-caption", cellCount > 0 ? `${this.#formatRange(visible)}. ${hint}` : this.#emptyCaption);
     getElement("zoom-out").hidden = !this.#zoom;
   }
+  #getIndex(position) {
+    return this.#indexes[position] ?? position;
+  }
+  #formatRange({ start, end }) {
+    const [first, last] = [this.#getIndex(start), this.#getIndex(end - 1)];
+    if (end - start === 1) return `Partition ${first}`;
+    if (this.#indexes.length === 0) return `Partitions ${first} to ${last}`;
+    return `${formatCount(end - start)} partitions in hash order, from ${first} to ${last}`;
+  }
 };
-function formatRange({ start, end }) {
-  return end - start === 1 ? `Partition ${start}` : `Partitions ${start} to ${end - 1}`;
-}
 
 // src/traffic.ts
 var WINDOW_MS = 12e4;
@@ -1189,8 +1198,8 @@ async function refreshTables() {
 async function refreshPartitionMap() {
   const table = getTable();
   try {
-    const { health } = await callMethod("AdminService/GetPartitionMap", { table });
-    if (table === getTable()) partitionMap.setHealth(decodeBase64(health));
+    const { health, indexes } = await callMethod("AdminService/GetPartitionMap", { table });
+    if (table === getTable()) partitionMap.setHealth(decodeBase64(health), indexes);
   } catch (error) {
     if (table === getTable()) partitionMap.clearHealth(`Unknown: ${formatError(error)}`);
   }

@@ -73,8 +73,8 @@ async function refreshTables(): Promise<void> {
 async function refreshPartitionMap(): Promise<void> {
   const table = getTable();
   try {
-    const { health } = await callMethod("AdminService/GetPartitionMap", { table });
-    if (table === getTable()) partitionMap.setHealth(decodeBase64(health));
+    const { health, indexes } = await callMethod("AdminService/GetPartitionMap", { table });
+    if (table === getTable()) partitionMap.setHealth(decodeBase64(health), indexes);
   } catch (error) {
     if (table === getTable()) partitionMap.clearHealth(`Unknown: ${formatError(error)}`);
   }

@@ -19,7 +19,7 @@ const HEALTH_LEVELS: { label: string; severity: Severity }[] = [
 ];
 const FIRST_UNHEALTHY_LEVEL = 3;
 
-/** The half-open range of partition indexes [start, end). */
+/** The half-open range [start, end) of positions in the order of the hash ranges. */
 interface IndexRange {
   start: number;
   end: number;
@@ -29,18 +29,20 @@ interface IndexRange {
 export class PartitionMap {
   readonly #canvas = getElement<HTMLCanvasElement>("map");
   #health: Uint8Array = new Uint8Array();
+  /** The index of the partition at each position. It is empty for a table without a split. */
+  #indexes: number[] = [];
   #emptyCaption = "";
   #zoom: IndexRange | undefined;
 
   constructor() {
     this.#canvas.addEventListener("click", (event) => {
       const range = this.#findRange(event);
-      if (range && range.end - range.start === 1) showView({ partition: String(range.start) });
+      if (range && range.end - range.start === 1) showView({ partition: String(this.#getIndex(range.start)) });
       else if (range) this.setZoom(range);
     });
     this.#canvas.addEventListener("mousemove", (event) => {
       const range = this.#findRange(event);
-      this.#canvas.title = range ? `${formatRange(range)}: ${this.#getWorstLevel(range)?.label}` : "";
+      this.#canvas.title = range ? `${this.#formatRange(range)}: ${this.#getWorstLevel(range)?.label}` : "";
     });
     getElement("zoom-out").addEventListener("click", () => this.setZoom(undefined));
     window.addEventListener("resize", () => this.#drawCells());
@@ -58,11 +60,12 @@ export class PartitionMap {
     updateContent("legend");
   }
 
-  setHealth(health: Uint8Array): void {
+  setHealth(health: Uint8Array, indexes: number[] = []): void {
     if (health.length !== this.#health.length) this.#zoom = undefined;
     this.#health = health;
+    this.#indexes = indexes;
     const levels = HEALTH_LEVELS.map((level) => ({ ...level, indexes: [] as number[] }));
-    for (const [index, value] of health.entries()) levels[value]?.indexes.push(index);
+    for (const [position, value] of health.entries()) levels[value]?.indexes.push(this.#getIndex(position));
     updateContent(
       "legend",
       ...levels
@@ -142,11 +145,18 @@ export class PartitionMap {
       partitionsPerCell > 1
         ? `A cell shows the worst of ${partitionsPerCell}; click it to zoom.`
         : "Click one for details.";
-    updateContent("map-caption", cellCount > 0 ? `${formatRange(visible)}. ${hint}` : this.#emptyCaption);
+    updateContent("map-caption", cellCount > 0 ? `${this.#formatRange(visible)}. ${hint}` : this.#emptyCaption);
     getElement("zoom-out").hidden = !this.#zoom;
   }
-}
 
-function formatRange({ start, end }: IndexRange): string {
-  return end - start === 1 ? `Partition ${start}` : `Partitions ${start} to ${end - 1}`;
+  #getIndex(position: number): number {
+    return this.#indexes[position] ?? position;
+  }
+
+  #formatRange({ start, end }: IndexRange): string {
+    const [first, last] = [this.#getIndex(start), this.#getIndex(end - 1)];
+    if (end - start === 1) return `Partition ${first}`;
+    if (this.#indexes.length === 0) return `Partitions ${first} to ${last}`;
+    return `${formatCount(end - start)} partitions in hash order, from ${first} to ${last}`;
+  }
 }

@@ -169,6 +169,16 @@ testPage("100000 partitions on 1000 nodes", async (page, url) => {
   await waitForText(page, "#map-caption", "Partitions 0 to 99999.");
 });
 
+testPage("the map of a split table names its leaves", async (page, url) => {
+  const json = { health: Buffer.from([1, 3, 1]).toString("base64"), indexes: [2, 3, 1] };
+  await page.route("**/GetPartitionMap", (route) => route.fulfill({ json }));
+  await page.goto(url);
+  await waitForText(page, "#map-caption", "3 partitions in hash order, from 2 to 1.");
+  assert.equal(await page.locator("#unhealthy button").first().textContent(), "3");
+  await page.locator("#map").click({ position: { x: 2, y: 2 } });
+  await waitForText(page, "#details", "Partition default/2");
+});
+
 testPage("a refused request asks for a token", async (page, url) => {
   await page.route("**/keelson.v1.*/*", (route) =>
     route.request().headers().authorization === "Bearer secret"
