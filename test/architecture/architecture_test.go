@@ -39,7 +39,7 @@ var purePackages = []string{
 	"dataplane/entrylog",
 	"manager/consensus", "manager/managercore", "manager/placement", "manager/state", "manager/view", "manager/nodes",
 	"manager/weight",
-	"manager/promotion", "manager/reconfigure", "manager/scheduler", "manager/recovery", "manager/admin", "manager/leader",
+	"manager/promotion", "manager/reconfigure", "manager/scheduler", "manager/split", "manager/recovery", "manager/admin", "manager/leader",
 	"node/agent", "node/nodecore", "node/quarantinedstore", "storage/run",
 }
 

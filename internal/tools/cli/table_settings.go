@@ -1,9 +1,10 @@
 package cli
 
 import (
+	"strconv"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"strconv"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
