@@ -33,7 +33,7 @@ func (c *Client) updateTable(ctx context.Context, request, response proto.Messag
 	proto.Merge(update, request)
 	err := c.exchangeMessages(ctx, destination{}, "UpdateTable", update, result)
 	if err == nil && !update.SkipWait {
-		result.Table, err = c.awaitSettings(ctx, result.Table, update.Fields)
+		result.Table, err = c.awaitSettings(ctx, result.Table, update)
 	}
 	if err == nil {
 		proto.Reset(response)
@@ -42,8 +42,8 @@ func (c *Client) updateTable(ctx context.Context, request, response proto.Messag
 	return err
 }
 
-// awaitSettings returns the table once every partition has the named fields of the committed settings.
-func (c *Client) awaitSettings(ctx context.Context, committed *keelsonv1.TableInfo, fields []string) (*keelsonv1.TableInfo, error) {
+// awaitSettings returns the table once every partition has the settings that update has committed.
+func (c *Client) awaitSettings(ctx context.Context, committed *keelsonv1.TableInfo, update *keelsonv1.UpdateTableRequest) (*keelsonv1.TableInfo, error) {
 	table := committed
 	for interval := minSettingsPollInterval; table.GetPartitionsUpdating() > 0; interval = min(2*interval, maxSettingsPollInterval) {
 		wait.Sleep(ctx, interval)
@@ -62,7 +62,7 @@ func (c *Client) awaitSettings(ctx context.Context, committed *keelsonv1.TableIn
 		}
 		table = listing.Tables[index]
 	}
-	if name := routing.FindChangedSetting(committed.GetSettings(), table.GetSettings(), fields); name != "" {
+	if name := routing.FindUndoneChange(update, committed.GetSettings(), table.GetSettings()); name != "" {
 		return nil, makeSettingsError(committed, "another call or a manager rebuild has undone the change of "+name)
 	}
 	return table, nil

@@ -83,8 +83,8 @@ func (w *Worker) makeTransportConfig() (transport.Config, error) {
 	if len(w.config.Endpoints) == 0 {
 		return config, errors.New("worker has no endpoints")
 	}
-	if len(w.types)+len(w.sinks) == 0 {
-		return config, errors.New("worker has no workflow type and no sink")
+	if len(w.types)+len(w.sinks)+len(w.subscriptions) == 0 {
+		return config, errors.New("worker has no workflow type, sink or subscription")
 	}
 	for _, endpoint := range w.config.Endpoints {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {

@@ -68,11 +68,12 @@ type sinkFunction func(ctx context.Context, effect Effect) (output []byte, _ err
 
 // Worker runs workflow handlers and sinks. Register them all before Run.
 type Worker struct {
-	config  Config
-	types   map[string]Definition
-	sinks   map[string]sinkFunction
-	runners runnerPool
-	limiter concurrencyLimiter
+	config        Config
+	types         map[string]Definition
+	sinks         map[string]sinkFunction
+	subscriptions map[string]Subscription
+	runners       runnerPool
+	limiter       concurrencyLimiter
 	// runs has the executions of the Run functions that have not returned as keys, including those of closed streams.
 	runs sync.Map
 }
@@ -85,7 +86,7 @@ func NewWorker(config Config) *Worker {
 	}
 	config.DrainTimeout = cmp.Or(config.DrainTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	return &Worker{config: config, types: map[string]Definition{}, sinks: map[string]sinkFunction{}}
+	return &Worker{config: config, types: map[string]Definition{}, sinks: map[string]sinkFunction{}, subscriptions: map[string]Subscription{}}
 }
 
 // Register adds workflow types. It panics if a name is already registered.
@@ -114,6 +115,7 @@ func (w *Worker) addSink(name string, sink sinkFunction) {
 func (w *Worker) makeRegistration() *keelsonv1.Registration {
 	registration := &keelsonv1.Registration{
 		WorkerName: w.config.Name, Tables: w.config.Tables, Sinks: slices.Sorted(maps.Keys(w.sinks)), SupportsConcurrencyLimits: true,
+		Subscriptions: slices.Sorted(maps.Keys(w.subscriptions)),
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.types)) {
 		description := w.types[name].describeType()
@@ -158,6 +160,9 @@ const deliveryReportInterval = time.Second
 func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryResult) error {
 	ctx := current.getContext()
 	delivery := current.delivery
+	if delivery.Subscription != "" {
+		return w.deliverChanges(current, result)
+	}
 	if delivery.RequestTimeoutMs != 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(delivery.RequestTimeoutMs)*time.Millisecond)

@@ -31,7 +31,7 @@ var purePackages = []string{
 	"base/layout", "base/limits", "base/quorum",
 	"cluster/clustertime", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
 	"cluster/problem", "cluster/traffic",
-	"dataplane/job", "dataplane/workflow/activation", "dataplane/workflow/dispatch", "dataplane/workflow/maintenance",
+	"dataplane/feed", "dataplane/job", "dataplane/workflow/activation", "dataplane/workflow/dispatch", "dataplane/workflow/maintenance",
 	"dataplane/workflow/outbox", "dataplane/workflow/record", "dataplane/workflow/schedule", "dataplane/workflow/stuck",
 	"dataplane/workflow/workflowcore",
 	"dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",

@@ -21,7 +21,7 @@ var importTable = map[string]importRule{
 	"cluster": {order: "routing/relay routing clustertime highwater liveness problem quota retry traffic"},
 	"dataplane": {
 		// replica follows the services, which therefore reach it only through the interfaces of partition.
-		order: `partition job kv workflow/record workflow/dispatch workflow/schedule workflow/stuck workflow/outbox
+		order: `partition job kv workflow/record workflow/dispatch feed workflow/schedule workflow/stuck workflow/outbox
 			workflow/activation workflow/maintenance staging workflow/workflowcore loading entrylog transfer replica shard`,
 		dependencies: "cluster storage/run",
 	},

@@ -25,6 +25,7 @@ var independentCases = map[string]func(s suite, workflowID string){
 	"timer range": checkTimerRange, "business keys": checkBusinessKeys,
 	"sink requests": checkSinkRequests, "workflow requests": checkWorkflowRequests,
 	"metadata": checkMetadata, "queries": checkQueries,
+	"subscription": checkSubscription,
 }
 
 func makeAppend(value string) action { return action{Op: "append", Value: value} }

@@ -79,6 +79,7 @@ func runGoWorker(transport string) (err error) {
 	worker.Register(interpreter, resident, newValuesType())
 	worker.RegisterSink("conformance", g.deliverEffect)
 	workflow.RegisterReplySink(worker, replySink, g.answerRequest)
+	worker.RegisterSubscription("conformance", g.makeSubscription())
 	if transport == "native" {
 		return worker.Run(ctx)
 	}

@@ -109,5 +109,5 @@ func (s *stream) SendTransfer(transferID uint64, _ *wire.Table, request *wire.Tr
 }
 
 // RequestWorker and ReportDrained do nothing: the harness has its one worker for the whole test.
-func (s *stream) RequestWorker(_, _, _ string)    {}
-func (s *stream) ReportDrained(dispatch.WorkerID) {}
+func (s *stream) RequestWorker(string, record.PoolKey) {}
+func (s *stream) ReportDrained(dispatch.WorkerID)      {}

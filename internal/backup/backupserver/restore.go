@@ -117,7 +117,7 @@ func (s *Service) computeClockStepOffset(summary *wire.BackupSummary, manifest *
 func makeRestoredSettings(backupID repository.BackupID, backedUp *keelsonv1.TableSettings) *keelsonv1.TableSettings {
 	settings := &keelsonv1.TableSettings{}
 	proto.Merge(settings, backedUp)
-	settings.WorkflowsPaused, settings.Restoring = true, true
+	settings.WorkflowsPaused, settings.Restoring, settings.Subscriptions = true, true, nil
 	settings.Origin = &keelsonv1.TableOrigin{
 		BackupId: backupID.String(), OriginalTableId: cmp.Or(backedUp.GetOrigin().GetOriginalTableId(), uint64(backupID.Table)),
 	}

@@ -18,11 +18,14 @@ func splitKind(key []byte) (kind keys.Kind, suffix []byte) {
 	return keys.Kind(key[length-1]), key[length:]
 }
 
-// isBackedUp leaves out the records of backups, and those of sessions, whose retries never reach another table.
+// isBackedUp leaves out the records of backups and of the change feed, and those of sessions, whose retries never reach
+// another table.
 func isBackedUp(key []byte) bool {
-	switch kind, _ := splitKind(key); kind {
-	case keys.KindSession, keys.KindSessionBounds, keys.KindBackupControl, keys.KindRestoreProgress:
+	switch kind, suffix := splitKind(key); kind {
+	case keys.KindSession, keys.KindSessionBounds, keys.KindBackupControl, keys.KindRestoreProgress, keys.KindChange, keys.KindFeedState:
 		return false
+	case record.KindSchedule:
+		return !bytes.Equal(suffix, []byte{byte(record.MarkerOfFeed)})
 	default:
 		return !record.IsCutMark(kind)
 	}

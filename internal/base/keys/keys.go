@@ -26,6 +26,9 @@ const (
 	KindRequestExpiry Kind = 'X'
 	KindSession       Kind = 'S'
 	KindSessionBounds Kind = 'B'
+	// KindChange and KindFeedState belong to the change feed.
+	KindChange    Kind = 'F'
+	KindFeedState Kind = 'G'
 )
 
 const (

@@ -42,6 +42,8 @@ const (
 
 	BusinessKeys    Kind = "business_keys"
 	EffectsStuck    Kind = "effects_stuck"
+	FeedGap         Kind = "feed_gap"
+	FeedLag         Kind = "feed_lag"
 	NoWorker        Kind = "no_worker"
 	StepsStuck      Kind = "steps_stuck"
 	WorkflowsParked Kind = "workflows_parked"
@@ -75,6 +77,8 @@ var descriptions = map[Kind]struct{ severity, runbook string }{
 
 	BusinessKeys:    {warning, "operations/runbooks.md#tables-share-their-business-keys"},
 	EffectsStuck:    {warning, "operations/runbooks.md#effects-are-not-delivered"},
+	FeedGap:         {critical, "operations/runbooks.md#a-subscription-has-a-gap"},
+	FeedLag:         {warning, "operations/runbooks.md#a-subscription-is-behind"},
 	NoWorker:        {warning, "operations/runbooks.md#work-has-no-worker"},
 	StepsStuck:      {warning, "operations/runbooks.md#a-step-keeps-repeating"},
 	WorkflowsParked: {warning, "operations/runbooks.md#a-workflow-is-parked"},

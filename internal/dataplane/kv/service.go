@@ -14,6 +14,9 @@ import (
 
 // Service serves the primaries of one shard. Its methods take requests that passed validation.
 type Service struct {
+	// RecordChange extends the next batch of a primary whose table has a subscription.
+	RecordChange func(primary partition.Primary, batch *partition.Batch, partitionKey string)
+
 	states map[id.Partition]*deduplicationState
 	// latestState is that of latestPrimary. One request asks for it several times.
 	latestPrimary partition.Primary
@@ -90,5 +93,13 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 	r.write.Version = primary.GetNextVersion()
 	r.write.Counters = counters
 	s.RecordResult(primary, &s.batchBuffer, &operation, &r.response)
-	primary.Propose(s.batchBuffer, r.done)
+	s.ProposeChanges(primary, &s.batchBuffer, write.PartitionKey, r.done)
+}
+
+// ProposeChanges proposes a batch that may hold a result of EvaluateChanges for partitionKey.
+func (s *Service) ProposeChanges(primary partition.Primary, batch *partition.Batch, partitionKey string, done partition.Completion) {
+	if len(primary.GetTable().GetSettings().GetSubscriptions()) > 0 {
+		s.RecordChange(primary, batch, partitionKey)
+	}
+	primary.Propose(*batch, done)
 }

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
@@ -40,6 +41,8 @@ var rules = []rule{
 	{prefix: matchKind(keys.KindRequestExpiry), owner: ownerByKey, findHash: findRequestHash},
 	{prefix: matchKind(keys.KindBackupControl), owner: ownerLeft},
 	{prefix: matchKind(keys.KindRestoreProgress), owner: ownerNeither},
+	{prefix: matchKind(keys.KindChange), owner: ownerByKey, findHash: findChangeHash},
+	{prefix: matchKind(keys.KindFeedState), owner: ownerBoth},
 
 	{prefix: matchKind(record.KindListing), owner: ownerByKey, findHash: findListingHash},
 	{prefix: matchKind(record.KindNumberLimit), owner: ownerBoth},
@@ -50,6 +53,7 @@ var rules = []rule{
 	{prefix: matchPool(record.PoolOfType), owner: ownerByKey, findHash: findEntryHash},
 	{prefix: matchPool(record.PoolOfSink), owner: ownerByKey, findHash: findEntryHash},
 	{prefix: matchPool(record.PoolOfTransfers), owner: ownerByKey, findHash: findEntryHash},
+	{prefix: matchPool(record.MarkerOfFeed), owner: ownerBoth},
 	{prefix: matchPool(record.MarkerOfSplit), owner: ownerNeither},
 	{prefix: matchPool(record.MarkerOfStuckWork), owner: ownerBoth},
 	{prefix: matchPool(record.MarkerOfRepair), owner: ownerNone, refusal: "it is rebuilding its indexes after a discard"},
@@ -87,6 +91,8 @@ const numberBytes = 8
 func hashPartitionKey(partitionKey []byte) uint64 { return layout.HashKey(string(partitionKey)) }
 
 func findRequestHash(rest []byte) uint64 { return keys.GetHash(rest[numberBytes:]) }
+
+func findChangeHash(rest []byte) uint64 { return binary.BigEndian.Uint64(rest[numberBytes:]) }
 
 func findListingHash(rest []byte) uint64 {
 	_, workflowID := record.SplitName(rest)

@@ -27,7 +27,7 @@ func makeKindPrefix(typeName string, value byte) []byte {
 	switch {
 	case typeName == "Kind" && !slices.Contains(kindsOfPartitionKeys, keys.Kind(value)):
 		return matchKind(keys.Kind(value))
-	case typeName == "PoolKind":
+	case typeName == "PoolKind" && record.PoolKind(value) != record.PoolOfSubscription: // That pool stores no entry.
 		return matchPool(record.PoolKind(value))
 	case typeName == "JobKind":
 		return matchJob(record.JobKind(value))

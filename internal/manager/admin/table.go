@@ -76,6 +76,8 @@ func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateT
 	case !tableNamePattern.MatchString(request.Name):
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
 			"table name %.80q must have 1 to 64 letters, digits, '_', '.' or '-', and start with a letter or digit", request.Name)
+	case len(settings.GetSubscriptions()) > 0:
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "settings has subscriptions; add them with UpdateTable")
 	case shapeErr != nil:
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", shapeErr)
 	case leaves.CountSplits() > 0 && version < id.ClusterVersion5:

@@ -41,6 +41,9 @@ func (th *TableHandler) handleUpdateTable(call *Call, request *keelsonv1.UpdateT
 		case name == "restoring" || name == "origin":
 			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields has %q, which only a restore sets", name)
 			return
+		case name == "subscriptions":
+			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields has %q; use add_subscription or remove_subscription", name)
+			return
 		case name == "business_key_scope" && settings.BusinessKeyScope != "" &&
 			settings.BusinessKeyScope != request.Settings.GetBusinessKeyScope():
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
@@ -53,7 +56,8 @@ func (th *TableHandler) handleUpdateTable(call *Call, request *keelsonv1.UpdateT
 		}
 	}
 	switch {
-	case len(request.Fields) == 0:
+	case !call.changeSubscriptions(settings, request, th.tables.MakeRevision()):
+	case len(request.Fields) == 0 && request.AddSubscription+request.RemoveSubscription == "":
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields is empty; it must name each setting to change")
 	case proto.Equal(settings, view.GetSettings(t.Info)):
 		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.DescribeTable()})
@@ -66,6 +70,32 @@ func (th *TableHandler) handleUpdateTable(call *Call, request *keelsonv1.UpdateT
 		th.term.Options.Logger.Info("table settings changed", "table", info.Name, "settings", settings.String())
 		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.DescribeTable()})
 	}
+}
+
+// changeSubscriptions applies request to settings, or responds with the reason why it cannot. A new subscription gets
+// subscriptionID.
+func (c *Call) changeSubscriptions(settings *keelsonv1.TableSettings, request *keelsonv1.UpdateTableRequest, subscriptionID uint64) bool {
+	added, removed := request.AddSubscription, request.RemoveSubscription
+	settings.Subscriptions = slices.DeleteFunc(settings.Subscriptions, func(s *keelsonv1.Subscription) bool { return s.Name == removed })
+	switch {
+	case added == "":
+		return true
+	case added == removed:
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "add_subscription and remove_subscription are both %.80q", added)
+	case !tableNamePattern.MatchString(added):
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
+			"subscription name %.80q must have 1 to 64 letters, digits, '_', '.' or '-', and start with a letter or digit", added)
+	case routing.FindSubscription(settings, added) != nil:
+		return true
+	case settings.Restoring:
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "the table's restore is not complete")
+	case len(settings.Subscriptions) >= limits.MaxSubscriptions:
+		c.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the table has reached its limit of %d subscriptions", limits.MaxSubscriptions)
+	default:
+		settings.Subscriptions = append(settings.Subscriptions, &keelsonv1.Subscription{Name: added, Id: subscriptionID})
+		return true
+	}
+	return false
 }
 
 // acceptZone reports whether zone is empty or has a node. Otherwise it responds with the reason. A new table is exempt,
@@ -118,6 +148,12 @@ func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
 		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%s", split.DescribeOldVersion(version))
 		return false
 	}
+	if version := c.calls.term.State.GetClusterVersion(); version < id.ClusterVersion5 &&
+		(len(settings.GetSubscriptions()) > 0 || settings.GetFeedRetention() != nil) {
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"the change feed needs cluster version 5, but the cluster has version %d; run `keelson cluster finalize-upgrade`", version)
+		return false
+	}
 	if rate := settings.GetNodeBytesPerSecond(); rate != 0 && rate < minNodeBytesPerSecond {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
 			"node_bytes_per_second is %d; it must be 0 or at least %d", rate, minNodeBytesPerSecond)
@@ -132,6 +168,7 @@ func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
 		limits.ValidateTTL("default_ttl", settings.GetDefaultTtl()),
 		limits.ValidateTTL("workflow_retention", settings.GetWorkflowRetention()),
 		split.ValidateThresholds(settings),
+		limits.ValidateTTL("feed_retention", settings.GetFeedRetention()),
 	); err != nil {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return false

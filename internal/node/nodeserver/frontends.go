@@ -67,6 +67,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) workflowc
 
 		DiscoverHandler:      n.hub.DiscoverHandler,
 		ReportStuckPartition: n.hub.ReportStuckPartition,
+		ReportSubscription:   n.hub.ReportSubscription,
 	}
 }
 

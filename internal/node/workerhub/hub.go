@@ -17,6 +17,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
@@ -208,8 +209,16 @@ func (o *output) ReportDrained(worker dispatch.WorkerID) {
 	}
 }
 
-func (o *output) RequestWorker(table, workflowType, sink string) {
-	demand := workerDemand{table: table, workflowType: workflowType, sink: sink}
+func (o *output) RequestWorker(table string, pool record.PoolKey) {
+	demand := workerDemand{table: table}
+	switch pool.Kind {
+	case record.PoolOfType:
+		demand.workflowType = pool.Name
+	case record.PoolOfSubscription:
+		demand.subscription = pool.Name
+	default:
+		demand.sink = pool.Name
+	}
 	o.hub.problems.recordWorkerRequest(demand)
 	o.hub.addDemand(demand)
 }

@@ -43,6 +43,12 @@ var statistics = []statistic{
 		func(s *workflowcore.Stats) uint64 { return s.DeliveredEffects }),
 	makeCounter("keelson_workflow_failed_deliveries_total", "Failed attempts to deliver effects.",
 		func(s *workflowcore.Stats) uint64 { return s.FailedDeliveries }),
+	makeCounter("keelson_feed_recorded_changes_total", "Change records that this node's primaries have proposed.",
+		func(s *workflowcore.Stats) uint64 { return s.RecordedChanges }),
+	makeCounter("keelson_feed_delivered_changes_total", "Changes that subscriptions have acknowledged.",
+		func(s *workflowcore.Stats) uint64 { return s.DeliveredChanges }),
+	makeCounter("keelson_feed_failed_deliveries_total", "Failed attempts to deliver changes.",
+		func(s *workflowcore.Stats) uint64 { return s.FailedChangeDeliveries }),
 	makeGauge("keelson_workflow_undelivered_effects", "Effects in the outboxes of this node's primaries.",
 		func(s *workflowcore.Stats) int { return int(s.UndeliveredEffects) }),
 	makeGauge("keelson_workflow_live_activations", "Live activations on this node's primaries.",
@@ -82,12 +88,15 @@ func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, entry := range statistics {
 		descriptions <- entry.description
 	}
-	for _, description := range []*prometheus.Desc{deactivationsDescription, timerLagDescription, timerDelayDescription, workersDescription} {
+	for _, description := range []*prometheus.Desc{
+		deactivationsDescription, timerLagDescription, timerDelayDescription, workersDescription, feedLagDescription, feedGapsDescription,
+	} {
 		descriptions <- description
 	}
 }
 
 func (m *metrics) Collect(samples chan<- prometheus.Metric) {
+	m.collectSubscriptions(samples)
 	var shards []workflowcore.Stats
 	m.hub.config.RunOnShards(allShards, func(service *workflowcore.Service) { shards = append(shards, service.GetStats()) })
 	sum := func(getValue func(*workflowcore.Stats) float64) (total float64) {

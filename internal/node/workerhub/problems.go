@@ -35,10 +35,11 @@ type problemTracker struct {
 	mutex           sync.Mutex
 	partitionCounts map[stuckKey]int
 	workerWaits     map[workerDemand]workerWait
+	subscriptions   subscriptionProblems
 }
 
 func newProblemTracker() *problemTracker {
-	return &problemTracker{partitionCounts: map[stuckKey]int{}, workerWaits: map[workerDemand]workerWait{}}
+	return &problemTracker{partitionCounts: map[stuckKey]int{}, workerWaits: map[workerDemand]workerWait{}, subscriptions: subscriptionProblems{}}
 }
 
 // ReportStuckPartition is for workflowcore.Config.
@@ -62,7 +63,7 @@ func (p *problemTracker) recordWorkerRequest(demand workerDemand) {
 	}
 }
 
-// AddProblems adds parked workflows, stuck steps and effects, and work without a worker.
+// AddProblems adds parked workflows, stuck steps, effects and subscriptions, and work without a worker.
 func (h *Hub) AddProblems(problems *problem.List) {
 	messages := h.problems.describeProblems()
 	for _, kind := range slices.Sorted(maps.Keys(messages)) {
@@ -77,10 +78,11 @@ func (h *Hub) AddProblems(problems *problem.List) {
 func (p *problemTracker) describeProblems() map[problem.Kind][]string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.partitionCounts)+len(p.workerWaits) == 0 {
+	if len(p.partitionCounts)+len(p.workerWaits)+len(p.subscriptions) == 0 {
 		return nil
 	}
 	messages := map[problem.Kind][]string{}
+	p.subscriptions.describeProblems(messages)
 	for key, count := range p.partitionCounts {
 		kind, subject := problem.WorkflowsParked, "parked workflows"
 		switch key.cause {
@@ -98,6 +100,8 @@ func (p *problemTracker) describeProblems() map[problem.Kind][]string {
 			subject := fmt.Sprintf("workflow type %q", demand.workflowType)
 			if demand.sink != "" {
 				subject = fmt.Sprintf("sink %q", demand.sink)
+			} else if demand.subscription != "" {
+				subject = fmt.Sprintf("subscription %q", demand.subscription)
 			} else if demand.needsRun {
 				subject = "Run function of the " + subject
 			}

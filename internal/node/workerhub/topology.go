@@ -117,9 +117,9 @@ func (h *Hub) refreshAssignments(previous *topology) *topology {
 	return current
 }
 
-// workerDemand is a workflow type or a sink for which this node has work and no worker.
+// workerDemand is a workflow type, a sink or a subscription for which this node has work and no worker.
 type workerDemand struct {
-	table, workflowType, sink string
+	table, workflowType, sink, subscription string
 	// method or needsRun is set if the connected workers of the type lack that.
 	method   string
 	needsRun bool
@@ -180,7 +180,7 @@ func (h *Hub) takeDueDemands() (requests []*wire.WorkerDiscoveryRequest) {
 		default:
 			requests = append(requests, &wire.WorkerDiscoveryRequest{
 				Table: key.table, Type: key.workflowType, Sink: key.sink, NodeId: uint64(h.config.Node), Round: state.round,
-				Method: key.method, NeedsRun: key.needsRun,
+				Method: key.method, NeedsRun: key.needsRun, Subscription: key.subscription,
 			})
 			state.isReported = false
 			state.nextRequest = now.Add(discoveryInterval)
@@ -217,7 +217,7 @@ func (s *workerSession) satisfiesRequest(request *wire.WorkerDiscoveryRequest) b
 	if tables := s.registration.Tables; s.isDraining.Load() || len(tables) > 0 && !slices.Contains(tables, request.Table) {
 		return false
 	}
-	return slices.Contains(s.registration.Sinks, request.Sink) ||
+	return slices.Contains(s.registration.Sinks, request.Sink) || slices.Contains(s.registration.Subscriptions, request.Subscription) ||
 		slices.ContainsFunc(s.registration.Types, func(definition *keelsonv1.WorkflowType) bool {
 			return definition.Name == request.Type && (definition.Resident || !request.NeedsRun) &&
 				(request.Method == "" || slices.Contains(definition.Methods, request.Method))

@@ -59,7 +59,7 @@ func (p *partitionStore) Get(key []byte) (value []byte, found, isCached bool) {
 // AddRow implements partition.Cache.
 func (p *partitionStore) AddRow(key, value []byte, found bool) {
 	p.shard.removeCommittedJobs()
-	if !isSessionKey(key) {
+	if !isUncachedKey(key) {
 		p.shard.updateCacheBudget()
 		p.Partition.AddRow(key, value, found)
 	}
@@ -67,8 +67,15 @@ func (p *partitionStore) AddRow(key, value []byte, found bool) {
 
 // AddRange implements partition.Cache.
 func (p *partitionStore) AddRange(keyRange keys.Range, rows []partition.Mutation) {
-	p.shard.updateCacheBudget()
-	p.Partition.AddRange(keyRange, rows)
+	if !reachesUncachedKeys(keyRange) {
+		p.shard.updateCacheBudget()
+		p.Partition.AddRange(keyRange, rows)
+	}
+}
+
+// Scan implements partition.Cache. A cached range that spans uncached records does not follow their writes.
+func (p *partitionStore) Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) (isCached bool) {
+	return !reachesUncachedKeys(keyRange) && p.Partition.Scan(keyRange, reverse, visit)
 }
 
 // appendLayers appends the layers that the engine may lack, newest first. Jobs are committed in order, so the engine has

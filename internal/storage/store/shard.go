@@ -83,7 +83,7 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 		case mutation.Operation != partition.OperationDeleteRange:
 			p.writeRow(mutation)
 		case mutation.GetRange().IsEmpty():
-		case isSessionRange(mutation.GetRange()):
+		case !mutation.GetRange().NeedsErasure():
 			p.deleteRange(mutation.GetRange())
 		default:
 			// Each range deletion visits all records, so only a small memtable gathers those of several purges.
@@ -118,7 +118,7 @@ func (p *partitionStore) writeRow(mutation partition.Mutation) {
 		state = rowDeleted
 	}
 	p.active.writeRow(mutation.Key, mutation.Value, state)
-	if !isSessionKey(mutation.Key) {
+	if !isUncachedKey(mutation.Key) {
 		p.UpdateRow(mutation.Key, mutation.Value, isAbsent)
 	}
 }

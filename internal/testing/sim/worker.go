@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -64,7 +65,7 @@ func (n *node) connectWorker(connected *worker) {
 		id: dispatch.WorkerID(len(n.sessions) + 1), node: n, worker: connected, nodeProcess: n.process, workerProcess: connected.process,
 	}
 	n.sessions = append(n.sessions, session)
-	registration := &keelsonv1.Registration{WorkerName: connected.name, Sinks: []string{billingSink, providerSink}}
+	registration := &keelsonv1.Registration{WorkerName: connected.name, Sinks: []string{billingSink, providerSink}, Subscriptions: subscriptionNames}
 	for _, name := range []string{shipmentType, relayType, requesterType} {
 		// A parked workflow would need an operator.
 		registration.Types = append(registration.Types, &keelsonv1.WorkflowType{
@@ -121,6 +122,10 @@ func (s *workerSession) handleBatch(batch *keelsonv1.NodeBatch) {
 		})
 	}
 	for _, delivery := range batch.Deliveries {
+		if delivery.Subscription != "" {
+			s.sendToNode(&keelsonv1.WorkerBatch{DeliveryResults: []*keelsonv1.DeliveryResult{getState[feedOracle](w).consumeDelivery(delivery)}})
+			continue
+		}
 		if delivery.Sink == providerSink {
 			getState[requestOracle](w).runAttempt(s, delivery)
 			continue
@@ -223,7 +228,7 @@ func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer 
 }
 
 // RequestWorker does nothing, because every node connects to every worker.
-func (o workflowOutput) RequestWorker(_, _, _ string) {}
+func (o workflowOutput) RequestWorker(string, record.PoolKey) {}
 
 func (o workflowOutput) ReportDrained(workerID dispatch.WorkerID) {
 	o.sessions[workerID-1].isBroken = true

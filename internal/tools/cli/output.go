@@ -153,3 +153,11 @@ func isUnsafeInteger(value protoreflect.Value) bool {
 	}
 	return false
 }
+
+// convertInteger returns the JSON form that a field of a message has.
+func convertInteger(integer uint64) any {
+	if value := protoreflect.ValueOfUint64(integer); isUnsafeInteger(value) {
+		return value.String()
+	}
+	return integer
+}

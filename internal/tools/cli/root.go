@@ -115,7 +115,7 @@ func newRootCommand() *cobra.Command {
 	connection.registerFlags(root.PersistentFlags())
 	addGroup(root, "Items and workflows", newGetCommand(connection), newPutCommand(connection), newDeleteCommand(connection),
 		newIncrementCommand(connection), newScanCommand(connection), newPurgeCommand(connection), newExportCommand(connection), newImportCommand(connection),
-		newWorkflowCommand(connection))
+		newWorkflowCommand(connection), newSubscriptionCommand(connection))
 	addGroup(root, "Servers and membership", newDevCommand(connection), newNodeCommand(connection), newManagerCommand(connection),
 		newExampleWorkerCommand(connection))
 	addGroup(root, "Administration", newStatusCommand(connection), newTopCommand(connection), newTableCommand(connection), newPartitionCommand(connection),

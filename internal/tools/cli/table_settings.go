@@ -21,6 +21,11 @@ func addSettingFlags(flags *pflag.FlagSet) (settings *keelsonv1.TableSettings, l
 	addTTLFlag(flags, &settings.DefaultTtl, "default-ttl", "new items expire after this `duration`")
 	fieldsByFlag["workflow-retention"] = "workflow_retention"
 	addTTLFlag(flags, &settings.WorkflowRetention, "workflow-retention", "completed and cancelled workflows are deleted after this `duration`")
+	fieldsByFlag["feed-retention"] = "feed_retention"
+	flags.Func("feed-retention", "a subscription fails once it is this `duration` behind (default 7d)", func(text string) (err error) {
+		settings.FeedRetention, err = parseTTL(text)
+		return err
+	})
 	fieldsByFlag["business-key-scope"] = "business_key_scope"
 	flags.StringVar(&settings.BusinessKeyScope, "business-key-scope", "",
 		"separate the table's business keys by this `name`; it can be set once, and changes the idempotency keys of later effects")
@@ -93,7 +98,7 @@ func (s *commandSession) updateTable(request *keelsonv1.UpdateTableRequest, must
 	if err != nil {
 		return nil, err
 	}
-	if name := routing.FindChangedSetting(expected, response.Table.GetSettings(), request.Fields); name != "" {
+	if name := routing.FindUndoneChange(request, expected, response.Table.GetSettings()); name != "" {
 		return nil, makeUndoneChangeError(response.Table.Name, name)
 	}
 	return response, nil

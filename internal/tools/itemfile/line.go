@@ -18,11 +18,16 @@ import (
 // maxLineBytes is above the longest encoding of a valid item, in which each byte is an escape sequence of 6 bytes.
 const maxLineBytes = 8 << 20
 
-// itemLine is the JSON object on one line. Exactly one of Value and ValueBase64 is set.
+// itemLine is the JSON object on one line.
 type itemLine struct {
-	PartitionKey string  `json:"partition_key"`
-	SortKey      string  `json:"sort_key"`
-	Value        *string `json:"value,omitzero"`
+	PartitionKey string `json:"partition_key"`
+	Fields
+}
+
+// Fields is the JSON form of an item without its partition key. Exactly one of Value and ValueBase64 is set.
+type Fields struct {
+	SortKey string  `json:"sort_key"`
+	Value   *string `json:"value,omitzero"`
 	// ValueBase64 holds a value that is not UTF-8.
 	ValueBase64 []byte    `json:"value_base64,omitzero"`
 	ExpireTime  *lineTime `json:"expire_time,omitzero"`
@@ -66,17 +71,22 @@ func describeOtherFormat(text []byte) string {
 	return ""
 }
 
-func makeLine(item client.TableItem) *itemLine {
-	line := &itemLine{PartitionKey: item.PartitionKey, SortKey: item.SortKey}
-	if !item.ExpireTime.IsZero() {
-		line.ExpireTime = new(lineTime(item.ExpireTime.UTC()))
+// MakeFields takes an expireTime that is zero if the item never expires.
+func MakeFields(sortKey string, value []byte, expireTime time.Time) Fields {
+	fields := Fields{SortKey: sortKey}
+	if !expireTime.IsZero() {
+		fields.ExpireTime = new(lineTime(expireTime.UTC()))
 	}
-	if utf8.Valid(item.Value) {
-		line.Value = new(string(item.Value))
+	if utf8.Valid(value) {
+		fields.Value = new(string(value))
 	} else {
-		line.ValueBase64 = item.Value
+		fields.ValueBase64 = value
 	}
-	return line
+	return fields
+}
+
+func makeLine(item client.TableItem) *itemLine {
+	return &itemLine{item.PartitionKey, MakeFields(item.SortKey, item.Value, item.ExpireTime)}
 }
 
 // parseLine checks every limit of the data model, so that no write fails because of one of its lines.

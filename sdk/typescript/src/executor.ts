@@ -16,6 +16,7 @@ import type { ConcurrencyLimiter } from "./limiter.js";
 import { decodeReply, encodeOutput, getReplyHandler, PermanentError } from "./request.js";
 import { type ItemReader, Step } from "./step.js";
 import type { Stream } from "./stream.js";
+import { convertChange, type Subscription } from "./subscription.js";
 import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
 
 /** The node checks the exact limits of a step. A result above these would instead close the whole stream. */
@@ -34,6 +35,8 @@ export class FencedError extends Error {
 export interface Registry {
   workflows: Map<string, AnyWorkflow>;
   sinks: Map<string, Sink>;
+  subscriptions?: Map<string, Subscription>;
+  warn?: (message: string) => void;
   limiter: ConcurrencyLimiter;
 }
 
@@ -55,7 +58,9 @@ export class Executor {
     for (const task of batch.tasks) void this.#trackWork(task.id, (signal) => this.#answerTask(task, signal));
     for (const answer of [...batch.readResults, ...batch.stepOutcomes]) this.#awaitedAnswers.get(answer.id)?.(answer);
     for (const delivery of batch.deliveries)
-      void this.#trackWork(delivery.id, (signal) => this.#answerDelivery(delivery, signal));
+      void this.#trackWork(delivery.id, (signal) =>
+        delivery.subscription ? this.#answerChanges(delivery, signal) : this.#answerDelivery(delivery, signal),
+      );
     for (const id of batch.cancelledIds) this.#running.get(id)?.abort(new FencedError("the node cancelled the task"));
   }
 
@@ -182,6 +187,24 @@ export class Executor {
       });
       send(id);
     }).finally(() => this.#awaitedAnswers.delete(id));
+  }
+
+  async #answerChanges(delivery: Delivery, signal: AbortSignal): Promise<void> {
+    const { id, subscription: name, table, changes, gap } = delivery;
+    try {
+      const subscription = this.registry.subscriptions?.get(name);
+      if (!subscription) throw new Error(`subscription "${name}" is not registered`);
+      if (delivery.concurrencyLimit > 0) await this.#waitForStart(delivery, true, signal);
+      if (gap) {
+        this.registry.warn?.(`keelson worker: subscription "${name}" of table "${table}" has lost changes: ${gap}`);
+        await subscription.handleGap?.(gap, table);
+      } else {
+        await subscription.handleChanges(changes.map(convertChange), table, signal);
+      }
+      this.stream.send({ deliveryResults: [{ id, deliveredCount: changes.length }] });
+    } catch (error) {
+      this.stream.send({ deliveryResults: [{ id, error: formatError(error) }] });
+    }
   }
 
   async #answerDelivery(delivery: Delivery, signal: AbortSignal): Promise<void> {

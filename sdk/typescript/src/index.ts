@@ -16,6 +16,7 @@ export type { Condition, ExpiryOptions, Mutation, ScanOptions } from "./items.js
 export { PermanentError, type Reply, type ReplyHandler, type ReplyOptions } from "./request.js";
 export type { Step } from "./step.js";
 export { RegistrationError } from "./stream.js";
+export { type Change, type ChangeMutation, isChangeAfter, type Subscription } from "./subscription.js";
 export { runWorker, type WorkerOptions } from "./worker.js";
 export {
   declareWorkflow,

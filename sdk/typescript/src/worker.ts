@@ -12,6 +12,7 @@ import { CREDENTIAL_CODES } from "./invoker.js";
 import { ConcurrencyLimiter } from "./limiter.js";
 import { getDefaults } from "./state.js";
 import { RegistrationError, Stream } from "./stream.js";
+import type { Subscription } from "./subscription.js";
 import type { AnyWorkflow, Sink } from "./workflow.js";
 
 const RECONNECT_DELAY_MS = 250;
@@ -29,11 +30,12 @@ export interface WorkerOptions extends ConnectionOptions {
   tables?: string[];
   workflows?: AnyWorkflow[];
   sinks?: Record<string, Sink>;
+  subscriptions?: Record<string, Subscription>;
   /** Aborting it drains the worker: running handlers and cancelled run functions finish, and `runWorker` returns. */
   signal?: AbortSignal;
   /** Handlers that still run this long after the drain began are fenced. The default is 10,000. */
   drainTimeoutMs?: number;
-  /** Receives each change of a connection's error. The default writes to standard error. */
+  /** Receives each change of a connection's error, and each gap of a subscription. The default writes to standard error. */
   onWarning?: (message: string) => void;
 }
 
@@ -77,10 +79,12 @@ class Worker {
   readonly #lastWarnings = new Map<string, string>();
 
   constructor(private readonly options: WorkerOptions) {
-    const { workflows = [], sinks = {} } = options;
+    const { workflows = [], sinks = {}, subscriptions = {} } = options;
     this.#registry = {
       workflows: new Map(workflows.map((workflow) => [workflow.name, workflow])),
       sinks: new Map(Object.entries(sinks)),
+      subscriptions: new Map(Object.entries(subscriptions)),
+      warn: options.onWarning ?? console.warn,
       limiter: new ConcurrencyLimiter(),
     };
     if (this.#registry.workflows.size < workflows.length) throw new TypeError("two workflows have the same name");
@@ -89,6 +93,7 @@ class Worker {
       workerName: options.name ?? `${hostname()}-${randomUUID().slice(0, 8)}`,
       tables: options.tables,
       sinks: Object.keys(sinks),
+      subscriptions: Object.keys(subscriptions),
       supportsConcurrencyLimits: true,
       types: workflows.map(({ name, methods, replies, handlerTimeoutMs, maxAttempts, run, residentIds }) => ({
         name,

@@ -5,6 +5,7 @@ import { appendFileSync, existsSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
+  type Change,
   Client,
   declareWorkflow,
   defineWorkflow,
@@ -189,6 +190,18 @@ function recordDelivery({ workflowId, idempotencyKey, payload, metadata }: SinkE
   recordEvent("delivered", workflowId, idempotencyKey, payload);
 }
 
+function recordChanges(changes: Change[]): void {
+  if (existsSync(join(directory, "subscription-down"))) throw new Error("the subscription is down");
+  for (const { partitionKey, version, mutations, purged } of changes) {
+    const parts = mutations.map((mutation) =>
+      mutation.deleted
+        ? `-${mutation.sortKey}`
+        : `${mutation.sortKey}=${new TextDecoder().decode(mutation.value)}${mutation.expireTime ? `@${mutation.expireTime.getTime()}` : ""}`,
+    );
+    recordEvent("changed", partitionKey, String(version), purged ? "purged" : parts.join(" "));
+  }
+}
+
 const shutdown = new AbortController();
 process.once("SIGTERM", () => shutdown.abort());
 await runWorker({
@@ -196,6 +209,9 @@ await runWorker({
   name,
   workflows: [conformance, resident, values],
   sinks: { conformance: recordDelivery, conformance_reply: answerRequest },
+  subscriptions: {
+    conformance: { handleChanges: recordChanges, handleGap: (reason, table) => recordEvent("gap", table, "", reason) },
+  },
   signal: shutdown.signal,
 });
 client.close();

@@ -279,7 +279,7 @@ func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time, 
 	if size := len(*batch); size > SmallStepBytes || isMessage {
 		done = w.table.countUncommitted(size, done)
 	}
-	primary.Propose(*batch, done)
+	engine.items.ProposeChanges(primary, batch, w.Key.ID, done)
 	return nil
 }
 

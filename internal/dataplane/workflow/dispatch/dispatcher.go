@@ -22,8 +22,8 @@ type Output interface {
 	// SendToWorker must not retain batch or anything that it references. If it cannot send the batch, RemoveWorker must
 	// follow.
 	SendToWorker(worker WorkerID, batch *keelsonv1.NodeBatch)
-	// RequestWorker reports that work waits for a worker with a workflow type or a sink. One of them is empty.
-	RequestWorker(table, workflowType, sink string)
+	// RequestWorker reports that work waits for a worker with a workflow type, a sink or a subscription.
+	RequestWorker(table string, pool record.PoolKey)
 	// ReportDrained reports that a draining worker has no task left on this shard.
 	ReportDrained(worker WorkerID)
 }

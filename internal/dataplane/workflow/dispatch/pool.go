@@ -220,12 +220,8 @@ func (p *Pool) ReportWaiting() {
 
 func (p *Pool) requestWorker() {
 	p.dispatcher.requestSweep()
-	switch output := p.dispatcher.config.Output; {
-	case !p.LacksWorker():
-	case p.key.Kind == record.PoolOfType:
-		output.RequestWorker(p.table, p.key.Name, "")
-	default:
-		output.RequestWorker(p.table, "", p.key.Name)
+	if p.LacksWorker() {
+		p.dispatcher.config.Output.RequestWorker(p.table, p.key)
 	}
 }
 

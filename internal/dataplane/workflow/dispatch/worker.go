@@ -15,7 +15,7 @@ type Worker struct {
 	dispatcher   *Dispatcher
 	id           WorkerID
 	registration *keelsonv1.Registration
-	// definitions has the registered types, and nil for each sink.
+	// definitions has the registered types, and nil for each sink and subscription.
 	definitions map[record.PoolKey]*keelsonv1.WorkflowType
 	// link is in Dispatcher.workerList until the worker drains or is removed.
 	link    intrusive.Link[*Worker]
@@ -117,6 +117,9 @@ func (d *Dispatcher) AddWorker(workerID WorkerID, registration *keelsonv1.Regist
 	}
 	for _, sink := range registration.Sinks {
 		added.definitions[record.PoolKey{Kind: record.PoolOfSink, Name: sink}] = nil
+	}
+	for _, subscription := range registration.Subscriptions {
+		added.definitions[record.PoolKey{Kind: record.PoolOfSubscription, Name: subscription}] = nil
 	}
 	d.workers[workerID] = added
 	d.workerList.PushLink(&added.link, added)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/dataplane/feed"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -28,6 +29,7 @@ import (
 
 // Partition holds the parts of one primary from which the types of this package take those that they use.
 type Partition struct {
+	Feed       *feed.Feed
 	Items      *kv.Service
 	Dispatcher *dispatch.Dispatcher
 	Records    *record.Partition

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/dataplane/feed"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/activation"
@@ -31,6 +32,7 @@ type Purger struct {
 	// Erasure finishes the work of purges.
 	Erasure *Erasure
 
+	feed      *feed.Feed
 	items     *kv.Service
 	records   *record.Partition
 	outboxes  *outbox.Sender
@@ -39,7 +41,7 @@ type Purger struct {
 
 // NewPurger returns the Purger of a primary.
 func NewPurger(p Partition) *Purger {
-	return &Purger{newErasure(p), p.Items, p.Records, p.Outboxes, p.Instances}
+	return &Purger{newErasure(p), p.Feed, p.Items, p.Records, p.Outboxes, p.Instances}
 }
 
 // purge is a request in progress.
@@ -158,6 +160,7 @@ func (p *purge) proposePurge(
 	for _, keyRange := range purged {
 		batch.DeleteRange(keyRange.Start, keyRange.End)
 	}
+	p.feed.RecordPurge(&batch, operation.PartitionKey)
 	response := record.MakeBodyResponse(result)
 	p.items.RecordResult(p.records.Primary, &batch, operation, response)
 	p.records.Propose(batch, kv.RespondAfter(response, p.respondAfterErasure))

@@ -24,10 +24,14 @@ const (
 	PoolOfSink PoolKind = 's'
 	// PoolOfTransfers carries messages to workflows of one type. It needs no worker.
 	PoolOfTransfers PoolKind = 'm'
+	// PoolOfSubscription has no entries. It consumes the change feed.
+	PoolOfSubscription PoolKind = 'f'
 )
 
 // Markers follow the entries, where every new primary finds them without an additional read.
 const (
+	// MarkerOfFeed shows that the partition has rows of the change feed.
+	MarkerOfFeed PoolKind = 0xfa
 	// MarkerOfSplit shows that the areas of the partition's children may hold staged records.
 	MarkerOfSplit PoolKind = 0xfb
 	// MarkerOfStuckWork + cause shows that the partition may have stuck work.

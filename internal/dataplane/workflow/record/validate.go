@@ -156,12 +156,12 @@ func validateBusinessKey(effect *keelsonv1.Effect) error {
 
 // ValidateRegistration checks the names and sizes in a worker's registration.
 func ValidateRegistration(registration *keelsonv1.Registration) error {
-	count := len(registration.Tables) + len(registration.Types) + len(registration.Sinks)
+	count := len(registration.Tables) + len(registration.Types) + len(registration.Sinks) + len(registration.Subscriptions)
 	for _, definition := range registration.Types {
 		count += len(definition.Methods) + len(definition.ResidentIds)
 	}
 	if count > maxRegistrationNames {
-		return fmt.Errorf("the registration has %d tables, types, sinks, methods and resident IDs; the limit is %d",
+		return fmt.Errorf("the registration has %d tables, types, sinks, subscriptions, methods and resident IDs; the limit is %d",
 			count, maxRegistrationNames)
 	}
 	if timeoutMs := registration.PingTimeoutMs; timeoutMs > maxPingTimeoutMs {
@@ -175,6 +175,9 @@ func ValidateRegistration(registration *keelsonv1.Registration) error {
 			problems = append(problems, fmt.Errorf("%s %q is registered twice", field, key.Name))
 		}
 		registered[key] = true
+	}
+	for _, subscription := range registration.Subscriptions {
+		register("subscription", PoolKey{PoolOfSubscription, subscription})
 	}
 	for _, sink := range registration.Sinks {
 		register("sink", PoolKey{PoolOfSink, sink})

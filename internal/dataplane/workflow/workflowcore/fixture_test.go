@@ -112,9 +112,9 @@ func (f *fixture) SendTransfer(transferID uint64, _ *wire.Table, request *wire.T
 	f.transfers = append(f.transfers, sentTransfer{transferID, request})
 }
 
-func (f *fixture) RequestWorker(_, workflowType, sink string) {
-	if !slices.Contains(f.requestedNames, workflowType+sink) {
-		f.requestedNames = append(f.requestedNames, workflowType+sink)
+func (f *fixture) RequestWorker(_ string, pool record.PoolKey) {
+	if !slices.Contains(f.requestedNames, pool.Name) {
+		f.requestedNames = append(f.requestedNames, pool.Name)
 	}
 }
 

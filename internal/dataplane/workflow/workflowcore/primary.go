@@ -25,6 +25,7 @@ type primaryState struct {
 func (s *Service) newPrimaryState(primary partition.Primary) *primaryState {
 	p := maintenance.Partition{Items: s.items, Dispatcher: s.dispatcher, Records: &record.Partition{Primary: primary, Codec: s.codec}}
 	p.Jobs = s.runner.NewScope(p.Records)
+	p.Feed = s.feeds.NewFeed(p.Records, p.Jobs)
 	p.Schedule = s.schedules.NewSchedule(p.Records, p.Jobs)
 	p.Stuck = stuck.NewTracker(p.Records, p.Jobs, s.reportStuck)
 	p.Outboxes = s.outboxes.NewSender(p.Records, p.Jobs, p.Schedule, p.Stuck)
@@ -63,6 +64,7 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 	state.Schedule.StopQueues()
 	state.Instances.StopInstances()
 	state.Outboxes.StopDeliveries()
+	state.Feed.StopFeed()
 	state.purger.Erasure.FailWaiters()
 	state.Stuck.EndReports()
 }
@@ -81,6 +83,8 @@ func (p *primaryState) getStager() *staging.Stager {
 
 func (p *primaryState) visitMarker(kind record.PoolKind, key []byte) (next []byte) {
 	switch kind {
+	case record.MarkerOfFeed:
+		p.Feed.StartWork()
 	case record.MarkerOfStuckWork:
 		p.Stuck.LoadMarker(key)
 		return keys.MakeSuccessor(key)

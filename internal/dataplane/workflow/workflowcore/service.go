@@ -12,6 +12,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/feed"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -53,6 +54,8 @@ type Config struct {
 	// ReportStuckPartition receives each change of whether a started primary has a cause. It may be nil, and must not call
 	// the Service.
 	ReportStuckPartition stuck.Reporter
+	// ReportSubscription may be nil, and must not call the Service.
+	ReportSubscription feed.Reporter
 	// DiscoverHandler requests a worker that has a method of a type, or its Run function if method is empty. It reports
 	// whether one may still connect. It is nil if every worker connects to this node, and must not call the Service.
 	DiscoverHandler func(table, workflowType, method string) (isPending bool)
@@ -77,6 +80,7 @@ type Service struct {
 	schedules   *schedule.Engine
 	outboxes    *outbox.Engine
 	activations *activation.Engine
+	feeds       *feed.Engine
 	primaries   map[id.Partition]*primaryState
 }
 
@@ -92,6 +96,10 @@ func NewService(config Config) *Service {
 		DiscoverHandler:    config.DiscoverHandler, Scheduler: config.Scheduler, MaxCallBytes: cmp.Or(config.MaxCallBytes,
 			defaultMaxCallBytes),
 	})
+	s.feeds = feed.NewEngine(s.dispatcher, config.ReportSubscription)
+	s.items.RecordChange = func(primary partition.Primary, batch *partition.Batch, partitionKey string) {
+		s.primaries[primary.GetID()].Feed.RecordChange(batch, partitionKey)
+	}
 	s.schedules = schedule.NewEngine(s.dispatcher)
 	s.outboxes = outbox.NewEngine(s.dispatcher, s.runner, config.Output)
 	s.activations = activation.NewEngine(activation.Config{
@@ -151,6 +159,7 @@ func (s *Service) HandleWorkerBatch(workerID dispatch.WorkerID, batch *keelsonv1
 	}
 	for _, result := range batch.DeliveryResults {
 		s.outboxes.HandleDeliveryResult(sender, result)
+		s.feeds.HandleDeliveryResult(sender, result)
 	}
 	s.dispatcher.ResumeBudgets()
 }
@@ -171,16 +180,27 @@ func (s *Service) PrepareDiscard(
 ) (done partition.Completion, isLoaded bool) {
 	state := s.primaries[primary.GetID()]
 	done, isLoaded = state.repairer.PrepareDiscard(discarded, lost, batch)
+	if isLoaded {
+		state.Feed.PrepareDiscard(batch)
+	}
 	if isLoaded && primary.GetClusterVersion() >= id.ClusterVersion5 && primary.GetTable().GetLayout().CanSplit(primary.GetID().GetIndex()) {
 		state.getStager().PrepareDiscard(discarded, batch)
 	}
 	return done, isLoaded
 }
 
+// VisitSubscriptions visits each subscription of each primary, in any order.
+func (s *Service) VisitSubscriptions(visit func(table, subscription string, status feed.Status)) {
+	for _, state := range s.primaries {
+		state.Feed.VisitStatuses(visit)
+	}
+}
+
 type (
 	activationStats = activation.Stats
 	dispatchStats   = dispatch.Stats
 	outboxStats     = outbox.Stats
+	feedStats       = feed.Stats
 )
 
 // Stats holds the counters and gauges of a Service.
@@ -188,6 +208,7 @@ type Stats struct {
 	activationStats
 	dispatchStats
 	outboxStats
+	feedStats
 	// UndeliveredEffects is a gauge.
 	UndeliveredEffects uint64
 }
@@ -196,6 +217,7 @@ type Stats struct {
 func (s *Service) GetStats() Stats {
 	stats := Stats{
 		activationStats: s.activations.Stats, dispatchStats: s.dispatcher.GetStats(), outboxStats: s.outboxes.Stats,
+		feedStats: s.feeds.Stats,
 	}
 	for _, state := range s.primaries {
 		stats.UndeliveredEffects += state.Records.Counters.EffectCount

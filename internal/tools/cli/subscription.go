@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/spf13/cobra"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/tools/itemfile"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/workflow"
+)
+
+func newSubscriptionCommand(connection *connectionFlags) *cobra.Command {
+	return newParentCommand("subscription", "Create, delete and consume the subscriptions to a table's changes",
+		newSubscriptionCreateCommand(connection), newSubscriptionListCommand(connection),
+		newSubscriptionDeleteCommand(connection), newSubscriptionTailCommand(connection))
+}
+
+func newSubscriptionCreateCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "create NAME", Short: "Start to keep the table's changes for a consumer",
+		Long: `Create a subscription unless it exists, and wait until every partition keeps its changes.
+The subscription receives every change that commits after this command has returned.`,
+		Example: "  keelson subscription create search --table shipments", Args: requireArguments,
+		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
+			if arguments[0] == "" {
+				return newUsageError("NAME is empty")
+			}
+			response, err := s.updateTable(&keelsonv1.UpdateTableRequest{Table: s.table, AddSubscription: arguments[0]}, true)
+			if err != nil {
+				return err
+			}
+			return s.printResult(response, "Table %q has the subscription %q", s.table, arguments[0])
+		}),
+	}
+}
+
+func newSubscriptionListCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List the table's subscriptions", Example: "  keelson subscription list", Args: requireArguments,
+		RunE: connection.withSession(func(s *commandSession, _ []string) error {
+			table, err := s.findTable(s.table)
+			if err != nil {
+				return err
+			}
+			rows, subscriptions := [][]any{{"NAME", "RETENTION"}}, []any{}
+			retention := model.Duration(limits.GetFeedRetention(table.Settings))
+			for _, subscription := range table.Settings.GetSubscriptions() {
+				rows = append(rows, []any{subscription.Name, retention})
+				subscriptions = append(subscriptions, map[string]any{"name": subscription.Name, "retention": retention})
+			}
+			if s.json {
+				return s.printJSON(map[string]any{"subscriptions": subscriptions})
+			}
+			return s.printRows(rows)
+		}),
+	}
+}
+
+// findSubscribedTable returns the session's table, if that has the subscription.
+func (s *commandSession) findSubscribedTable(name string) (*keelsonv1.TableInfo, error) {
+	table, err := s.findTable(s.table)
+	if err == nil && routing.FindSubscription(table.Settings, name) == nil {
+		return nil, fmt.Errorf("%w: table %q has no subscription %.80q", client.ErrNotFound, table.Name, name)
+	}
+	return table, err
+}
+
+func newSubscriptionDeleteCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "delete NAME", Short: "Delete a subscription, with the changes that it has not received",
+		Example: "  keelson subscription delete search --yes", Args: requireArguments,
+	}
+	confirm := requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
+		name := arguments[0]
+		table, err := s.findSubscribedTable(name)
+		if err == nil {
+			err = confirm(fmt.Sprintf("This deletes subscription %q of table %q, with the changes that it has not received.", name, table.Name))
+		}
+		if err != nil {
+			return err
+		}
+		response, err := s.updateTable(&keelsonv1.UpdateTableRequest{Table: table.Name, TableId: table.Id, RemoveSubscription: name}, true)
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, "Deleted subscription %q of table %q", name, table.Name)
+	})
+	return command
+}
+
+func newSubscriptionTailCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "tail NAME", Short: "Consume a subscription, and print each change as a line of JSON",
+		Long: `Consume a subscription until SIGINT or SIGTERM. A change is acknowledged after its line was written, so no other
+consumer of this subscription receives it. The command fails if the subscription has lost changes.`,
+		Example: "  keelson subscription tail search >> changes.jsonl", Args: requireArguments,
+		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
+			table, err := s.findSubscribedTable(arguments[0])
+			if err != nil {
+				return err
+			}
+			config := connection.makeWorkerConfig()
+			config.Tables = []string{table.Name}
+			config.Logger = slog.New(slog.NewTextHandler(s.command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+			return s.tailSubscription(workflow.NewWorker(config), arguments[0])
+		}),
+	}
+}
+
+func (s *commandSession) tailSubscription(worker *workflow.Worker, name string) error {
+	ctx, stop := context.WithCancelCause(s.command.Context())
+	defer stop(nil)
+	var mutex sync.Mutex
+	worker.RegisterSubscription(name, workflow.Subscription{
+		HandleChanges: func(_ context.Context, _ string, changes []workflow.Change) error {
+			var lines bytes.Buffer
+			var err error
+			for _, change := range changes {
+				err = errors.Join(err, output{writer: &lines}.printJSON(makeChangeLine(change)))
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				_, err = s.writer.Write(lines.Bytes())
+			}
+			if err != nil {
+				stop(fmt.Errorf("print changes: %w", err))
+			}
+			return err
+		},
+		HandleGap: func(table, reason string) {
+			stop(fmt.Errorf("subscription %q of table %q has lost changes: %s; delete it, create it again, and export the table", name, table, reason))
+		},
+	})
+	if err := worker.Run(ctx); err != nil || s.command.Context().Err() != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+type changeLine struct {
+	PartitionKey        string         `json:"partition_key"`
+	Version             any            `json:"version"`
+	ConfigurationNumber any            `json:"configuration_number"`
+	Time                time.Time      `json:"time"`
+	Mutations           []mutationLine `json:"mutations"`
+	Purged              bool           `json:"purged,omitzero"`
+}
+
+type mutationLine struct {
+	itemfile.Fields
+	Deleted bool `json:"deleted,omitzero"`
+}
+
+func makeChangeLine(change workflow.Change) changeLine {
+	line := changeLine{
+		PartitionKey: change.PartitionKey, Version: convertInteger(change.Version), ConfigurationNumber: convertInteger(change.ConfigurationNumber),
+		Time: change.Time.UTC(), Mutations: make([]mutationLine, len(change.Mutations)), Purged: change.Purged,
+	}
+	for index, mutation := range change.Mutations {
+		line.Mutations[index] = mutationLine{itemfile.Fields{SortKey: mutation.SortKey}, mutation.Deleted}
+		if !mutation.Deleted {
+			line.Mutations[index].Fields = itemfile.MakeFields(mutation.SortKey, mutation.Value, mutation.ExpireTime)
+		}
+	}
+	return line
+}
