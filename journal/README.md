@@ -125,6 +125,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The command line and the development cluster](command-line.md)
 - [The dashboard and the TypeScript SDK](dashboard-and-typescript.md)
+- [The Python SDK](python-sdk.md)
 - [Where grants are stored](credentials.md)
 - [Names of the project's tools](tool-names.md)
 

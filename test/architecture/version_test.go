@@ -16,6 +16,7 @@ func TestPackagesHaveReleaseNumber(t *testing.T) {
 		"deploy/Dockerfile":              `keelson:v(\S+)`,
 		"deploy/kubernetes/keelson.yaml": `image: keelson:v(\S+)`,
 		"package-lock.json":              `"@dilworth-freight/keelson",\s+"version": "(.*)"`,
+		"sdk/python/pyproject.toml":      `\nversion = "(.*)"`,
 		"sdk/typescript/package.json":    `"version": "(.*)"`,
 	} {
 		content, err := os.ReadFile(filepath.Join("../..", path))

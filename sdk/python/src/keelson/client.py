@@ -1,0 +1,318 @@
+"""The client."""
+
+import copy
+import dataclasses
+import secrets
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from datetime import datetime, timedelta
+from typing import Any, Self, TypeVar, overload
+
+import grpc
+from google.protobuf.message import Message
+
+from keelson import items
+from keelson._codec import decode_value, encode_value
+from keelson._invoker import Invoker
+from keelson.connection import Connector, Credentials
+from keelson.errors import KeelsonError, OutcomeUnknownError
+from keelson.items import Condition, Item, Mutation, check_string
+from keelson.method import Input, Method, Output, check_metadata
+from keelson.v1 import store_pb2, workflow_pb2
+
+Response = TypeVar("Response", bound=Message)
+
+_STORE = "/keelson.v1.StoreService/"
+_WORKFLOWS = "/keelson.v1.WorkflowService/"
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class WriteResult:
+    """version is that of every item that the write stored. counters has the result of each increment."""
+
+    version: int
+    counters: list[int]
+
+
+def _select_request_id(request_id: str | None) -> str:
+    if request_id is None:
+        return secrets.token_hex(16)
+    if not check_string("request_id", request_id):
+        raise ValueError("request_id is empty; pass None for a random one")
+    return request_id
+
+
+class Client:
+    """Reads and writes the items of a table, and invokes its workflows. Share one client among threads.
+
+    It retries on the other endpoints until the timeout, and every attempt of a request has the same request ID: the
+    caller's, or a random one. For 24 hours, a repetition with that ID returns the first result.
+
+    Args:
+        endpoints: HOST:PORT of the HTTP port of one or more nodes. The default is the cluster of `keelson dev`.
+        timeout_seconds: The time for a request with all its retries.
+        cluster_id: The ID that `keelson status` shows. A node of another cluster then refuses every request.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str] | None = None,
+        *,
+        table: str = "default",
+        timeout_seconds: float = 10.0,
+        credentials: Credentials | None = None,
+        cluster_id: str = "",
+    ) -> None:
+        self._table = check_string("table", table)
+        self._timeout_seconds = timeout_seconds
+        self._invoker = Invoker(Connector(endpoints, credentials, cluster_id))
+
+    def with_options(self, *, table: str | None = None, timeout_seconds: float | None = None) -> Self:
+        """Returns a client that shares the connections of this one."""
+        other = copy.copy(self)
+        other._table = self._table if table is None else check_string("table", table)
+        other._timeout_seconds = self._timeout_seconds if timeout_seconds is None else timeout_seconds
+        return other
+
+    def close(self) -> None:
+        """Closes the connections, also for the results of with_options."""
+        self._invoker.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _invoke(self, path: str, request: Any, response_type: type[Response]) -> Response:
+        request.table = self._table
+        request_id = getattr(request, "request_id", "") or None
+        response = self._invoker.invoke_method(path, request.SerializeToString(), self._timeout_seconds, request_id)
+        return response_type.FromString(response)
+
+    def get(self, partition_key: str, sort_key: str = "") -> Item | None:
+        """Returns None if the item is absent."""
+        request = store_pb2.GetRequest(partition_key=partition_key, sort_key=check_string("sort_key", sort_key))
+        return items.decode_get_response(self._invoke(_STORE + "Get", request, store_pb2.GetResponse))
+
+    def scan(
+        self,
+        partition_key: str,
+        *,
+        start_key: str = "",
+        end_key: str = "",
+        reverse: bool = False,
+        limit: int | None = None,
+    ) -> Iterator[Item]:
+        """Yields the items from start_key to end_key, exclusive. Each page of 1,000 items is one snapshot."""
+        request = store_pb2.ScanRequest(
+            partition_key=partition_key, start_key=start_key, end_key=end_key, reverse=reverse
+        )
+        return items.scan_pages(
+            lambda page: self._invoke(_STORE + "Scan", page, store_pb2.ScanResponse), request, limit
+        )
+
+    def scan_table(self, *, segment: int = 0, segment_count: int = 1) -> Iterator[tuple[str, Item]]:
+        """Yields the items of one of segment_count disjoint segments, each with its partition key.
+
+        An item that exists throughout the scan appears exactly once.
+        """
+        request = store_pb2.ScanTableRequest(segment=segment, segment_count=segment_count)
+        while True:
+            page = self._invoke(_STORE + "ScanTable", request, store_pb2.ScanTableResponse)
+            yield from ((group.partition_key, items.decode_item(item)) for group in page.groups for item in group.items)
+            if not page.next_page_token:
+                return
+            request.page_token = page.next_page_token
+
+    def write(
+        self,
+        partition_key: str,
+        mutations: Iterable[Mutation],
+        *,
+        conditions: Iterable[Condition] = (),
+        request_id: str | None = None,
+    ) -> WriteResult:
+        """Applies mutations atomically and in order. It raises ConditionFailedError unless every condition holds."""
+        request = store_pb2.WriteRequest(
+            partition_key=partition_key,
+            request_id=_select_request_id(request_id),
+            conditions=map(items.encode_condition, conditions),
+            mutations=map(items.encode_mutation, mutations),
+        )
+        response = self._invoke(_STORE + "Write", request, store_pb2.WriteResponse)
+        return WriteResult(response.version, list(response.counters))
+
+    def put(
+        self,
+        partition_key: str,
+        sort_key: str,
+        value: bytes | str,
+        *,
+        ttl: timedelta | None = None,
+        expire_time: datetime | None = None,
+        conditions: Iterable[Condition] = (),
+        request_id: str | None = None,
+    ) -> int:
+        """Returns the item's new version."""
+        mutation = items.Put(sort_key, value, ttl=ttl, expire_time=expire_time)
+        return self.write(partition_key, [mutation], conditions=conditions, request_id=request_id).version
+
+    def delete(
+        self, partition_key: str, sort_key: str, *, conditions: Iterable[Condition] = (), request_id: str | None = None
+    ) -> None:
+        self.write(partition_key, [items.Delete(sort_key)], conditions=conditions, request_id=request_id)
+
+    def increment(
+        self,
+        partition_key: str,
+        sort_key: str,
+        delta: int = 1,
+        *,
+        ttl: timedelta | None = None,
+        request_id: str | None = None,
+    ) -> int:
+        """Returns the counter's new value."""
+        return self.write(partition_key, [items.Increment(sort_key, delta, ttl=ttl)], request_id=request_id).counters[0]
+
+    def purge(self, partition_key: str, *, request_id: str | None = None) -> store_pb2.PurgeResponse:
+        """Erases the items, the workflows and the stored replies of a partition key."""
+        request = store_pb2.PurgeRequest(partition_key=partition_key, request_id=_select_request_id(request_id))
+        return self._invoke(_STORE + "Purge", request, store_pb2.PurgeResponse)
+
+    @overload
+    def call(
+        self,
+        method: Method[None, Output],
+        workflow_id: str,
+        *,
+        request_id: str | None = None,
+        read_only: bool = False,
+        require_existing: bool = False,
+        metadata: Mapping[str, str] | None = None,
+    ) -> Output: ...
+
+    @overload
+    def call(
+        self,
+        method: Method[Input, Output],
+        workflow_id: str,
+        input: Input,
+        *,
+        request_id: str | None = None,
+        read_only: bool = False,
+        require_existing: bool = False,
+        metadata: Mapping[str, str] | None = None,
+    ) -> Output: ...
+
+    def call(
+        self,
+        method: Method[Any, Any],
+        workflow_id: str,
+        input: Any = None,
+        *,
+        request_id: str | None = None,
+        read_only: bool = False,
+        require_existing: bool = False,
+        metadata: Mapping[str, str] | None = None,
+    ) -> Any:
+        """Runs one step, and returns its output after the step has committed.
+
+        Args:
+            read_only: The call stores nothing, and fails if its step changes anything. It excludes request_id.
+            require_existing: The call raises NotFoundError if the workflow does not exist.
+            metadata: Context for tracing. The handler receives it, and so do the step's timers, messages and effects.
+        """
+        if read_only and request_id is not None:
+            raise ValueError("read_only and request_id exclude each other")
+        request = workflow_pb2.CallRequest(
+            type=method.workflow_type,
+            id=workflow_id,
+            method=method.name,
+            input=encode_value("input", input),
+            request_id="" if read_only else _select_request_id(request_id),
+            read_only=read_only,
+            require_existing=require_existing,
+            metadata=check_metadata(metadata),
+        )
+        output = self._invoke(_WORKFLOWS + "Call", request, workflow_pb2.CallResponse).output
+        if method.output_type in (None, type(None)):
+            return None
+        try:
+            return decode_value("output", output, method.output_type, ignores_unknown_fields=True)
+        except Exception as error:
+            if read_only:
+                raise KeelsonError(grpc.StatusCode.INTERNAL, str(error)) from error
+            message = f"its output cannot be decoded: {error}"
+            raise OutcomeUnknownError(grpc.StatusCode.ALREADY_EXISTS, message, request.request_id) from error
+
+    def send(
+        self,
+        method: Method[Input, Any],
+        workflow_id: str,
+        input: Input,
+        *,
+        delay: timedelta = timedelta(),
+        request_id: str | None = None,
+        metadata: Mapping[str, str] | None = None,
+    ) -> None:
+        """Returns once the message is stored in the workflow's inbox."""
+        request = workflow_pb2.SendRequest(
+            type=method.workflow_type,
+            id=workflow_id,
+            method=method.name,
+            input=encode_value("input", input),
+            request_id=_select_request_id(request_id),
+            metadata=check_metadata(metadata),
+        )
+        request.delay.FromTimedelta(items.check_delay("delay", delay))
+        self._invoke(_WORKFLOWS + "Send", request, workflow_pb2.SendResponse)
+
+    def describe_workflow(
+        self, workflow_type: str, workflow_id: str, *, after_dead_letter_id: str = ""
+    ) -> workflow_pb2.DescribeResponse:
+        """Returns the workflow's state and pending work, or raises NotFoundError."""
+        request = workflow_pb2.DescribeRequest(
+            type=workflow_type, id=workflow_id, after_dead_letter_id=after_dead_letter_id
+        )
+        return self._invoke(_WORKFLOWS + "Describe", request, workflow_pb2.DescribeResponse)
+
+    def list_workflows(
+        self, workflow_type: str = "", *, status: "workflow_pb2.WorkflowStatus | None" = None, stuck: bool = False
+    ) -> Iterator[workflow_pb2.WorkflowSummary]:
+        request = workflow_pb2.ListRequest(type=workflow_type, status=status, stuck=stuck)
+        while True:
+            page = self._invoke(_WORKFLOWS + "List", request, workflow_pb2.ListResponse)
+            yield from page.workflows
+            if not page.next_page_token:
+                return
+            request.page_token = page.next_page_token
+
+    def retry_workflow(
+        self, workflow_type: str, workflow_id: str, *, skip_message: bool = False, request_id: str | None = None
+    ) -> None:
+        """Resumes a parked workflow. skip_message first turns the message that failed into a dead letter."""
+        request = workflow_pb2.RetryRequest(
+            type=workflow_type, id=workflow_id, skip_message=skip_message, request_id=_select_request_id(request_id)
+        )
+        self._invoke(_WORKFLOWS + "Retry", request, workflow_pb2.RetryResponse)
+
+    def cancel_workflow(
+        self, workflow_type: str, workflow_id: str, *, delete_state: bool = False, request_id: str | None = None
+    ) -> None:
+        """Ends a workflow, discards its timers and turns its pending messages into dead letters."""
+        request = workflow_pb2.CancelRequest(
+            type=workflow_type, id=workflow_id, delete=delete_state, request_id=_select_request_id(request_id)
+        )
+        self._invoke(_WORKFLOWS + "Cancel", request, workflow_pb2.CancelResponse)
+
+    def delete_dead_letters(
+        self, workflow_type: str, workflow_id: str, dead_letter_ids: list[str], *, request_id: str | None = None
+    ) -> None:
+        """Deletes up to 100 dead letters that describe_workflow has listed."""
+        request = workflow_pb2.DeleteDeadLettersRequest(
+            type=workflow_type,
+            id=workflow_id,
+            dead_letter_ids=dead_letter_ids,
+            request_id=_select_request_id(request_id),
+        )
+        self._invoke(_WORKFLOWS + "DeleteDeadLetters", request, workflow_pb2.DeleteDeadLettersResponse)

@@ -1,0 +1,143 @@
+"""The worker's answers to scripted batches of a node."""
+
+import asyncio
+import queue
+import threading
+from datetime import UTC, datetime
+from typing import Any
+
+import pytest
+
+import keelson
+from keelson._concurrency import ConcurrencyLimiter, ThreadPool
+from keelson._executor import Executor, Registry
+from keelson.v1 import store_pb2
+from keelson.v1.worker_pb2 import (
+    TASK_KIND_RESIDENT_STEP,
+    TASK_KIND_RUN,
+    Change,
+    Delivery,
+    DeliveryResult,
+    NodeBatch,
+    SinkEffect,
+    StepOutcome,
+    Task,
+    WorkerBatch,
+)
+
+TIMEOUT_SECONDS = 60
+
+
+class ScriptedNode:
+    def __init__(self, registry: Registry) -> None:
+        self._batches: queue.SimpleQueue[WorkerBatch] = queue.SimpleQueue()
+        self._executor = Executor(self._batches.put, registry)
+
+    def exchange_batches(self, **fields: Any) -> WorkerBatch:
+        self._executor.handle_batch(NodeBatch(**fields))
+        return self._batches.get(timeout=TIMEOUT_SECONDS)
+
+    def deliver(self, **fields: Any) -> DeliveryResult:
+        return self.exchange_batches(deliveries=[Delivery(id=1, **fields)]).delivery_results[0]
+
+
+def test_delivery_stops_at_the_first_failure() -> None:
+    def post_charge(effect: keelson.Effect[int]) -> object:
+        return asyncio.Future(loop=loop) if effect.payload == 2 else None
+
+    loop = asyncio.new_event_loop()
+    node = ScriptedNode(Registry({}, {"billing": (post_charge, int)}, {}))
+    result = node.deliver(sink="billing", effects=[SinkEffect(payload=b"2"), SinkEffect(payload=b"1")])
+    loop.close()
+    assert result.delivered_count == 0
+    assert "plain functions" in result.error
+
+
+def test_request_is_not_attempted_after_its_timeout() -> None:
+    attempts: list[object] = []
+    node = ScriptedNode(Registry({}, {"payment": (attempts.append, Any)}, {}))
+    delivery = Delivery(id=1, sink="payment", effects=[SinkEffect()], request_timeout_ms=1, concurrency_limit=1)
+    (request,) = node.exchange_batches(deliveries=[delivery]).step_requests
+    threading.Event().wait(0.01)
+    (result,) = node.exchange_batches(step_outcomes=[StepOutcome(id=request.id)]).delivery_results
+    assert "timed out" in result.error
+    assert attempts == []
+
+
+def test_subscription_gets_changes_and_gaps() -> None:
+    received: list[object] = []
+    subscription = keelson.Subscription(received.extend, lambda *gap: received.append(gap))
+    node = ScriptedNode(Registry({}, {}, {"search": subscription}))
+    mutations = [
+        store_pb2.Mutation(put=store_pb2.Put(sort_key="a", value=b"1")),
+        store_pb2.Mutation(delete=store_pb2.Delete()),
+    ]
+    change = Change(partition_key="key", version=5, configuration_number=2, time=1_000_000, mutations=mutations)
+    assert node.deliver(subscription="search", table="table", changes=[change]).delivered_count == 1
+    assert node.deliver(subscription="search", table="table", gap="too old") == DeliveryResult(id=1)
+    expected = keelson.Change(
+        table="table",
+        partition_key="key",
+        configuration_number=2,
+        version=5,
+        time=datetime.fromtimestamp(1, UTC),
+        mutations=[keelson.ChangedItem("a", b"1", None), keelson.ChangedItem("", None, None)],
+        is_purge=False,
+    )
+    assert received == [expected, ("table", "too old")]
+
+
+def test_resident_gets_its_exception_and_does_not_complete_after_a_cancellation() -> None:
+    def run_resident(resident: keelson.Resident[int]) -> None:
+        with pytest.raises(ZeroDivisionError):
+            resident.commit_step(lambda step: 1 / step.state)
+        with pytest.raises(keelson.FencedError):
+            resident.commit_step(lambda step: None)
+
+    feed = keelson.WorkflowType("feed", int)
+    feed.set_run(run_resident)
+    node = ScriptedNode(Registry({"feed": feed}, {}, {}))
+    (request,) = node.exchange_batches(tasks=[Task(id=1, kind=TASK_KIND_RUN, type="feed")]).step_requests
+    step = Task(id=2, kind=TASK_KIND_RESIDENT_STEP, type="feed", step_request_id=request.id)
+    (failure,) = node.exchange_batches(tasks=[step]).results
+    assert node.exchange_batches(step_outcomes=[StepOutcome(id=request.id, error=failure.error)]).step_requests
+    (result,) = node.exchange_batches(cancelled_ids=[1]).results
+    assert (result.id, result.error) == (1, "FencedError: the activation is fenced")
+
+
+def test_oversized_result_and_late_change_fail() -> None:
+    emitter, steps = keelson.WorkflowType("emitter", int), []
+
+    @emitter.handle
+    def emit_too_much(step: keelson.Step[int]) -> None:
+        steps.append(step)
+        step.emit("sink", bytes(8 << 20))
+
+    node = ScriptedNode(Registry({"emitter": emitter}, {}, {}))
+    (result,) = node.exchange_batches(tasks=[Task(id=1, type="emitter", method="emit_too_much")]).results
+    assert "the limit is" in result.error
+    with pytest.raises(RuntimeError, match="has ended"):
+        steps[0].emit("sink", 1)
+
+
+def test_pool_runs_jobs_that_wait_for_each_other() -> None:
+    pool, barrier = ThreadPool(), threading.Barrier(101)
+
+    def wait_for_others() -> None:
+        barrier.wait(TIMEOUT_SECONDS)
+
+    for _ in range(3):
+        for _ in range(100):
+            pool.submit_job(wait_for_others)
+        wait_for_others()
+
+
+def test_limiter_doubles_its_groups_and_isolates_steps() -> None:
+    limiter = ConcurrencyLimiter()
+    permits = [limiter.request_permit(1, may_never_end=index != 3) for index in range(8)]
+    groups = []
+    while running := [permit for permit in limiter._running[1] if permit.is_decided.is_set()]:
+        groups.append(sorted(map(permits.index, running)))
+        for permit in running:
+            limiter.release_permit(permit)
+    assert groups == [[0], [1, 2], [3], [4, 5, 6, 7]]
