@@ -8,3 +8,46 @@ One machine cannot show how their verdicts behave when processors differ by a fa
 there moves primaries or refuses calls under a load that the earlier code carried.
 
 Fifty machines are the smallest size with an earlier run to compare with. Ten processes on one machine passed the same phases first, without a failed call.
+
+## Results
+
+One run of `scale machine` at commit `b2247be0`: 50 machines of 2 cores in 10 racks, 1,410 ops/s and 2.5 GB each, and a timeout of 5 s. The managers had 2 cores too.
+The hosts were fuller than in the earlier run: the median machine lost 9 to 16% of its time to its host, and the worst 49 to 67%, against 3% and 14%. So latencies do not compare.
+
+| Phase | Earlier run | This run |
+|---|---|---|
+| 2,200 ops/s a node for 15 s: failed calls | 303 | 0, and 2 at 1,000 ops/s |
+| `steady`: failed calls; write p99 | 0 in 60 s; 44 ms | **69** in 90 s, 68 of them in the first 30 s; 157 ms |
+| Primaries after a rack's loss; with the leader | 0.51 s; 0.55 s | 0.57 s; 0.88 s |
+| Failed calls in those two phases | | **42**, none of them affected by the fault; 0 |
+| Upgrade: duration; failed calls | 102 s; 0 | 274 s; **66** |
+| Primaries after the split's heal; failed calls in the next 5 s, and later | 1.8 s; 11,025 and 0 | 0.87 s; 23,143 and 0 |
+| Repair: duration; failed calls; p99, times the usual | 69 s; 0; 2.7 | 72 s; **5,128**; 2.7 |
+
+No answer was wrong, no history had a violation, and the ledger was exact. No healthy node was declared dead in the three phases that count such verdicts.
+
+Balancing did what it was built for. Every change of a weight that was read named the CPU, and the errors of `steady` ended once the worst node had the weight 0.
+It needs about 10 s, though, and the host's interference moves from machine to machine.
+
+## Calls were refused long before their timeout
+
+Outside the split, every printed error was the client's own refusal behind a queue that was 625 ms old, an eighth of the timeout. Until the repair, no call that was sent took 2 s.
+The rule bounds the backlog of a lasting overload, but a starved machine fills that queue for one or two seconds at a time.
+
+| Option | Result |
+|---|---|
+| Always wait for half of the timeout | In the model of a link, calls still failed over 3 s after an overload had ended, in 5 of 8 cases |
+| Newest first, once the queue is old | Not built. After a stall of 1 s, with 30% of spare capacity, the oldest calls would wait for 4 s |
+| **Refuse early only after a call has waited for half of its timeout in vain** (`retry.WaitPolicy`) | Chosen. The model's recovery tests pass unchanged, and a step of the round trip to 500 ms no longer fails calls |
+
+Both rules then ran at the same time against the same servers, each in 25 generators, at 2,200 ops/s a node on 0.7 GB, so that the hosts' noise was equal for both:
+
+| Three phases of 40 s, with 2.2 million calls for each rule | Earlier rule | `WaitPolicy` |
+|---|---|---|
+| Failed calls | 171, 347, 140 | 0, 0, 0 |
+| Calls that succeeded after more than 2 s | 13, 0, 0 | 8, 11, 2 |
+
+The cost is that the first calls of a lasting overload fail after half of their timeout instead of at once. The comparison favors the new rule slightly, because the other half's refusals relieved the nodes.
+The repair was not repeated. Its errors named machines that were short of CPU time before it began, so copies must yield on such a node.
+
+The two runs took 51 core-hours.
