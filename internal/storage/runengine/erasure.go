@@ -22,6 +22,8 @@ const maxHoleCount = 1024
 // erasureState is guarded by Engine.mutex.
 type erasureState struct {
 	deletionCount uint64
+	// retiredCount is the number of retired partitions. They keep the rows that their children delete.
+	retiredCount int
 	// files holds the listed files until their deletion.
 	files map[uint64]*dataFile
 	// existingFiles holds all files. A writer can extend one in which no current version has a segment.
@@ -80,7 +82,7 @@ func (e *Engine) GetErasureStatus() partition.ErasureStatus {
 	defer e.mutex.Unlock()
 	return partition.ErasureStatus{
 		DeletionCount: e.erasure.deletionCount,
-		IsPending:     len(e.erasure.files) > 0 || e.syncer.manifest.needsErasure.Load(),
+		IsPending:     len(e.erasure.files)+e.erasure.retiredCount > 0 || e.syncer.manifest.needsErasure.Load(),
 	}
 }
 

@@ -69,6 +69,7 @@ type partitionModel struct {
 	durableIndex int
 	damaged      keys.RangeSet
 	horizon      partition.Horizon
+	isRetired    bool
 }
 
 func (m *partitionModel) getRows() rowMap { return m.states[len(m.states)-1] }
@@ -272,8 +273,11 @@ func (f *fixture) commitChanges(modelChanges ...modelChange) bool {
 			remaining = remaining.Remove(keyRange)
 		}
 		progress := &wire.Progress{AppliedIndex: uint64(len(change.model.states)), DamagedRanges: wire.EncodeKeyRanges(remaining)}
-		progress.ExpiryHorizon = change.computeHorizon()
+		progress.ExpiryHorizon, progress.IsRetired = change.computeHorizon(), change.model.isRetired
 		change.Partition, change.Rows = change.model.id, slices.Values(change.encodeRows())
+		if change.Clone != nil {
+			change.Rows = nil // The puts are the expected ones.
+		}
 		change.Progress, _ = progress.MarshalVT()
 		changes, damaged = append(changes, change.Change), append(damaged, remaining)
 	}

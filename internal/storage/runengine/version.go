@@ -224,6 +224,11 @@ func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []b
 		e.reviewFileLocked(removed.extent.file)
 	}
 	p.current = next
+	if next.isRetired && !previous.isRetired {
+		e.erasure.retiredCount++
+	} else if previous.isRetired && !next.isRetired {
+		e.erasure.retiredCount--
+	}
 	e.scheduleExpiryLocked(p)
 	e.statistics.runCount.Add(int64(len(runs) - len(previous.runs)))
 	e.behindCount.Add(countCrossing(len(previous.runs), len(runs), behindRunCount))

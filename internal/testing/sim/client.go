@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -70,11 +73,45 @@ type call struct {
 	finish func(response *wire.Response, isUncertain bool)
 }
 
+// getLayout returns that of the default table.
+func (w *world) getLayout() layout.Layout { return layout.New(uint32(w.partitionCount)) }
+
+// findPartition returns the true leaf of a key in the default table.
 func (w *world) findPartition(partitionKey string) id.Partition {
-	return id.MakePartition(w.oracle.partitions[0].id.GetTable(), layout.New(uint32(w.partitionCount)).FindKey(partitionKey))
+	table, hash := w.oracle.partitions[0].id.GetTable(), layout.HashKey(partitionKey)
+	index := w.getLayout().FindAtDepth(hash, 0)
+	for w.oracle.records[id.MakePartition(table, index)].isSplit() {
+		index = w.getLayout().FindChild(index, hash)
+	}
+	return id.MakePartition(table, index)
 }
 
-// startCall sends request to the partition in request.Partition, and retries until timeout.
+// chooseLeafIndex returns a random leaf of the default table.
+func (w *world) chooseLeafIndex() uint32 {
+	if len(w.oracle.partitions) <= w.partitionCount {
+		return uint32(w.random.IntN(w.partitionCount))
+	}
+	return chooseValue(w.random, w.oracle.partitions...).id.GetIndex()
+}
+
+// findPartitionKey returns "" for a request that names none.
+func findPartitionKey(request *wire.Request) string {
+	var purge keelsonv1.PurgeRequest
+	if request.Workflow.GetMethod() == workflowcore.MethodPurge {
+		mustSucceed(purge.UnmarshalVT(request.Workflow.Body))
+	}
+	return cmp.Or(request.Get.GetPartitionKey(), request.Scan.GetPartitionKey(), request.Write.GetPartitionKey(), request.Call.GetId(),
+		request.Send.GetId(), purge.PartitionKey)
+}
+
+// routeRequest addresses request to the leaf that holds its key according to leaves, which may be outdated or empty.
+func routeRequest(request *wire.Request, partitionKey string, leaves layout.Leaves) {
+	if partitionKey != "" && leaves.Count() > 0 {
+		request.Partition = uint64(id.MakePartition(id.Partition(request.Partition).GetTable(), leaves.FindKey(partitionKey)))
+	}
+}
+
+// startCall sends request to the table in request.Partition, and retries until timeout.
 func (c *client) startCall(request *wire.Request, timeout time.Duration, finish func(response *wire.Response, isUncertain bool)) {
 	started := &call{client: c, request: request, deadline: c.world.now + timeout, finish: finish}
 	c.lastSequence++
@@ -94,6 +131,7 @@ func (c *call) completeCall(response *wire.Response, isUncertain bool) {
 func (c *call) sendAttempt(hasPrimaryFailed bool) {
 	w := c.client.world
 	sender := c.client
+	routeRequest(c.request, findPartitionKey(c.request), sender.router.GetLeaves(id.Partition(c.request.Partition).GetTable()))
 	partitionID := id.Partition(c.request.Partition)
 	if w.now >= c.deadline {
 		c.completeCall(nil, c.operation.IsUncertain())
@@ -126,6 +164,9 @@ func (c *call) handleResponse(response *wire.Response) {
 	switch action := c.operation.HandleResponse(response, sender.getWallTime()); {
 	case action == retry.Finish || action == retry.FinishUnknown:
 		c.completeCall(response, action == retry.FinishUnknown)
+	case response.IsSplit && sender.router.ApplySplitHint(id.Partition(c.request.Partition)):
+		sender.world.counters["path: client followed a split"]++
+		c.sendAttempt(false)
 	case action == retry.RetryNow || action == retry.Relocate && sender.router.ApplyHint(id.Partition(c.request.Partition), response.Primary):
 		c.sendAttempt(false)
 	default:

@@ -21,7 +21,7 @@ func setUpDiscards(w *world) {
 	isEnabled := w.isSelected("damage") && w.drawChance(0.5)
 	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) {
 		if isEnabled && strings.Contains(strings.Join(status.Warnings, " "), "discard-lost") {
-			w.discards.requestDiscard(w.random.IntN(w.partitionCount))
+			w.discards.requestDiscard(int(w.chooseLeafIndex()))
 		}
 	})
 	w.hooks.onCommand.subscribe(func(event commandEvent) {
@@ -57,7 +57,9 @@ func (o *discardOperator) isKeyDiscarded(partitionKey string) bool {
 	partitionID := o.world.findPartition(partitionKey)
 	prefixes := [][]byte{
 		keys.AppendKeyPrefix(nil, partitionID.GetTable(), partitionKey, keys.KindItem),
-		keys.AppendPartitionPrefix(nil, o.world.findOwnArea(partitionID), keys.KindSession),
+	}
+	for record := o.world.oracle.getPartition(partitionID); record != nil; record = record.parent {
+		prefixes = append(prefixes, keys.AppendPartitionPrefix(nil, o.world.findOwnArea(record.id), keys.KindSession))
 	}
 	return slices.ContainsFunc(prefixes, func(prefix []byte) bool {
 		// Without its last byte, a prefix covers all kinds.

@@ -18,6 +18,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -353,6 +354,35 @@ func (s *shardStore) InstallExtent(partitionID id.Partition, keyRange keys.Range
 	batch := append(makeRangeDeletion(keyRange), run.DecodePortable(extent)...)
 	s.database.recordCall(partitionID, progress, batch)
 	s.database.observeWrite(partitionID, batch, isEntry)
+}
+
+// pinnedRows is a partition.PinnedRows with the model's rows.
+type pinnedRows struct {
+	partition.PinnedRows
+	rows    memstore.Rows
+	garbled keys.RangeSet
+	// damageSequence is the latest loss that garbled accounts for.
+	damageSequence uint64
+}
+
+func (s *shardStore) PinRows(partitionID id.Partition, progress *wire.Progress) partition.PinnedRows {
+	d := s.database
+	pinned := s.Shard.PinRows(partitionID, progress)
+	d.recordCall(partitionID, progress)
+	d.observeWrite(partitionID, nil, false)
+	return pinnedRows{pinned, d.data.getRows(partitionID).Clone(), d.data.partitions[partitionID].garbled, d.markedSequence}
+}
+
+func (s *shardStore) InstallClone(
+	partitionID id.Partition, keyRange keys.Range, source partition.PinnedRows, cloned keys.RangeSet, progress *wire.Progress,
+) {
+	d, pinned := s.database, source.(pinnedRows)
+	s.Shard.InstallClone(partitionID, keyRange, pinned.PinnedRows, cloned, progress)
+	d.node.world.counters["path: child cloned"]++
+	d.recordCall(partitionID, progress, makeRangeDeletion(keyRange), pinned.rows.ListPuts(cloned))
+	lost, _ := d.damage.GetRanges(pinned.damageSequence)
+	d.data.markGarbled(partitionID, addRanges(pinned.garbled, lost).Intersect(cloned)...)
+	d.observeWrite(partitionID, nil, false)
 }
 
 func (s *shardStore) SaveProgress(partitionID id.Partition, progress *wire.Progress) {

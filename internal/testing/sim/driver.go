@@ -148,6 +148,9 @@ func (d nodeDriver) Send(to id.Node, _ wire.TrafficClass, message *wire.PeerMess
 		return false
 	}
 	w.counters[messageCounterNames[int32(message.Type)]]++
+	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST {
+		getState[splitOracle](w).checkChunkRequest(d.node, message)
+	}
 	receiver := w.nodesByID[to]
 	sender := partition.Peer{Node: d.id, Store: d.storeID}
 	position := d.syncLoop.getDurableEnd(id.Partition(message.Partition))

@@ -39,11 +39,15 @@ func setUpBackups(w *world) {
 		w.workerCount = max(w.workerCount, 1)
 	}
 	if isFocused || w.isSelected("backup") && w.drawChance(0.3) {
+		startBackup := func(record *partitionRecord) {
+			backup := &partitionBackup{world: w, record: record, stepDelay: w.drawTailDelay(100*time.Millisecond) + 10*time.Millisecond}
+			backup.runStep()
+		}
 		w.hooks.onFaultsStart.subscribe(func(*world) {
 			for _, record := range w.oracle.partitions {
-				backup := &partitionBackup{world: w, record: record, stepDelay: w.drawTailDelay(100*time.Millisecond) + 10*time.Millisecond}
-				backup.runStep()
+				startBackup(record)
 			}
+			w.hooks.onChild.subscribe(func(child *partitionRecord) { w.runAfter(0, func() { startBackup(child) }) })
 		})
 	}
 }
@@ -99,6 +103,9 @@ func proposeExtent(w *world, tableID id.Table, partitionCount uint32) {
 	const sortKeyCount, maxValueBytes = 16, 1 << 10
 	partitionKey := fmt.Sprint("restored-", w.random.IntN(activeKeyCount))
 	partitionID := id.MakePartition(tableID, layout.New(partitionCount).FindKey(partitionKey))
+	if tableID == w.oracle.partitions[0].id.GetTable() {
+		partitionID = w.findPartition(partitionKey)
+	}
 	makeKey := func(sortKey int) []byte {
 		return append(keys.AppendKeyPrefix(nil, tableID, partitionKey, keys.KindItem), byte('a'+sortKey))
 	}

@@ -41,7 +41,7 @@ func armPowerLossAfterCheckpoint(i *injector) bool {
 func checkLogRelease(n *node) {
 	w := n.world
 	log := n.device.log
-	for _, record := range w.oracle.partitions {
+	for _, record := range w.oracle.allPartitions {
 		var end id.Position
 		for _, written := range w.oracle.getStore(n.storeID).getReplica(record.id).promises {
 			if written.end <= log.GetDurable() {

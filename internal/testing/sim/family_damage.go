@@ -132,7 +132,7 @@ func (f *damageFaults) hasVoterWithDetectedDamage(record *partitionRecord) bool 
 
 // findKeyRange returns an empty range for a partition outside the default table.
 func (w *world) findKeyRange(partitionID id.Partition) keys.Range {
-	if !slices.Contains(w.oracle.partitions, w.oracle.getPartition(partitionID)) {
+	if !w.oracle.isDefault(w.oracle.getPartition(partitionID)) {
 		return keys.Range{}
 	}
 	return keys.MakePartitionRange(partitionID, layout.New(uint32(w.partitionCount)))
@@ -227,13 +227,13 @@ func (f *damageFaults) admitDamage(target *node, lost keys.RangeSet) bool {
 
 // requestNeedlessDiscard relies on observeDiscard to refuse the loss of a range that a replica still has.
 func requestNeedlessDiscard(i *injector) bool {
-	i.world.discards.requestDiscard(i.world.random.IntN(i.world.partitionCount))
+	i.world.discards.requestDiscard(int(i.world.chooseLeafIndex()))
 	return true
 }
 
 // checkQuarantineDeletion requires that the durable data of the node's replicas no longer needs the quarantined files.
 func (n *node) checkQuarantineDeletion() {
-	for _, record := range n.world.oracle.partitions {
+	for _, record := range n.world.oracle.allPartitions {
 		held := getState[deletionOracle](n.world).copies[copyKey{n.storeID, record.id}]
 		if held != nil && !held.isTombstone && slices.ContainsFunc(n.data.listPossibleStates(record.id), func(state storedPartition) bool { return len(state.garbled) > 0 }) {
 			n.world.reportViolation("needed copy deleted: %s deletes its quarantined files, but partition %v is not repaired on its disk", n.name, record.id)

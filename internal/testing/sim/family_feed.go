@@ -208,7 +208,7 @@ func (o *feedOracle) checkChange(key subscribedKey, change *keelsonv1.Change) {
 
 // isForked reports whether the key's partition has had two histories, through a forced recovery or an undetectable rollback.
 func (o *feedOracle) isForked(key subscribedKey) bool {
-	return slices.ContainsFunc(o.world.oracle.partitions, func(record *partitionRecord) bool {
+	return slices.ContainsFunc(o.world.oracle.allPartitions, func(record *partitionRecord) bool {
 		return record.forks.firstNumber != 0 && o.holdsKey(record, key)
 	})
 }

@@ -38,7 +38,7 @@ func setUpSettings(w *world) {
 		if command := event.command; command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE {
 			table := proto.CloneOf(command.Configuration.Table)
 			state.tablesByTerm[termID{id.Partition(command.Partition), id.ConfigurationNumber(command.Number)}] = table
-			state.hasSettings = state.hasSettings || table.Settings != nil
+			state.hasSettings = state.hasSettings || table.Settings.GetNodeOperationsPerSecond() != 0
 		}
 	})
 	w.hooks.onCommit.subscribe(func(event commitEvent) { state.checkEntry(w, event) })
@@ -88,7 +88,8 @@ func (s *settingsState) checkEntry(w *world, event commitEvent) {
 // pollTable checks a listing, and resumes the workflows after the faults.
 func (s *settingsState) pollTable(w *world) {
 	var lastIndexes []id.Index
-	for _, record := range w.oracle.partitions {
+	leaves := slices.Clone(w.oracle.partitions)
+	for _, record := range leaves {
 		lastIndexes = append(lastIndexes, record.lastIndex)
 	}
 	w.operator.callAdmin("ListTables", &keelsonv1.ListTablesRequest{}, func(body []byte) {
@@ -104,8 +105,8 @@ func (s *settingsState) pollTable(w *world) {
 		}
 		s.isResumed = info.PartitionsUpdating == 0 && !info.Settings.GetWorkflowsPaused()
 		for partitionIndex, lastIndex := range lastIndexes {
-			if info.PartitionsUpdating == 0 && proto.Size(info.Settings) > 0 {
-				s.checkSettingsInForce(w, w.oracle.partitions[partitionIndex], lastIndex, info.Settings)
+			if info.PartitionsUpdating == 0 && proto.Size(info.Settings) > 0 && !leaves[partitionIndex].isSplit() {
+				s.checkSettingsInForce(w, leaves[partitionIndex], lastIndex, info.Settings)
 			}
 		}
 	})

@@ -78,7 +78,7 @@ func (w *world) needsForcedDrop() bool {
 	for _, record := range w.oracle.records {
 		// The oracle learns the voters from the first promotion.
 		mayHaveLostVoters := len(record.configurations) == 0 || w.hasLostQuorum(record) || w.hasQuarantinedVoter(record)
-		if mayHaveLostVoters && !slices.Contains(w.oracle.partitions, record) {
+		if mayHaveLostVoters && !w.oracle.isDefault(record) {
 			return true
 		}
 	}

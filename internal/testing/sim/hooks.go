@@ -21,6 +21,8 @@ type hooks struct {
 	onStoreWrite hook[replicaQuery]
 	// onCommit follows the first application of each entry of a true history.
 	onCommit hook[commitEvent]
+	// onChild follows the manager's first command for the children of a split, once for each.
+	onChild hook[*partitionRecord]
 	// onDeletion precedes the check of each tombstone, overwritten replica and deleted store.
 	onDeletion hook[deletion]
 	onRecord   hook[recordEvent]

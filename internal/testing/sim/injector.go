@@ -218,13 +218,15 @@ func (i *injector) transferLeadership() bool {
 
 // observeCommand and observeResponse aim faults at the steps of a reconfiguration, which last only milliseconds.
 func (i *injector) observeCommand(leader *managerMachine, receiver *node, command *wire.ReplicaCommand) {
-	if command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE || command.Type == wire.CommandType_COMMAND_TYPE_FINALIZE {
+	if command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE || command.Type == wire.CommandType_COMMAND_TYPE_FINALIZE ||
+		command.Type == wire.CommandType_COMMAND_TYPE_SPLIT {
 		i.triggerFault(chooseValue(i.world.random, leader.machine, receiver.machine, receiver.machine))
 	}
 }
 
 func (i *injector) observeResponse(sender *node, response *wire.ReplicaResponse) {
-	if response.Type == wire.ResponseType_RESPONSE_TYPE_READY || response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED && i.world.drawChance(0.3) {
+	if response.Type == wire.ResponseType_RESPONSE_TYPE_READY || response.Type == wire.ResponseType_RESPONSE_TYPE_SPLIT_COMMITTED ||
+		response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED && i.world.drawChance(0.3) {
 		i.triggerFault(sender.machine)
 	}
 }

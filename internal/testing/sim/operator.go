@@ -102,7 +102,7 @@ func (o *operator) pollStatus() {
 
 func (o *operator) movePrimary() {
 	w := o.world
-	index := uint32(w.random.IntN(w.partitionCount))
+	index := w.chooseLeafIndex()
 	state := getState[placementState](w)
 	state.pinnedIndexes = append(state.pinnedIndexes, index)
 	o.callAdmin("MovePrimary", &keelsonv1.MovePrimaryRequest{

@@ -17,10 +17,11 @@ import (
 // oracle observes all machines and checks the invariants that clients cannot see, at the event that breaks them.
 type oracle struct {
 	world *world
-	// partitions holds the partitions of the default table, which is the first one. records also holds all others.
-	partitions []*partitionRecord
-	records    map[id.Partition]*partitionRecord
-	stores     map[id.Store]*storeRecord
+	// partitions holds the leaves of the default table, which is the first one, and allPartitions also its other partitions.
+	// records also holds those of all other tables.
+	partitions, allPartitions []*partitionRecord
+	records                   map[id.Partition]*partitionRecord
+	stores                    map[id.Store]*storeRecord
 }
 
 // partitionRecord is the true history of a partition.
@@ -38,6 +39,7 @@ type partitionRecord struct {
 	// primaries holds the numbers under which a replica has written a ConfigChange entry as the primary.
 	primaries map[id.ConfigurationNumber]bool
 	forks     forkHistory
+	splitHistory
 }
 
 type committedEntry struct {
@@ -99,8 +101,11 @@ func (o *oracle) getPartition(partitionID id.Partition) *partitionRecord {
 	if record == nil {
 		record = &partitionRecord{id: partitionID, entries: map[id.Index]committedEntry{}, primaries: map[id.ConfigurationNumber]bool{}}
 		o.records[partitionID] = record
-		if len(o.partitions) == 0 || o.partitions[0].id.GetTable() == partitionID.GetTable() {
-			o.partitions = append(o.partitions, record)
+		if len(o.allPartitions) == 0 || o.allPartitions[0].id.GetTable() == partitionID.GetTable() {
+			o.allPartitions = append(o.allPartitions, record)
+			if partitionID.GetIndex() < uint32(o.world.partitionCount) {
+				o.partitions = append(o.partitions, record)
+			}
 		}
 	}
 	return record
@@ -284,6 +289,7 @@ func hasMajority(members []*wire.Member, isCounted func(*wire.Member) bool) bool
 }
 
 func (o *oracle) observeCommand(command *wire.ReplicaCommand) {
+	getState[splitOracle](o.world).observeCommand(command)
 	record := o.getPartition(id.Partition(command.Partition))
 	index := slices.IndexFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number == command.Number })
 	switch {
@@ -373,8 +379,23 @@ func (r *partitionRecord) listVoterSets() (sets [][]*wire.Member) {
 
 // isTableFinalized reports whether each partition has completed a reconfiguration.
 func (o *oracle) isTableFinalized() bool {
-	return len(o.partitions) == o.world.partitionCount &&
+	return o.hasAllRoots() &&
 		!slices.ContainsFunc(o.partitions, func(record *partitionRecord) bool { return !record.isFinalized })
+}
+
+func (o *oracle) hasAllRoots() bool {
+	rootCount := 0
+	for _, record := range o.allPartitions {
+		if record.id.GetIndex() < uint32(o.world.partitionCount) {
+			rootCount++
+		}
+	}
+	return rootCount == o.world.partitionCount
+}
+
+// isDefault reports whether record belongs to the default table.
+func (o *oracle) isDefault(record *partitionRecord) bool {
+	return slices.Contains(o.allPartitions, record)
 }
 
 // hasDamagedVoter reports whether any partition still lists a damaged store.

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"strings"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -57,6 +58,15 @@ func makeCutOracle() cutOracle {
 func setUpCutOracle(w *world) {
 	o := getState[cutOracle](w)
 	*o = makeCutOracle()
+	w.hooks.onChild.subscribe(func(child *partitionRecord) {
+		// The child continues the epoch of its parent, whose latest mark is a position in its own history too.
+		o.epochs[child.id] = o.epochs[child.parent.id]
+		for position, epoch := range maps.Clone(o.marks) {
+			if position.partition == child.parent.id {
+				o.marks[logPosition{child.id, position.index}] = epoch
+			}
+		}
+	})
 	w.hooks.onCommit.subscribe(func(event commitEvent) {
 		if event.index != event.partition.lastIndex {
 			return
@@ -76,6 +86,7 @@ func decodeContent(storedMessage []byte) string {
 func (o *cutOracle) observeMutation(w *world, position logPosition, mutation partition.Mutation) {
 	kind, isPut := findKind(mutation.Key), mutation.Operation == partition.OperationPut
 	switch epoch := o.epochs[position.partition]; {
+	case keys.IsOwnRecord(mutation.Key) && isStagedRecord(w, position.partition, mutation.Key):
 	case isPut && record.IsCutMark(kind):
 		o.marks[position] = binary.BigEndian.Uint64(mutation.Value)
 		o.epochs[position.partition] = o.marks[position]

@@ -77,7 +77,7 @@ func setUpDeletionChecks(w *world) {
 	w.hooks.onStoreWrite.subscribe(o.sampleReplica)
 	w.hooks.onResponse.subscribe(func(event responseEvent) { o.samplePartition(id.Partition(event.response.Partition)) })
 	w.hooks.onActivation.subscribe(func(n *node) {
-		for _, record := range w.oracle.partitions {
+		for _, record := range w.oracle.allPartitions {
 			if held := o.copies[copyKey{n.storeID, record.id}]; held != nil && held.isRolledBack {
 				// Other records will take the position of the lost one.
 				held.creationEnd = math.MaxInt64
@@ -85,7 +85,7 @@ func setUpDeletionChecks(w *world) {
 		}
 	})
 	w.hooks.onNodeStart.subscribe(func(n *node) {
-		for _, record := range w.oracle.partitions {
+		for _, record := range w.oracle.allPartitions {
 			if held := o.copies[copyKey{n.storeID, record.id}]; held != nil {
 				held.isRolledBack = n.device.log.GetEnd() < held.creationEnd
 			}
@@ -163,7 +163,7 @@ func (o *deletionOracle) sampleReplica(query replicaQuery) {
 // checkStoreDeletion is called before a node deletes a store that it has set aside.
 func (w *world) checkStoreDeletion(n *node, store id.Store) {
 	o := getState[deletionOracle](w)
-	for _, record := range w.oracle.partitions {
+	for _, record := range w.oracle.allPartitions {
 		if held := o.copies[copyKey{store, record.id}]; held != nil && !held.isTombstone && !held.isRolledBack {
 			o.checkDeletion(deletion{n, store, record.id}, "deletes the quarantined store with")
 		}
@@ -174,7 +174,7 @@ func (o *deletionOracle) checkDeletion(deleted deletion, verb string) {
 	w := o.world
 	w.hooks.onDeletion.notify(deleted)
 	record := w.oracle.getPartition(deleted.partition)
-	if !slices.Contains(w.oracle.partitions, record) || w.hooks.permitsDeletion.isAnyTrue(deleted) {
+	if !w.oracle.isDefault(record) || w.hooks.permitsDeletion.isAnyTrue(deleted) {
 		return
 	}
 	replicaID := o.copies[copyKey{deleted.store, deleted.partition}].replica
@@ -187,6 +187,10 @@ func (o *deletionOracle) checkDeletion(deleted deletion, verb string) {
 // explainNeed returns why a partition may still need a replica, or "". An obsolete replica needs a majority of successors.
 // A quarantined one also needs every other voter to be intact, although a minority may lag by some entries.
 func (o *deletionOracle) explainNeed(record *partitionRecord, deleted deletion, replicaID id.Replica) string {
+	if record.isSplit() && o.haveChildrenReplaced(record) {
+		o.world.counters["path: deletion of a split's parent checked"]++
+		return ""
+	}
 	isDeleted := func(member *wire.Member) bool {
 		return id.Store(member.StoreId) == deleted.store && id.Replica(member.ReplicaId) == replicaID
 	}
@@ -224,4 +228,19 @@ func (o *deletionOracle) explainNeed(record *partitionRecord, deleted deletion, 
 		return ""
 	}
 	return fmt.Sprintf("no configuration since its removal at %v has had enough intact, complete replicas", removal.time)
+}
+
+// haveChildrenReplaced reports whether each child of parent has been split too, or has had a configuration whose voters have
+// all been intact. Until then the parent's replicas are copies of the children.
+func (o *deletionOracle) haveChildrenReplaced(parent *partitionRecord) bool {
+	return !slices.ContainsFunc(parent.children, func(child *partitionRecord) bool {
+		o.samplePartition(child.id)
+		isIncomplete := func(member *wire.Member) bool {
+			held := o.copies[copyKey{id.Store(member.StoreId), child.id}]
+			return held == nil || held.intactTimes[id.Replica(member.ReplicaId)] == 0
+		}
+		return !child.isSplit() && !slices.ContainsFunc(o.promotions[child.id], func(candidate promotion) bool {
+			return !slices.ContainsFunc(candidate.voters, isIncomplete)
+		})
+	})
 }

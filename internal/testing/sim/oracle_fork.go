@@ -115,7 +115,7 @@ func setUpForkChecks(w *world) {
 	w.hooks.onFinalHeal.subscribe(func(*world) { healTime = w.now })
 	w.hooks.onFinalCheck.subscribe(func(*world) {
 		o.checkSavedWrites()
-		for _, record := range w.oracle.partitions {
+		for _, record := range w.oracle.allPartitions {
 			w.runUntil(healTime+deposalTimeout-w.now, func() bool { return o.findStalePrimary(record) == nil })
 			if stale := o.findStalePrimary(record); stale != nil {
 				w.reportViolation("stale primary: %s still serves an abandoned history of partition %v in the healed cluster", stale.name, record.id)
@@ -135,7 +135,7 @@ func (o *forkOracle) startSampling() {
 func (o *forkOracle) sampleWorld() {
 	w := o.world
 	w.runAfter(forkSampleInterval, o.sampleWorld)
-	for _, record := range w.oracle.partitions {
+	for _, record := range w.oracle.allPartitions {
 		if o.findStalePrimary(record) != nil {
 			record.forks.staleTime = w.now + forkSampleInterval
 		}
@@ -364,7 +364,7 @@ func (o *forkOracle) checkChange(changed deletion, verb string) {
 		o.saved = append(o.saved, savedWrites{changed, protection.lostWrites})
 		return
 	}
-	if isProtected && !isCurrentAndDamaged && slices.Contains(w.oracle.partitions, w.oracle.getPartition(changed.partition)) && !w.hooks.permitsDeletion.isAnyTrue(changed) {
+	if isProtected && !isCurrentAndDamaged && w.oracle.isDefault(w.oracle.getPartition(changed.partition)) && !w.hooks.permitsDeletion.isAnyTrue(changed) {
 		w.reportViolation("abandoned copy lost: %s %s replica %d of partition %v, whose lost committed write is (%v, %d)",
 			changed.node.name, verb, protection.replica, changed.partition, protection.lost.number, protection.lost.index)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -140,8 +141,10 @@ func (o *historyOracle) mayBeForwardedTwice(operation checker.Operation) bool {
 // fork of its partition or may have reached a quorum that the fork has abandoned.
 func (o *historyOracle) isTouchedByLoss(partitionKey string, startTime time.Duration) bool {
 	w := o.world
-	forks := &w.oracle.getPartition(w.findPartition(partitionKey)).forks
-	return forks.firstNumber != 0 && startTime <= forks.staleTime || w.discards.isKeyDiscarded(partitionKey)
+	hash := layout.HashKey(partitionKey)
+	return w.discards.isKeyDiscarded(partitionKey) || slices.ContainsFunc(w.oracle.allPartitions, func(record *partitionRecord) bool {
+		return record.forks.firstNumber != 0 && startTime <= record.forks.staleTime && w.getLayout().HoldsHash(record.id.GetIndex(), hash)
+	})
 }
 
 func (o *historyOracle) isKeyUnrecoverable(partitionKey string) bool {

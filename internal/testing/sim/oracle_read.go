@@ -40,7 +40,7 @@ func (c *checkedCache) reportWrongRead(source string, err error) {
 
 func (c *checkedCache) checkRow(source string, key, value []byte, found bool) {
 	data := c.database.data
-	expected, exists := data.rows.Get(key)
+	expected, exists := data.getRows(c.partition).Get(key)
 	found = found && !c.isExpired(memstore.Row{Key: key, Value: value})
 	if (found != exists || found && !bytes.Equal(value, expected)) && !data.isGarbled(c.partition, keys.MakeKeyRange(key)) {
 		c.reportWrongRead(source, fmt.Errorf("the key %x has %.80q (found: %v), expected %.80q", key, value, found, expected))
@@ -50,7 +50,7 @@ func (c *checkedCache) checkRow(source string, key, value []byte, found bool) {
 // checkRange takes rows in key order.
 func (c *checkedCache) checkRange(source string, keyRange keys.Range, rows []memstore.Row) {
 	if data := c.database.data; !data.isGarbled(c.partition, keyRange) {
-		c.reportWrongRead(source, compareRows(slices.DeleteFunc(rows, c.isExpired), data.rows.List(keyRange)))
+		c.reportWrongRead(source, compareRows(slices.DeleteFunc(rows, c.isExpired), data.getRows(c.partition).List(keyRange)))
 	}
 }
 
@@ -206,7 +206,7 @@ func (r *checkedRead) listStates(covered keys.Range) (states map[string][][]byte
 
 // compareResult takes rows in key order.
 func (r *checkedRead) compareResult(rows []memstore.Row, covered keys.Range, hasSummaries bool) error {
-	model := r.cache.database.data.rows
+	model := r.cache.database.data.getRows(r.cache.partition)
 	states, garbled := r.listStates(covered)
 	// An absent row stands for each key that the result lacks and that exists or has existed.
 	returned := map[string]bool{}

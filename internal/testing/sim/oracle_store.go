@@ -105,7 +105,7 @@ func (m *storeModel) comparePartition(partitionID id.Partition, keyRange keys.Ra
 	arbitrary := addRanges(content.lost, findKnownDamage(stored, keyRange, content))
 	isArbitrary := func(row memstore.Row) bool { return arbitrary.Contains(row.Key) || stored.mayShowExpired(row) }
 	return compareRows(
-		slices.DeleteFunc(listPuts(content.rows[partitionID]), isArbitrary), slices.DeleteFunc(m.rows.List(keyRange), isArbitrary))
+		slices.DeleteFunc(listPuts(content.rows[partitionID]), isArbitrary), slices.DeleteFunc(m.getRows(partitionID).List(keyRange), isArbitrary))
 }
 
 // findKnownDamage returns the garbled ranges of which the next process learns at its start.

@@ -89,17 +89,20 @@ func (r *phaseRunner) checkLivenessWithMajority() {
 	w.healAll()
 	w.network.cutLinks(noDeadline, func(from, to *machine) bool { return slices.Contains(minority, from) != slices.Contains(minority, to) })
 
-	var waiting []*partitionRecord
+	// waitingKeys holds a key of each leaf, which can still be split.
+	var waitingKeys []string
 	isOver := false
 	for _, record := range w.oracle.partitions {
-		waiting = append(waiting, record)
-		r.probePartition(record.id, &isOver, func() {
+		var key string
+		key = r.probePartition(record.id, &isOver, func() {
 			w.counters["path: write accepted with a bare majority"]++
-			waiting = slices.DeleteFunc(waiting, func(other *partitionRecord) bool { return other == record })
+			waitingKeys = slices.DeleteFunc(waitingKeys, func(other string) bool { return other == key })
 		})
+		waitingKeys = append(waitingKeys, key)
 	}
 	findOverdue := func() int {
-		return slices.IndexFunc(waiting, func(record *partitionRecord) bool {
+		return slices.IndexFunc(waitingKeys, func(key string) bool {
+			record := w.oracle.getPartition(w.findPartition(key))
 			return w.hasQuorumIn(record, majority) && !w.hooks.waivesLiveness.isAnyTrue(livenessQuery{record, majority})
 		})
 	}
@@ -111,11 +114,12 @@ func (r *phaseRunner) checkLivenessWithMajority() {
 	start := w.now
 	w.runUntil(noDeadline, func() bool { return findOverdue() < 0 || w.now >= max(start, w.injector.lastExitTime)+primaryTimeout })
 	if findOverdue() >= 0 {
-		w.reportViolation("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v", waiting[findOverdue()].id, primaryTimeout)
+		w.reportViolation("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v",
+			w.findPartition(waitingKeys[findOverdue()]), primaryTimeout)
 	}
 	isOver = true
-	for _, record := range waiting {
-		if w.hasQuorumIn(record, majority) {
+	for _, key := range waitingKeys {
+		if w.hasQuorumIn(w.oracle.getPartition(w.findPartition(key)), majority) {
 			w.counters["path: liveness waived with a bare majority"]++
 		}
 	}
@@ -128,7 +132,7 @@ func (w *world) isManagerServing() bool {
 }
 
 // probePartition repeats a write until it succeeds or isOver is set.
-func (r *phaseRunner) probePartition(partitionID id.Partition, isOver *bool, onSuccess func()) {
+func (r *phaseRunner) probePartition(partitionID id.Partition, isOver *bool, onSuccess func()) (partitionKey string) {
 	w := r.world
 	key := &keyState{}
 	for suffix := 0; key.name == "" || w.findPartition(key.name) != partitionID; suffix++ {
@@ -149,6 +153,7 @@ func (r *phaseRunner) probePartition(partitionID id.Partition, isOver *bool, onS
 		})
 	}
 	sendWrite()
+	return key.name
 }
 
 func listsStore(voters []*wire.Member, store id.Store) bool {
@@ -247,7 +252,7 @@ func (r *phaseRunner) countUnrecoverablePartitions() (count int) {
 // isRepaired reports whether a status shows full redundancy, apart from the unrecoverable partitions.
 func (r *phaseRunner) isRepaired(status *keelsonv1.GetStatusResponse) bool {
 	lostCount := uint32(r.countUnrecoverablePartitions())
-	return int(status.PartitionCount) == r.world.partitionCount && !status.RebuildRequired && status.NodesDown == 0 &&
+	return int(status.PartitionCount) == max(len(r.world.oracle.partitions), r.world.partitionCount) && !status.RebuildRequired && status.NodesDown == 0 &&
 		max(status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated, status.PartitionsRebuilding) <= lostCount
 }
 
@@ -268,7 +273,7 @@ func (r *phaseRunner) waitForRepair() {
 				operator.undrainNode(drained)
 			}
 		}
-		if r.countUnrecoverablePartitions() == w.partitionCount {
+		if r.countUnrecoverablePartitions() == max(len(w.oracle.partitions), w.partitionCount) {
 			// Nothing needs to recover, but the cluster gets the time to do harm.
 			return w.now > start+observationTime
 		}

@@ -60,7 +60,7 @@ func (o *quarantineOracle) observeRecord(event recordEvent) {
 	if state.Quarantine != nil && !o.quarantined[key] {
 		w.counters["path: replica quarantined"]++
 		o.hasQuarantined[key.partition] = true
-		if !w.oracle.getPartition(key.partition).forks.permitsQuarantine() {
+		if !w.oracle.getPartition(key.partition).forks.permitsQuarantine() && !isAbandonedByDescendant(w, key.partition, state.Quarantine) {
 			w.reportViolation("quarantine without a cause: %s set its replica of partition %v aside for %v", event.node.name, key.partition, state.Quarantine)
 		}
 	}
@@ -90,7 +90,7 @@ func (o *quarantineOracle) deleteBlockers(status *keelsonv1.GetStatusResponse) {
 			if !entry.BlocksRepair {
 				continue
 			}
-			for _, record := range w.oracle.partitions {
+			for _, record := range w.oracle.allPartitions {
 				if entry.Table == "default" && record.id.GetIndex() == entry.Partition {
 					o.deletable[copyKey{w.nodesByID[id.HashNodeName(entry.Node)].storeID, record.id}] = true
 				}

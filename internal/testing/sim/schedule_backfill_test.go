@@ -78,13 +78,13 @@ func TestForcedRecoveryKeepsRowsOfVoterWithGap(t *testing.T) {
 	runWithGap(t, func(s *script, lagging *node) {
 		s.stopNodes(s.primary)
 		record := s.oracle.partitions[0]
-		rowCount := len(lagging.data.rows.List(s.findKeyRange(record.id)))
+		rowCount := len(lagging.data.getRows(s.getPartitionID()).List(s.findKeyRange(record.id)))
 		for deadline := s.now + primaryTimeout; record.forks.firstNumber == 0 && s.now < deadline; {
 			s.recoveries.requestRecovery(record, "", false)
 			s.runFor(statusInterval)
 		}
 		s.commitWrite()
-		if actual := len(lagging.data.rows.List(s.findKeyRange(record.id))); rowCount == 0 || actual <= rowCount {
+		if actual := len(lagging.data.getRows(s.getPartitionID()).List(s.findKeyRange(record.id))); rowCount == 0 || actual <= rowCount {
 			s.reportViolation("%s has %d rows after the recovery and a write, and had %d", lagging.name, actual, rowCount)
 		}
 	})

@@ -24,7 +24,7 @@ func (s *script) damageRange(keyRange keys.Range, nodes ...*node) {
 		s.writeTrace("%s loses the range %v", target.name, keyRange)
 		// A row that does not belong there shows through, as from an older run.
 		var batch partition.Batch
-		if rows := target.data.rows.List(keyRange); len(rows) > 1 {
+		if rows := target.data.getRows(s.getPartitionID()).List(keyRange); len(rows) > 1 {
 			batch.Put(rows[0].Key, rows[1].Value)
 		}
 		target.overwriteRange(s.getPartitionID(), keyRange, batch, target.data.partitions[s.getPartitionID()].progress, keyRange)

@@ -19,7 +19,7 @@ func TestOlderItemsOfRebuiltVoterCanBeKept(t *testing.T) {
 		p.retentionBytes = 32 << 10
 	}, func(s *script) {
 		lagging, keyRange := s.secondaries[0], s.writeUnrecordedItem()
-		expected := bytes.Clone(lagging.data.rows.List(keyRange)[0].Value)
+		expected := bytes.Clone(lagging.data.getRows(s.getPartitionID()).List(keyRange)[0].Value)
 		// The next entry records the commit of the item, so the replica applies it again after its restart.
 		s.commitWrite()
 		s.runFor(time.Second)
@@ -55,7 +55,7 @@ func (s *script) requireItemAfterDiscard(lagging *node, keyRange keys.Range, exp
 	}, func() bool { return isDiscarded })
 	s.waitForDamageRepair(s.nodes...)
 	for _, voter := range s.nodes {
-		if rows := voter.data.rows.List(keyRange); len(rows) != 1 || !bytes.Equal(rows[0].Value, expected) {
+		if rows := voter.data.getRows(s.getPartitionID()).List(keyRange); len(rows) != 1 || !bytes.Equal(rows[0].Value, expected) {
 			s.reportViolation("needed copy deleted: %s has the rows %v, expected the older item of %s", voter.name, rows, lagging.name)
 		}
 	}

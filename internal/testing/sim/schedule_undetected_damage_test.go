@@ -82,7 +82,7 @@ func TestObsoleteReplicaRecoversLostRange(t *testing.T) {
 		s.repeatUntil("the replaced voter is the primary", func() { s.recoveries.requestRecovery(s.oracle.partitions[0], replaced.name, false) },
 			func() bool { return s.findLatestPrimary() == replaced })
 		s.commitWrite()
-		if rows := replaced.data.rows.List(keyRange); len(rows) != 1 {
+		if rows := replaced.data.getRows(s.getPartitionID()).List(keyRange); len(rows) != 1 {
 			s.reportViolation("needed copy deleted: %s has the rows %v, expected one item", replaced.name, rows)
 		}
 	})
@@ -95,7 +95,7 @@ func TestRebuildInPlaceKeepsItemsWithUndetectedDamageElsewhere(t *testing.T) {
 		p.retentionBytes = 32 << 10
 	}, func(s *script) {
 		lagging, keyRange := s.secondaries[0], s.writeUnrecordedItem()
-		expected := bytes.Clone(lagging.data.rows.List(keyRange)[0].Value)
+		expected := bytes.Clone(lagging.data.getRows(s.getPartitionID()).List(keyRange)[0].Value)
 		s.commitWrite()
 		s.runFor(time.Second)
 		s.stopNodes(lagging)

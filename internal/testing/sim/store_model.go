@@ -15,7 +15,8 @@ import (
 
 // storeModel is what a node's store must contain after the calls that it has received. No node reads from it.
 type storeModel struct {
-	rows       memstore.Rows
+	// rows holds those of each partition, because the keys of a split's parent overlap its children's.
+	rows       map[id.Partition]memstore.Rows
 	partitions map[id.Partition]storedPartition
 	// unflushed holds the calls that a crash may undo, oldest first.
 	unflushed    []modelCall
@@ -46,12 +47,22 @@ type modelCall struct {
 }
 
 func newStoreModel() storeModel {
-	return storeModel{rows: memstore.NewRows(), partitions: map[id.Partition]storedPartition{}}
+	return storeModel{rows: map[id.Partition]memstore.Rows{}, partitions: map[id.Partition]storedPartition{}}
 }
 
 func (m storeModel) cloneModel() storeModel {
-	m.rows, m.partitions, m.unflushed = m.rows.Clone(), maps.Clone(m.partitions), slices.Clone(m.unflushed)
+	m.rows, m.partitions, m.unflushed = maps.Clone(m.rows), maps.Clone(m.partitions), slices.Clone(m.unflushed)
+	for partitionID, rows := range m.rows {
+		m.rows[partitionID] = rows.Clone()
+	}
 	return m
+}
+
+func (m *storeModel) getRows(partitionID id.Partition) memstore.Rows {
+	if _, exists := m.rows[partitionID]; !exists {
+		m.rows[partitionID] = memstore.NewRows()
+	}
+	return m.rows[partitionID]
 }
 
 func computeRowHash(row memstore.Row) uint64 {
@@ -68,7 +79,7 @@ func (m *storeModel) writeBatches(partitionID id.Partition, progress *wire.Progr
 	next := storedPartition{progress: cloneProgress(progress), digest: call.previous.digest, garbled: call.previous.garbled}
 	next.uncovered = call.previous.uncovered
 	for _, batch := range batches {
-		m.rows.ApplyBatch(batch, func(previous, row memstore.Row) {
+		m.getRows(partitionID).ApplyBatch(batch, func(previous, row memstore.Row) {
 			next.digest += computeRowHash(row) - computeRowHash(previous)
 			call.previousRows = append(call.previousRows, previous)
 		})
@@ -92,7 +103,7 @@ func (m *storeModel) undoLastCall(partitionID id.Partition) bool {
 		}
 		m.partitions[partitionID] = call.previous
 		for _, row := range slices.Backward(call.previousRows) {
-			m.rows.Set(row)
+			m.getRows(partitionID).Set(row)
 		}
 		m.unflushed = slices.Delete(m.unflushed, index, index+1)
 		return true

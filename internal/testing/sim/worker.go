@@ -212,11 +212,12 @@ func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer 
 	w.historyOracle.recordTransfer(transfer)
 	o.process.runAfter(handlerTimeout, func() { finish(&wire.TransferResponse{Error: "timeout"}) })
 	partitionID := w.findPartition(transfer.Id)
-	route, _ := o.agent.GetRouting().GetRoute(partitionID)
+	request := &wire.Request{Partition: uint64(partitionID), Workflow: &wire.Invocation{Method: workflowcore.MethodTransfer, Body: mustMarshal(transfer)}}
+	routeRequest(request, transfer.Id, o.agent.GetRouting().GetLeaves(partitionID.GetTable()))
+	route, _ := o.agent.GetRouting().GetRoute(id.Partition(request.Partition))
 	if route.Primary == id.Node(0) {
 		return
 	}
-	request := &wire.Request{Partition: uint64(partitionID), Workflow: &wire.Invocation{Method: workflowcore.MethodTransfer, Body: mustMarshal(transfer)}}
 	w.nodesByID[route.Primary].sendRequest(o.machine, request, func(response *wire.Response) {
 		result := &wire.TransferResponse{}
 		mustSucceed(result.UnmarshalVT(response.Body))

@@ -168,6 +168,9 @@ func (l *workload) executeRequest(c *client, key *keyState, operation *checker.O
 	}
 	c.startCall(request, operationTimeout, func(response *wire.Response, isUncertain bool) {
 		operation.End = w.now
+		if request.Send == nil {
+			operation.Partition = id.Partition(request.Partition) // The versions of siblings have no order.
+		}
 		switch {
 		case isUncertain:
 			operation.Outcome = checker.OutcomeUnknown
