@@ -16,7 +16,8 @@ const defaultWorkflowCount = 8
 // Load is a recorded load on a cluster.
 type Load struct {
 	*verify.Load
-	cluster *Cluster
+	cluster   *Cluster
+	tableName string
 }
 
 // StartLoad is StartTableLoad for the table "default".
@@ -41,7 +42,7 @@ func (c *Cluster) StartTableLoad(tableName string, options verify.Options, clien
 	if len(clients) == 0 {
 		clients = []verify.Client{c.NewLoadClient(nil), c.NewLoadClient(nil)}
 	}
-	load := &Load{verify.StartLoad(clients, table, options), c}
+	load := &Load{verify.StartLoad(clients, table, options), c, tableName}
 	c.t.Cleanup(load.Stop)
 	c.Logf("start a load")
 	load.WaitForProgress()
@@ -71,6 +72,9 @@ func (l *Load) Check() *checker.History {
 	ctx, cancel := context.WithTimeout(c.t.Context(), RecoveryTimeout)
 	defer cancel()
 	history, finishErr := l.Finish(ctx, filepath.Join(c.Directory, "billing-*.jsonl"))
+	if table, _, err := verify.FetchTable(ctx, c.NewClient(), l.tableName); err == nil {
+		table.AssignPartitions(history)
+	}
 	var logErr error
 	history.Primaries, logErr = verify.ReadPrimaries(filepath.Join(c.Directory, "node-*.log"))
 	if logErr == nil && len(history.Primaries) == 0 {

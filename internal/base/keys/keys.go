@@ -42,10 +42,11 @@ type Range struct{ Start, End []byte }
 
 // MakePartitionRange returns the range of all keys of a partition of a table with the layout tableLayout.
 func MakePartitionRange(partition id.Partition, tableLayout layout.Layout) Range {
-	return makeHashRange(partition.GetTable(), tableLayout.GetRange(partition.GetIndex()))
+	return MakeHashRange(partition.GetTable(), tableLayout.GetRange(partition.GetIndex()))
 }
 
-func makeHashRange(table id.Table, hashes layout.HashRange) Range {
+// MakeHashRange returns the range of the keys of table with the given hashes.
+func MakeHashRange(table id.Table, hashes layout.HashRange) Range {
 	start := appendRangePrefix(nil, table, hashes.First)
 	if hashes.Last == math.MaxUint64 {
 		return Range{start, appendRangePrefix(nil, table+1, 0)}

@@ -56,7 +56,7 @@ func (p TablePosition) getSegments() layout.Layout { return layout.New(p.segment
 
 // MakeRemainingRange returns the keys from the position to the end of its segment.
 func (p TablePosition) MakeRemainingRange(table id.Table) (Range, error) {
-	remaining := makeHashRange(table, p.getSegments().GetRange(p.segment))
+	remaining := MakeHashRange(table, p.getSegments().GetRange(p.segment))
 	if p.key == nil {
 		return remaining, nil
 	}

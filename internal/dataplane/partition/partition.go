@@ -53,7 +53,7 @@ type Store interface {
 	LoadProgress(partition id.Partition) *wire.Progress
 	// WaitForCapacity blocks while too many writes wait for the disk. It is for recovery only.
 	WaitForCapacity()
-	// EstimateSize returns the approximate size of a partition, which has keyRange. It blocks, and may run without the
+	// EstimateSize returns the approximate size of the part of a partition in keyRange. It blocks, and may run without the
 	// shard's lock.
 	EstimateSize(partition id.Partition, keyRange keys.Range) uint64
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -14,16 +15,25 @@ import (
 // those nodes confirm theirs too. The driver calls it periodically.
 func (h *Host) ProbeQuorums() {
 	probed := map[uint64]*Primary{}
-	for _, r := range h.replicas {
-		if p := r.primary; p != nil && p.isServing() {
-			if other := probed[p.voterSetHash]; other == nil || r.partition < other.replica.partition {
-				probed[p.voterSetHash] = p
-			}
+	for p := range h.IteratePrimaries() {
+		if other := probed[p.voterSetHash]; other == nil || p.GetID() < other.GetID() {
+			probed[p.voterSetHash] = p
 		}
 	}
 	for _, hash := range slices.Sorted(maps.Keys(probed)) {
 		probed[hash].representsVoterSet = true
 		probed[hash].confirmation.probeQuorum()
+	}
+}
+
+// IteratePrimaries yields the serving primaries in random order.
+func (h *Host) IteratePrimaries() iter.Seq[*Primary] {
+	return func(yield func(*Primary) bool) {
+		for _, r := range h.replicas {
+			if p := r.primary; p != nil && p.isServing() && !yield(p) {
+				return
+			}
+		}
 	}
 }
 

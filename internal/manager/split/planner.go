@@ -106,7 +106,10 @@ func (pl *Planner) checkLimits(t *view.Table, addedCount int, lastIndex uint32) 
 
 // findObstacle returns why a split of p cannot start until a node returns or an operator acts, or "".
 func (pl *Planner) findObstacle(p *view.Partition) string {
-	if p.Health.IsUnderReplicated || pl.nodes.CountComplete(p) < len(p.Voters) {
+	// The replicas of a new child are incomplete until their clones are durable.
+	isCloning := p.Table.GetRecordedOrigin(p.ID.GetIndex()) != nil && len(p.Voters) > 0 &&
+		state.CountMembers(p.Voters, pl.nodes.IsReachable) == len(p.Voters)
+	if !isCloning && (p.Health.IsUnderReplicated || pl.nodes.CountComplete(p) < len(p.Voters)) {
 		return "it needs all its replicas: " + cmp.Or(pl.nodes.DescribeVoters(p), "none is known")
 	}
 	for _, m := range p.Voters {
@@ -185,11 +188,7 @@ func (pl *Planner) iterateCandidates() iter.Seq2[*view.Partition, *wire.SplitCan
 		for _, n := range pl.nodes.All {
 			for _, candidate := range n.SplitCandidates {
 				p := pl.tables.FindPartition(id.Partition(candidate.Partition))
-				if p == nil || p.Primary != n.ID || !pl.nodes.HasPrimary(p) || p.HasOutdatedSettings() {
-					continue
-				}
-				settings := p.Table.Info.Settings
-				if (settings.GetSplitBytes() != 0 || settings.GetSplitOperationsPerSecond() != 0) && !yield(p, candidate) {
+				if p != nil && uint64(p.Number) == candidate.Number && pl.nodes.HasPrimary(p) && !p.HasOutdatedSettings() && !yield(p, candidate) {
 					return
 				}
 			}

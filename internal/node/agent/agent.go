@@ -76,7 +76,8 @@ type Diagnostics struct {
 	Traffic *wire.TrafficReport
 	Load    *wire.LoadReport
 	// Quarantined lists the files that the store has set aside.
-	Quarantined []*wire.QuarantinedData
+	Quarantined     []*wire.QuarantinedData
+	SplitCandidates []*wire.SplitCandidate
 }
 
 // Host performs an Agent's effects. No method calls the Agent before it returns. Messages are not modified later.

@@ -165,7 +165,7 @@ func (a *Agent) sendHeartbeat() {
 		RecoveredPosition: uint64(a.identity.RecoveredPosition), DurablePosition: uint64(health.DurablePosition),
 		Active: a.IsActive(), Stopping: a.heartbeat.stopping,
 		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Traffic: diagnostics.Traffic,
-		DiskTotalBytes: health.TotalBytes, DiskFreeBytes: health.FreeBytes,
+		DiskTotalBytes: health.TotalBytes, DiskFreeBytes: health.FreeBytes, SplitCandidates: diagnostics.SplitCandidates,
 	}
 	for _, reported := range diagnostics.Problems {
 		heartbeat.Warnings = append(heartbeat.Warnings, reported.Message)

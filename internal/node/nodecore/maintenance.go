@@ -34,6 +34,7 @@ func (n *Node) measureStore() error {
 	n.updateStoreBytes()
 	n.space.usedBytes.Store(n.space.storeBytes.Load() + n.GetLogBytes())
 	n.checkpoints.requestCheckpointReview()
+	n.findSplitCandidates()
 	return nil
 }
 

@@ -57,6 +57,7 @@ type Node struct {
 	space        spaceMonitor
 	checkpoints  checkpointer
 	eraser       eraser
+	splitMeter   splitMeter
 	logReclaimer logReclaimer
 	damage       damageTracker
 	restart      restartState

@@ -216,6 +216,7 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 		used := r.measureRequest()
 		used.addResponse(response)
 		n.metrics.recordSample(r.request, n.getMonotonicTime()-r.arrivalTime, used.cost)
+		n.core.SampleRequest(r.request, response.Code)
 	}
 	r.recordLatency()
 	r.chargeResponse(response)

@@ -42,7 +42,7 @@ type Engine interface {
 	OpenSnapshot(partitionID id.Partition, query *partition.Query) []Cursor
 	// PinRows returns the present rows of a partition, for Change.Clone. It does not block.
 	PinRows(partitionID id.Partition) partition.PinnedRows
-	// EstimateSize returns the approximate size on disk of a partition, which has keyRange.
+	// EstimateSize returns the approximate size on disk of the part of a partition that lies in keyRange.
 	EstimateSize(partitionID id.Partition, keyRange keys.Range) uint64
 	// MeasureUsage is not for a hot path.
 	MeasureUsage() Usage

@@ -143,9 +143,9 @@ func (e *Engine) ListPartitions() []id.Partition {
 }
 
 // EstimateSize implements engine.Engine. It does not block.
-func (e *Engine) EstimateSize(partitionID id.Partition, _ keys.Range) (size uint64) {
+func (e *Engine) EstimateSize(partitionID id.Partition, keyRange keys.Range) (size uint64) {
 	for _, stored := range e.getVersion(partitionID).runs {
-		size += uint64(stored.sizeBytes)
+		size += uint64(stored.measureRange(keyRange))
 	}
 	return size
 }

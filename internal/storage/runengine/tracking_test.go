@@ -259,7 +259,7 @@ func measureTracking(b *testing.B, seed uint64, shape trackingShape) map[string]
 	var indexPercent float64
 	for range commitCount {
 		r.runFlushInterval(writesPerCommit)
-		indexPercent += 100 * float64(r.engine.GetStatistics().IndexBytes) / float64(r.engine.EstimateSize(r.id, keys.Range{}))
+		indexPercent += 100 * float64(r.engine.GetStatistics().IndexBytes) / float64(r.engine.EstimateSize(r.id, keys.Range{End: []byte{0xff}}))
 	}
 	after := r.engine.GetStatistics()
 	writtenBytes := after.FlushedBytes + after.MergedBytes - before.FlushedBytes - before.MergedBytes

@@ -99,6 +99,26 @@ func (s segment) appendRemainder(segments []segment, removed keys.RangeSet) []se
 	return segments
 }
 
+// measureRange returns the part of sizeBytes that lies in keyRange.
+func (r *sortedRun) measureRange(keyRange keys.Range) (sizeBytes int64) {
+	segments := r.findSegments(keyRange)
+	if len(segments) == 0 {
+		return 0
+	}
+	if len(segments) == len(r.segments) {
+		sizeBytes = r.sizeBytes
+	} else {
+		for _, s := range segments {
+			sizeBytes += s.sizeBytes
+		}
+	}
+	for _, edge := range slices.Compact([]int{0, len(segments) - 1}) {
+		clipped, _ := segments[edge].clipTo(keyRange)
+		sizeBytes -= segments[edge].sizeBytes - clipped.sizeBytes
+	}
+	return sizeBytes
+}
+
 // findSegments returns the segments that overlap keyRange. A nil End means the single key Start.
 func (r *sortedRun) findSegments(keyRange keys.Range) []segment {
 	rest := r.segments[sort.Search(len(r.segments), func(index int) bool {

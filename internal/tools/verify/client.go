@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
@@ -88,16 +89,19 @@ func (c nativeClient) Send(ctx context.Context, request *keelsonv1.SendRequest) 
 
 // FetchTable returns the table with the given name, and the primaries that the routing of c names for it.
 func FetchTable(ctx context.Context, c *client.Client, name string) (Table, []checker.Primary, error) {
-	layout, err := c.SelectTable(name).GetLayout(ctx)
+	routing, err := c.SelectTable(name).GetLayout(ctx)
 	if err != nil {
 		return Table{}, nil, fmt.Errorf("fetch the routing of table %q: %w", name, err)
 	}
-	table := Table{Name: name, ID: id.Table(layout.TableID), PartitionCount: uint32(len(layout.Routes))}
+	table := Table{Name: name, ID: id.Table(routing.TableID), Leaves: layout.NewLeaves(layout.New(routing.InitialPartitionCount))}
 	var primaries []checker.Primary
-	for index, route := range layout.Routes {
+	for _, route := range routing.Routes {
+		if parent, exists := table.Leaves.GetLayout().GetParent(route.Index); exists {
+			table.Leaves.MarkSplit(parent)
+		}
 		if route.Primary != "" {
 			primaries = append(primaries, checker.Primary{
-				Partition: id.MakePartition(table.ID, uint32(index)), Number: id.ConfigurationNumber(route.Number), Node: id.HashNodeName(route.Primary),
+				Partition: id.MakePartition(table.ID, route.Index), Number: id.ConfigurationNumber(route.Number), Node: id.HashNodeName(route.Primary),
 			})
 		}
 	}

@@ -190,6 +190,10 @@ func (f *commandFlags) recordHistory(command *cobra.Command, connection Connecti
 	defer cancel()
 	history, err := load.finishLoad(ctx, worker.listDeliveries, false)
 	history.Primaries = primaries
+	// Without this routing, the final reads have failed too.
+	if final, _, fetchErr := FetchTable(ctx, native, table.Name); fetchErr == nil {
+		final.AssignPartitions(history)
+	}
 	stopWorker()
 	if workerErr := running.Wait(); workerErr != nil {
 		return nil, fmt.Errorf("run the worker for --workflows: %w", workerErr)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 )
@@ -68,7 +67,10 @@ func StartLoad(clients []Client, table Table, options Options) *Load {
 	}
 	partitions := l.options.Partitions
 	if len(partitions) == 0 {
-		partitions = rand.New(rand.NewPCG(options.Seed, 0)).Perm(int(table.PartitionCount))
+		leaves := slices.Collect(table.Leaves.Iterate())
+		for _, position := range rand.New(rand.NewPCG(options.Seed, 0)).Perm(len(leaves)) {
+			partitions = append(partitions, int(leaves[position]))
+		}
 		partitions = partitions[:min(len(partitions), (l.options.KeyCount+1)/2)]
 	}
 	streamCount := l.options.KeyCount + l.options.WorkflowCount
@@ -130,7 +132,7 @@ func (c *caller) beginOperation(s *keyStream) (checker.Operation, int) {
 	for s.key == "" || s.sequence == operationsPerKey {
 		s.candidateCount++
 		key := fmt.Sprintf("keelson.verify-%s-%d-%d", c.runID, s.index, s.candidateCount)
-		if layout.New(c.table.PartitionCount).FindKey(key) == uint32(s.partition) {
+		if c.table.Leaves.FindKey(key) == uint32(s.partition) {
 			s.key = key
 			s.sequence = 0
 		}
@@ -140,7 +142,7 @@ func (c *caller) beginOperation(s *keyStream) (checker.Operation, int) {
 }
 
 func (c *caller) newOperation(key string) checker.Operation {
-	partition := id.MakePartition(c.table.ID, layout.New(c.table.PartitionCount).FindKey(key))
+	partition := id.MakePartition(c.table.ID, c.table.Leaves.FindKey(key))
 	return checker.Operation{Clock: c.runID, Client: c.number, Key: key, Partition: partition}
 }
 

@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -140,7 +141,7 @@ func TestLoadDetectsExactlyTheDefectiveStores(t *testing.T) {
 				defect: defect, random: rand.New(rand.NewPCG(1, 1)),
 				items: map[string]map[string]*keelsonv1.Item{}, results: map[[2]string]*keelsonv1.WriteResponse{},
 			}
-			load := StartLoad([]Client{store}, Table{ID: 1, PartitionCount: 2}, Options{KeyCount: 4, Rate: 20000})
+			load := StartLoad([]Client{store}, Table{ID: 1, Leaves: layout.NewLeaves(layout.New(2))}, Options{KeyCount: 4, Rate: 20000})
 			for len(load.ListOperations(0)) < operationCount {
 				time.Sleep(10 * time.Millisecond)
 			}

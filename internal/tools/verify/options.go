@@ -8,13 +8,25 @@ import (
 
 	"github.com/dilworth-freight/keelson/examples/freight"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
 )
 
 // Table identifies the table under test.
 type Table struct {
-	Name           string
-	ID             id.Table
-	PartitionCount uint32
+	Name   string
+	ID     id.Table
+	Leaves layout.Leaves
+}
+
+// AssignPartitions puts each operation of history in the leaf that holds its key. Call it on a table that was fetched
+// after the load. Versions rise along the splits that lead to a leaf, but those of two leaves are unrelated.
+func (t Table) AssignPartitions(history *checker.History) {
+	for index := range history.Operations {
+		if operation := &history.Operations[index]; operation.Partition.GetTable() == t.ID {
+			operation.Partition = id.MakePartition(t.ID, t.Leaves.FindKey(operation.Key))
+		}
+	}
 }
 
 // Defaults of Options.
