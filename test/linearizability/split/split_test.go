@@ -1,0 +1,66 @@
+// Package split_test splits the partitions of real processes under load. The long runs and the measurements are opt-in:
+//
+//	go test ./test/linearizability/split -v -timeout 0 -split.long
+package split_test
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/verify"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.MainWithRelease(m) }
+
+// runCommand repeats a command that fails, as a split does while a busy machine makes a node seem down.
+func runCommand(t testing.TB, cluster *harness.Cluster, arguments ...string) (output string) {
+	t.Helper()
+	cluster.WaitUntil(harness.RecoveryTimeout, "the command succeeds", func() (err error) {
+		output, err = cluster.RunCommand(t.Context(), arguments...)
+		return err
+	})
+	return output
+}
+
+func TestTableGrowsUnderLoad(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 2, WorkerCount: 1}})
+	harness.CreateTable(cluster, &keelsonv1.CreateTableRequest{Name: "whole", PartitionCount: 2})
+	load := cluster.StartLoad(verify.Options{Rate: 300}, cluster.NewLoadClient(nil), cluster.NewGatewayClient(cluster.ListNodes()[0]))
+	testutil.RequireValue(t, "the output of partition split", runCommand(t, cluster, "partition", "split", "1"),
+		"Split partition 1 of table \"default\" into 4 and 5\n")
+	runCommand(t, cluster, "table", "split", "default", "--partitions", "6")
+	load.WaitForProgress()
+	var indexes []string
+	for _, line := range strings.Split(strings.TrimSpace(runCommand(t, cluster, "partition", "list")), "\n")[1:] {
+		indexes = append(indexes, strings.Fields(line)[0])
+	}
+	testutil.RequireValue(t, "the partitions", strings.Join(indexes, " "), "6 7 8 9 4 5")
+	if _, err := cluster.RunCommand(t.Context(), "partition", "describe", "0"); err == nil || !strings.Contains(err.Error(), "6, 7, 8, 9") {
+		t.Errorf("the description of a split partition returned %v, expected an error that names its leaves", err)
+	}
+	cluster.Restart(cluster.ListNodes()[1])
+	load.WaitForProgress()
+	load.Check()
+
+	putWithRelease := func(table string) (string, error) {
+		output, err := exec.CommandContext(t.Context(), harness.GetReleasedBinary(t), "--endpoints", strings.Join(cluster.ListEndpoints(), ","),
+			"--table", table, "put", "key", "sort-key", "value").CombinedOutput()
+		return string(output), err
+	}
+	cluster.WaitUntil(harness.RecoveryTimeout, "release 0.4.0 writes to a table without a split", func() error {
+		_, err := putWithRelease("whole")
+		return err
+	})
+	cluster.WaitUntil(harness.RecoveryTimeout, "release 0.4.0 is told to upgrade", func() error {
+		if output, err := putWithRelease("default"); err == nil || !strings.Contains(output, "upgrade the client") {
+			return fmt.Errorf("its put printed %q", output)
+		}
+		return nil
+	})
+}
