@@ -132,6 +132,8 @@ func findProof(t *view.Table, response *wire.ReplicaResponse) (found proof, exis
 	} else {
 		found.index, exists = t.Leaves.GetLayout().GetParent(index)
 		found.split = configuration.GetOrigin()
+		// The tombstone of a quarantined replica has no origin, because that split may have been lost.
+		exists = exists && (found.split != nil || !response.Tombstone)
 	}
 	found.number = id.ConfigurationNumber(cmp.Or(found.split.GetNumber(), max(configuration.GetNumber(), response.Promised)))
 	if len(found.split.GetVoters()) == 0 {
@@ -229,7 +231,10 @@ func (sr *SplitResolver) keepsDescendant(t *view.Table, answer view.Answer) bool
 	if p == nil || p.ID == partition || !sr.nodes.IsReachable(answer.Member) {
 		return false
 	}
-	shown, _ := findProof(t, answer.Response)
+	shown, exists := findProof(t, answer.Response)
+	if !exists {
+		return false
+	}
 	if p.Incarnation == 0 || p.Number <= shown.number || p.Sequence > sr.term.Commands.AppliedSequence {
 		return true
 	}

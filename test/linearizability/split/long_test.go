@@ -241,7 +241,7 @@ func TestLoadSplitsSaturatedPartition(t *testing.T) {
 	for class, series := range wait().Result.Series {
 		var rates []int64
 		for _, interval := range series {
-			rates = append(rates, int64(interval.CompletedCount)/20)
+			rates = append(rates, interval.CompletedCount/20)
 		}
 		t.Logf("%s operations a second in intervals of 20 s: %v", class, rates)
 	}
