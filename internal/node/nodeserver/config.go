@@ -8,6 +8,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/storage/restart"
@@ -114,12 +115,16 @@ func (c *Config) getClientBytes() int64 {
 // getStoreBytes returns the store's part of the memory. The rest is for queues, logs, workflows and garbage.
 func (c *Config) getStoreBytes() int64 { return (c.MemoryBytes - baseMemoryBytes) / 2 }
 
-// getHeapBytes leaves room for the collector's overshoot, and for the mapped pages of the executable, which take 32 MiB.
-func (c *Config) getHeapBytes() int64 { return c.MemoryBytes*7/8 - min(c.getSpareBytes()/4, 32<<20) }
+func (c *Config) getMemoryBudget() tuning.MemoryBudget {
+	return tuning.MemoryBudget{
+		// The rest is for the collector's overshoot, and for the mapped pages of the executable, which take 32 MiB.
+		TotalBytes: c.MemoryBytes*7/8 - min(c.getSpareBytes()/4, 32<<20),
+		ArenaBytes: c.getStoreBytes(),
+		// A collection starts well below the heap's limit. On a machine that is short of CPU time, large values allocate
+		// 50 MiB during one.
+		GarbageBytes: c.getSpareBytes() / 5,
+	}
+}
 
 // getSpareBytes returns the part of the budget above that at which a smaller heap would keep the collector running.
 func (c *Config) getSpareBytes() int64 { return max(c.MemoryBytes-128<<20, 0) }
-
-// getGarbageBytes lets a collection start well below the heap's limit. On a machine that is short of CPU time, large values
-// allocate 50 MiB during one.
-func (c *Config) getGarbageBytes() uint64 { return uint64(c.getSpareBytes() / 5) }

@@ -92,6 +92,8 @@ func addEngineMetrics(n *node, addGauge, addCounter func(name, help string, getV
 	addCounter("keelson_store_cold_scans_total", "Scans that missed the memory.", read(func(s statistics) int64 { return s.Scans.QueryCount }))
 	addCounter("keelson_store_cold_scan_reads_total", "Their disk reads.", read(func(s statistics) int64 { return s.Scans.ReadCount }))
 	addGauge("keelson_store_index_bytes", "Memory of the indexes and filters.", read(func(s statistics) int64 { return s.IndexBytes }))
+	addGauge("keelson_store_buffer_bytes", "Resident memory of the write buffers, row caches and read buffers, outside the Go heap.",
+		func() float64 { return float64(n.arena.GetResidentBytes()) })
 	addGauge("keelson_store_files", "Data files of the store.", read(func(s statistics) int64 { return s.FileCount }))
 	addGauge("keelson_store_runs", "Runs of all replicas.", read(func(s statistics) int64 { return s.RunCount }))
 }

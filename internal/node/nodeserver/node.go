@@ -23,6 +23,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/backup/backupserver"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/monotonic"
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 	"github.com/dilworth-freight/keelson/internal/base/version"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
@@ -66,6 +67,7 @@ type node struct {
 	coreClock monotonic.Clock
 
 	directory *datadir.Directory
+	arena     *offheap.Arena
 	log       *wal.Log
 	logReads  wait.StallDetector
 	database  *store.DB
@@ -104,7 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validateFields(); err != nil {
 		return err
 	}
-	tuning.ConfigureHeap(config.getHeapBytes())
+	tuning.ConfigureHeap(config.getMemoryBudget())
 	directory, err := datadir.Open(config.DataDirectory, datadir.RoleNode, config.Name)
 	if err != nil {
 		return err
@@ -136,7 +138,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 		config: config, id: id.HashNodeName(config.Name), logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
 		coreClock: monotonic.NewClock(time.Second), syncSignal: tuning.NewParker(),
-		auditor: security.NewCallAuditor(config.Logger),
+		auditor: security.NewCallAuditor(config.Logger), arena: offheap.NewArena(),
 	}
 	for queue := range n.queues {
 		n.queues[queue].signal = wait.NewSignal()
@@ -260,8 +262,7 @@ func (n *node) startBackgroundTasks(running context.Context, runTask func(func(c
 		go runTask(n.queues[queue].runTasks)
 	}
 	go runTask(func(ctx context.Context) error {
-		monitor := tuning.NewMemoryMonitor(n.config.getGarbageBytes(), n.config.getStoreBytes()/3, n.database.ShrinkCaches)
-		return transport.RunTimer(ctx, monitor)
+		return transport.RunTimer(ctx, tuning.NewMemoryMonitor(n.config.getMemoryBudget(), n.arena, n.database.GetBufferBudget))
 	})
 	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.handleTick) })
 	go runTask(n.hub.Run)

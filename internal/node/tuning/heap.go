@@ -5,23 +5,24 @@ import (
 	runtimemetrics "runtime/metrics"
 )
 
-// The garbage that may accumulate between two collections, as a percentage of the live heap.
+// The garbage that may accumulate between two collections, as a percentage of the live heap and the arena.
 const minGarbagePercent, maxGarbagePercent = 20, 200
 
-// garbageLimiter keeps the garbage near a fixed size instead of a multiple of the live heap. That heap consists mostly
-// of caches without pointers, so a collection is cheap, while the first use of a page stalls a virtual machine.
-type garbageLimiter struct {
-	limitBytes uint64
-	percent    uint64
-}
+// minLiveBytes stands for the live heap before the first collection. The runtime assumes as much.
+const minLiveBytes = 4 << 20
+
+// garbageLimiter keeps the garbage near a fixed size instead of a multiple of the live heap. A collection is cheap, while
+// the first use of a page stalls a virtual machine.
+type garbageLimiter struct{ limitBytes, percent int64 }
 
 // adjustPercent is called about once a second.
-func (l *garbageLimiter) adjustPercent() {
+func (l *garbageLimiter) adjustPercent(arenaBytes int64) {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	runtimemetrics.Read(samples)
 	const step = 10 // A change stops the world, so small ones are skipped.
-	percent := 100 * l.limitBytes / max(samples[0].Value.Uint64(), 1) / step * step
-	percent = min(max(percent, minGarbagePercent), maxGarbagePercent)
+	liveBytes := max(int64(samples[0].Value.Uint64()), minLiveBytes)
+	totalBytes := liveBytes + arenaBytes
+	percent := min(max(100*l.limitBytes, minGarbagePercent*totalBytes), maxGarbagePercent*totalBytes) / liveBytes / step * step
 	if percent != l.percent {
 		l.percent = percent
 		debug.SetGCPercent(int(percent))

@@ -3,27 +3,58 @@ package tuning
 import (
 	"runtime/debug"
 	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 )
 
-const memoryCheckInterval = time.Second
+const (
+	memoryCheckInterval = time.Second
+	// The heap keeps at least the budget over minHeapDivisor, and its limit changes in steps of the budget over limitStepCount,
+	// because a change stops the world.
+	minHeapDivisor, limitStepCount = 4, 64
+)
 
-// ConfigureHeap limits the Go heap to heapBytes. It must be called before the heap grows.
-func ConfigureHeap(heapBytes int64) {
-	adviseHugePages(heapBytes * 6 / 7)
-	debug.SetMemoryLimit(heapBytes)
+// MemoryBudget divides the memory of a process.
+type MemoryBudget struct {
+	// TotalBytes is for the Go heap and the arena together.
+	TotalBytes int64
+	// ArenaBytes is the part that the arena is expected to take at most.
+	ArenaBytes int64
+	// GarbageBytes is the garbage at which a collection should start.
+	GarbageBytes int64
+}
+
+// ConfigureHeap limits the Go heap to the whole budget. It must be called before the heap grows.
+func ConfigureHeap(budget MemoryBudget) {
+	adviseHugePages((budget.TotalBytes - budget.ArenaBytes) * 6 / 7)
+	debug.SetMemoryLimit(budget.TotalBytes)
 	debug.SetGCPercent(maxGarbagePercent)
 }
 
-// NewMemoryMonitor returns the function of a timer, which keeps the garbage near garbageBytes and returns that of an
-// idle process. It passes to shrinkCaches the bytes that the caches must give up, at most maxShrinkBytes.
-func NewMemoryMonitor(garbageBytes uint64, maxShrinkBytes int64, shrinkCaches func(byteCount int64)) (checkMemory func() (delay time.Duration)) {
-	shrinker := cacheShrinker{maxBytes: maxShrinkBytes}
+// computeHeapLimit returns the part of the budget that an arena with residentBytes leaves.
+func (b MemoryBudget) computeHeapLimit(residentBytes int64) int64 {
+	stepBytes := b.TotalBytes / limitStepCount
+	return max(b.TotalBytes-(residentBytes+stepBytes-1)/stepBytes*stepBytes, b.TotalBytes/minHeapDivisor)
+}
+
+// NewMemoryMonitor returns the function of a timer, which keeps the heap and arena within budget, and returns the free
+// memory of an idle process. The arena of a busy one keeps free pages up to the result of getArenaLimit.
+func NewMemoryMonitor(budget MemoryBudget, arena *offheap.Arena, getArenaLimit func() int64) (checkMemory func() (delay time.Duration)) {
 	var memory idleMemoryReleaser
-	garbage := garbageLimiter{limitBytes: garbageBytes, percent: maxGarbagePercent}
+	garbage := garbageLimiter{limitBytes: budget.GarbageBytes, percent: maxGarbagePercent}
+	heapLimit := budget.TotalBytes
 	return func() time.Duration {
-		memory.releaseIfIdle()
-		garbage.adjustPercent()
-		shrinkCaches(shrinker.adjustBytes(readHeapState()))
+		if memory.releaseIfIdle(); memory.idleCheckCount >= longIdleCheckCount {
+			arena.ReleaseMemory(0)
+		} else {
+			arena.ReleaseMemory(getArenaLimit())
+		}
+		residentBytes := arena.GetResidentBytes()
+		if limit := budget.computeHeapLimit(residentBytes); limit != heapLimit {
+			heapLimit = limit
+			debug.SetMemoryLimit(limit)
+		}
+		garbage.adjustPercent(residentBytes)
 		return memoryCheckInterval
 	}
 }

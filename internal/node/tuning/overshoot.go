@@ -9,10 +9,12 @@ import (
 // ended and three quarters of its limit. That limit is soft: allocations continue for as long as a thread of the
 // collector lacks CPU time.
 func IsCollectionOverdue() bool {
-	samples := []runtimemetrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	samples := []runtimemetrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/gomemlimit:bytes"},
+	}
 	runtimemetrics.Read(samples)
-	heap := readHeapState()
-	return int64(samples[0].Value.Uint64()) > max(heap.goal, heap.limit/4*3)
+	heapBytes, goalBytes, limitBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	return heapBytes > max(goalBytes, limitBytes/4*3)
 }
 
 // WaitForCollection waits if a collection is overdue. It precedes large allocations.

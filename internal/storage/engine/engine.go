@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
@@ -127,10 +128,12 @@ type Usage struct {
 	MemoryBytes int64
 }
 
-// Options holds what every engine is opened with. No field is nil.
+// Options holds what every engine is opened with. No field but Arena is nil.
 type Options struct {
 	// MemoryBytes is the budget of the whole store.
 	MemoryBytes int64
+	// Arena holds the write buffers, the row caches and the read buffers.
+	Arena *offheap.Arena
 	// Damage receives the ranges that the engine has lost, also in earlier processes.
 	Damage *DamageLog
 	// OnDamage runs after a running engine has added to Damage. It is never called by a method that does not block.

@@ -4,7 +4,10 @@
 // store needs, and stays empty on a secondary.
 package rowcache
 
-import "github.com/dilworth-freight/keelson/internal/dataplane/partition"
+import (
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
 
 // maxRetainingEvictions limits the segments whose referenced records one call appends again, and so its latency.
 const maxRetainingEvictions = 8
@@ -22,6 +25,9 @@ type Cache struct {
 	mutations    []partition.Mutation
 	encodedRange partition.Batch
 }
+
+// MakeCache returns an empty Cache whose records are in arena.
+func MakeCache(arena *offheap.Arena) Cache { return Cache{records: recordCache{arena: arena}} }
 
 // SetBudget sets the size in bytes above which the next addition or EnforceBudget evicts.
 func (c *Cache) SetBudget(budget int64) {

@@ -1,5 +1,7 @@
 package rowcache
 
+import "github.com/dilworth-freight/keelson/internal/base/offheap"
+
 const (
 	// The index consists of 1<<tableBits tables, so that the growth of one is a short pause.
 	tableBits    = 6
@@ -37,17 +39,18 @@ func (x *hashIndex) findAddress(hash uint64, isMatch func(address) bool) address
 	return noAddress
 }
 
-func (x *hashIndex) insertAddress(hash uint64, inserted address) {
+func (x *hashIndex) insertAddress(arena *offheap.Arena, hash uint64, inserted address) {
 	t := x.getTable(hash)
 	t.usedCount++
 	if t.usedCount > len(t.slots)/4*3 {
 		previous := t.slots
-		t.slots = make([]uint64, max(minSlotCount, 2*len(previous)))
+		t.slots = arena.AllocateWords(max(minSlotCount, 2*len(previous)))
 		for _, slot := range previous {
 			if slot != 0 {
 				t.slots[t.findSlot(slot, 0)] = slot
 			}
 		}
+		arena.FreeWords(previous)
 	}
 	slot := hash<<addressBits | uint64(inserted)
 	t.slots[t.findSlot(slot, 0)] = slot

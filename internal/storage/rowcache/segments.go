@@ -3,11 +3,11 @@ package rowcache
 import (
 	"bytes"
 	"math/bits"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 )
 
 const (
@@ -15,7 +15,6 @@ const (
 	maxSegmentSize          = recordAlignment << offsetBits
 	// minSegmentCount is the number of segments into which a small budget is divided.
 	minSegmentCount = 32
-	maxSpareCount   = 3
 )
 
 // address locates a record: the index of its segment, above its offset in units of recordAlignment.
@@ -25,17 +24,16 @@ type address uint64
 const noAddress address = 0
 
 // recordCache appends records to a queue of segments and evicts the oldest segment as a whole. A record that was read
-// meanwhile is appended again. The garbage collector sees only the segments, and a full cache allocates nothing.
+// meanwhile is appended again.
 type recordCache struct {
+	arena    *offheap.Arena
 	segments [][]byte
 	// queue holds the indexes of the segments in use, oldest first. Records are appended to openIndex, unless it is 0.
 	queue, freeIndexes []int
 	openIndex          int
 	segmentSize        int
-	// spares is the memory of evicted segments. An eviction that keeps records opens a segment before it frees one.
-	spares [][]byte
-	index  hashIndex
-	size   int64
+	index              hashIndex
+	size               int64
 }
 
 func (c *recordCache) setBudget(budget int64) {
@@ -72,7 +70,7 @@ func (c *recordCache) appendRecord(key []byte, valueCapacity int, epoch uint32, 
 	offset := len(c.segments[index])
 	c.segments[index] = c.segments[index][:offset+size]
 	at := address(index<<offsetBits | offset/recordAlignment)
-	c.index.insertAddress(xxh3.Hash(key), at)
+	c.index.insertAddress(c.arena, xxh3.Hash(key), at)
 	c.size += indexBytesPerRecord
 	return at, initializeRecord(c.segments[index][offset:offset+size:offset+size], key, epoch, flags)
 }
@@ -85,13 +83,7 @@ func (c *recordCache) addSegment(size int) (index int) {
 		index = max(len(c.segments), 1)
 		c.segments = append(c.segments, make([][]byte, index+1-len(c.segments))...)
 	}
-	if size == c.segmentSize && len(c.spares) > 0 {
-		c.segments[index] = c.spares[0]
-		c.spares = slices.Delete(c.spares, 0, 1)
-	}
-	if cap(c.segments[index]) != size {
-		c.segments[index] = make([]byte, 0, size)
-	}
+	c.segments[index] = c.arena.Allocate(size)[:0]
 	c.queue = append(c.queue, index)
 	c.size += int64(size)
 	return index
@@ -126,9 +118,7 @@ func (c *recordCache) evictOldest(keepsReferenced bool) {
 		offset += len(evicted)
 	}
 	c.segments[index] = nil
-	if cap(data) == c.segmentSize && len(c.spares) < maxSpareCount {
-		c.spares = append(c.spares, data[:0])
-	}
+	c.arena.Free(data)
 	c.freeIndexes = append(c.freeIndexes, index)
 	c.size -= int64(cap(data))
 }

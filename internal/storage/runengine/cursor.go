@@ -58,7 +58,7 @@ type runCursor struct {
 	firstBlock, endBlock int
 
 	// buffer is for the pages from windowOffset of the file. Its bytes [dataStart, dataEnd) hold the blocks [windowFirst, windowEnd).
-	buffer                 *alignedBuffer
+	buffer                 []byte
 	windowOffset           int64
 	dataStart, dataEnd     int
 	windowFirst, windowEnd int
@@ -162,7 +162,7 @@ func (c *runCursor) Close() {
 	if c.pinned != nil {
 		c.engine.releaseVersion(c.pinned)
 	}
-	c.buffer.release()
+	c.engine.buffers.releaseBuffer(c.buffer)
 	if c.decoder != nil {
 		c.decoder.Reset(maxKeptRowCounts[c.purpose])
 		decoderPools[c.purpose].Put(c.decoder)
@@ -247,7 +247,7 @@ func (c *runCursor) planWindow(blockNumber, maxBytes int) {
 	c.windowFirst, c.windowEnd, c.isWindowRead = first, end, false
 	c.windowOffset = (c.extent.offset + index.GetBlockOffset(first)) &^ (wal.PageSize - 1)
 	c.dataStart, c.dataEnd = c.locateBlock(first), c.locateBlock(end)
-	c.buffer = c.buffer.resize(wal.AlignUp(c.dataEnd))
+	c.buffer = c.engine.buffers.resizeBuffer(c.buffer, wal.AlignUp(c.dataEnd))
 }
 
 // locateBlock returns the position of a block in the buffer.
@@ -258,9 +258,9 @@ func (c *runCursor) locateBlock(blockNumber int) int {
 // getBlock reads no index entry for a window of one block, because the wait for the disk has evicted it from the processor's cache.
 func (c *runCursor) getBlock(blockNumber int) []byte {
 	if c.windowEnd == c.windowFirst+1 {
-		return c.buffer.data[c.dataStart:c.dataEnd]
+		return c.buffer[c.dataStart:c.dataEnd]
 	}
-	return c.buffer.data[c.locateBlock(blockNumber):c.locateBlock(blockNumber+1)]
+	return c.buffer[c.locateBlock(blockNumber):c.locateBlock(blockNumber+1)]
 }
 
 // admitBlock returns false once before a query decompresses a large block. The cursor then names an empty read, so that
@@ -341,12 +341,12 @@ func (c *runCursor) GetBufferBytes() int {
 	if c.buffer == nil {
 		return 0
 	}
-	return len(c.buffer.data) + c.decodedBytes
+	return len(c.buffer) + c.decodedBytes
 }
 
 // BeginTransfer implements partition.DiskRead.
 func (c *runCursor) BeginTransfer() (partition.Transfer, bool) {
-	if c.isWindowRead || c.isSuspect || c.needsExecute || len(c.buffer.data) > maxTransferBytes {
+	if c.isWindowRead || c.isSuspect || c.needsExecute || len(c.buffer) > maxTransferBytes {
 		return partition.Transfer{}, false
 	}
 	handle := c.engine.files.tryAcquireHandle(c.file)
@@ -361,7 +361,7 @@ func (c *runCursor) BeginTransfer() (partition.Transfer, bool) {
 	// Whole pages would nearly double the bytes of a typical read.
 	mask := direct.ReadAlignment - 1
 	c.transferStart = c.dataStart &^ mask
-	buffer := c.buffer.data[c.transferStart : (c.dataEnd+mask)&^mask]
+	buffer := c.buffer[c.transferStart : (c.dataEnd+mask)&^mask]
 	return partition.Transfer{Descriptor: direct.Descriptor, Offset: c.windowOffset + int64(c.transferStart), Buffer: buffer}, true
 }
 
@@ -411,7 +411,7 @@ func (c *runCursor) Execute() {
 }
 
 func (c *runCursor) readWindow() error {
-	return c.engine.readPages(c.file, c.buffer.data, c.windowOffset, c.dataEnd)
+	return c.engine.readPages(c.file, c.buffer, c.windowOffset, c.dataEnd)
 }
 
 // verifyBlock reads one block into the window. It returns the cause if the block is damaged.

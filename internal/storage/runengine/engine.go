@@ -35,6 +35,7 @@ type Engine struct {
 	common  engine.Options
 	options Options
 	files   fileTable
+	buffers bufferPool
 	reads   wait.StallDetector
 	// lastSalt is that of the latest extent.
 	lastSalt atomic.Uint64
@@ -87,7 +88,7 @@ type partitionState struct {
 func Open(directory string, common engine.Options, options Options) (*Engine, error) {
 	options.setDefaults(directory)
 	e := &Engine{common: common, options: options, partitions: map[id.Partition]*partitionState{}}
-	e.merges.engine, e.syncer.engine = e, e
+	e.merges.engine, e.syncer.engine, e.buffers.arena = e, e, common.Arena
 	e.files = fileTable{fileSystem: options.FS, directory: directory, maxOpenCount: options.MaxOpenFiles}
 	e.syncer.manifest = manifest{fileSystem: options.FS, directory: directory, minRewriteBytes: options.Tuning.MinManifestRewriteBytes}
 	e.nextExpiryTimes = map[id.Partition]id.Time{}
@@ -101,6 +102,7 @@ func Open(directory string, common engine.Options, options Options) (*Engine, er
 
 // Close implements engine.Engine.
 func (e *Engine) Close() error {
+	e.buffers.freeBuffers()
 	return errors.Join(e.files.closeAll(), e.syncer.manifest.closeFiles())
 }
 

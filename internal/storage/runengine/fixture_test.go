@@ -17,6 +17,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
@@ -76,6 +77,8 @@ func (m *partitionModel) getRows() rowMap { return m.states[len(m.states)-1] }
 
 // fixture holds an engine, its disk and its model. Time passes only in the engine's Sleep and in runMaintenance.
 type fixture struct {
+	// arena may be nil.
+	arena  *offheap.Arena
 	t      testing.TB
 	random *rand.Rand
 	disk   *faultDisk
@@ -153,7 +156,7 @@ func (f *fixture) tryOpenEngine() (err error) {
 		return f.disk.capacityBytes - f.disk.measureUsedBytes()
 	}
 	f.engine, err = Open(testDirectory, engine.Options{
-		MemoryBytes: 1 << 20, Damage: f.damage, OnDamage: func() {}, OnWork: func() {},
+		MemoryBytes: 1 << 20, Damage: f.damage, OnDamage: func() {}, OnWork: func() {}, Arena: f.arena,
 		GetBackgroundCores: func() float64 { return 0 }, Logger: slog.New(slog.DiscardHandler),
 	}, options)
 	return err
@@ -471,6 +474,9 @@ func (f *fixture) checkNoLeak() {
 		testutil.RequireValue(f.t, "without any partition, the number of "+name, count, 0)
 	}
 	f.closeEngine()
+	if f.arena != nil {
+		testutil.RequireValue(f.t, "the size of the read buffers after Close", f.arena.GetUsedBytes(), 0)
+	}
 }
 
 func makeDrop(model *partitionModel) modelChange {

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -17,6 +18,8 @@ import (
 func TestEngineMatchesModel(t *testing.T) {
 	runSeeds(t, 16, func(t *testing.T, seed uint64) {
 		f := newFixture(t, seed, 2<<(seed%4*3))
+		f.arena = offheap.NewArena()
+		defer func() { testutil.RequireNoError(t, f.arena.Close()) }()
 		operationCount := 80
 		if seed%8 == 5 {
 			f.largeValuePercent, operationCount = 0.5, 25

@@ -44,9 +44,8 @@ func (r *recovery) loadExtents(partitions []*wire.ManifestPartition) error {
 	var takenCount atomic.Int64
 	errs := make([]error, max(r.options.OpenConcurrency, 1))
 	readIndexes := func(worker int) {
-		var buffer *alignedBuffer
 		for next := takenCount.Add(1) - 1; next < int64(len(unread)) && errs[worker] == nil; next = takenCount.Add(1) - 1 {
-			buffer, errs[worker] = r.readIndex(unread[next], buffer)
+			errs[worker] = r.readIndex(unread[next])
 		}
 	}
 	var group sync.WaitGroup
@@ -65,24 +64,25 @@ func (x *extent) locateIndex() (pageOffset int64, start, end int) {
 	return indexOffset - int64(start), start, start + int(x.IndexBytes)
 }
 
-// readIndex leaves a damaged index nil. It returns the buffer for the next call.
-func (e *Engine) readIndex(loaded *extent, buffer *alignedBuffer) (*alignedBuffer, error) {
+// readIndex leaves a damaged index nil.
+func (e *Engine) readIndex(loaded *extent) error {
 	pageOffset, start, end := loaded.locateIndex()
-	buffer = buffer.resize(wal.AlignUp(max(end, 1)))
+	buffer := e.buffers.resizeBuffer(nil, wal.AlignUp(max(end, 1)))
+	defer e.buffers.releaseBuffer(buffer)
 	cause, err := e.confirmDamage(loaded.file, func() (err error) {
-		if err := e.readPages(loaded.file, buffer.data, pageOffset, end); err != nil {
+		if err := e.readPages(loaded.file, buffer, pageOffset, end); err != nil {
 			return err
 		}
-		if len(bytes.TrimLeft(buffer.data[end:], "\x00")) == 0 {
-			loaded.paddingBytes = int64(len(buffer.data) - end)
+		if len(bytes.TrimLeft(buffer[end:], "\x00")) == 0 {
+			loaded.paddingBytes = int64(len(buffer) - end)
 		}
-		loaded.index, err = run.DecodeIndex(bytes.Clone(buffer.data[start:end]), loaded.Descriptor)
+		loaded.index, err = run.DecodeIndex(bytes.Clone(buffer[start:end]), loaded.Descriptor)
 		return err
 	})
 	if cause != nil {
 		e.markDamaged(loaded.file, cause)
 	}
-	return buffer, err
+	return err
 }
 
 // openListedFile returns a damaged file without a size if the file is missing.

@@ -128,13 +128,13 @@ func (e *Engine) verifyExtents(partitionID id.Partition) (result error) {
 // verifyIndex marks the file of source as damaged, which starts its rewrite, if Open could not load the index.
 func (e *Engine) verifyIndex(source *extent) error {
 	pageOffset, start, end := source.locateIndex()
-	buffer := (*alignedBuffer)(nil).resize(wal.AlignUp(end))
-	defer buffer.release()
+	buffer := e.buffers.resizeBuffer(nil, wal.AlignUp(end))
+	defer e.buffers.releaseBuffer(buffer)
 	cause, err := e.verifyPath(e.files.getPath(source.file.number), func(handle wal.File, _ int64) error {
-		if err := e.readHandle(handle, buffer.data, pageOffset, end); err != nil {
+		if err := e.readHandle(handle, buffer, pageOffset, end); err != nil {
 			return err
 		}
-		_, err := run.DecodeIndex(buffer.data[start:end], source.Descriptor)
+		_, err := run.DecodeIndex(buffer[start:end], source.Descriptor)
 		return err
 	})
 	if cause != nil {

@@ -46,8 +46,8 @@ func (s *Shard) removeCommittedJobs() (hasMore bool) {
 		if count == maxCleanupCount {
 			return true
 		}
-		if job := s.jobs[0]; job.table != nil && !job.isRead {
-			job.table.releaseChunks()
+		if job := s.jobs[0]; job.table != nil {
+			job.table.releaseReference()
 		} else if job.extent != nil && !job.isRead {
 			releaseExtentBuffer(job.extent)
 		}

@@ -31,7 +31,7 @@ type commitJob struct {
 	replaced keys.RangeSet
 	// extent is that of a fetched chunk, whose memory is released with the job. That of a restore belongs to a log entry.
 	extent []byte
-	// isRead is true if a read outside the shard has taken the layer, which may then be in use at any later time.
+	// isRead is true if a read outside the shard has taken the layer, whose extent may then be in use at any later time.
 	isRead    bool
 	partition *partitionStore
 	sizeBytes int64

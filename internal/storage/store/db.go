@@ -23,6 +23,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/rowcache"
 )
 
 const (
@@ -59,8 +60,6 @@ type DB struct {
 	// signalCommit follows the queueing of a job.
 	signalCommit func()
 	workers      workerSet
-	// shrinkBytes is the latest argument of ShrinkCaches.
-	shrinkBytes, shardCount atomic.Int64
 	// shardBudget is the memory of each shard, in bytes.
 	shardBudget     atomic.Int64
 	isShortOfMemory atomic.Bool
@@ -129,10 +128,9 @@ func (db *DB) ListExpiringPartitions(expiryTime id.Time) []id.Partition {
 func (db *DB) NewShard() *Shard {
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
-	shard := &Shard{db: db, partitions: map[id.Partition]*partitionStore{}}
+	shard := &Shard{db: db, cache: rowcache.MakeCache(db.options.Arena), partitions: map[id.Partition]*partitionStore{}}
 	db.shards = append(db.shards, shard)
 	db.shardBudget.Store(db.totalBudget / int64(len(db.shards)))
-	db.shardCount.Add(1)
 	return shard
 }
 
@@ -188,8 +186,12 @@ func (db *DB) RebalanceMemory() (diskBytes uint64) {
 	return usage.DiskBytes
 }
 
-// ShrinkCaches reduces the row caches by byteCount in all, until the next call. It does not block.
-func (db *DB) ShrinkCaches(byteCount int64) { db.shrinkBytes.Store(byteCount) }
+// GetBufferBudget returns the memory of all write buffers and row caches, in bytes.
+func (db *DB) GetBufferBudget() int64 {
+	db.mutex.Lock()
+	defer db.mutex.Unlock()
+	return db.totalBudget
+}
 
 // failOnError passes a non-nil err to OnFailure, and does not return in that case.
 func (db *DB) failOnError(operation string, err error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
@@ -52,6 +53,12 @@ func runOnEngines(t *testing.T, budgets []int64, test func(t *testing.T, disk te
 
 var testSeed = flag.Uint64("seed", 0, "seed of the model tests")
 
+func newTestArena(t *testing.T) *offheap.Arena {
+	arena := offheap.NewArena()
+	t.Cleanup(func() { testutil.RequireNoError(t, arena.Close()) })
+	return arena
+}
+
 func makeTestOptions(memoryBytes int64) Options {
 	return Options{Options: engine.Options{MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}}
 }
@@ -80,6 +87,7 @@ func (d *runDisk) openStore(t *testing.T, memoryBytes int64) *DB {
 	options.Sleep = func(delay time.Duration) { now += delay }
 	runOptions := runengine.Options{FS: d.Disk, GetTime: options.GetTime, Sleep: options.Sleep}
 	if d.isTuned {
+		options.Arena = newTestArena(t)
 		runOptions.Tuning, runOptions.MaxOpenFiles = drawTuning(d.random), 1+d.random.IntN(8)
 	}
 	db, err := Open(options, func(common engine.Options) (engine.Engine, error) { return runengine.Open("store", common, runOptions) })
@@ -100,7 +108,9 @@ type concurrentDisk struct {
 }
 
 func (d *concurrentDisk) openStore(t *testing.T, memoryBytes int64) *DB {
-	db, err := Open(makeTestOptions(memoryBytes), func(common engine.Options) (engine.Engine, error) {
+	options := makeTestOptions(memoryBytes)
+	options.Arena = newTestArena(t)
+	db, err := Open(options, func(common engine.Options) (engine.Engine, error) {
 		return runengine.Open("store", common, runengine.Options{FS: d, Tuning: drawTuning(d.random)})
 	})
 	testutil.RequireNoError(t, err)
@@ -162,7 +172,9 @@ func (f concurrentFile) Sync() error {
 type systemDisk struct{ directory string }
 
 func (d systemDisk) openStore(t *testing.T, memoryBytes int64) *DB {
-	db, err := Open(makeTestOptions(memoryBytes), func(common engine.Options) (engine.Engine, error) {
+	options := makeTestOptions(memoryBytes)
+	options.Arena = newTestArena(t)
+	db, err := Open(options, func(common engine.Options) (engine.Engine, error) {
 		return runengine.Open(d.directory, common, runengine.Options{Tuning: drawTuning(rand.New(rand.NewPCG(uint64(memoryBytes), *testSeed)))})
 	})
 	testutil.RequireNoError(t, err)

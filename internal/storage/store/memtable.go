@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
-	"sync"
-	"unsafe"
+	"sync/atomic"
 
 	"github.com/google/btree"
 	"github.com/zeebo/xxh3"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
@@ -18,7 +18,10 @@ const (
 	// A memtable's chunks double from minChunkBytes to maxChunkBytes. A larger record has a chunk of its own.
 	minChunkBytes, maxChunkBytes = 256, 1 << (chunkOffsetBits + 2)
 	chunkOffsetBits              = 13
-	minSlotCount, slotBytes      = 8, 8
+	minSlotCount                 = 8
+	// The first chunk has the size of the partition's previous memtable over firstChunkDivisor, and the first hash table a
+	// slot for each chunkBytesPerSlot of that.
+	firstChunkDivisor, chunkBytesPerSlot = 16, 128
 	// rowOverheadBytes is the memory of a row in a half-full hash table, and in the tree or the sorted rows.
 	rowOverheadBytes = 48
 	treeDegree       = 16
@@ -60,6 +63,12 @@ func (r rowRecord) getMutation() partition.Mutation {
 // A write overwrites the key's record, unless that is a session record. Only a scan puts the rows in order, so a
 // secondary does not pay for that.
 type memtable struct {
+	// arena holds chunks and slots until referenceCount, which counts the partition or its job and the reads, falls to 0.
+	arena          *offheap.Arena
+	referenceCount atomic.Int32
+	// firstChunkBytes is 0 or a power of two.
+	firstChunkBytes int
+
 	deleted keys.RangeSet
 	chunks  [][]byte
 	// openChunk is the index of the chunk that takes small records.
@@ -82,6 +91,17 @@ type memtable struct {
 	unordered []unorderedRow
 	// bounds holds the keys of startBound and endBound.
 	bounds keys.Range
+}
+
+// newMemtable returns a memtable with one reference. previousBytes is the size of the keys and values in the partition's last one.
+func newMemtable(arena *offheap.Arena, previousBytes int64) *memtable {
+	m := &memtable{arena: arena, firstChunkBytes: roundChunkBytes(int(previousBytes / firstChunkDivisor)), sizeBytes: memtableOverheadBytes}
+	m.referenceCount.Store(1)
+	return m
+}
+
+func roundChunkBytes(size int) int {
+	return min(1<<bits.Len(uint(max(size, minChunkBytes)-1)), maxChunkBytes)
 }
 
 // getChunkFrom returns the record at an address, and the rest of its chunk.
@@ -177,10 +197,8 @@ func (m *memtable) reserveSlot(key []byte) (slot *uint64, tag uint64) {
 
 func (m *memtable) growSlots() {
 	previous := m.slots
-	slotCount := max(minSlotCount, 2*len(previous))
-	m.slots = unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(allocateChunk(slotBytes*slotCount)))), slotCount)
-	clear(m.slots)
-	defer releaseSlots(previous)
+	m.slots = m.arena.AllocateWords(max(minSlotCount, m.firstChunkBytes/chunkBytesPerSlot, 2*len(previous)))
+	defer m.arena.FreeWords(previous)
 	mask := uint64(len(m.slots) - 1)
 	for _, slot := range previous {
 		index := slot >> 32
@@ -197,14 +215,14 @@ func (m *memtable) appendRecord(key []byte, valueLength, spareBytes int) (rowAdd
 	size := (rowHeaderBytes + len(key) + valueLength + spareBytes + 3) &^ 3
 	index := m.openChunk
 	if index >= len(m.chunks) || len(m.chunks[index])+size > cap(m.chunks[index]) {
-		chunkBytes := min(1<<bits.Len(uint(max(int(m.sizeBytes/4), size, minChunkBytes)-1)), maxChunkBytes)
+		chunkBytes := roundChunkBytes(max(int(m.sizeBytes/4), size, m.firstChunkBytes))
 		index = len(m.chunks)
 		if size > maxChunkBytes/8 {
 			chunkBytes = size
 		} else {
 			m.openChunk = index
 		}
-		m.chunks = append(m.chunks, allocateChunk(chunkBytes))
+		m.chunks = append(m.chunks, m.arena.Allocate(chunkBytes)[:0])
 		m.sizeBytes += int64(chunkBytes)
 	}
 	offset := len(m.chunks[index])
@@ -219,45 +237,16 @@ func (m *memtable) appendRecord(key []byte, valueLength, spareBytes int) (rowAdd
 	return rowAddress(index<<chunkOffsetBits | offset>>2), record
 }
 
-// chunkPools hold the first bytes of chunks, by the binary logarithm of their size. Chunks would otherwise be a fifth of a
-// busy node's garbage.
-var chunkPools [chunkOffsetBits + 3]sync.Pool
-
-// findChunkPool returns nil for the size of a record that has a chunk of its own.
-func findChunkPool(size int) *sync.Pool {
-	if size > maxChunkBytes || size&(size-1) != 0 {
-		return nil
+// releaseReference ends the caller's use of the memtable, and of all keys and values that it has returned. It is safe for
+// concurrent use.
+func (m *memtable) releaseReference() {
+	if m.referenceCount.Add(-1) > 0 {
+		return
 	}
-	return &chunkPools[bits.TrailingZeros(uint(size))]
-}
-
-func allocateChunk(size int) []byte {
-	if pool := findChunkPool(size); pool != nil {
-		if first, found := pool.Get().(*byte); found {
-			return unsafe.Slice(first, size)[:0]
-		}
-	}
-	return make([]byte, 0, size)
-}
-
-func releaseChunk(first *byte, size int) {
-	if pool := findChunkPool(size); pool != nil {
-		pool.Put(first)
-	}
-}
-
-func releaseSlots(slots []uint64) {
-	if len(slots) > 0 {
-		releaseChunk((*byte)(unsafe.Pointer(&slots[0])), slotBytes*len(slots))
-	}
-}
-
-// releaseChunks ends the use of the memtable and of all keys and values that it has returned.
-func (m *memtable) releaseChunks() {
 	for _, chunk := range m.chunks {
-		releaseChunk(unsafe.SliceData(chunk), cap(chunk))
+		m.arena.Free(chunk)
 	}
-	releaseSlots(m.slots)
+	m.arena.FreeWords(m.slots)
 	m.chunks, m.slots = nil, nil
 }
 

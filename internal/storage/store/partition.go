@@ -20,6 +20,8 @@ type partitionStore struct {
 	// active is nil unless the partition has been written since its last job.
 	active         *memtable
 	memtableNumber uint64
+	// frozenBytes is the size of the keys and values in the last frozen memtable.
+	frozenBytes int64
 	// jobs is in order. A prefix of it may be committed.
 	jobs []*commitJob
 	// progress is the encoded latest progress. It is meaningful if isWritten is set and isDropped is not.
@@ -79,7 +81,7 @@ func (p *partitionStore) Scan(keyRange keys.Range, reverse bool, visit func(key,
 }
 
 // appendLayers appends the layers that the engine may lack, newest first. Jobs are committed in order, so the engine has
-// all those before the first committed one.
+// all those before the first committed one. The caller must release the references of their memtables.
 func (p *partitionStore) appendLayers(layers []*layer, includesMemtables bool) []*layer {
 	for index := len(p.jobs) - 1; index >= 0; index-- {
 		pending := p.jobs[index].layer.Load()
@@ -88,6 +90,9 @@ func (p *partitionStore) appendLayers(layers []*layer, includesMemtables bool) [
 		}
 		if includesMemtables || pending.table == nil {
 			p.jobs[index].isRead = true
+			if pending.table != nil {
+				pending.table.referenceCount.Add(1)
+			}
 			layers = append(layers, pending)
 		}
 	}

@@ -149,12 +149,22 @@ func (r *layeredRead) closeMerge() {
 	r.rows, r.active.Rows = r.rows[:0], nil
 }
 
+func (r *layeredRead) releaseLayers() {
+	for _, released := range r.layers {
+		if released.table != nil {
+			released.table.releaseReference()
+		}
+	}
+	r.layers = nil
+}
+
 // Release implements partition.SteppedRead.
 func (r *layeredRead) Release() {
+	r.releaseLayers()
 	if cap(r.copied) > maxReusedCopyBytes {
 		r.copied = nil
 	}
-	r.db, r.query, r.horizon, r.copied, r.layers = nil, nil, nil, r.copied[:0], nil
+	r.db, r.query, r.horizon, r.copied = nil, nil, nil, r.copied[:0]
 	readPool.Put(r)
 }
 
@@ -167,6 +177,7 @@ func (r *layeredRead) advanceMerge(rows *partition.Rows, pending *[]partition.Di
 		step, err := r.mergeRows(rows, pending, maxBytes)
 		if step == partition.StepDone && err == nil {
 			r.isDone = true
+			r.releaseLayers()
 		} else if !errors.Is(err, engine.ErrStale) {
 			return step, err
 		}
@@ -227,6 +238,7 @@ func (s *snapshotRead) openCursors() {
 func (s *snapshotRead) Execute(rows *partition.Rows) bool {
 	s.openCursors()
 	r := s.read
+	defer r.releaseLayers()
 	if cap(rows.Puts) == 0 && r.query.VisitRow == nil {
 		rows.Puts = make(partition.Batch, 0, min(r.query.ByteLimit+r.query.ByteLimit/8, maxReservedSnapshotBytes))
 	}

@@ -20,8 +20,6 @@ const (
 	minOverloadBytes = 4 << 20
 	// Copies pause while the uncommitted chunks of all shards exceed chunkBacklogPercent of the store's memory.
 	chunkBacklogPercent = 5
-	// maxShrinkFactor bounds the effect of DB.ShrinkCaches.
-	maxShrinkFactor = 4
 	// Small memtables are frozen in groups of groupBytes, so that they share pages and system calls.
 	groupBytes = 256 << 10
 	// writeBackPauseFactor is the ratio of a checkpoint's pauses to its work, on a node that is short of CPU time.
@@ -40,7 +38,7 @@ func (e dirtyEntry) isCurrent() bool {
 }
 
 func (s *Shard) activatePartition(p *partitionStore) {
-	p.active = &memtable{sizeBytes: memtableOverheadBytes}
+	p.active = newMemtable(s.db.options.Arena, p.frozenBytes)
 	p.memtableNumber++
 	s.activeBytes += memtableOverheadBytes
 	s.activeCount++
@@ -56,7 +54,7 @@ func (s *Shard) freezePartition(p *partitionStore) {
 	if table == nil {
 		return
 	}
-	p.active = nil
+	p.active, p.frozenBytes = nil, table.dataBytes
 	s.activeBytes -= table.sizeBytes
 	s.activeCount--
 	table.releaseOrder()
@@ -83,8 +81,7 @@ func (s *Shard) shrinkWriteBuffer(budget int64) {
 func (s *Shard) updateCacheBudget() {
 	budget := s.db.shardBudget.Load()
 	uncommittedBytes := max(s.uncommittedBytes.Load(), budget*uncommittedPercent/100)
-	cacheBytes := max(budget*(100-writeBufferPercent)/100-uncommittedBytes, budget/8)
-	s.cache.SetBudget(max(cacheBytes-s.db.shrinkBytes.Load()/s.db.shardCount.Load(), cacheBytes/maxShrinkFactor))
+	s.cache.SetBudget(max(budget*(100-writeBufferPercent)/100-uncommittedBytes, budget/8))
 }
 
 // WriteBack hands every earlier write to the engine, so that the next DB.Flush makes it durable.

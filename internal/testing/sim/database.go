@@ -81,7 +81,7 @@ func (d nodeDirectory) OpenDatabase() (nodecore.Database, error) {
 	database.workerCount = maxStoreWorkerCount
 	options := store.Options{GetTime: d.process.getTime, Sleep: d.suspendThread, Options: engine.Options{
 		MemoryBytes: w.storeMemoryBytes, Logger: d.newLogger(), OnWork: database.requestStep, OnDamage: database.handleDamage,
-		OnFailure: database.handleFailure,
+		OnFailure: database.handleFailure, Arena: w.arena,
 	}}
 	runOptions := runengine.Options{
 		FS: observedFiles{d.data.files, database}, GetAvailableBytes: database.getAvailableBytes,

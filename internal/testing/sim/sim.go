@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/invariants"
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 )
 
@@ -96,6 +98,8 @@ func drawParameters(random *rand.Rand) parameters {
 
 // world is the state of one run.
 type world struct {
+	// arena serves all stores, and is nil unless the build detects a use after free.
+	arena *offheap.Arena
 	scheduler
 	parameters
 	seed   uint64
@@ -188,6 +192,10 @@ func (w *world) reportViolation(format string, arguments ...any) {
 
 // runScenario runs scenario on a new cluster. A panic of the production logic is a violation too.
 func (w *world) runScenario(scenario func()) (result Result) {
+	if invariants.Enabled {
+		w.arena = offheap.NewArena()
+		defer func() { mustSucceed(w.arena.Close()) }()
+	}
 	defer w.stopAllThreads()
 	defer func() {
 		result = Result{Seed: w.seed, SimulatedTime: w.now, EventCount: w.eventCount, Counters: w.counters, Digest: w.digest}

@@ -1,0 +1,29 @@
+package tuning
+
+import (
+	"runtime/debug"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func TestHeapGetsWhatArenaLeaves(t *testing.T) {
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	arena := offheap.NewArena()
+	defer func() { testutil.RequireNoError(t, arena.Close()) }()
+	checkMemory := NewMemoryMonitor(MemoryBudget{TotalBytes: 1024 << 20, GarbageBytes: 32 << 20}, arena, func() int64 { return 32 << 20 })
+	requireHeapLimit := func(expectedMiB int64) {
+		t.Helper()
+		checkMemory()
+		testutil.RequireValue(t, "the heap's limit in MiB", debug.SetMemoryLimit(-1)>>20, expectedMiB)
+	}
+	cache := arena.Allocate(32 << 20)
+	requireHeapLimit(992)
+	burst := arena.Allocate(960 << 20)
+	requireHeapLimit(256)
+	arena.Free(burst)
+	requireHeapLimit(992)
+	arena.Free(cache)
+}
