@@ -99,6 +99,13 @@ func (b *trackingBenchmark) writeRun(run *trackingRun) {
 	system := all.sumIncrease(func(u serverUsage) float64 { return u.SystemSeconds })
 	b.writeLine("server CPU %.1f µs/op (user %.1f, system %.1f), %.1f cores; generators %.1f of %d cores",
 		1e6*(user+system)/count, 1e6*user/count, 1e6*system/count, (user+system)/all.getSeconds(), run.UsedCores, len(b.clientCores))
+	var nodeCores []float64
+	for index, usage := range run.end.servers {
+		if usage.isNode() {
+			nodeCores = append(nodeCores, (getCPUSeconds(usage)-getCPUSeconds(run.begin.servers[index]))/all.getSeconds())
+		}
+	}
+	b.writeLine("a node uses %.2f to %.2f cores", slices.Min(nodeCores), slices.Max(nodeCores))
 	if speed := run.hostSpeed; b.isLocal() {
 		b.writeLine("host speed: the constant loop takes %v on the servers' cores (p10 %v, p90 %v)", speed.P50, speed.P10, speed.P90)
 	}
