@@ -2,28 +2,37 @@ package nodeserver
 
 import (
 	"context"
+	"math/bits"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
 
-// maxPhaseDuration bounds the reading of clients in one cycle, and separately the execution, so that overload does
-// not delay replication and liveness.
-const maxPhaseDuration = 2 * time.Millisecond
+const (
+	// maxPhaseDuration bounds the reading of clients in one cycle, and separately the execution, so that overload does
+	// not delay replication and liveness.
+	maxPhaseDuration = 2 * time.Millisecond
+	// While threads run local cycles, one of them starts a full cycle after each fullCycleInterval. It bounds the wait of
+	// the work whose own thread is parked, or has lost its processor.
+	fullCycleInterval = 250 * time.Microsecond
+)
 
-// loopThread is one goroutine of the eventLoop. Except for runCycles, its methods are called with the loop's mutex, and
-// release it around all work.
+// loopThread is one goroutine of the eventLoop.
 type loopThread struct {
 	*eventLoop
 	parker   *tuning.Parker
 	activity tuning.Activity
-	output   output
-	slice    timeSlice
+	// slot is the thread's bit in activeSlots, and the index of its group.
+	slot int
+	// nextShard is the index at which the search for a scheduled shard starts.
+	nextShard int
+	output    output
+	slice     timeSlice
 	// executeSlice is the method slice.executeRequests.
 	executeSlice shardEvent
-	// sources holds the result of a poll, or the sources that have input left for the next cycle.
-	sources []*transport.Source
+	// batch is scratch space. unfinished holds the sources that have input left for the next cycle.
+	batch, unfinished []*transport.Source
 }
 
 func newLoopThread(l *eventLoop) *loopThread {
@@ -32,147 +41,253 @@ func newLoopThread(l *eventLoop) *loopThread {
 	return t
 }
 
+// takeSlot runs under the loop's mutex. It keeps the previous slot if that is free, because its state is in the cache.
+func (t *loopThread) takeSlot() {
+	if active := t.activeSlots.Load(); active&(1<<t.slot) != 0 || t.slot >= len(t.groups) {
+		t.slot = bits.TrailingZeros64(^active)
+	}
+	t.activeSlots.Or(1 << t.slot)
+}
+
+// releaseSlot runs under the loop's mutex.
+func (t *loopThread) releaseSlot() { t.activeSlots.And(^uint64(1 << t.slot)) }
+
 func (t *loopThread) runCycles(ctx context.Context) {
 	for t.parker.Wait(ctx) {
-		t.mutex.Lock()
-		for isNeeded := true; isNeeded && ctx.Err() == nil; {
+		for isNeeded := true; isNeeded; {
 			start := t.node.getMonotonicTime()
-			t.executingCount++
-			hadWork := t.readSources(start)
-			if hadWork && t.interval != 0 && t.waiter == waiterAbsent {
-				// What a peer has sent meanwhile would otherwise wait for a whole interval.
-				t.pollWithoutWaiting()
-				t.readSources(start)
+			hadWork := t.runFullCycle(start)
+			for ctx.Err() == nil && t.pollOwnGroup() {
+				now := t.node.getMonotonicTime()
+				t.node.metrics.load.RecordBusyTime(now - start)
+				start = now
+				t.runLocalCycle(start)
 			}
-			hadWork = t.runShards() || hadWork
-			t.executingCount--
-			t.flushOutput()
-			isNeeded = t.awaitCycle(start, hadWork)
+			t.mutex.Lock()
+			if isNeeded = ctx.Err() == nil && t.awaitCycle(start, hadWork) && ctx.Err() == nil; !isNeeded {
+				t.releaseSlot()
+				t.parked = append(t.parked, t)
+				t.parkedCount.Store(int32(len(t.parked)))
+			}
+			t.mutex.Unlock()
 		}
-		t.activeCount--
-		t.parked = append(t.parked, t)
-		t.mutex.Unlock()
+		if t.hasWork() {
+			t.wakeIfIdle()
+		}
 		// This thread's poll may have consumed a Wake for the waiter.
 		t.reviewDeadline()
 	}
 }
 
-func (t *loopThread) readSources(start time.Duration) (hadWork bool) {
-	for now := start; ; now = t.node.getMonotonicTime() {
-		queue := &t.urgentSources
-		if queue.Len() == 0 {
-			queue = &t.clientSources
-			if queue.Len() == 0 || now-start > maxPhaseDuration {
-				return hadWork
-			}
-		}
-		source := queue.Pop()
-		hadWork = true
-		t.unlockForWork(now)
-		if source.HandleInput() {
-			t.sources = append(t.sources, source)
-		}
-		t.mutex.Lock()
+func (t *loopThread) runFullCycle(start time.Duration) (hadWork bool) {
+	t.executingCount.Add(1)
+	hadWork = t.readSources(start, len(t.groups))
+	if hadWork && t.interval.Load() != 0 && t.waiter.Load() == waiterAbsent {
+		// What a peer has sent meanwhile would otherwise wait for a whole interval.
+		t.queueSources(t.pollAllGroups(0))
+		t.readSources(start, len(t.groups))
 	}
+	start = t.node.getMonotonicTime()
+	t.mutex.Lock()
+	t.nextShard = t.beginCycle(start, t.nextShard)
+	t.mutex.Unlock()
+	hadWork = t.runShards(start, allShards) || hadWork
+	t.executingCount.Add(-1)
+	t.flushOutput()
+	return hadWork
 }
 
-func (t *loopThread) runShards() (hadWork bool) {
-	start := t.node.getMonotonicTime()
+func (t *loopThread) runLocalCycle(start time.Duration) {
+	t.readSources(start, 1)
+	t.runShards(t.node.getMonotonicTime(), t.selectLocalShards())
+	t.flushOutput()
+}
+
+// pollOwnGroup reports whether the next cycle is a local one. A paced loop has none, because its cycles are few.
+func (t *loopThread) pollOwnGroup() bool {
+	if t.countActiveThreads() < 2 || t.slot >= len(t.groups) || t.interval.Load() != 0 {
+		return false
+	}
+	now, previous := t.node.getMonotonicTime(), t.fullCycleTime.Load()
+	if now-previous > fullCycleInterval && t.fullCycleTime.value.CompareAndSwap(int64(previous), int64(now)) {
+		return false
+	}
+	t.batch = t.poller.PollGroup(t.batch[:0], t.slot)
+	t.queueSources(t.batch)
+	return t.groups[t.slot].hasSources() || t.getScheduledShards()&t.selectLocalShards() != 0
+}
+
+func (t *loopThread) pollAllGroups(timeout time.Duration) []*transport.Source {
+	t.batch = t.poller.Poll(t.batch[:0], timeout)
+	return t.batch
+}
+
+// selectLocalShards returns the shards that do not belong to the slot of another thread in a cycle.
+func (t *loopThread) selectLocalShards() shardSet {
+	otherSlots := shardSet(t.activeSlots.Load()) &^ (1 << t.slot) & (1<<len(t.groups) - 1)
+	local := allShards
+	for first := 0; first < len(t.node.shards); first += len(t.groups) {
+		local &^= otherSlots << first
+	}
+	return local
+}
+
+// readSources reads the queues of groupCount groups, from the thread's own on.
+func (t *loopThread) readSources(start time.Duration, groupCount int) (hadWork bool) {
+	for _, isUrgent := range []bool{true, false} {
+		for offset := range groupCount {
+			queue := &t.groups[(t.slot+offset)%len(t.groups)]
+			for queue.hasSources() {
+				now := t.node.getMonotonicTime()
+				if !isUrgent && now-start > maxPhaseDuration {
+					return hadWork
+				}
+				if t.batch = queue.takeSources(t.batch[:0], isUrgent); len(t.batch) == 0 {
+					break
+				}
+				hadWork = true
+				t.requestHelp(now)
+				t.unfinished = transport.HandleInputs(t.batch, t.unfinished)
+			}
+		}
+	}
+	return hadWork
+}
+
+// runShards runs those of shards that are scheduled or due, and its own first.
+func (t *loopThread) runShards(start time.Duration, shards shardSet) (hadWork bool) {
 	for _, runner := range t.node.shards {
+		if shards&(1<<runner.index) == 0 {
+			continue
+		}
 		if deadline := runner.getDeadline(); deadline != 0 && deadline <= start {
 			t.scheduleShard(runner)
 		}
 	}
-	t.beginCycle(start)
-	for now := start; len(t.shards) > 0 && now-start <= maxPhaseDuration; now = t.node.getMonotonicTime() {
-		runner := t.takeShard()
+	for now := start; now-start <= maxPhaseDuration; now = t.node.getMonotonicTime() {
+		runner := t.takeShard(shards&t.selectLocalShards(), t.nextShard)
+		if runner == nil {
+			if runner = t.takeShard(shards, t.nextShard); runner == nil {
+				break
+			}
+		}
+		t.nextShard, hadWork = runner.index+1, true
 		t.takeRequests(runner, &t.slice, now)
-		hadWork = true
-		t.unlockForWork(now)
+		t.requestHelp(now)
 		runner.enterShard(&t.output, t.executeSlice)
-		t.mutex.Lock()
 		t.finishSlice(runner, &t.slice, now)
 	}
 	return hadWork
 }
 
-// unlockForWork wakes another thread if the queued work has waited for too long.
-func (t *loopThread) unlockForWork(now time.Duration) {
-	var helper *loopThread
-	hasQueue := t.urgentSources.Len()+t.clientSources.Len()+len(t.shards) > 0
-	if hasQueue && len(t.parked) > 1 && now-t.helpTime > t.pacer.GetHelpDelay() {
-		t.helpTime = now
-		helper = t.takeParkedThread()
+// requestHelp wakes another thread if the queued work has waited for too long.
+func (t *loopThread) requestHelp(now time.Duration) {
+	if t.parkedCount.Load() < 2 || now-t.helpTime.Load() <= t.helpDelay.Load() || !t.hasWork() {
+		return
 	}
-	t.mutex.Unlock()
-	if helper != nil {
+	t.helpTime.Store(now)
+	t.wakeThreads(t.countActiveThreads() + 1)
+}
+
+// wakeThreads wakes parked threads, but not the last, until threadCount are in a cycle.
+func (t *loopThread) wakeThreads(threadCount int) {
+	for range threadCount - t.countActiveThreads() {
+		t.mutex.Lock()
+		if len(t.parked) < 2 {
+			t.mutex.Unlock()
+			return
+		}
+		helper := t.takeParkedThread()
+		t.mutex.Unlock()
 		helper.parker.Notify()
 	}
 }
 
 // flushOutput leaves the peers' share of a paced cycle to the last thread that executes, unless that takes too long.
 func (t *loopThread) flushOutput() {
-	var peers peerOutput
-	now := t.node.getMonotonicTime()
-	if t.interval == 0 || t.executingCount == 0 || t.deferred.isPending() && now-t.deferTime > t.interval {
-		t.output.peers.moveFrom(&t.deferred)
-		peers, t.output.peers = t.output.peers, peerOutput{}
+	interval := t.interval.Load()
+	isLast := interval == 0 || t.executingCount.Load() == 0
+	if t.hasDeferred.Load() {
+		t.mutex.Lock()
+		if isLast = isLast || t.node.getMonotonicTime()-t.deferTime > interval; isLast {
+			t.output.peers.moveFrom(&t.deferred)
+			t.hasDeferred.Store(false)
+		}
+		t.mutex.Unlock()
 	}
-	t.mutex.Unlock()
-	if peers.links != nil || peers.wakesSyncLoop {
-		peers.flushToNetwork(t.node)
-		t.output.peers = peers
+	if isLast {
+		t.output.peers.flushToNetwork(t.node)
 	}
 	t.output.flushMessages()
-	t.mutex.Lock()
-	t.queueSources(t.sources)
-	t.sources = t.sources[:0]
+	t.queueSources(t.unfinished)
+	t.unfinished = t.unfinished[:0]
 }
 
-// awaitCycle returns when the next cycle is due, or false at once if this thread is not needed for it.
+// awaitCycle returns when the next cycle is due, or false at once if this thread is not needed for it. It is called
+// with the loop's mutex, and releases it while it waits.
 func (t *loopThread) awaitCycle(start time.Duration, hadWork bool) (isNeeded bool) {
 	now := t.node.getMonotonicTime()
-	if t.interval = t.pacer.GetInterval(t.node.startTime.Add(t.pollTime)); t.isCutOff.Load() {
-		t.interval = 0
-	}
+	interval := t.updatePace()
 	t.pacer.RecordCycle(now - start)
 	t.node.metrics.load.RecordBusyTime(now - start)
-	delay := t.pollTime + t.interval - now
-	if delay <= 0 && t.waiter != waiterSleeping && (t.hasWork() || t.activeCount > 1 || t.interval != 0) {
+	delay := t.pollTime + interval - now
+	if delay <= 0 && t.waiter.Load() != waiterSleeping && (t.hasWork() || t.countActiveThreads() > 1 || interval != 0) {
 		// The loop is behind. Threads that find work continue, and do not pay for a wake-up.
 		if t.pollSources(waiterAbsent, 0); t.hasWork() {
 			return true
 		}
 		hadWork = false
 	}
-	switch {
-	case t.waiter == waiterSleeping, t.waiter == waiterBlocked && !t.hasWork():
+	switch waiter := t.waiter.Load(); {
+	case waiter == waiterSleeping, waiter == waiterBlocked && !t.hasWork():
 		return false
-	case t.waiter == waiterBlocked:
+	case waiter == waiterBlocked:
 	case delay > 0 && (hadWork || t.hasWork()):
 		t.pacedCycleCount.Add(1)
 		t.pollSources(waiterSleeping, delay)
 	case !t.hasWork():
-		t.waitDeadline = t.findDeadline()
-		t.pollSources(waiterBlocked, t.waitDeadline-now)
+		t.pollSources(waiterBlocked, 0)
 	}
 	return true
 }
 
-// pollSources queues the sources that have input. Unless state is waiterAbsent, it first waits for up to timeout.
+// updatePace runs under the loop's mutex, and returns the interval.
+func (t *loopThread) updatePace() time.Duration {
+	pollTime := t.node.startTime.Add(t.pollTime)
+	if t.pacer.IsWindowOver(pollTime) {
+		for _, runner := range t.node.shards {
+			t.pacer.CountRequests(runner.queue.takeCounts())
+		}
+	}
+	interval := t.pacer.GetInterval(pollTime)
+	if t.isCutOff.Load() {
+		interval = 0
+	}
+	t.interval.Store(interval)
+	t.helpDelay.Store(t.pacer.GetHelpDelay())
+	return interval
+}
+
+// pollSources queues the sources that have input. It first sleeps for timeout if state is waiterSleeping, and waits for
+// work if it is waiterBlocked. It is called with the loop's mutex, and releases it meanwhile.
 func (t *loopThread) pollSources(state waiterState, timeout time.Duration) {
 	if state != waiterAbsent {
-		t.waiter = state
-		t.activeCount--
+		t.waiter.Store(state)
+		t.releaseSlot()
 	}
-	hasDeadline := t.waitDeadline != noDeadline
+	hasDeadline := true
+	// Whoever has queued work or set a deadline before those two changes has not woken this thread.
+	if state == waiterBlocked && !t.hasWork() {
+		t.waitDeadline = t.findDeadline()
+		timeout, hasDeadline = t.waitDeadline-t.node.getMonotonicTime(), t.waitDeadline != noDeadline
+	}
 	t.mutex.Unlock()
 	start, isActive := t.activity.BeginWait()
 	var pollTimeout time.Duration
 	switch {
 	case state == waiterSleeping:
 		tuning.SleepBriefly(timeout)
-	case state == waiterAbsent || timeout <= 0:
+	case timeout <= 0:
 	case isActive:
 		timeout = min(timeout, tuning.MaxKernelWait)
 		pollTimeout = timeout
@@ -181,27 +296,25 @@ func (t *loopThread) pollSources(state waiterState, timeout time.Duration) {
 	default:
 		t.poller.Park(time.Time{})
 	}
-	t.sources = t.poller.Poll(t.sources, pollTimeout)
+	t.queueSources(t.pollAllGroups(pollTimeout))
 	t.activity.EndWait(start)
 	t.mutex.Lock()
 	if state != waiterAbsent {
-		t.waiter = waiterAbsent
-		t.activeCount++
+		t.takeSlot()
+		t.waiter.Store(waiterAbsent)
+	}
+	if isActive && t.waiter.Load() == waiterAbsent {
+		t.poller.LeaveScheduler()
 	}
 	t.pollTime = t.node.getMonotonicTime()
-	t.helpTime = t.pollTime
+	t.helpTime.Store(t.pollTime)
 	if lateness := t.pollTime - start.Sub(t.node.startTime) - max(timeout, 0); lateness > 0 {
 		t.node.metrics.load.RecordBusyTime(lateness)
 	}
-	t.queueSources(t.sources)
-	t.sources = t.sources[:0]
-}
-
-func (t *loopThread) pollWithoutWaiting() {
-	t.mutex.Unlock()
-	unfinishedCount := len(t.sources)
-	t.sources = t.poller.Poll(t.sources, 0)
-	t.mutex.Lock()
-	t.queueSources(t.sources[unfinishedCount:])
-	t.sources = t.sources[:unfinishedCount]
+	// One wake-up for each helpDelay would stretch a paced cycle on many cores to several intervals.
+	if threadCount := t.pacer.GetBusyCoreCount(); t.interval.Load() != 0 && threadCount > t.countActiveThreads() && t.hasWork() {
+		t.mutex.Unlock()
+		t.wakeThreads(threadCount)
+		t.mutex.Lock()
+	}
 }

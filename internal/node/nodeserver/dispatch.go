@@ -6,8 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -43,17 +46,20 @@ var (
 // dispatcher is the part of an eventLoop that divides the node among tables. The loop's mutex guards what is not atomic.
 type dispatcher struct {
 	shares tableShares
-	// latestShare is that of the latest request.
-	latestShare *tableShare
-	hotKeys     hotKeyDetector
 	// cyclePressure weights the costs that count against a quantum. It was computed at pressureTime.
 	cyclePressure atomic.Int64
 	pressureTime  time.Duration
-	// grantedCost is the sum of the quanta of all cycles, the latest of which began at cycleStart.
+	// grantedCost is the sum of the quanta of all full cycles, the latest of which began at cycleStart.
 	grantedCost atomic.Int64
 	cycleStart  time.Duration
 	// isCutOff is true if work waits for the next cycle's quantum.
 	isCutOff atomic.Bool
+	hotKeys  hotKeyDetector
+
+	_ cpu.CacheLinePad
+	// scheduledShards is the shardSet of the shards that wait for a time slice.
+	scheduledShards atomic.Uint64
+	_               cpu.CacheLinePad
 }
 
 // dispatchState is the part of a clientRequest that the dispatcher sets.
@@ -62,36 +68,50 @@ type dispatchState struct {
 	// isMetered is true if the request has reserved delays that its response corrects.
 	isMetered bool
 	reserved  delays
-	// inFlightCount is the result of inFlightCounter.addRequest, or nil.
-	inFlightCount *atomic.Int64
 	// windowCost is the result of costWindow.addCost, or nil.
 	windowCost      *atomic.Int64
 	startTime, cost time.Duration
 	shedReason      *shedReason
 }
 
-// submitRequests queues requests, and returns those that it sheds in the same slice. Reading only decodes, so the queue
-// shows the real backlog, and overload is shed before any work is spent on it (journal/request-dispatch.md).
+// submitRequests queues the requests of one read, and returns those that it sheds in the same slice. Reading only decodes,
+// so the queue shows the real backlog, and overload is shed before any work is spent on it (journal/request-dispatch.md).
+// It locks the queue of each shard once.
 func (l *eventLoop) submitRequests(requests []*clientRequest) (shed []*clientRequest) {
-	now := requests[0].arrivalTime
 	shed = requests[:0]
-	l.mutex.Lock()
-	for _, queued := range requests {
-		if queued.shedReason = l.admitRequest(queued, now); queued.shedReason != nil {
-			shed = append(shed, queued)
-			continue
-		}
-		queued.countOperation()
-		if queued.isLatencyMeasured() {
-			queued.inFlightCount = queued.queue.flow.inFlight.addRequest()
-		}
-		queued.runner.queue.addRequest(queued)
-		l.queuedBytes += queued.byteCount
-		l.scheduleShard(queued.runner)
+	counts := tuning.RequestCounts{RequestCount: len(requests), ReadCount: 1}
+	if len(requests) > 1 || l.hasUnansweredRequest(requests[0].runner) {
+		counts.OverlappingCount = len(requests)
 	}
-	l.pacer.CountRequests(len(requests), l.unansweredCount.Add(int64(len(requests)-len(shed))) > 1)
-	l.unlockAndWake()
+	for len(requests) > 0 {
+		// An admitted request belongs to its shard, so the others move to the front, behind those that were shed.
+		runner, rest := requests[0].runner, requests[:0]
+		queue, firstShed := &runner.queue, len(shed)
+		queue.mutex.Lock()
+		for _, queued := range requests {
+			if queued.runner != runner {
+				rest = append(rest, queued)
+			} else if queued.shedReason = l.admitRequest(queued, queued.arrivalTime); queued.shedReason != nil {
+				rest = slices.Insert(rest, len(shed)-firstShed, queued)
+				shed = shed[:len(shed)+1]
+			} else {
+				queued.countOperation()
+				queue.addRequest(queued)
+			}
+		}
+		queue.counts.Add(counts)
+		l.scheduleShardLocked(runner)
+		queue.mutex.Unlock()
+		requests, counts = rest[len(shed)-firstShed:], tuning.RequestCounts{}
+	}
+	l.wakeIfIdle()
 	return shed
+}
+
+// hasUnansweredRequest looks at likeliest first, so that a busy node reads the counter of no other shard.
+func (l *eventLoop) hasUnansweredRequest(likeliest *shardRunner) bool {
+	hasRequest := func(runner *shardRunner) bool { return runner.queue.unansweredCount.Load() > 0 }
+	return hasRequest(likeliest) || slices.ContainsFunc(l.node.shards, hasRequest)
 }
 
 // scheduleShards makes a cycle run the posted events of shards.
@@ -99,13 +119,12 @@ func (l *eventLoop) scheduleShards(shards shardSet) {
 	if shards == 0 {
 		return
 	}
-	l.mutex.Lock()
 	for index, runner := range l.node.shards {
 		if shards&(1<<index) != 0 {
 			l.scheduleShard(runner)
 		}
 	}
-	l.unlockAndWake()
+	l.wakeIfIdle()
 }
 
 func (r *clientRequest) measureRequest() usage {
@@ -115,8 +134,9 @@ func (r *clientRequest) measureRequest() usage {
 // chargeResponse replaces the reserved size of the response by its real one. It runs under the shard's lock.
 func (r *clientRequest) chargeResponse(response *wire.Response) {
 	r.recordDelay()
-	if r.inFlightCount != nil {
-		r.inFlightCount.Add(-1)
+	r.runner.queue.unansweredCount.Add(-1)
+	if r.isLatencyMeasured() {
+		r.queue.inFlight.addCount(r.arrivalTime, -1)
 	}
 	if !r.isMetered {
 		return
@@ -137,15 +157,15 @@ func (r *clientRequest) chargeResponse(response *wire.Response) {
 	queue.share.addDelays(&queue.flow.limiter, now, delays{actual.flow - r.reserved.flow, actual.quota - r.reserved.quota})
 }
 
-// The callers of the remaining methods of eventLoop in this file hold its mutex.
-
-// admitRequest sets the request's dispatchState, or returns the reason for shedding it.
+// admitRequest sets the request's dispatchState, or returns the reason for shedding it. It runs under the mutex of the
+// shard's queue.
 func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) *shedReason {
 	used := r.measureRequest()
 	queue := l.classifyRequest(r, used.cost)
 	r.dispatchState = dispatchState{queue: queue, startTime: now, cost: used.cost}
 	// The size of large responses must be known before another table arrives.
-	r.isMetered = queue.share.isNodeShared || queue.share.hasQuota() || queue.flow == &queue.share.flows[flowLarge]
+	isNodeShared := queue.share.isNodeShared.Load()
+	r.isMetered = isNodeShared || queue.share.hasQuota() || queue.flow == &queue.share.flows[flowLarge]
 	maxWait := maxDelay
 	if timeout := time.Duration(r.request.TimeoutMs) * time.Millisecond; timeout != 0 {
 		maxWait = min(maxWait, timeout/timeoutDivisor)
@@ -156,16 +176,15 @@ func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) *shedReaso
 	}
 	used.cost += time.Duration(queue.responseCost.Load())
 	used.byteCount += int(queue.responseBytes.Load())
-	isSpaced := queue.share.isNodeShared && (used.cost > maxSmallCost || queue.flow.limiter.getNextTime() > now)
+	isSpaced := isNodeShared && (used.cost > maxSmallCost || queue.flow.limiter.getNextTime() > now)
 	switch quotaTime := queue.share.quota.getNextTime(); {
-	// A flow may take as much memory as it leaves free.
-	case !isSpaced && queueAge > maxQueueDelay, queue.flow.queuedBytes > l.node.config.MemoryBytes/8-l.queuedBytes:
+	case !isSpaced && queueAge > maxQueueDelay, l.isQueueMemoryFull(queue):
 		return shedByQueue
-	case queue.flow.inFlight.isFull(now, l.node.config.MemoryBytes):
+	case l.isInFlightLimitReached(queue, now):
 		return shedByMemory
 	case quotaTime > now+maxWait:
 		return shedByQuota
-	case isSpaced && max(queueAge, queue.share.computeFlowDelay(used.cost)*time.Duration(queue.flow.queuedCount)) > maxWait:
+	case isSpaced && max(queueAge, queue.share.computeFlowDelay(used.cost)*time.Duration(queue.flow.countQueued())) > maxWait:
 		return shedByShare
 	case queue.share.hasQuota():
 		r.startTime, r.reserved.quota = max(now, quotaTime), queue.share.computeDelays(used).quota
@@ -174,26 +193,47 @@ func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) *shedReaso
 	return nil
 }
 
-func (l *eventLoop) classifyRequest(r *clientRequest, cost time.Duration) *flowQueue {
-	request, table := r.request, id.Partition(r.request.Partition).GetTable()
-	if l.latestShare == nil || l.latestShare.table != table {
-		l.latestShare = l.shares.findShare(table)
+// isQueueMemoryFull lets a flow take as much memory as it leaves free.
+func (l *eventLoop) isQueueMemoryFull(queue *flowQueue) bool {
+	limit := l.node.config.MemoryBytes / 8
+	if l.isBelowShardShare(queue.queuedBytes.Load(), limit/2) {
+		return false
 	}
-	if request.Locate || l.latestShare == &l.shares.other {
+	for _, runner := range l.node.shards {
+		limit -= runner.queue.queuedBytes.Load()
+	}
+	return queue.flow.sumQueues(func(q *flowQueue) int64 { return q.queuedBytes.Load() }) > limit
+}
+
+func (l *eventLoop) isInFlightLimitReached(queue *flowQueue, now time.Duration) bool {
+	limit := max(l.node.config.MemoryBytes/memoryPerRequest, minInFlightLimit)
+	return !l.isBelowShardShare(queue.inFlight.countRequests(now), limit) &&
+		queue.flow.sumQueues(func(q *flowQueue) int64 { return q.inFlight.countRequests(now) }) >= limit
+}
+
+// isBelowShardShare reports whether a shard uses so little of a limit of the node that it need not read the counters of
+// the other shards. Such shards can exceed the limit by a quarter in all.
+func (l *eventLoop) isBelowShardShare(used, limit int64) bool {
+	return 4*used*int64(len(l.node.shards)) < limit
+}
+
+func (l *eventLoop) classifyRequest(r *clientRequest, cost time.Duration) *flowQueue {
+	request, shardQueue := r.request, &r.runner.queue
+	share := shardQueue.latestShare.findShare(id.Partition(request.Partition).GetTable(), l.shares.findShare)
+	if request.Locate || share == &l.shares.other {
 		return l.shares.other.getQueue(flowOrdinary, r.runner.index)
 	}
 	isLongScan := request.Scan != nil && cmp.Or(request.Scan.Limit, limits.DefaultScanItems) > maxOrdinaryScanLimit
 	if cost > maxSmallCost || isLongScan || request.ScanTable != nil {
-		return l.latestShare.getQueue(flowLarge, r.runner.index)
+		return share.getQueue(flowLarge, r.runner.index)
 	}
-	kind := flowOrdinary
-	if l.hotKeys.recordRequest(request) {
-		kind = flowHotKey
+	shardQueue.classifiedCount++
+	if l.hotKeys.recordRequest(request, shardQueue.classifiedCount) {
+		return share.getQueue(flowHotKey, r.runner.index)
 	}
-	return l.latestShare.getQueue(kind, r.runner.index)
+	return share.getQueue(flowOrdinary, r.runner.index)
 }
 
-// getCycleLimit alone is also safe without the mutex.
 func (l *eventLoop) getCycleLimit() cycleLimit {
 	return cycleLimit{
 		grantedCost: time.Duration(l.grantedCost.Load()), weight: l.cyclePressure.Load(),
@@ -201,58 +241,77 @@ func (l *eventLoop) getCycleLimit() cycleLimit {
 	}
 }
 
-// beginCycle renews the quanta, and schedules the shards whose requests have waited for that or for their start time.
-// The oldest request comes first, because the first shard can use all of a flow's quantum.
-func (l *eventLoop) beginCycle(now time.Duration) {
-	elapsed, quantum := now-l.cycleStart, quantumPerCore
+// beginCycle runs under the loop's mutex. It renews the quanta, and schedules the shards whose requests have waited for
+// that or for their start time. It returns the shard with the oldest of those requests, because the first shard can use
+// all of a flow's quantum, and otherwise nextShard.
+func (l *eventLoop) beginCycle(now time.Duration, nextShard int) (firstShard int) {
+	elapsed, quantum := max(now-l.cycleStart, 0), quantumPerCore
 	// Under pressure, short cycles must not grant more processor time than has elapsed.
 	if weight := l.cyclePressure.Load(); weight != 0 && elapsed < quantum {
 		quantum = min(quantum, elapsed*time.Duration(fullPressure)/time.Duration(weight))
 	}
 	l.grantedCost.Add(int64(max(quantum, elapsed/minShareDivisor)) * int64(l.node.coreCount))
-	l.cycleStart = now
+	l.cycleStart += elapsed
 	l.updatePressures(now)
 	l.isCutOff.Store(false)
+	firstShard, firstTime := nextShard, noDeadline
 	for _, runner := range l.node.shards {
-		if resumeTime := runner.queue.resumeTime; resumeTime != 0 && resumeTime <= now {
+		if resumeTime := runner.queue.resumeTime.Load(); resumeTime != 0 && resumeTime <= now {
 			l.scheduleShard(runner)
+			if oldestTime := runner.queue.oldestTime.Load(); oldestTime < firstTime {
+				firstShard, firstTime = runner.index, oldestTime
+			}
 		}
 	}
-	slices.SortStableFunc(l.shards, func(a, b *shardRunner) int {
-		return cmp.Compare(cmp.Or(a.queue.oldestTime, noDeadline), cmp.Or(b.queue.oldestTime, noDeadline))
-	})
+	return firstShard
 }
 
+func (l *eventLoop) getScheduledShards() shardSet { return shardSet(l.scheduledShards.Load()) }
+
 func (l *eventLoop) scheduleShard(runner *shardRunner) {
+	runner.queue.mutex.Lock()
+	defer runner.queue.mutex.Unlock()
+	l.scheduleShardLocked(runner)
+}
+
+func (l *eventLoop) scheduleShardLocked(runner *shardRunner) {
 	if !runner.queue.isScheduled {
 		runner.queue.isScheduled = true
-		l.shards = append(l.shards, runner)
+		l.scheduledShards.Or(1 << runner.index)
 	}
 }
 
-// takeShard prefers a shard that is not locked, because waiting for one parks the thread.
-func (l *eventLoop) takeShard() *shardRunner {
-	index := max(slices.IndexFunc(l.shards, func(runner *shardRunner) bool { return !runner.isLocked() }), 0)
-	runner := l.shards[index]
-	l.shards = slices.Delete(l.shards, index, index+1)
-	return runner
+// takeShard returns the first scheduled one of shards from the index nextShard on, cyclically, or nil. The caller must
+// call takeRequests and finishSlice. It prefers a shard that is not locked, because waiting for one parks the thread.
+func (l *eventLoop) takeShard(shards shardSet, nextShard int) *shardRunner {
+	for candidates := l.getScheduledShards() & shards; candidates != 0; candidates = l.getScheduledShards() & shards {
+		index := l.node.selectUnlockedShard(candidates, nextShard)
+		if l.scheduledShards.And(^uint64(1<<index))&(1<<index) != 0 {
+			return l.node.shards[index]
+		}
+	}
+	return nil
 }
 
 // takeRequests fills slice.
 func (l *eventLoop) takeRequests(runner *shardRunner, slice *timeSlice, now time.Duration) {
-	l.queuedBytes -= runner.queue.takeSlice(slice, now, l.getCycleLimit())
+	runner.queue.mutex.Lock()
+	defer runner.queue.mutex.Unlock()
+	runner.queue.takeSlice(slice, now, l.getCycleLimit())
 }
 
 // finishSlice follows the time slice that began at start.
 func (l *eventLoop) finishSlice(runner *shardRunner, slice *timeSlice, start time.Duration) {
 	limit, queue := l.getCycleLimit(), &runner.queue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
 	if slice.queue != nil {
 		slice.queue.chargeSlice(slice, limit)
 	}
 	queue.isScheduled = false
 	if queue.selectQueue(start, limit) != nil || runner.lock.inbox.hasEvents.Load() {
-		l.scheduleShard(runner)
-	} else if queue.resumeTime != 0 && queue.resumeTime <= start {
+		l.scheduleShardLocked(runner)
+	} else if resumeTime := queue.resumeTime.Load(); resumeTime != 0 && resumeTime <= start {
 		l.isCutOff.Store(true)
 	}
 }

@@ -115,16 +115,23 @@ func (n *node) enterShards(shards shardSet, event shardEvent) {
 	out := acquireOutput(n)
 	defer out.flushAndRelease()
 	for shards &= 1<<len(n.shards) - 1; shards != 0; {
-		index := bits.TrailingZeros64(uint64(shards))
-		for rest := shards; rest != 0; rest &= rest - 1 {
-			if candidate := bits.TrailingZeros64(uint64(rest)); !n.shards[candidate].isLocked() {
-				index = candidate
-				break
-			}
-		}
+		index := n.selectUnlockedShard(shards, 0)
 		n.shards[index].enterShard(out, event)
 		shards &^= 1 << index
 	}
+}
+
+// selectUnlockedShard returns the first of shards from the index first on, cyclically, that is not locked. If all are,
+// it returns the first.
+func (n *node) selectUnlockedShard(shards shardSet, first int) (index int) {
+	const bitCount = 64
+	rotated := bits.RotateLeft64(uint64(shards), -first)
+	for rest := rotated; rest != 0; rest &= rest - 1 {
+		if index := (first + bits.TrailingZeros64(rest)) % bitCount; !n.shards[index].isLocked() {
+			return index
+		}
+	}
+	return (first + bits.TrailingZeros64(rotated)) % bitCount
 }
 
 // postToShards runs event in each shard in shards, now or later. The event loop does that, and sends the output with

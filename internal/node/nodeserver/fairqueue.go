@@ -2,13 +2,17 @@ package nodeserver
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/cpu"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -26,8 +30,8 @@ const (
 	burstPerCore = 8 * time.Millisecond
 	// Under pressure scheduled work has a smaller burst, because its results return together.
 	scheduledBurstDivisor = 8
-	// hotKeyLead is the number of requests by which a hot key exceeds all other keys of the node together.
-	hotKeyLead = 128
+	// hotKeyLead is the number of sampled requests by which a hot key exceeds all other keys of the node together.
+	hotKeyLead, hotKeySampleInterval = 32, 8
 )
 
 // flowKind divides the requests of a table.
@@ -43,20 +47,31 @@ const (
 	flowKindCount
 )
 
-// flow is one kind of requests of one table. The event loop's mutex guards it, except for what is atomic.
+// flow is one kind of requests of one table. What changes with each request is in its queues, so that shards share no
+// cache line.
 type flow struct {
-	limiter     rateLimiter
-	debt        cycleDebt
-	window      costWindow
-	activity    flowActivity
-	queuedBytes int64
-	queuedCount int
-	inFlight    inFlightCounter
-	queues      [maxShardCount]*flowQueue
+	limiter  rateLimiter
+	debt     cycleDebt
+	window   costWindow
+	activity flowActivity
+	queues   [maxShardCount]atomic.Pointer[flowQueue]
+}
+
+func (f *flow) sumQueues(getValue func(*flowQueue) int64) (sum int64) {
+	for index := range f.queues {
+		if queue := f.queues[index].Load(); queue != nil {
+			sum += getValue(queue)
+		}
+	}
+	return sum
+}
+
+func (f *flow) countQueued() int64 {
+	return f.sumQueues(func(q *flowQueue) int64 { return q.queuedCount.Load() })
 }
 
 // cycleDebt is the value of dispatcher.grantedCost that pays for all the work that a flow has started.
-type cycleDebt time.Duration
+type cycleDebt = atomic.Int64
 
 // cycleLimit lets a flow owe burstCost beyond grantedCost.
 type cycleLimit struct {
@@ -68,24 +83,28 @@ type cycleLimit struct {
 }
 
 // getOwedCost allows for grantedCost to wrap around, which takes months on a node with many cores.
-func (c cycleLimit) getOwedCost(debt *cycleDebt) time.Duration {
-	if owed := time.Duration(*debt) - c.grantedCost; owed > 0 && owed < time.Hour {
+func (c cycleLimit) getOwedCost(debt int64) time.Duration {
+	if owed := time.Duration(debt) - c.grantedCost; owed > 0 && owed < time.Hour {
 		return owed
 	}
 	return 0
 }
 
 func (c cycleLimit) addCost(debt *cycleDebt, cost time.Duration) {
-	if c.weight != 0 {
-		*debt = cycleDebt(c.grantedCost + c.getOwedCost(debt) + cost*time.Duration(c.weight)/time.Duration(fullPressure))
+	for c.weight != 0 {
+		previous := debt.Load()
+		owed := c.getOwedCost(previous) + cost*time.Duration(c.weight)/time.Duration(fullPressure)
+		if debt.CompareAndSwap(previous, int64(c.grantedCost+owed)) {
+			return
+		}
 	}
 }
 
 func (c cycleLimit) isReached(debt *cycleDebt) bool {
-	return c.weight != 0 && c.getOwedCost(debt) >= c.burstCost
+	return c.weight != 0 && c.getOwedCost(debt.Load()) >= c.burstCost
 }
 
-// flowQueue holds one flow's requests for a shard.
+// flowQueue holds one flow's requests for a shard. The mutex of the shard's requestQueue guards what is not atomic.
 type flowQueue struct {
 	share    *tableShare
 	flow     *flow
@@ -93,51 +112,73 @@ type flowQueue struct {
 	// sliceLimit is the number of requests that fit into maxSliceDuration, or 0 before the first time slice.
 	sliceLimit int
 	// virtualTime is the sum of the queue's costs. It does not fall behind the shard's while the queue is empty.
-	virtualTime time.Duration
+	virtualTime              time.Duration
+	queuedBytes, queuedCount atomic.Int64
+	inFlight                 inFlightCounter
 	// The recent size of a response, which a request reserves. They change under the shard's lock.
 	responseCost, responseBytes atomic.Int64
+	activity                    activityCounters
 }
 
 func (s *tableShare) getQueue(kind flowKind, shardIndex int) *flowQueue {
 	owner := &s.flows[kind]
-	if owner.queues[shardIndex] == nil {
-		owner.queues[shardIndex] = &flowQueue{share: s, flow: owner}
-		if kind == flowLarge {
-			owner.queues[shardIndex].responseCost.Store(int64(initialResponseCost))
-		}
+	if queue := owner.queues[shardIndex].Load(); queue != nil {
+		return queue
 	}
-	return owner.queues[shardIndex]
+	created := &flowQueue{share: s, flow: owner}
+	if kind == flowLarge {
+		created.responseCost.Store(int64(initialResponseCost))
+	}
+	owner.queues[shardIndex].CompareAndSwap(nil, created)
+	return owner.queues[shardIndex].Load()
 }
 
-// requestQueue holds the requests of a shard. The event loop's mutex guards it.
+// requestQueue holds the requests of a shard. Its mutex guards what is not atomic, and is never held during other work.
 type requestQueue struct {
-	// isScheduled is true while the shard is in eventLoop.shards or has its time slice.
+	mutex sync.Mutex
+	// isScheduled is true while the shard is in dispatcher.scheduledShards or has its time slice.
 	isScheduled bool
 	// occupied has the queues with requests.
 	occupied []*flowQueue
 	// virtualTime is that of the queue of the latest time slice, at its start.
 	virtualTime time.Duration
+	latestShare shareCache
+	// counts are those that the pacer has not taken, and classifiedCount numbers the requests for the hotKeyDetector.
+	counts          tuning.RequestCounts
+	classifiedCount uint64
+	// unansweredCount is the number of admitted requests without a response.
+	queuedBytes, unansweredCount atomic.Int64
+	_                            cpu.CacheLinePad
 	// resumeTime is when a later cycle can run a request if the present one cannot, and otherwise 0.
-	resumeTime time.Duration
+	resumeTime atomicDuration
 	// oldestTime is the earliest start time of the requests that wait for resumeTime, and otherwise 0.
-	oldestTime time.Duration
+	oldestTime atomicDuration
+}
+
+func (q *requestQueue) takeCounts() (counts tuning.RequestCounts) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	counts, q.counts = q.counts, tuning.RequestCounts{}
+	return counts
 }
 
 // selectQueue returns the queue whose time slice is next, or nil. It sets resumeTime.
 func (q *requestQueue) selectQueue(now time.Duration, limit cycleLimit) (selected *flowQueue) {
-	q.resumeTime, q.oldestTime = 0, 0
+	var earliestResumeTime, oldestTime time.Duration
 	for _, candidate := range q.occupied {
 		startTime := candidate.requests[0].startTime
 		if resumeTime := max(startTime, candidate.flow.getResumeTime(now, limit)); resumeTime > now || limit.isReached(&candidate.flow.debt) {
-			q.resumeTime = min(cmp.Or(q.resumeTime, noDeadline), resumeTime)
-			q.oldestTime = min(cmp.Or(q.oldestTime, noDeadline), startTime)
+			earliestResumeTime = min(cmp.Or(earliestResumeTime, noDeadline), resumeTime)
+			oldestTime = min(cmp.Or(oldestTime, noDeadline), startTime)
 		} else if selected == nil || candidate.virtualTime < selected.virtualTime {
 			selected = candidate
 		}
 	}
 	if selected != nil {
-		q.resumeTime, q.oldestTime = 0, 0
+		earliestResumeTime, oldestTime = 0, 0
 	}
+	q.oldestTime.Store(oldestTime)
+	q.resumeTime.Store(earliestResumeTime)
 	return selected
 }
 
@@ -148,17 +189,23 @@ func (q *requestQueue) addRequest(request *clientRequest) {
 		target.virtualTime = max(target.virtualTime, q.virtualTime)
 	}
 	target.requests = append(target.requests, request)
-	target.flow.queuedBytes += request.byteCount
-	target.flow.queuedCount++
+	q.addSize(target, 1, request.byteCount)
 }
 
-// takeSlice moves the requests of the next time slice, if there are any, to slice. It returns their size.
-func (q *requestQueue) takeSlice(slice *timeSlice, now time.Duration, limit cycleLimit) (byteCount int64) {
+func (q *requestQueue) addSize(target *flowQueue, requestCount int, byteCount int64) {
+	target.queuedCount.Add(int64(requestCount))
+	target.queuedBytes.Add(byteCount)
+	q.queuedBytes.Add(byteCount)
+}
+
+// takeSlice moves the requests of the next time slice, if there are any, to slice.
+func (q *requestQueue) takeSlice(slice *timeSlice, now time.Duration, limit cycleLimit) {
 	source := q.selectQueue(now, limit)
 	*slice = timeSlice{requests: slice.requests[:0], queue: source}
 	if source == nil {
-		return 0
+		return
 	}
+	var byteCount int64
 	for _, queued := range source.requests[:min(len(source.requests), max(source.sliceLimit, 1))] {
 		if max(queued.startTime, source.flow.getResumeTime(now, limit)) > now || limit.isReached(&source.flow.debt) {
 			break
@@ -172,21 +219,19 @@ func (q *requestQueue) takeSlice(slice *timeSlice, now time.Duration, limit cycl
 		limit.addCost(&source.flow.debt, cost)
 		byteCount += queued.byteCount
 	}
-	source.flow.queuedBytes -= byteCount
-	source.flow.queuedCount -= len(slice.requests)
+	q.addSize(source, -len(slice.requests), -byteCount)
 	if source.requests = fifo.DropPrefix(source.requests, len(slice.requests)); len(source.requests) == 0 {
 		index := slices.Index(q.occupied, source)
 		q.occupied = slices.Delete(q.occupied, index, index+1)
 	}
 	q.virtualTime = max(q.virtualTime, source.virtualTime)
-	return byteCount
 }
 
 // chargeSlice accounts for a finished time slice.
 func (q *flowQueue) chargeSlice(slice *timeSlice, limit cycleLimit) {
 	loadCost := time.Duration(slice.loadCount) * costPerLoad
 	q.virtualTime += max(slice.cost, slice.duration) + loadCost
-	q.flow.activity.recentCost += slice.cost + loadCost
+	q.activity.cost.Add(int64(slice.cost + loadCost))
 	limit.addCost(&q.flow.debt, loadCost)
 	// The limit spares a time slice the reading of the clock between its requests.
 	if requestCount := len(slice.requests); slice.duration > maxSliceDuration {
@@ -196,13 +241,24 @@ func (q *flowQueue) chargeSlice(slice *timeSlice, limit cycleLimit) {
 	}
 }
 
-// hotKeyDetector finds a partition key that has most of the recent requests, by Boyer and Moore's majority vote.
+// hotKeyDetector finds a partition key that has most of the recent requests, by Boyer and Moore's majority vote among
+// one request in hotKeySampleInterval. It is goroutine-safe, but concurrent votes can be lost.
 type hotKeyDetector struct {
-	candidateHash uint64
-	lead          int
+	// hotHash is candidateHash while its lead is at least hotKeyLead, and otherwise 0.
+	hotHash atomic.Uint64
+	_       cpu.CacheLinePad
+
+	candidateHash atomic.Uint64
+	lead          atomic.Int64
 }
 
-func (d *hotKeyDetector) recordRequest(request *wire.Request) (isHot bool) {
+// recordRequest takes consecutive numbers. Their hash selects the sample, because requests can have a period.
+func (d *hotKeyDetector) recordRequest(request *wire.Request, number uint64) (isHot bool) {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	hotHash, isSampled := d.hotHash.Load(), number*goldenRatio < math.MaxUint64/hotKeySampleInterval
+	if hotHash == 0 && !isSampled {
+		return false
+	}
 	var key string
 	switch {
 	case request.Get != nil:
@@ -218,14 +274,29 @@ func (d *hotKeyDetector) recordRequest(request *wire.Request) (isHot bool) {
 	default:
 		return false
 	}
-	switch hash := xxh3.HashString(key) ^ request.Partition; {
-	case hash == d.candidateHash:
-		d.lead = min(d.lead+1, 8*hotKeyLead)
-		return d.lead >= hotKeyLead
-	case d.lead > 0:
-		d.lead--
-	default:
-		d.candidateHash, d.lead = hash, 1
+	hash := xxh3.HashString(key) ^ request.Partition
+	if isSampled {
+		d.castVote(hash)
 	}
-	return false
+	return hash == hotHash
+}
+
+func (d *hotKeyDetector) castVote(hash uint64) {
+	candidateHash, lead := d.candidateHash.Load(), d.lead.Load()
+	switch {
+	case hash == candidateHash:
+		lead = min(lead+1, 8*hotKeyLead)
+	case lead > 0:
+		lead--
+	default:
+		candidateHash, lead = hash, 1
+		d.candidateHash.Store(hash)
+	}
+	d.lead.Store(lead)
+	if lead < hotKeyLead {
+		candidateHash = 0
+	}
+	if d.hotHash.Load() != candidateHash {
+		d.hotHash.Store(candidateHash)
+	}
 }

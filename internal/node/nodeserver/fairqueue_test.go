@@ -35,9 +35,10 @@ type tableLoad struct {
 // loadSimulation runs the dispatcher of a node with one core in simulated time.
 type loadSimulation struct {
 	*eventLoop
-	now    time.Duration
-	owners map[*clientRequest]*tableLoad
-	value  []byte
+	now       time.Duration
+	owners    map[*clientRequest]*tableLoad
+	value     []byte
+	nextShard int
 }
 
 func newLoadSimulation() *loadSimulation {
@@ -46,7 +47,7 @@ func newLoadSimulation() *loadSimulation {
 		n.shards = append(n.shards, &shardRunner{node: n, index: index})
 	}
 	n.loop = &eventLoop{node: n, pacer: tuning.NewPacer(1)}
-	return &loadSimulation{n.loop, time.Second, map[*clientRequest]*tableLoad{}, make([]byte, 4<<20)}
+	return &loadSimulation{n.loop, time.Second, map[*clientRequest]*tableLoad{}, make([]byte, 4<<20), 0}
 }
 
 func (s *loadSimulation) startPrimary(info *wire.Table) {
@@ -93,14 +94,15 @@ func (s *loadSimulation) submitLoad(load *tableLoad) {
 func (s *loadSimulation) runCycle(loads []*tableLoad) {
 	var slice timeSlice
 	var laterDuration time.Duration
-	s.beginCycle(s.now)
-	for end := s.now + maxPhaseDuration; len(s.shards) > 0 && s.now <= end; {
+	s.nextShard = s.beginCycle(s.now, s.nextShard)
+	for end := s.now + maxPhaseDuration; s.getScheduledShards() != 0 && s.now <= end; {
 		for _, load := range loads {
 			if load.isBacklogged {
 				s.submitLoad(load)
 			}
 		}
-		start, runner := s.now, s.takeShard()
+		start, runner := s.now, s.takeShard(allShards, s.nextShard)
+		s.nextShard = runner.index + 1
 		s.takeRequests(runner, &slice, start)
 		runner.lock.lockTime.Store(int64(start))
 		for _, queued := range slice.requests {
@@ -217,7 +219,7 @@ func TestRarelyUsedTableDoesNotLimitLargePages(t *testing.T) {
 func TestUnansweredLargeRequestsHoldTheWindowUntilItsTimeout(t *testing.T) {
 	s := newLoadSimulation()
 	runner := s.node.shards[0]
-	s.shares.loadShare(1).isNodeShared = true
+	s.shares.loadShare(1).isNodeShared.Store(true)
 	for range 10 {
 		s.submitRequests([]*clientRequest{{
 			runner: runner, arrivalTime: s.now, byteCount: requestOverheadBytes,
@@ -275,7 +277,7 @@ func TestScheduledWorkOfEveryShardGetsItsPartOfAQuota(t *testing.T) {
 	s.startPrimary(&wire.Table{Id: 1, Settings: &keelsonv1.TableSettings{NodeOperationsPerSecond: 100}})
 	var taskCounts [minShardCount]int
 	for ; s.now < 11*time.Second; s.now += time.Millisecond {
-		s.beginCycle(s.now)
+		s.beginCycle(s.now, 0)
 		for index, runner := range s.node.shards {
 			runner.lock.lockTime.Store(int64(s.now))
 			if _, isAdmitted := runner.AdmitWork(1, false); isAdmitted {
@@ -302,11 +304,11 @@ func TestScheduledWorkWaitsForTheNextCycle(t *testing.T) {
 		}
 		return count
 	}
-	s.beginCycle(s.now)
+	s.beginCycle(s.now, 0)
 	burstCount := startTasks(1)
 	requireBetween(t, "the task count of the first cycle", burstCount, 16, 128)
 	testutil.RequireValue(t, "the task count of another table", startTasks(2), burstCount)
-	s.beginCycle(s.now)
+	s.beginCycle(s.now, 0)
 	requireBetween(t, "the task count of the second cycle", startTasks(1), 1, 4)
 }
 
@@ -318,7 +320,7 @@ func TestDebtEndsWithItsQuota(t *testing.T) {
 	_, isAdmitted := runner.AdmitWork(1, false)
 	testutil.RequireValue(t, "the admission in debt", isAdmitted, false)
 	s.shares.registerTable(&wire.Table{Id: 1, SettingsRevision: 1})
-	s.beginCycle(s.now)
+	s.beginCycle(s.now, 0)
 	_, isAdmitted = runner.AdmitWork(1, false)
 	testutil.RequireValue(t, "the admission without the quota", isAdmitted, true)
 }

@@ -13,25 +13,37 @@ const (
 	inFlightPeriod = 250 * time.Millisecond
 )
 
-// inFlightCounter counts a flow's unanswered requests of the last two periods. Older ones wait for a partition without
-// a quorum, and must not limit the other partitions. The event loop's mutex guards it.
+// inFlightCounter counts the unanswered requests of the last two periods. Older ones wait for a partition without a
+// quorum, and must not limit the other partitions. It is goroutine-safe.
 type inFlightCounter struct {
-	current, previous *atomic.Int64
-	endTime           time.Duration
+	// generations holds, at the parity of a period, that period in the upper 32 bits and its count in the lower.
+	generations [2]atomic.Uint64
 }
 
-func (c *inFlightCounter) isFull(now time.Duration, memoryBytes int64) bool {
-	if now >= c.endTime {
-		if c.previous = c.current; c.previous == nil || now >= c.endTime+inFlightPeriod {
-			c.previous = new(atomic.Int64)
+func getInFlightPeriod(now time.Duration) uint32 { return uint32(now / inFlightPeriod) }
+
+func (c *inFlightCounter) countRequests(now time.Duration) (count int64) {
+	for index := range c.generations {
+		if generation := c.generations[index].Load(); int32(getInFlightPeriod(now)-uint32(generation>>32)) < 2 {
+			count += int64(uint32(generation))
 		}
-		c.current, c.endTime = new(atomic.Int64), now+inFlightPeriod
 	}
-	return c.current.Load()+c.previous.Load() >= max(memoryBytes/memoryPerRequest, minInFlightLimit)
+	return count
 }
 
-// addRequest follows isFull. It returns the counter that the response must decrement.
-func (c *inFlightCounter) addRequest() *atomic.Int64 {
-	c.current.Add(1)
-	return c.current
+// addCount adds delta to the generation of arrivalTime, unless a later one has replaced that.
+func (c *inFlightCounter) addCount(arrivalTime time.Duration, delta int64) {
+	period := getInFlightPeriod(arrivalTime)
+	for generation := &c.generations[period%2]; ; {
+		previous := generation.Load()
+		next := previous
+		if age := int32(period - uint32(previous>>32)); age < 0 {
+			return
+		} else if age > 0 {
+			next = uint64(period) << 32
+		}
+		if generation.CompareAndSwap(previous, next+uint64(delta)) {
+			return
+		}
+	}
 }

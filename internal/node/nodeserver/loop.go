@@ -3,11 +3,13 @@ package nodeserver
 import (
 	"context"
 	"math"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"golang.org/x/sys/cpu"
+
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
@@ -19,7 +21,7 @@ const (
 )
 
 // waiterState tells what the one thread does that waits for the next cycle.
-type waiterState int
+type waiterState = int32
 
 const (
 	// waiterAbsent means that a thread is in a cycle, and will look for work before it waits.
@@ -30,51 +32,75 @@ const (
 	waiterBlocked
 )
 
+// atomicDuration is a time.Duration with atomic access.
+type atomicDuration struct{ value atomic.Int64 }
+
+func (d *atomicDuration) Load() time.Duration { return time.Duration(d.value.Load()) }
+
+// Store leaves the cache line shared if the value is unchanged.
+func (d *atomicDuration) Store(value time.Duration) {
+	if d.Load() != value {
+		d.value.Store(int64(value))
+	}
+}
+
 // eventLoop serves all connections in cycles, and wakes no goroutine for a message. A cycle (cycle.go) reads the
 // sources that have input, runs each shard that has events or requests, starts one sync, submits the new disk reads,
 // and writes once to each peer and client. The next cycle starts as soon as there is work, or after the pacer's
-// interval on a busy node. journal/event-loop.md has the alternatives.
+// interval on a busy node. journal/event-loop.md and journal/loop-on-many-cores.md have the alternatives.
 //
-// The loop has a thread for each core, but uses as few as keep up. The invariants:
+// The loop has a thread for each core, but uses as few as keep up. A thread in a cycle has a slot, and with it a group
+// of connections with an epoll instance of its own, and some shards. Busy threads run local cycles, which serve only
+// their own group and shards. A full cycle serves everything, so no work depends on one thread. A request takes no lock
+// of the whole loop: it goes from the queue of its group to that of its shard.
+//
+// The invariants:
 //  1. Some thread is in a cycle or is the waiter. At most one is the waiter, and the rest are parked.
-//  2. Queued work is seen: a thread becomes a blocked waiter only if nothing is queued, and whoever queues work while
-//     no thread is in a cycle wakes that waiter.
+//  2. Queued work is seen: whoever schedules a shard wakes a blocked waiter if no thread is in a cycle, and a thread
+//     looks for work after it has given up its slot.
 type eventLoop struct {
 	node   *node
 	poller *transport.Poller
 	// submitReads is the argument of attachDiskReader.
 	submitReads func()
-	// unansweredCount is the number of admitted requests without a response.
-	unansweredCount                    atomic.Int64
+	// groups has an element for each slot, except for that of the additional thread of checkProgress.
+	groups                             []sourceQueue
 	pacedCycleCount, blockedCycleCount atomic.Uint64
+	dispatcher
 
-	// mutex guards the fields below, and the requestQueue of each shard.
+	// These change under mutex. activeSlots has a bit for each thread in a cycle.
+	activeSlots         atomic.Uint64
+	waiter, parkedCount atomic.Int32
+	// interval and helpDelay are the pacer's at the end of the last full cycle.
+	interval, helpDelay atomicDuration
+	// helpTime is the time of the last poll of all groups, or wake-up of a parked thread.
+	helpTime atomicDuration
+	// fullCycleTime is the time at which a thread last decided on a full cycle.
+	fullCycleTime atomicDuration
+	hasDeferred   atomic.Bool
+
+	_ cpu.CacheLinePad
+	// executingCount is the number of threads in a full cycle that have not reached its output.
+	executingCount atomic.Int32
+	// mutex guards the fields below. A local cycle does not take it.
 	mutex sync.Mutex
 	pacer *tuning.Pacer
-	// interval is the pacer's at the end of the last cycle.
-	interval time.Duration
-	// The queued work: sources with input, and shards with events or requests.
-	urgentSources, clientSources fifo.Queue[*transport.Source]
-	shards                       []*shardRunner
-	queuedBytes                  int64
-	dispatcher
 	// deferred is the output that waits for the end of a paced cycle's execution, since deferTime.
 	deferred  peerOutput
 	deferTime time.Duration
-
-	// activeCount is the number of threads in a cycle, and executingCount of those that have not reached its output.
-	activeCount, executingCount int
-	waiter                      waiterState
 	// waitDeadline is the time at which a blocked waiter wakes by itself.
 	waitDeadline time.Duration
 	parked       []*loopThread
-	// pollTime is the time of the last poll, and helpTime that of the last poll or wake-up of a parked thread.
-	pollTime, helpTime time.Duration
+	// pollTime is the time of the last poll of all groups.
+	pollTime time.Duration
 }
 
 func newEventLoop(n *node) (*eventLoop, error) {
-	poller, err := transport.NewPoller()
-	return &eventLoop{node: n, poller: poller, pacer: tuning.NewPacer(n.coreCount), submitReads: func() {}}, err
+	threadCount := min(n.coreCount, n.getShardCount())
+	poller, err := transport.NewPoller(threadCount)
+	return &eventLoop{
+		node: n, poller: poller, groups: make([]sourceQueue, threadCount), pacer: tuning.NewPacer(n.coreCount), submitReads: func() {},
+	}, err
 }
 
 // attachDiskReader connects asynchronous disk reads to the loop, before startThreads. Neither function may block.
@@ -94,10 +120,9 @@ func (l *eventLoop) attachDiskReader(descriptor int, submit, reap func()) error 
 func (l *eventLoop) startThreads(ctx context.Context) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	threadCount := min(l.node.coreCount, len(l.node.shards))
-	l.node.metrics.load.ThreadCount = threadCount
+	l.node.metrics.load.ThreadCount = len(l.groups)
 	// The additional thread is for checkProgress.
-	for range threadCount + 1 {
+	for range len(l.groups) + 1 {
 		thread := newLoopThread(l)
 		l.parked = append(l.parked, thread)
 		go thread.runCycles(ctx)
@@ -109,17 +134,25 @@ func (l *eventLoop) startThreads(ctx context.Context) {
 
 // isCycleExpected reports whether posted events would run without a wake-up.
 func (l *eventLoop) isCycleExpected() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.activeCount > 0 || l.waiter == waiterSleeping
+	return l.activeSlots.Load() != 0 || l.waiter.Load() == waiterSleeping
+}
+
+// wakeIfIdle follows the queueing of work.
+func (l *eventLoop) wakeIfIdle() {
+	if l.activeSlots.Load() == 0 && l.waiter.Load() == waiterBlocked {
+		l.poller.Wake()
+	}
 }
 
 // deferOutput moves peers to the output of the present or the next cycle, if the loop is paced.
 func (l *eventLoop) deferOutput(peers *peerOutput) {
+	if l.interval.Load() == 0 {
+		return
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.interval != 0 && (l.activeCount > 0 || l.waiter == waiterSleeping) {
-		if !l.deferred.isPending() {
+	if l.interval.Load() != 0 && l.isCycleExpected() {
+		if !l.hasDeferred.Swap(true) {
 			l.deferTime = l.node.getMonotonicTime()
 		}
 		l.deferred.moveFrom(peers)
@@ -128,8 +161,11 @@ func (l *eventLoop) deferOutput(peers *peerOutput) {
 
 // reviewDeadline follows a change of a shard's deadline to an earlier time.
 func (l *eventLoop) reviewDeadline() {
+	if l.waiter.Load() != waiterBlocked {
+		return
+	}
 	l.mutex.Lock()
-	isLate := l.waiter == waiterBlocked && l.findDeadline() < l.waitDeadline
+	isLate := l.waiter.Load() == waiterBlocked && l.findDeadline() < l.waitDeadline
 	l.mutex.Unlock()
 	if isLate {
 		l.poller.Wake()
@@ -147,25 +183,19 @@ func (l *eventLoop) checkProgress() {
 	now := l.node.getMonotonicTime()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.waiter == waiterAbsent && now-l.pollTime > blockedTimeout && len(l.parked) > 0 {
+	if l.waiter.Load() == waiterAbsent && now-l.pollTime > blockedTimeout && len(l.parked) > 0 {
 		l.blockedCycleCount.Add(1)
 		l.takeParkedThread().parker.Notify()
 	}
 }
 
-// The callers of the remaining methods hold the mutex.
-
-// unlockAndWake follows the queueing of work.
-func (l *eventLoop) unlockAndWake() {
-	needsWake := l.activeCount == 0 && l.waiter == waiterBlocked
-	l.mutex.Unlock()
-	if needsWake {
-		l.poller.Wake()
-	}
-}
-
 func (l *eventLoop) hasWork() bool {
-	return l.urgentSources.Len() > 0 || l.clientSources.Len() > 0 || len(l.shards) > 0 || l.deferred.isPending()
+	for index := range l.groups {
+		if l.groups[index].hasSources() {
+			return true
+		}
+	}
+	return l.getScheduledShards() != 0 || l.hasDeferred.Load()
 }
 
 func (l *eventLoop) findDeadline() time.Duration {
@@ -174,28 +204,21 @@ func (l *eventLoop) findDeadline() time.Duration {
 		if deadline := runner.getDeadline(); deadline != 0 {
 			earliest = min(earliest, deadline)
 		}
-		if resumeTime := runner.queue.resumeTime; resumeTime != 0 {
+		if resumeTime := runner.queue.resumeTime.Load(); resumeTime != 0 {
 			earliest = min(earliest, resumeTime)
 		}
 	}
 	return earliest
 }
 
-// takeParkedThread returns the thread that parked last, which is the most likely to wait in the kernel. The caller
-// must notify it.
+func (l *eventLoop) countActiveThreads() int { return bits.OnesCount64(l.activeSlots.Load()) }
+
+// takeParkedThread runs under the mutex. It returns the thread that parked last, which is the most likely to wait in the
+// kernel. The caller must notify it.
 func (l *eventLoop) takeParkedThread() *loopThread {
 	thread := l.parked[len(l.parked)-1]
 	l.parked = l.parked[:len(l.parked)-1]
-	l.activeCount++
+	l.parkedCount.Store(int32(len(l.parked)))
+	thread.takeSlot()
 	return thread
-}
-
-func (l *eventLoop) queueSources(sources []*transport.Source) {
-	for _, source := range sources {
-		if source.IsUrgent() {
-			l.urgentSources.Push(source)
-		} else {
-			l.clientSources.Push(source)
-		}
-	}
 }

@@ -59,9 +59,6 @@ func (o *output) flushMessages() {
 		n.loop.shares.registerTable(started.configuration.Table)
 		n.logPrimaryStart(started)
 	}
-	if o.responseCount > 0 {
-		n.loop.unansweredCount.Add(-o.responseCount)
-	}
 	if o.peers.isPending() {
 		n.loop.deferOutput(&o.peers)
 		o.peers.flushToNetwork(n)

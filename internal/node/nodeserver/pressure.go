@@ -38,27 +38,32 @@ const activePressure = 0.002
 // idlePressure is what remains of activePressure after about nine seconds.
 const idlePressure = activePressure / 100
 
-// flowActivity is what a flow has used and how it was delayed. The event loop's mutex guards what is not atomic.
-type flowActivity struct {
-	// These are counted since the last update of the pressures.
-	measuredCount                int64
-	unmeasuredCount, delay, cost atomic.Int64
+// activityCounters are those of one flow in one shard, since the last update of the pressures.
+type activityCounters struct{ measuredCount, unmeasuredCount, delay, cost atomic.Int64 }
 
+// flowActivity is what a flow has used and how it was delayed. The event loop's mutex guards it.
+type flowActivity struct {
 	recentCost time.Duration
 	// exertedPressure is the flow's recent delay. It reaches twice fullPressure, so that a limit is steady between delays.
 	exertedPressure float64
 }
 
-func (a *flowActivity) updateAverages(decay float64, coreCount int) {
-	delayPerOperation := minDelay
-	if a.measuredCount == 0 {
+func (f *flow) updateActivity(decay float64, coreCount int) {
+	var measuredCount, unmeasuredCount, cost int64
+	delay := f.sumQueues(func(q *flowQueue) int64 {
+		measuredCount += q.activity.measuredCount.Swap(0)
+		unmeasuredCount += q.activity.unmeasuredCount.Swap(0)
+		cost += q.activity.cost.Swap(0)
+		return q.activity.delay.Swap(0)
+	})
+	a, delayPerOperation := &f.activity, minDelay
+	if measuredCount == 0 {
 		delayPerOperation = presumedDelay
 	}
-	delay := a.delay.Swap(0) + (a.measuredCount+a.unmeasuredCount.Swap(0))*int64(delayPerOperation)
+	delay += (measuredCount + unmeasuredCount) * int64(delayPerOperation)
 	added := float64(delay*fullPressure) / (fullDelayedCount * float64(pressureDecayTime) * float64(coreCount))
 	a.exertedPressure = min(a.exertedPressure*decay+added, float64(2*fullPressure))
-	a.recentCost = time.Duration(float64(a.recentCost)*decay) + time.Duration(a.cost.Swap(0))
-	a.measuredCount = 0
+	a.recentCost = time.Duration(float64(a.recentCost)*decay) + time.Duration(cost)
 }
 
 func clampPressure(sum float64) pressure {
@@ -83,7 +88,7 @@ func (l *eventLoop) updatePressures(now time.Duration) {
 	for share := range l.shares.iterateShares {
 		for kind := range share.flows {
 			activity := &share.flows[kind].activity
-			activity.updateAverages(decay, l.node.coreCount)
+			share.flows[kind].updateActivity(decay, l.node.coreCount)
 			if activity.recentCost > maxCost {
 				maxCost, heaviest = activity.recentCost, share
 			}
@@ -91,7 +96,7 @@ func (l *eventLoop) updatePressures(now time.Duration) {
 		}
 	}
 	for share := range l.shares.iterateShares {
-		share.gatewayCallCount.Store(min(share.gatewayCallCount.Load(), int64(share.flows[flowOrdinary].queuedCount)))
+		share.gatewayCallCount.Store(min(share.gatewayCallCount.Load(), share.flows[flowOrdinary].countQueued()))
 		otherPressure := totalPressure
 		for kind := range share.flows {
 			activity := &share.flows[kind].activity
@@ -100,7 +105,7 @@ func (l *eventLoop) updatePressures(now time.Duration) {
 				lightPressure += activity.exertedPressure
 			}
 		}
-		share.isNodeShared = otherPressure > activePressure
+		share.isNodeShared.Store(otherPressure > activePressure)
 		share.spacing.Store(int64(largeSpacing*spacingUnit) * clampPressure(otherPressure) / fullPressure / int64(l.node.coreCount))
 	}
 	l.cyclePressure.Store(clampPressure(lightPressure))
@@ -112,26 +117,28 @@ func (r *clientRequest) isLatencyMeasured() bool {
 	return r.request.Get != nil || r.request.Scan != nil || r.request.Write != nil || r.request.Send != nil
 }
 
-// countOperation runs under the event loop's mutex.
+// countOperation follows the admission. chargeResponse reverses it.
 func (r *clientRequest) countOperation() {
+	r.runner.queue.unansweredCount.Add(1)
 	if r.isLatencyMeasured() {
-		r.queue.flow.activity.measuredCount++
+		r.queue.inFlight.addCount(r.arrivalTime, 1)
+		r.queue.activity.measuredCount.Add(1)
 	} else if r.request.Call != nil {
-		r.queue.flow.activity.unmeasuredCount.Add(1)
+		r.queue.activity.unmeasuredCount.Add(1)
 	}
 }
 
 // recordDelay runs under the shard's lock.
 func (r *clientRequest) recordDelay() {
 	if delay := r.runner.getLockTime() - r.startTime - normalLatency; delay > 0 && r.cost <= maxSmallCost && r.isLatencyMeasured() {
-		r.queue.flow.activity.delay.Add(int64(delay))
+		r.queue.activity.delay.Add(int64(delay))
 	}
 }
 
 // recordReplication counts the writes of a table that has only secondaries on the node. It runs under the shard's lock.
 func (r *shardRunner) recordReplication(message *wire.PeerMessage) {
 	if len(message.Entries) > 0 && message.Entries[0].GetKind() == wire.EntryKind_ENTRY_KIND_WRITE {
-		share := r.node.loop.shares.loadShare(id.Partition(message.Partition).GetTable())
-		share.flows[flowOrdinary].activity.unmeasuredCount.Add(1)
+		share := r.replicatedShare.findShare(id.Partition(message.Partition).GetTable(), r.node.loop.shares.loadShare)
+		share.getQueue(flowOrdinary, r.index).activity.unmeasuredCount.Add(1)
 	}
 }

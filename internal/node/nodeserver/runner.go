@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
@@ -19,8 +21,9 @@ type shardRunner struct {
 	node  *node
 	index int
 
-	lock  shardLock
 	queue requestQueue
+	_     cpu.CacheLinePad
+	lock  shardLock
 	// coreDeadline is the time of the shard's next tick by node.coreClock, or 0. deadline is that time by
 	// node.getMonotonicTime. Both change under lock.
 	coreDeadline time.Duration
@@ -29,8 +32,9 @@ type shardRunner struct {
 	// lock guards the following fields.
 	shard *nodecore.Shard
 	// output collects the I/O of the holder of lock.
-	output *output
-	links  map[transport.Peer]*transport.Link
+	output          *output
+	links           map[transport.Peer]*transport.Link
+	replicatedShare shareCache
 	// voters has those of each primary of the shard.
 	voters map[id.Partition][]*wire.Member
 }

@@ -57,8 +57,10 @@ type tableShare struct {
 	flows [flowKindCount]flow
 	// spacing is the delay after a large operation for each spacingUnit of its cost.
 	spacing atomic.Int64
-	// isNodeShared is true if another table was recently active. The event loop's mutex guards it.
-	isNodeShared bool
+	// isNodeShared is true if another table was recently active.
+	isNodeShared atomic.Bool
+	// isRemoved is true once the share has left its tableShares.
+	isRemoved atomic.Bool
 	// gatewayCallCount is the number of recent calls in the gateway that no request has paid for.
 	gatewayCallCount atomic.Int64
 	// workflowShards has the state of each shard under its lock.
@@ -114,6 +116,16 @@ type tableShares struct {
 	primaryCounts map[id.Table]int
 }
 
+// shareCache holds the share of the latest table, because consecutive requests rarely differ in it.
+type shareCache struct{ share *tableShare }
+
+func (c *shareCache) findShare(table id.Table, lookUp func(id.Table) *tableShare) *tableShare {
+	if c.share == nil || c.share.table != table || c.share.isRemoved.Load() {
+		c.share = lookUp(table)
+	}
+	return c.share
+}
+
 // countPrimary adds delta to the table's primaries. A start is counted before its registerTable.
 func (s *tableShares) countPrimary(table id.Table, delta int) {
 	s.mutex.Lock()
@@ -133,7 +145,7 @@ func (l *eventLoop) removeIdleShares(now time.Duration) {
 	for share := range l.shares.iterateShares {
 		if l.shares.primaryCounts[share.table] == 0 && share.isIdle(now) {
 			l.shares.byTable.Delete(share.table)
-			l.latestShare = nil
+			share.isRemoved.Store(true)
 		}
 	}
 }
@@ -141,7 +153,7 @@ func (l *eventLoop) removeIdleShares(now time.Duration) {
 // isIdle reports whether the share has no queued request, no pressure and no debt of its quota.
 func (s *tableShare) isIdle(now time.Duration) bool {
 	for kind := range s.flows {
-		if s.flows[kind].queuedCount > 0 || s.flows[kind].activity.exertedPressure > idlePressure {
+		if s.flows[kind].countQueued() > 0 || s.flows[kind].activity.exertedPressure > idlePressure {
 			return false
 		}
 	}
@@ -226,7 +238,7 @@ func (r *shardRunner) ChargeWork(table id.Table, work dispatch.Usage) {
 	share, used := l.shares.findShare(table), measureWork(work)
 	state := &share.workflowShards[r.index]
 	if !work.IsForCall {
-		share.flows[flowScheduled].activity.cost.Add(int64(used.cost))
+		share.getQueue(flowScheduled, r.index).activity.cost.Add(int64(used.cost))
 		l.getScheduledLimit().addCost(&state.debt, used.cost*time.Duration(len(r.node.shards))) // The shards divide the quantum.
 	}
 	added := share.computeDelays(used)

@@ -29,5 +29,5 @@ func TestIdleTableWithoutPrimaryLosesItsShare(t *testing.T) {
 
 	s.startPrimary(&wire.Table{Id: uint64(dropped)})
 	s.submitLoad(load)
-	testutil.RequireValue(t, "the queued count of the new share", s.shares.findShare(dropped).flows[flowOrdinary].queuedCount, 1)
+	testutil.RequireValue(t, "the queued count of the new share", s.shares.findShare(dropped).flows[flowOrdinary].countQueued(), 1)
 }

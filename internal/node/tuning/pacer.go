@@ -89,8 +89,21 @@ type paceSample struct {
 	cpuTime  time.Duration
 	interval time.Duration
 	isTrial  bool
-	// overlappingCount counts the requests that arrived while another one was unanswered.
-	requestCount, overlappingCount, readCount int
+	RequestCounts
+}
+
+// RequestCounts describes the requests of clients.
+type RequestCounts struct {
+	// OverlappingCount counts the requests that arrived while another one was unanswered, and ReadCount the reads that
+	// have delivered requests.
+	RequestCount, OverlappingCount, ReadCount int
+}
+
+// Add adds the counts of other.
+func (c *RequestCounts) Add(other RequestCounts) {
+	c.RequestCount += other.RequestCount
+	c.OverlappingCount += other.OverlappingCount
+	c.ReadCount += other.ReadCount
 }
 
 // NewPacer returns the Pacer of a process that may use coreCount cores.
@@ -107,20 +120,22 @@ func getProcessCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// CountRequests records the client requests of one read. isOverlapping tells whether the node has more than one unanswered request.
-func (p *Pacer) CountRequests(count int, isOverlapping bool) {
-	p.window.requestCount += count
-	p.window.readCount++
-	if isOverlapping {
-		p.window.overlappingCount += count
-	}
+// CountRequests adds counts to the present window.
+func (p *Pacer) CountRequests(counts RequestCounts) { p.window.Add(counts) }
+
+// IsWindowOver reports whether GetInterval would evaluate the counts of the requests.
+func (p *Pacer) IsWindowOver(now time.Time) bool {
+	return now.UnixNano()/int64(paceWindow) != p.window.index
 }
+
+// GetBusyCoreCount returns the number of whole cores that the process has recently used.
+func (p *Pacer) GetBusyCoreCount() int { return int(p.processUtilization * float64(p.coreCount)) }
 
 // GetInterval returns the least time from the start of one cycle to the next. now is the time of the latest poll, up to
 // which the requests have been counted. It samples on demand, so an idle node has no timer for it.
 func (p *Pacer) GetInterval(now time.Time) time.Duration {
-	if index := now.UnixNano() / int64(paceWindow); index != p.window.index {
-		p.startWindow(index, now)
+	if p.IsWindowOver(now) {
+		p.startWindow(now.UnixNano()/int64(paceWindow), now)
 	}
 	return p.window.interval
 }
@@ -140,11 +155,11 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 	ended := p.window
 	p.window = paceSample{index: index, start: now, cpuTime: p.getCPUTime()}
 	elapsed := max(now.Sub(ended.start), 1)
-	rate := float64(ended.requestCount) * float64(paceWindow) / float64(elapsed)
+	rate := float64(ended.RequestCount) * float64(paceWindow) / float64(elapsed)
 	p.recordCPUTime(now, p.window.cpuTime-ended.cpuTime, elapsed)
 	// A cycle must have requests to share its cost. One window without them can be a pause of the callers.
-	canBatch := 2*ended.overlappingCount > ended.requestCount && rate > float64(paceWindow/basePaceInterval) &&
-		ended.requestCount < maxRequestsPerRead*ended.readCount
+	canBatch := 2*ended.OverlappingCount > ended.RequestCount && rate > float64(paceWindow/basePaceInterval) &&
+		ended.RequestCount < maxRequestsPerRead*ended.ReadCount
 	if canBatch {
 		p.batchIndex = index
 	}

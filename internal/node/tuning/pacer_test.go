@@ -31,7 +31,11 @@ func measurePacedShare(loads ...modelLoad) float64 {
 			}
 			rate := load.getRate(interval)
 			for elapsed := random.ExpFloat64() / rate; elapsed < step.Seconds(); elapsed += random.ExpFloat64() / rate {
-				pacer.CountRequests(1, !load.isLone)
+				counts := RequestCounts{RequestCount: 1, OverlappingCount: 1, ReadCount: 1}
+				if load.isLone {
+					counts.OverlappingCount = 0
+				}
+				pacer.CountRequests(counts)
 			}
 			now = now.Add(step)
 			cpuTime += time.Duration(load.utilization / 4 * float64(step)) // The rest is the kernel's.

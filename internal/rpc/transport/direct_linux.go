@@ -219,7 +219,7 @@ func (c *directConn) Close() error {
 
 // detachSocket moves the socket from the runtime's poller to set. It does nothing and returns false during a write, or
 // if the process is out of descriptors.
-func (c *directConn) detachSocket(set *socketSet, key int32, peeksInput bool) bool {
+func (c *directConn) detachSocket(set *socketSet, key socketKey, peeksInput bool) bool {
 	if !c.mutex.TryLock() {
 		return false
 	}
@@ -245,13 +245,13 @@ func (c *directConn) detachSocket(set *socketSet, key int32, peeksInput bool) bo
 }
 
 // attachSocket reverses detachSocket.
-func (c *directConn) attachSocket(set *socketSet) error {
+func (c *directConn) attachSocket(set *socketSet, key socketKey) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
 		return net.ErrClosed
 	}
-	if err := set.removeSocket(c.descriptor); err != nil {
+	if err := set.removeSocket(c.descriptor, key); err != nil {
 		return err
 	}
 	c.peeksInput = false

@@ -2,11 +2,14 @@ package transport
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/cpu"
 )
 
 // maxPolledReads is the number of full buffers after which a connection waits for its next turn.
@@ -17,14 +20,27 @@ const maxPolledReads = 4
 // A connection joins after its first read: its goroutine lends the reader and sleeps. It leaves for anything that has
 // to wait, such as a large frame. Without epoll no connection joins, and a Poller only waits for Wake.
 // journal/event-loop.md has the measurements.
+//
+// The connections are divided evenly among groups, each with an epoll instance, so that threads that poll different
+// groups share no lock.
 type Poller struct {
 	sockets *socketSet
+	groups  []sourceGroup
 
-	mutex   sync.Mutex
-	sources map[int32]*Source
+	// mutex guards peers and the changes of the groups.
+	mutex sync.Mutex
 	// peers holds the urgent connections. Its elements are never overwritten, so a copy of the slice needs no mutex.
 	peers   []*Source
 	nextKey int32
+}
+
+type sourceGroup struct {
+	// mutex guards sources against a poll.
+	mutex   sync.Mutex
+	sources map[int32]*Source
+	// urgentCount is the number of urgent sources.
+	urgentCount int
+	_           cpu.CacheLinePad
 }
 
 // Source is a connection or another descriptor of a Poller.
@@ -34,6 +50,7 @@ type Source struct {
 	// hasEnded is true once the remote has closed the connection. A short read then does not prove that nothing is left.
 	hasEnded atomic.Bool
 	isUrgent bool
+	group    int
 	// handle is set for a descriptor that is not a connection.
 	handle func()
 
@@ -44,10 +61,15 @@ type Source struct {
 	returned chan struct{}
 }
 
-// NewPoller returns a Poller without connections. Its owner must poll for as long as any connection is open.
-func NewPoller() (*Poller, error) {
-	sockets, err := newSocketSet()
-	return &Poller{sockets: sockets, sources: map[int32]*Source{}}, err
+// NewPoller returns a Poller with groupCount groups and no connections. Its owner must poll for as long as any
+// connection is open.
+func NewPoller(groupCount int) (*Poller, error) {
+	sockets, err := newSocketSet(groupCount)
+	p := &Poller{sockets: sockets, groups: make([]sourceGroup, groupCount)}
+	for index := range p.groups {
+		p.groups[index].sources = map[int32]*Source{}
+	}
+	return p, err
 }
 
 // Close frees the Poller after all of its connections have closed and all calls have returned.
@@ -59,28 +81,73 @@ func (p *Poller) AddDescriptor(descriptor int, handle func()) error {
 	return p.sockets.addSocket(descriptor, p.addSource(&Source{handle: handle, isUrgent: true}))
 }
 
-func (p *Poller) addSource(source *Source) (key int32) {
+// addSource puts source into the group with the fewest of its kind. An urgent one has the traffic of many clients.
+func (p *Poller) addSource(source *Source) socketKey {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for p.nextKey++; p.nextKey == wakeKey || p.sources[p.nextKey] != nil; {
+	countSources := func(group *sourceGroup) int {
+		if source.isUrgent {
+			return group.urgentCount
+		}
+		return len(group.sources)
+	}
+	for index := range p.groups {
+		if countSources(&p.groups[index]) < countSources(&p.groups[source.group]) {
+			source.group = index
+		}
+	}
+	group := &p.groups[source.group]
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	for p.nextKey++; p.nextKey == wakeKey || group.sources[p.nextKey] != nil; {
 		p.nextKey++
 	}
-	p.sources[p.nextKey] = source
-	if source.isUrgent && source.handle == nil {
-		p.peers = append(p.peers, source)
+	group.sources[p.nextKey] = source
+	if source.isUrgent {
+		group.urgentCount++
+		if source.handle == nil {
+			p.peers = append(p.peers, source)
+		}
 	}
-	return p.nextKey
+	return socketKey{source.group, p.nextKey}
 }
 
-// Poll appends the sources with new input to ready. The caller must call HandleInput on each until that returns false.
+func (p *Poller) removeSource(source *Source, key socketKey) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	group := &p.groups[key.group]
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	delete(group.sources, key.number)
+	if source.isUrgent {
+		group.urgentCount--
+		p.peers = slices.DeleteFunc(slices.Clone(p.peers), func(peer *Source) bool { return peer == source })
+	}
+}
+
+// Poll appends the sources with new input to ready. The caller must pass each to HandleInputs until it is finished.
 // If there is none, Poll waits for up to timeout, a signal or Wake. The goroutine keeps its processor, so timeout must
 // be a few milliseconds at most. Calls may be concurrent, but only one may wait.
 func (p *Poller) Poll(ready []*Source, timeout time.Duration) []*Source {
-	p.sockets.pollEvents(timeout, func(events []socketEvent) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
+	if len(p.groups) == 1 {
+		return p.pollGroup(ready, 0, timeout)
+	}
+	for groups := p.sockets.waitForGroups(timeout); groups != 0; groups &= groups - 1 {
+		ready = p.pollGroup(ready, bits.TrailingZeros64(groups), 0)
+	}
+	return ready
+}
+
+// PollGroup is Poll for one group, without a wait.
+func (p *Poller) PollGroup(ready []*Source, index int) []*Source { return p.pollGroup(ready, index, 0) }
+
+func (p *Poller) pollGroup(ready []*Source, index int, timeout time.Duration) []*Source {
+	group := &p.groups[index]
+	p.sockets.pollEvents(index, timeout, func(events []socketEvent) {
+		group.mutex.Lock()
+		defer group.mutex.Unlock()
 		for _, event := range events {
-			source := p.sources[event.key]
+			source := group.sources[event.number]
 			if source != nil && event.hasEnded {
 				source.hasEnded.Store(true)
 			}
@@ -111,14 +178,31 @@ func (p *Poller) ReleaseInput() {
 // Park waits in the scheduler for input, Wake or deadline, unless that is zero. It must not overlap with another wait.
 func (p *Poller) Park(deadline time.Time) { p.sockets.parkUntil(deadline) }
 
+// LeaveScheduler undoes a lasting effect of Park: until this call, input also wakes a thread of the runtime. It must not
+// overlap with Park.
+func (p *Poller) LeaveScheduler() { p.sockets.setGate(false) }
+
 // Wake ends the present or the next wait.
 func (p *Poller) Wake() { p.sockets.wakeWaiter() }
 
 // IsUrgent reports whether the source is anything but the connection of a client or a worker.
 func (s *Source) IsUrgent() bool { return s.isUrgent }
 
-// HandleInput passes a bounded amount of input to the source's handler, and reports whether more may be left.
-func (s *Source) HandleInput() (hasMore bool) {
+// GetGroup returns the index of the source's group.
+func (s *Source) GetGroup() int { return s.group }
+
+// HandleInputs passes a bounded amount of the input of each of sources to its handler. It appends those that may have
+// more to unfinished.
+func HandleInputs(sources, unfinished []*Source) []*Source {
+	for _, source := range sources {
+		if source.handleInput() {
+			unfinished = append(unfinished, source)
+		}
+	}
+	return unfinished
+}
+
+func (s *Source) handleInput() (hasMore bool) {
 	eventCount := s.eventCount.Load()
 	if s.handle != nil {
 		s.handle()
@@ -173,29 +257,30 @@ func (p *Poller) lendReader(r *reader) error {
 		case <-idleTimeout:
 		}
 	}
-	p.mutex.Lock()
-	delete(p.sources, key)
-	if source.isUrgent {
-		p.peers = slices.DeleteFunc(slices.Clone(p.peers), func(peer *Source) bool { return peer == source })
-	}
-	p.mutex.Unlock()
+	p.removeSource(source, key)
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
 	source.reader = nil
 	if source.err != nil || !isDetached {
 		return source.err
 	}
-	if err := socket.attachSocket(p.sockets); err != nil {
+	if err := socket.attachSocket(p.sockets, key); err != nil {
 		return err
 	}
 	return socket.SetReadDeadline(r.idleDeadline)
 }
 
-// wakeKey is the key of no Source.
+// wakeKey is the number of no Source.
 const wakeKey = 0
 
-// socketEvent reports that the descriptor with key has new input.
+// socketKey identifies a descriptor of a socketSet.
+type socketKey struct {
+	group  int
+	number int32
+}
+
+// socketEvent reports that the descriptor with the key's number has new input.
 type socketEvent struct {
-	key      int32
+	number   int32
 	hasEnded bool
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -24,7 +23,7 @@ func makePolledConfig(t *testing.T) Config {
 	t.Helper()
 	config := makeConfig(wire.Role_ROLE_NODE)
 	var err error
-	config.Poller, err = NewPoller()
+	config.Poller, err = NewPoller(2)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(config.Poller.Close)
 	config.Limits.AcknowledgeTimeout = testTimeout
@@ -33,7 +32,7 @@ func makePolledConfig(t *testing.T) Config {
 
 // handleSources polls once, and returns the sources that have input left.
 func handleSources(poller *Poller, sources []*Source) []*Source {
-	return slices.DeleteFunc(poller.Poll(sources, 0), func(source *Source) bool { return !source.HandleInput() })
+	return HandleInputs(poller.Poll(sources, 0), nil)
 }
 
 // runPoller is an event loop that runs until the test ends. It has no timer, so a lost event fails the test.
@@ -76,7 +75,7 @@ func joinPoller(t *testing.T, poller *Poller, conn *Conn) {
 	testutil.WaitUntil(t, testTimeout, "the connection has joined the poller", func() bool {
 		poller.mutex.Lock()
 		defer poller.mutex.Unlock()
-		return len(poller.sources) > 0
+		return len(poller.groups[0].sources)+len(poller.groups[1].sources) > 0
 	})
 }
 
@@ -192,6 +191,22 @@ func TestOneEventDeliversBacklogAndEndOfInput(t *testing.T) {
 		runPoller(t, config.Poller)
 		if err := receiveValue(t, reasons); !errors.Is(err, io.EOF) || receivedCount != 1+frameCount {
 			t.Errorf("received %d frames and error %v, expected %d and EOF", receivedCount, err, 1+frameCount)
+		}
+	}
+}
+
+func TestGroupsDivideSourcesAndArePolledSeparately(t *testing.T) {
+	poller := makePolledConfig(t).Poller
+	for range 4 {
+		descriptor, err := unix.Eventfd(1, unix.EFD_CLOEXEC)
+		testutil.RequireNoError(t, err)
+		t.Cleanup(func() { _ = unix.Close(descriptor) })
+		testutil.RequireNoError(t, poller.AddDescriptor(descriptor, func() {}))
+	}
+	for group, sources := range [][]*Source{poller.PollGroup(nil, 0), poller.Poll(nil, 0)} {
+		testutil.RequireValue(t, "the count of sources", len(sources), 2)
+		for _, source := range sources {
+			testutil.RequireValue(t, "the group of a source", source.GetGroup(), group)
 		}
 	}
 }

@@ -29,9 +29,14 @@ func newDirectConn(tcp *net.TCPConn, raw syscall.RawConn) *directConn { return &
 // socketSet holds no socket, because that needs epoll. It only lets a goroutine wait for another.
 type socketSet struct{ wakeups chan struct{} }
 
-func newSocketSet() (*socketSet, error) { return &socketSet{make(chan struct{}, 1)}, nil }
+func newSocketSet(int) (*socketSet, error) { return &socketSet{make(chan struct{}, 1)}, nil }
 
-func (s *socketSet) pollEvents(timeout time.Duration, _ func([]socketEvent)) {
+func (s *socketSet) waitForGroups(timeout time.Duration) (groups uint64) {
+	s.pollEvents(0, timeout, nil)
+	return 0
+}
+
+func (s *socketSet) pollEvents(_ int, timeout time.Duration, _ func([]socketEvent)) {
 	if timeout > 0 {
 		s.parkUntil(time.Now().Add(timeout))
 	}
@@ -55,12 +60,13 @@ func (s *socketSet) wakeWaiter() {
 	}
 }
 
-func (*socketSet) addSocket(int, int32) error                 { return errors.ErrUnsupported }
-func (*socketSet) closeSet()                                  {}
-func (*directConn) detachSocket(*socketSet, int32, bool) bool { return false }
-func (*directConn) attachSocket(*socketSet) error             { return errors.ErrUnsupported }
-func (*directConn) takeShortRead() bool                       { return false }
-func (*directConn) releaseInput()                             {}
+func (*socketSet) addSocket(int, socketKey) error                 { return errors.ErrUnsupported }
+func (*socketSet) setGate(bool)                                   {}
+func (*socketSet) closeSet()                                      {}
+func (*directConn) detachSocket(*socketSet, socketKey, bool) bool { return false }
+func (*directConn) attachSocket(*socketSet, socketKey) error      { return errors.ErrUnsupported }
+func (*directConn) takeShortRead() bool                           { return false }
+func (*directConn) releaseInput()                                 {}
 
 // SetPacingRate does nothing, because SO_MAX_PACING_RATE is specific to Linux.
 func (c *Conn) SetPacingRate(uint64) {}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"syscall"
@@ -11,17 +12,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxEventsPerCall is the number of events that one system call returns.
-const maxEventsPerCall = 256
+const (
+	// maxEventsPerCall is the number of events that one system call returns.
+	maxEventsPerCall = 256
+	maxGroupCount    = 64
+)
 
-// socketSet is an edge-triggered epoll instance.
+// socketSet is an edge-triggered epoll instance for each group.
 type socketSet struct {
-	descriptor, wakeDescriptor int
-	// gate is a second epoll instance, which the runtime watches. It watches the first only while a goroutine is parked,
-	// because otherwise each packet would wake a thread of the runtime.
+	descriptors    []int
+	wakeDescriptor int
+	// gate is a further epoll instance, which the runtime watches. It watches the others only while it is open, because
+	// each packet then wakes a thread of the runtime.
 	gate           *os.File
 	gateDescriptor int
 	gateRaw        syscall.RawConn
+	isGateOpen     bool
 }
 
 type eventBuffer struct {
@@ -31,17 +37,24 @@ type eventBuffer struct {
 
 var eventBufferPool = sync.Pool{New: func() any { return &eventBuffer{} }}
 
-func newSocketSet() (*socketSet, error) {
+func newSocketSet(groupCount int) (*socketSet, error) {
+	if groupCount < 1 || groupCount > maxGroupCount {
+		return nil, fmt.Errorf("group count %d is outside the range 1 to %d", groupCount, maxGroupCount)
+	}
 	s := &socketSet{}
-	var errs [3]error
-	s.descriptor, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	s.wakeDescriptor, errs[1] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	s.gateDescriptor, errs[2] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	var errs [2]error
+	s.wakeDescriptor, errs[0] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	s.gateDescriptor, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	err := errors.Join(errs[:]...)
+	for err == nil && len(s.descriptors) < groupCount {
+		var descriptor int
+		if descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
+			s.descriptors = append(s.descriptors, descriptor)
+			err = unix.EpollCtl(s.gateDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{})
+		}
+	}
 	if err == nil {
-		err = errors.Join(
-			s.addSocket(s.wakeDescriptor, wakeKey), unix.SetNonblock(s.gateDescriptor, true),
-			unix.EpollCtl(s.gateDescriptor, unix.EPOLL_CTL_ADD, s.descriptor, &unix.EpollEvent{}))
+		err = errors.Join(s.addSocket(s.wakeDescriptor, socketKey{number: wakeKey}), unix.SetNonblock(s.gateDescriptor, true))
 	}
 	s.gate = os.NewFile(uintptr(s.gateDescriptor), "epoll")
 	if err == nil {
@@ -56,22 +69,40 @@ func newSocketSet() (*socketSet, error) {
 	return s, os.NewSyscallError("epoll", err)
 }
 
-func (s *socketSet) addSocket(descriptor int, key int32) error {
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: key}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
+func (s *socketSet) addSocket(descriptor int, key socketKey) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: key.number}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.descriptors[key.group], unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
-func (s *socketSet) removeSocket(descriptor int) error {
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil))
+func (s *socketSet) removeSocket(descriptor int, key socketKey) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.descriptors[key.group], unix.EPOLL_CTL_DEL, descriptor, nil))
 }
 
-// pollEvents passes all new events to visit. Without any, it waits for up to timeout.
-func (s *socketSet) pollEvents(timeout time.Duration, visit func(events []socketEvent)) {
+// waitForGroups returns a bit for each group with new events. Without any, it waits for up to timeout.
+func (s *socketSet) waitForGroups(timeout time.Duration) (groups uint64) {
+	var requests [maxGroupCount]unix.PollFd
+	for index, descriptor := range s.descriptors {
+		requests[index] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
+	}
+	timespec := unix.NsecToTimespec(int64(max(timeout, 0)))
+	// With valid arguments only a signal makes the call fail, and it has then reported no event.
+	_, _, _ = syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&requests)), uintptr(len(s.descriptors)),
+		uintptr(unsafe.Pointer(&timespec)), 0, 0, 0)
+	for index := range s.descriptors {
+		if requests[index].Revents != 0 {
+			groups |= 1 << index
+		}
+	}
+	return groups
+}
+
+// pollEvents passes all new events of group to visit. Without any, it waits for up to timeout.
+func (s *socketSet) pollEvents(group int, timeout time.Duration, visit func(events []socketEvent)) {
 	buffer := eventBufferPool.Get().(*eventBuffer)
 	defer eventBufferPool.Put(buffer)
 	for milliseconds := max(timeout+time.Millisecond-1, 0) / time.Millisecond; ; milliseconds = 0 {
 		// With valid arguments only a signal makes the call fail.
-		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.descriptor),
+		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.descriptors[group]),
 			uintptr(unsafe.Pointer(&buffer.raw[0])), maxEventsPerCall, uintptr(milliseconds), 0, 0)
 		if errno != 0 || count == 0 {
 			return
@@ -95,21 +126,30 @@ func (s *socketSet) parkUntil(deadline time.Time) {
 			return true
 		}
 		isOpen = true
-		s.setGate(unix.EPOLLIN)
+		s.setGate(true)
 		// The kernel signals an earlier event only if the gate has not signalled since it was last polled.
 		var event unix.EpollEvent
 		count, _, _ := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.gateDescriptor), uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
 		return count != 0
 	})
-	s.setGate(0)
 	if !deadline.IsZero() {
 		_ = s.gate.SetReadDeadline(time.Time{})
 	}
 }
 
-// setGate changes an existing registration, which cannot fail.
-func (s *socketSet) setGate(events uint32) {
-	_ = unix.EpollCtl(s.gateDescriptor, unix.EPOLL_CTL_MOD, s.descriptor, &unix.EpollEvent{Events: events})
+// setGate changes existing registrations, which cannot fail.
+func (s *socketSet) setGate(isOpen bool) {
+	if s.isGateOpen == isOpen {
+		return
+	}
+	s.isGateOpen = isOpen
+	var event unix.EpollEvent
+	if isOpen {
+		event.Events = unix.EPOLLIN
+	}
+	for _, descriptor := range s.descriptors {
+		_ = unix.EpollCtl(s.gateDescriptor, unix.EPOLL_CTL_MOD, descriptor, &event)
+	}
 }
 
 func (s *socketSet) wakeWaiter() {
@@ -121,5 +161,7 @@ func (s *socketSet) wakeWaiter() {
 func (s *socketSet) closeSet() {
 	_ = s.gate.Close()
 	_ = unix.Close(s.wakeDescriptor)
-	_ = unix.Close(s.descriptor)
+	for _, descriptor := range s.descriptors {
+		_ = unix.Close(descriptor)
+	}
 }
