@@ -127,6 +127,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The command line and the development cluster](command-line.md)
 - [The dashboard and the TypeScript SDK](dashboard-and-typescript.md)
 - [The Python SDK](python-sdk.md)
+- [The CPU time of a call from TypeScript](typescript-client-cost.md)
 - [Where grants are stored](credentials.md)
 - [Names of the project's tools](tool-names.md)
 

@@ -1,3 +1,4 @@
+import type { Cancellation } from "./cancellation.js";
 import { WaitQueue } from "./wait-queue.js";
 
 const CAPACITY = 256;
@@ -14,10 +15,10 @@ export class RetryBudget {
   /** It runs while the bucket is not full. */
   #timer: NodeJS.Timeout | undefined;
 
-  /** Resolves with false if no token is available before deadline or an abort. */
-  async acquireToken(deadline: number, signal: AbortSignal): Promise<boolean> {
+  /** Resolves with false if no token is available before deadline or a cancellation. */
+  async acquireToken(deadline: number, cancellation: Cancellation): Promise<boolean> {
     this.#timer ??= setInterval(() => this.#addTokens(1), TOKEN_INTERVAL_MS).unref();
-    if (this.#tokenCount < 1) return this.#queue.waitForGrant(deadline - performance.now(), signal);
+    if (this.#tokenCount < 1) return this.#queue.waitForGrant(deadline - performance.now(), cancellation);
     this.#tokenCount--;
     return true;
   }

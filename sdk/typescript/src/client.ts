@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { durationFromMs } from "@bufbuild/protobuf/wkt";
-import { Code, ConnectError, createClient } from "@connectrpc/connect";
+import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection, type ConnectionOptions, getEndpoints } from "./connection.js";
 import {
   checkDelay,
@@ -31,6 +31,7 @@ import {
 } from "./items.js";
 import { decodeJson, encodeJson } from "./json.js";
 import { prepareStrictWrite } from "./strict-write.js";
+import { createStub } from "./unary.js";
 import type { InputOf, MethodName, OutputOf, WorkflowReference } from "./workflow.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -68,9 +69,9 @@ function createStubs(connection: Connection) {
   return {
     connection,
     window: connection.window,
-    store: createClient(StoreService, connection.transport),
-    workflows: createClient(WorkflowService, connection.transport),
-    strictWorkflows: createClient(WorkflowService, connection.strictTransport),
+    store: createStub(StoreService, connection),
+    workflows: createStub(WorkflowService, connection),
+    strictWorkflows: createStub(WorkflowService, connection, "json"),
   };
 }
 

@@ -3,7 +3,7 @@ import { type ClientHttp2Session, type ClientHttp2Stream, connect, type Outgoing
 import type { LookupFunction } from "node:net";
 import { checkServerIdentity, type PeerCertificate, type ConnectionOptions as TlsOptions } from "node:tls";
 import type { Transport } from "@connectrpc/connect";
-import { createGrpcTransport, type GrpcTransportOptions } from "@connectrpc/connect-node";
+import { createGrpcTransport } from "@connectrpc/connect-node";
 import { CallWindow } from "./window.js";
 
 const PING_INTERVAL_MS = 500;
@@ -39,9 +39,6 @@ export interface ConnectionOptions {
  * early enough that a ping timeout can become an uncaught exception.
  */
 export class Connection {
-  readonly transport: Transport;
-  /** Sends JSON. An earlier release refuses a field that it does not know there, and would ignore it in protobuf. */
-  readonly strictTransport: Transport;
   readonly window = new CallWindow((onResponse) => {
     const http2 = this.#session?.http2;
     if (!http2 || http2.connecting || http2.destroyed) return false;
@@ -57,38 +54,42 @@ export class Connection {
     private readonly onProgress?: () => void,
   ) {
     this.#baseUrl = `${options.tls ? "https" : "http"}://${address}`;
-    const transportOptions: GrpcTransportOptions = {
+  }
+
+  /** Returns a transport for streaming calls. */
+  createTransport(): Transport {
+    return createGrpcTransport({
       baseUrl: this.#baseUrl,
       acceptCompression: [],
       sessionManager: {
         authority: new URL(this.#baseUrl).origin,
-        request: async (method, path, headers) => this.#openStream({ ...headers, ":method": method, ":path": path }),
-        notifyResponseByteRead: () => {
-          if (this.#session) this.#session.silentIntervalCount = 0;
-          onProgress?.();
-        },
+        request: async (method, path, headers) => this.openStream({ ...headers, ":method": method, ":path": path }),
+        notifyResponseByteRead: () => this.recordProgress(),
       },
-    };
-    this.transport = createGrpcTransport(transportOptions);
-    this.strictTransport = createGrpcTransport({ ...transportOptions, useBinaryFormat: false });
+    });
+  }
+
+  /** Follows the arrival of bytes of a response. */
+  recordProgress(): void {
+    if (this.#session) this.#session.silentIntervalCount = 0;
+    this.onProgress?.();
   }
 
   close(): void {
     this.#session?.http2.destroy(new Error("the connection was closed"));
   }
 
-  #openStream(headers: OutgoingHttpHeaders): ClientHttp2Stream {
+  /** It adds to headers. */
+  openStream(headers: OutgoingHttpHeaders): ClientHttp2Stream {
     if (!this.#session || this.#session.http2.closed || this.#session.http2.destroyed) this.#session = this.#dial();
     const session = this.#session;
     const { token, clusterId } = this.options;
-    const stream = session.http2.request({
-      ...headers,
-      ...(token && { authorization: `Bearer ${token}` }),
-      ...(clusterId && { "keelson-cluster-id": clusterId }),
-    });
+    if (token) headers.authorization = `Bearer ${token}`;
+    if (clusterId) headers["keelson-cluster-id"] = clusterId;
+    const stream = session.http2.request(headers);
     // An idle connection does not keep the process alive.
     if (session.streamCount++ === 0) session.http2.ref();
-    stream.once("close", () => {
+    stream.on("close", () => {
       if (--session.streamCount === 0) session.http2.unref();
     });
     return stream;

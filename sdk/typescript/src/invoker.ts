@@ -1,7 +1,9 @@
 import { randomInt } from "node:crypto";
-import { type CallOptions, Code, ConnectError } from "@connectrpc/connect";
+import { Code, ConnectError } from "@connectrpc/connect";
 import { RetryBudget } from "./budget.js";
+import { Cancellation } from "./cancellation.js";
 import { formatError } from "./encoding.js";
+import type { AttemptOptions } from "./unary.js";
 import type { CallWindow } from "./window.js";
 
 const MIN_BACKOFF_MS = 10;
@@ -92,12 +94,15 @@ function explainTimeout(error: ConnectError, previousError: ConnectError | undef
 }
 
 /** Returns the first of results, or undefined after timeoutMs. */
-async function waitForFirst<T>(results: Iterable<Promise<T>>, timeoutMs?: number): Promise<T | undefined> {
-  let timer: NodeJS.Timeout | undefined;
-  const timeout = new Promise<undefined>((resolve) => {
-    if (timeoutMs !== undefined) timer = setTimeout(() => resolve(undefined), timeoutMs);
+function waitForFirst<T>(results: Iterable<Promise<T>>, timeoutMs?: number): Promise<T | undefined> {
+  return new Promise((resolve, reject) => {
+    const timer = timeoutMs === undefined ? undefined : setTimeout(resolve, timeoutMs, undefined);
+    const finishWait = (result: T) => {
+      clearTimeout(timer);
+      resolve(result);
+    };
+    for (const result of results) result.then(finishWait, reject);
   });
-  return Promise.race([...results, timeout]).finally(() => clearTimeout(timer));
 }
 
 /** Runs the attempts of calls on a set of endpoints, until each has a result or its deadline. */
@@ -119,7 +124,7 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
   constructor(
     readonly endpoints: Endpoint[],
     private readonly defaultTimeoutMs: number,
-    private readonly sendProbe: (endpoint: Endpoint, options: CallOptions) => Promise<unknown>,
+    private readonly sendProbe: (endpoint: Endpoint, options: AttemptOptions) => Promise<unknown>,
   ) {
     this.#preferredIndex = randomInt(endpoints.length);
   }
@@ -127,16 +132,16 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
   /** A call that changes state has a requestId. */
   async invokeMethod<T>(
     { timeoutMs = this.defaultTimeoutMs, signal }: RequestOptions,
-    sendRequest: (endpoint: Endpoint, options: CallOptions) => Promise<T>,
+    sendRequest: (endpoint: Endpoint, options: AttemptOptions) => Promise<T>,
     requestId?: string,
   ): Promise<T> {
     if (typeof timeoutMs !== "number" || Number.isNaN(timeoutMs))
       throw new RangeError(`timeoutMs is ${timeoutMs}; it must be a number`);
     const deadline = performance.now() + timeoutMs;
-    // Connect would throw the reason of the caller's signal as if it were the response.
-    const cancellation = new AbortController();
+    const cancellation = new Cancellation();
+    // The reason of the caller's signal must not look like the response.
     const handleAbort = () =>
-      cancellation.abort(new ConnectError(formatError(signal?.reason), Code.Canceled, {}, [], signal?.reason));
+      cancellation.cancel(new ConnectError(formatError(signal?.reason), Code.Canceled, {}, [], signal?.reason));
     if (signal?.aborted) handleAbort();
     signal?.addEventListener("abort", handleAbort);
 
@@ -152,8 +157,8 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
           delayMs = HEDGE_INTERVAL_MS / 2;
         } else if (!result) {
           if (previousError && attempts.size === 0) {
-            hasToken = await this.#budget.acquireToken(deadline, cancellation.signal);
-            if (!hasToken) throw classifyError(cancellation.signal.reason ?? previousError, true, requestId);
+            hasToken = await this.#budget.acquireToken(deadline, cancellation);
+            if (!hasToken) throw classifyError(cancellation.reason ?? previousError, true, requestId);
           }
           if (attempts.size > 0) {
             delayMs = hedgeDelayMs *= 2;
@@ -161,7 +166,7 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
             while (attempts.has(nextIndex)) nextIndex = this.#hedgeIndex = this.#getNextIndex(this.#hedgeIndex);
           }
           attemptTime = performance.now();
-          attempts.set(nextIndex, this.#runAttempt(nextIndex, sendRequest, cancellation.signal, deadline));
+          attempts.set(nextIndex, this.#runAttempt(nextIndex, sendRequest, cancellation, deadline));
           nextIndex = this.#getNextIndex(nextIndex);
         } else if ("response" in result) {
           this.#budget.recordSuccess();
@@ -192,7 +197,7 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
       }
     } finally {
       signal?.removeEventListener("abort", handleAbort);
-      if (attempts.size > 0) cancellation.abort();
+      if (attempts.size > 0) cancellation.cancel(new ConnectError("the call has ended", Code.Canceled));
       if (hasToken) this.#budget.returnToken();
     }
   }
@@ -251,19 +256,19 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
 
   async #runAttempt<T>(
     endpointIndex: number,
-    sendRequest: (endpoint: Endpoint, options: CallOptions) => Promise<T>,
-    signal: AbortSignal,
+    sendRequest: (endpoint: Endpoint, options: AttemptOptions) => Promise<T>,
+    cancellation: Cancellation,
     deadline: number,
   ): Promise<AttemptResult<T>> {
     const endpoint = this.endpoints[endpointIndex] as Endpoint;
-    if (!endpoint.window.tryAcquireSlot() && !(await endpoint.window.waitForSlot(deadline, signal))) {
+    if (!endpoint.window.tryAcquireSlot() && !(await endpoint.window.waitForSlot(deadline, cancellation))) {
       const message = "not sent: the network to the node is congested";
       const refusal = new ConnectError(message, Code.ResourceExhausted, { [OUTCOME_HEADER]: "attempt-not-applied" });
-      return { endpointIndex, error: signal.aborted ? ConnectError.from(signal.reason) : refusal };
+      return { endpointIndex, error: cancellation.reason ?? refusal };
     }
     const timeoutMs = Math.min(Math.max(Math.ceil(deadline - performance.now()), 1), MAX_ATTEMPT_TIMEOUT_MS);
     try {
-      return { endpointIndex, response: await sendRequest(endpoint, { signal, timeoutMs }) };
+      return { endpointIndex, response: await sendRequest(endpoint, { cancellation, timeoutMs }) };
     } catch (thrown) {
       return { endpointIndex, error: ConnectError.from(thrown) };
     } finally {

@@ -76,9 +76,12 @@ export class Stream {
     // A connection attempt does not observe the signal of the call.
     this.#closed.signal.addEventListener("abort", () => connection.close());
     try {
-      for await (const batch of createClient(WorkerService, connection.transport).attach(this.#generateBatches(), {
-        signal: this.#closed.signal,
-      })) {
+      for await (const batch of createClient(WorkerService, connection.createTransport()).attach(
+        this.#generateBatches(),
+        {
+          signal: this.#closed.signal,
+        },
+      )) {
         if (batch.error) throw new RegistrationError(batch.error);
         if (batch.ping) this.send({});
         yield batch;

@@ -1,6 +1,4 @@
-import { create, fromJson, type JsonObject, type MessageInitShape, toJson } from "@bufbuild/protobuf";
-import { StructSchema } from "@bufbuild/protobuf/wkt";
-import type { CallOptions } from "@connectrpc/connect";
+import { create, type JsonObject, type MessageInitShape, toBinary, toJson } from "@bufbuild/protobuf";
 import type { Connection } from "./connection.js";
 import {
   type Mutation,
@@ -10,11 +8,9 @@ import {
   WriteRequestSchema,
   type WriteResponse,
 } from "./gen/keelson/v1/store_pb.js";
+import { type AttemptOptions, prepareMethod } from "./unary.js";
 
 const MAX_BODY_BYTES = (8 << 20) - 1024;
-
-/** Write, with a request that is already JSON. */
-const JSON_WRITE_METHOD = { ...StoreService.method.write, input: StructSchema };
 
 /** The library's base64 would block the event loop for 140 ms for each MiB. */
 function convertMutation(mutation: Mutation): JsonObject {
@@ -24,18 +20,15 @@ function convertMutation(mutation: Mutation): JsonObject {
   return { put: { ...fields, value: Buffer.from(put.value).toString("base64") } };
 }
 
-/** Returns a function that sends a write over Connection.strictTransport, unless its JSON is too large. */
+/** Returns a function that sends a write as JSON, which an earlier release refuses for an expiry, unless that is too large. */
 export function prepareStrictWrite(
   fields: MessageInitShape<typeof WriteRequestSchema>,
-): (connection: Connection, options: CallOptions) => Promise<WriteResponse> {
+): (connection: Connection, options: AttemptOptions) => Promise<WriteResponse> {
   const request = create(WriteRequestSchema, fields);
   const json = toJson(WriteRequestSchema, { ...request, mutations: [] }) as JsonObject;
   json.mutations = request.mutations.map(convertMutation);
-  const body = Buffer.byteLength(JSON.stringify(json)) <= MAX_BODY_BYTES ? fromJson(StructSchema, json) : undefined;
-  return async ({ transport, strictTransport }, { signal, timeoutMs }) => {
-    const response = body
-      ? strictTransport.unary(JSON_WRITE_METHOD, signal, timeoutMs, undefined, body)
-      : transport.unary(StoreService.method.write, signal, timeoutMs, undefined, request);
-    return (await response).message;
-  };
+  const text = JSON.stringify(json);
+  const body = Buffer.byteLength(text) <= MAX_BODY_BYTES ? text : toBinary(WriteRequestSchema, request);
+  return (connection, options) =>
+    prepareMethod(StoreService.method.write, connection, body === text ? "json" : "proto")(body, options);
 }

@@ -1,3 +1,5 @@
+import type { Cancellation } from "./cancellation.js";
+
 /** Calls that wait for a limit, in the order of their arrival. */
 export class WaitQueue {
   /** Maps the function that ends each wait to the start of that wait. */
@@ -13,20 +15,20 @@ export class WaitQueue {
     return startTime === undefined ? 0 : performance.now() - startTime;
   }
 
-  /** Resolves with true after grantOldest, and with false after timeoutMs or an abort. */
-  waitForGrant(timeoutMs: number, signal: AbortSignal): Promise<boolean> {
-    if (signal.aborted) return Promise.resolve(false);
+  /** Resolves with true after grantOldest, and with false after timeoutMs or a cancellation. */
+  waitForGrant(timeoutMs: number, cancellation: Cancellation): Promise<boolean> {
+    if (cancellation.reason) return Promise.resolve(false);
     return new Promise((resolve) => {
       const finishWait = (isGranted: boolean) => {
         this.#waiters.delete(finishWait);
         clearTimeout(timer);
-        signal.removeEventListener("abort", abandonWait);
+        cancellation.removeListener(abandonWait);
         resolve(isGranted);
       };
       const abandonWait = () => finishWait(false);
       // A longer timer would fire at once.
       const timer = setTimeout(abandonWait, Math.min(Math.max(timeoutMs, 0), 2 ** 31 - 1));
-      signal.addEventListener("abort", abandonWait);
+      cancellation.addListener(abandonWait);
       this.#waiters.set(finishWait, performance.now());
     });
   }

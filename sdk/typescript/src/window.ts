@@ -1,3 +1,4 @@
+import type { Cancellation } from "./cancellation.js";
 import { WaitQueue } from "./wait-queue.js";
 
 const MIN_LIMIT = 4;
@@ -45,12 +46,12 @@ export class CallWindow {
   }
 
   /** Follows a failed tryAcquireSlot, and has the same result. */
-  async waitForSlot(deadline: number, signal: AbortSignal): Promise<boolean> {
+  async waitForSlot(deadline: number, cancellation: Cancellation): Promise<boolean> {
     const remainingMs = deadline - performance.now();
     // The wait refuses no call until the first pings have shown that the delay is a queue.
     const isTooLong = !this.#firstDelaysMs && this.#queue.getAgeMs() > remainingMs * REFUSAL_FRACTION;
     if (this.#queue.size >= MAX_WAITING_COUNT || isTooLong) return false;
-    return this.#queue.waitForGrant(remainingMs / 2, signal);
+    return this.#queue.waitForGrant(remainingMs / 2, cancellation);
   }
 
   releaseSlot(): void {

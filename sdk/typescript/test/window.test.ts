@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Cancellation } from "../src/cancellation.js";
 import { CallWindow } from "../src/window.js";
 
 test("an overload of a link queues in the client, and ends with its cause", async (context) => {
@@ -12,7 +13,7 @@ test("an overload of a link queues in the client, and ends with its cause", asyn
   let result = { successCount: 0, failureCount: 0, maxQueueLength: 0 };
   const runCall = async () => {
     const deadline = now + 5000;
-    if (window.tryAcquireSlot() || (await window.waitForSlot(deadline, new AbortController().signal))) {
+    if (window.tryAcquireSlot() || (await window.waitForSlot(deadline, new Cancellation()))) {
       await new Promise<void>((deliver) => link.push({ isPing: false, deliver }));
       window.releaseSlot();
       result[now <= deadline ? "successCount" : "failureCount"]++;
@@ -65,7 +66,7 @@ for (const [delayMs, jitterMs, durationMs] of [
     const runCall = async () => {
       if (!window.tryAcquireSlot()) {
         lastWaitMs = now;
-        if (!(await window.waitForSlot(now + 5000, new AbortController().signal))) return void failureCount++;
+        if (!(await window.waitForSlot(now + 5000, new Cancellation()))) return void failureCount++;
       }
       setTimeout(() => window.releaseSlot(), getDelayMs());
     };
