@@ -125,7 +125,8 @@ func (r *replica) recoverSkippedEntries(skipped *entrylog.Log, commit id.Index) 
 	}
 }
 
-// recoverEntries applies the committed entries that the store lacks, and caches the others.
+// recoverEntries applies the committed entries that the store lacks, and caches the others. A child that has lost its clone
+// applies none, so that it can be cloned again.
 func (r *replica) recoverEntries() {
 	h := r.host
 	next := r.getApplied() + 1
@@ -137,7 +138,7 @@ func (r *replica) recoverEntries() {
 		read.Execute()
 		r.log.AssertNotReleased(read)
 		for _, entry := range read.Entries {
-			if next <= r.commit {
+			if next <= min(r.commit, r.data.GetApplyLimit()) {
 				r.applyEntry(entry)
 				h.config.Store.WaitForCapacity()
 			} else {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -92,6 +93,23 @@ func TestPowerFailsAtEachStepOfTheClone(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The child's log has committed entries, which its recovery must not apply to the missing rows.
+func TestCloneThatIsLostInCrashIsRepeated(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.runWorkloadFor(100 * time.Millisecond)
+		crashing := s.secondaries[0]
+		s.waitUntil("the queue is empty", func() bool { return len(crashing.queues[nodecore.QueueMaintenance]) == 0 })
+		// This task is never started, so it blocks the flush of the clones.
+		crashing.queues[nodecore.QueueMaintenance] = []func() error{nil}
+		s.splitLeaf(s.getRoot())
+		s.runWorkloadFor(100 * time.Millisecond)
+		crashing.restartAfter(time.Millisecond, true)
+		s.waitUntilReady(crashing)
+		s.waitForChildren(crashing)
+		s.requireCounter("path: child copied over the network", 0)
+	})
 }
 
 func TestManySplitsWithSlowVoterCopyNothing(t *testing.T) {

@@ -54,6 +54,9 @@ var _ = registerMutants([]mutant{
 		{childPath, "if !holdsLastEntry &&", "if false && !holdsLastEntry &&"},
 		{childPath, "lastIndex := id.Index(origin.Index - 1)", "lastIndex := min(id.Index(origin.Index-1), r.log.GetLastIndex())"},
 	}},
+	{name: "recovery-applies-before-clone", test: "TestCloneThatIsLostInCrashIsRepeated", edits: []edit{{
+		"dataplane/replica/recovery.go", "min(r.commit, r.data.GetApplyLimit())", "r.commit",
+	}}},
 	{name: "clone-keeps-own-records-of-parent", focus: "split", edits: []edit{{
 		"dataplane/transfer/clone.go", ".Remove(source.ownArea.GetRange())", "",
 	}}},
