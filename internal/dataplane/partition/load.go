@@ -95,6 +95,18 @@ type Query struct {
 	Summarize Summarizer
 	// VisitRow, unless it is nil, receives the rows in place of Rows.Puts. Only a snapshot may have it.
 	VisitRow func(key, value []byte)
+	// Base, unless it is nil, lets a snapshot with VisitRow and ByteLimit return its oldest rows as they are stored.
+	Base BaseVisitor
+}
+
+// BaseVisitor receives a stored extent of package run. Query.VisitRow then receives only the newer puts.
+type BaseVisitor interface {
+	// AllocateBase returns sizeBytes of memory. The snapshot may still do without a base.
+	AllocateBase(sizeBytes int) []byte
+	// SetBase precedes all rows. base is a verified portable extent in that memory, and inside Rows.Covered.
+	SetBase(base []byte)
+	// AddDelete takes a key that the base may have, in key order with the puts. hiddenBytes estimates a large row.
+	AddDelete(key []byte, hiddenBytes int64)
 }
 
 // Rows is the result of a Query.

@@ -35,7 +35,7 @@ type Store interface {
 	PrefetchRows(partition id.Partition, batches []Batch)
 	// ReplaceRange replaces the content of keyRange with the puts in batch, which are in key order, and saves progress.
 	ReplaceRange(partition id.Partition, keyRange keys.Range, batch Batch, progress *wire.Progress)
-	// InstallExtent is ReplaceRange for puts that are a portable extent, which has passed run.VerifyPortable. Unless
+	// InstallExtent is ReplaceRange for puts that are a verified portable extent or stack of package run. Unless
 	// progress.Restoring is set, it may reuse the memory of extent.
 	InstallExtent(partition id.Partition, keyRange keys.Range, extent []byte, progress *wire.Progress)
 	// PinRows saves progress, and returns the partition's present rows. The caller releases them or passes them to InstallClone.

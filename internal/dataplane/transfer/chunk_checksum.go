@@ -19,6 +19,37 @@ func (c *chunkChecksum) addRow(key, value []byte) {
 	*c = chunkChecksum(xxh3.HashSeed(value, xxh3.HashSeed(key, uint64(*c))))
 }
 
+// addDelete differs from the put of an empty value.
+func (c *chunkChecksum) addDelete(key []byte) {
+	*c = chunkChecksum(xxh3.HashSeed(key, ^uint64(*c)))
+}
+
+// addBase covers a stored extent, whose own checksums date from the merge that wrote it.
+func (c *chunkChecksum) addBase(base []byte) { c.addRow(nil, run.GetTrailer(base)) }
+
+func (c *chunkChecksum) addMutations(rows []partition.Mutation) {
+	for _, row := range rows {
+		if row.Operation == partition.OperationPut {
+			c.addRow(row.Key, row.Value)
+		} else {
+			c.addDelete(row.Key)
+		}
+	}
+}
+
+// addExtent verifies a portable extent or a stack.
+func (c *chunkChecksum) addExtent(extent []byte, keyRange keys.Range) error {
+	base, overlay := run.SplitStack(extent)
+	if base == nil {
+		return run.VisitPortable(extent, keyRange, c.addMutations)
+	}
+	if err := run.VerifyBase(base, keyRange); err != nil {
+		return err
+	}
+	c.addBase(base)
+	return run.VisitOverlay(overlay, keyRange, c.addMutations)
+}
+
 func (c *chunkChecksum) computeResult(chunk *wire.Chunk) uint64 {
 	c.addRow(chunk.StartKey, chunk.EndKey)
 	return max(uint64(*c), 1)
@@ -31,12 +62,7 @@ func verifyChunk(response *wire.PeerMessage, keyRange keys.Range) error {
 		checksum.addRow(put.Key, put.Value)
 	}
 	if len(chunk.Extent) > 0 {
-		err := run.VisitPortable(chunk.Extent, keyRange, func(puts []partition.Mutation) {
-			for _, put := range puts {
-				checksum.addRow(put.Key, put.Value)
-			}
-		})
-		if err != nil {
+		if err := checksum.addExtent(chunk.Extent, keyRange); err != nil {
 			return err
 		}
 	}

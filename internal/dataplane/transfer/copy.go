@@ -15,7 +15,7 @@ import (
 
 const (
 	// A chunk is sized to take targetChunkDuration, so that a slow link causes no timeout. It grows by at most
-	// maxChunkGrowth at a time.
+	// maxChunkGrowth at a time, or to Host.provenChunkBytes.
 	targetChunkDuration = ChunkTimeout / 6
 	maxChunkGrowth      = 4
 	// MaxSourceDelay bounds the delay that a source can ask for.
@@ -103,7 +103,12 @@ func (d *Data) HasAllRows() bool {
 func (f *rangeFetcher) resizeChunk(duration time.Duration) {
 	h := f.data.host
 	factor := min(float64(targetChunkDuration)/float64(max(duration, 1)), maxChunkGrowth)
-	f.chunkBytes = min(max(int(float64(f.chunkBytes)*factor), h.config.ChunkBytes), h.config.MaxChunkBytes)
+	byteCount := int(float64(f.chunkBytes) * factor)
+	if factor == maxChunkGrowth {
+		byteCount = max(byteCount, h.provenChunkBytes)
+	}
+	h.provenChunkBytes = min(byteCount, max(f.chunkBytes, h.provenChunkBytes))
+	f.chunkBytes = min(max(byteCount, h.config.ChunkBytes), h.config.MaxChunkBytes)
 }
 
 // isFromOwnHistory reports whether the source's applied entry is in the log, or is one that the primary will send. A

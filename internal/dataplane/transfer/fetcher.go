@@ -45,6 +45,9 @@ const (
 	silentSourceDelay = 5 * time.Minute
 	// disconnectedSourceDelay is the same after a lost connection. Each failed dial renews it.
 	disconnectedSourceDelay = 2 * MaxSourceDelay
+	// A copy stays with its source unless that asks for more than maxLastSourceDelay. Another one's extents begin at other
+	// keys, so it would have to encode the next chunk.
+	maxLastSourceDelay = 500 * time.Millisecond
 	// maxLargeChunks bounds the memory of a Host's attempts whose chunks exceed Config.ChunkBytes.
 	maxLargeChunks = 2
 )
@@ -63,6 +66,8 @@ type rangeFetcher struct {
 	// A copy sends no request before pacedUntil, and none to a source before its time in delayedUntil.
 	pacedUntil   time.Duration
 	delayedUntil map[id.Node]time.Duration
+	// lastSource has sent the latest chunk of a copy.
+	lastSource partition.Address
 	// attempt is the current one. readAhead holds those for the following ranges, in key order.
 	attempt   *fetchAttempt
 	readAhead []*fetchAttempt
@@ -223,7 +228,7 @@ func (f *rangeFetcher) resetBackoff() {
 	}
 }
 
-// listSources returns the other voters: secondaries, the primary, voters of Old only, those that have asked for a delay,
+// listSources returns the other voters: the last source, secondaries, the primary, voters of Old only, those that have asked for a delay,
 // and then the silent ones, the latest last. A busy source therefore sends fewer chunks than the others. Without a primary,
 // a voter of Old can be the only reachable one that has applied enough entries.
 func (d *Data) listSources() (sources []partition.Address) {
@@ -242,6 +247,8 @@ func (d *Data) listSources() (sources []partition.Address) {
 		switch silentUntil := h.silentUntil[source.Node]; {
 		case silentUntil > h.now:
 			return silentUntil
+		case source == d.fetcher.lastSource && d.fetcher.delayedUntil[source.Node] <= h.now+maxLastSourceDelay:
+			return -1
 		case d.fetcher.delayedUntil[source.Node] > h.now:
 			return d.fetcher.delayedUntil[source.Node]
 		case !partition.ListsReplica(voters, source.Replica):
@@ -293,7 +300,7 @@ func (f *rangeFetcher) requestChunk(attempt *fetchAttempt) {
 	message.Chunk = &wire.Chunk{StartKey: attempt.target.Start, EndKey: attempt.target.End, MaxBytes: uint32(f.chunkBytes), TotalBytes: 1}
 	if attempt.isCopy {
 		message.HintIndex, message.IndexNumber = d.log.GetBase().Index, d.log.GetBase().Number
-		message.Chunk.TotalBytes, message.Chunk.AcceptsExtent = d.copy.totalBytes, true
+		message.Chunk.TotalBytes, message.Chunk.AcceptsExtent, message.Chunk.AcceptsStack = d.copy.totalBytes, true, true
 		if h.config.ComputeReceiveRate != nil {
 			message.Chunk.BytesPerSecond = h.config.ComputeReceiveRate(attempt.sources[0].Node)
 		}
@@ -304,7 +311,7 @@ func (f *rangeFetcher) requestChunk(attempt *fetchAttempt) {
 func (f *rangeFetcher) skipSilentSource() {
 	h := f.data.host
 	h.silentUntil[f.attempt.sources[0].Node] = h.now + silentSourceDelay
-	f.chunkBytes = h.config.ChunkBytes
+	f.chunkBytes, h.provenChunkBytes = h.config.ChunkBytes, 0
 	f.skipSource()
 }
 
@@ -466,6 +473,7 @@ func (f *rangeFetcher) maybeInstallChunk() {
 		f.resizeChunk(d.host.now - attempt.requestTime)
 		sourceDelay := min(time.Duration(chunk.DelayMicros)*time.Microsecond, MaxSourceDelay)
 		f.pacedUntil, f.delayedUntil[attempt.sources[0].Node] = d.host.now+delay, d.host.now+sourceDelay
+		f.lastSource = attempt.sources[0]
 		f.advanceAttempt(keyRange.End)
 		d.installCopy(keyRange, attempt.response)
 	} else {

@@ -79,6 +79,8 @@ type Host struct {
 	// largeQueue holds the fetchers that need a large chunk. The first maxLargeChunks may have an attempt.
 	largeQueue    []*rangeFetcher
 	nextRequestID uint64
+	// provenChunkBytes is the size of the latest large chunks that copies have received in time.
+	provenChunkBytes int
 	// unflushedCopies are complete or have begun a gap, and wait for BeginCopyFlush.
 	unflushedCopies []*copyState
 	// chunkLoadCount is the number of chunks that the replicas read for others.

@@ -120,6 +120,9 @@ func (s *Source) loadChunk(to partition.Address, requestID uint64, chunk *wire.C
 			puts.Put(key, value)
 		}
 	}
+	if chunk.AcceptsStack {
+		query.Base = stackEncoder{encoder, &checksum}
+	}
 	completeChunk := func(rows *partition.Rows) {
 		chunk.EndKey, chunk.Data, chunk.Extent = rows.Covered.End, puts, encoder.Finish()
 		chunk.Checksum = checksum.computeResult(chunk)
@@ -146,6 +149,22 @@ func (s *Source) loadChunk(to partition.Address, requestID uint64, chunk *wire.C
 		}
 		s.sendChunk(to, response, encoder)
 	})
+}
+
+// stackEncoder implements partition.BaseVisitor.
+type stackEncoder struct {
+	*run.PortableEncoder
+	checksum *chunkChecksum
+}
+
+func (e stackEncoder) SetBase(base []byte) {
+	e.checksum.addBase(base)
+	e.PortableEncoder.SetBase(base)
+}
+
+func (e stackEncoder) AddDelete(key []byte, hiddenBytes int64) {
+	e.checksum.addDelete(key)
+	e.PortableEncoder.AddDelete(key, hiddenBytes)
 }
 
 // sendChunk takes ownership of response, and of encoder, to whose memory that may refer.

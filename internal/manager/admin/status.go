@@ -109,6 +109,7 @@ func (re *Reporter) MakeStatus() *keelsonv1.GetStatusResponse {
 
 // summarizeOperations assumes that the queued copies resemble the active ones and run as many at a time.
 func (re *Reporter) summarizeOperations(status *keelsonv1.GetStatusResponse) {
+	status.RedundancySecondsLeft = re.repairQueue.Backlog.SecondsLeft
 	bytesPerSecond := 0.0
 	for _, p := range re.work.Active {
 		if p.PendingNumber != 0 {

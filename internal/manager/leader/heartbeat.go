@@ -29,6 +29,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 	l.restarts.TrackRestart(n, heartbeat)
 	l.registry.UpdateNode(n, heartbeat)
 	l.registry.RaisePeerMarks(heartbeat.PeerMarks)
+	response.RepairRate = l.repairQueue.Backlog.BytesPerSecond
 	response.RequestedMarks = l.registry.DownStores
 	l.publisher.RecordStoreListVersion(n, heartbeat.StoreListVersion)
 	l.restarts.AnswerRestart(n, heartbeat, response)

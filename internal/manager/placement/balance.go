@@ -92,7 +92,7 @@ func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, rando
 
 // canReceive reports whether balancing may start a copy to n.
 func (n *Node) canReceive(copyLimit int) bool {
-	return n.CopyCount < copyLimit && !n.IsUninspected && !n.hasEvicted && !n.isShortOfSpace()
+	return n.CountActiveCopies() < copyLimit && !n.IsUninspected && !n.hasEvicted && !n.isShortOfSpace()
 }
 
 // BalancePrimaries starts up to moveLimit moves that make the primary counts of nodes follow their primary weights,
@@ -101,7 +101,7 @@ func (n *Node) canReceive(copyLimit int) bool {
 func BalancePrimaries(nodes []*Node, mover Mover, moveLimit int, random *rand.Rand) int {
 	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).getPrimaryLoad, moveLimit: moveLimit}
 	return b.runPasses(random, maxPrimaryMoveCount, func(target *Node, limits bounds) bool {
-		return target.CopyCount == 0 && !target.PrimaryWeight.IsSuspected() && b.movePrimaryTo(target, limits)
+		return target.CountActiveCopies() == 0 && !target.PrimaryWeight.IsSuspected() && b.movePrimaryTo(target, limits)
 	})
 }
 
@@ -136,7 +136,7 @@ func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Nod
 	for _, n := range b.nodes {
 		current := b.getLoad(n)
 		total = load{total.count + current.count, total.weight + current.weight}
-		copyCount += n.CopyCount
+		copyCount += n.CountActiveCopies()
 	}
 	runPass := func(limits bounds) (moveCount int) {
 		targets := slices.DeleteFunc(slices.Clone(b.nodes), func(n *Node) bool {

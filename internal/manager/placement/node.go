@@ -31,9 +31,11 @@ type Node struct {
 	// OutgoingCount is the number of its replicas that a copy is about to replace.
 	OutgoingCount int
 	// CopyCount is the number of replicas that are being copied to the node.
-	CopyCount     int
-	PrimaryCount  int
-	PrimaryWeight weight.Weight
+	CopyCount int
+	// StalledCopyCount is the part of CopyCount whose partitions have no quorum. Those copies cannot end, and take no slot.
+	StalledCopyCount int
+	PrimaryCount     int
+	PrimaryWeight    weight.Weight
 
 	space
 	adoption
@@ -67,6 +69,9 @@ type peer struct {
 
 // CountReplicas returns the number of partitions that AddPartition has recorded on n.
 func (n *Node) CountReplicas() int { return n.replicaCount }
+
+// CountActiveCopies returns the number of copies to n that can end.
+func (n *Node) CountActiveCopies() int { return n.CopyCount - n.StalledCopyCount }
 
 // CountPeers returns the number of nodes that share a partition with n.
 func (n *Node) CountPeers() int { return len(n.peers) }
@@ -146,7 +151,7 @@ func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 			best = nil
 			bestDrawback = drawback
 		}
-		if drawback > bestDrawback || n.CopyCount >= copyLimit || n.IsUninspected && copyLimit != math.MaxInt {
+		if drawback > bestDrawback || n.CountActiveCopies() >= copyLimit || n.IsUninspected && copyLimit != math.MaxInt {
 			continue
 		}
 		if best != nil && bestExcess == 0 && compareReplicaLoads(n, best) >= 0 {

@@ -88,14 +88,14 @@ func (n *Node) isFilledByOwnData() bool {
 	return n.isAboveHighWatermark() && n.dataBytes > n.capacityBytes/2
 }
 
-// estimateReplicaBytes returns the mean size of the node's replicas.
-func (n *Node) estimateReplicaBytes() float64 {
+// EstimateReplicaBytes returns the mean size of the node's replicas.
+func (n *Node) EstimateReplicaBytes() float64 {
 	return n.dataBytes / float64(max(n.replicaCount+n.OutgoingCount-n.CopyCount, 1))
 }
 
 // hasRoom reports whether n stays within usageLimit with one more copy from source, if its other copies are as large.
 func (n *Node) hasRoom(source *Node, usageLimit float64) bool {
-	return n.usageLimit == 0 || n.usage+float64(n.CopyCount+1)*source.estimateReplicaBytes()/n.capacityBytes <= usageLimit
+	return n.usageLimit == 0 || n.usage+float64(n.CopyCount+1)*source.EstimateReplicaBytes()/n.capacityBytes <= usageLimit
 }
 
 // measureDrawback rates n as the location of a replica beside those on kept, by spread and then by space.
@@ -168,6 +168,6 @@ func (n *Node) planEvictions(now time.Duration) {
 		n.evictionTime = now + evictionDelay
 	case now >= n.evictionTime:
 		excessBytes := (n.usage - lowWatermark) * n.capacityBytes
-		n.evictionCount = int(min(math.Ceil(excessBytes/max(n.estimateReplicaBytes(), 1)), float64(n.replicaCount)))
+		n.evictionCount = int(min(math.Ceil(excessBytes/max(n.EstimateReplicaBytes(), 1)), float64(n.replicaCount)))
 	}
 }

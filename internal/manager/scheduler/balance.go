@@ -57,7 +57,7 @@ func (bl *Balancer) BalanceCluster() {
 		// A new leader knows no capacity before the node's first heartbeat.
 		if n.Eligible && n.HasHeartbeat && !n.IsInFlapBackoff(bl.term.Now) {
 			nodes = append(nodes, &n.Node)
-			isCopying = isCopying || n.CopyCount > 0
+			isCopying = isCopying || n.CountActiveCopies() > 0
 		} else if n.Eligible && n.PrimaryWeight.GetReplicaShare() < 1 {
 			overloaded = append(overloaded, &n.Node)
 		}

@@ -35,6 +35,7 @@ type RepairQueue struct {
 	passTime  time.Duration
 	// MeanDuration is a moving average of the time that a copy takes.
 	MeanDuration time.Duration
+	Backlog      RepairBacklog
 }
 
 func NewRepairQueue(term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet) *RepairQueue {
@@ -106,6 +107,7 @@ func (rq *RepairQueue) GetDeadline(fallback time.Duration) time.Duration {
 
 // ScheduleRepairs starts copies.
 func (rp *Repairer) ScheduleRepairs() {
+	rp.updateBacklog()
 	if len(rp.repairQueue.queuedTables) == 0 || rp.term.Now < rp.repairQueue.passTime+minRepairInterval ||
 		!rp.work.IsRepairDue && rp.term.Now < rp.repairQueue.passTime+PollInterval {
 		return

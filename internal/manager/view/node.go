@@ -35,7 +35,7 @@ type Node struct {
 	CommittedHighWaterMark uint64
 	// Partitions lists every partition whose record names the node.
 	Partitions []*Partition
-	// SourceCount is the number of its partitions that have a learner.
+	// SourceCount is the number of its partitions that have a learner and a quorum.
 	SourceCount int
 	// ReplicaCommands are for the store in Record. hasUrgentCommand is true while Sender.urgent lists the node.
 	ReplicaCommands  []*wire.ReplicaCommand

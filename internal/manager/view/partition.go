@@ -38,6 +38,8 @@ type Partition struct {
 	IsSplit         bool
 	isRackDependent bool
 	isZoneDependent bool
+	// isCopyStalled is true if the partition had a learner and no quorum at the last UpdateHealth.
+	isCopyStalled bool
 	// HasRemotePrimary is true if CountedPrimary is outside the primary zone, and a reachable voter is inside it.
 	HasRemotePrimary bool
 	// These are true while the partition is in the queue of reconfigure.Window and of its StallLimiter.
@@ -156,8 +158,12 @@ func (ts *TableSet) adjustLoads(p *Partition, delta int) {
 		nodes = append(nodes, target)
 		target.CopyCount += delta
 		p.Table.Repairs.LearnerCount += delta
-		for _, m := range p.Voters {
-			ts.nodes.GetNode(m.Node).SourceCount += delta
+		if p.isCopyStalled {
+			target.StalledCopyCount += delta
+		} else {
+			for _, m := range p.Voters {
+				ts.nodes.GetNode(m.Node).SourceCount += delta
+			}
 		}
 		ts.work.IsRepairDue = true
 	}
@@ -212,6 +218,11 @@ func (ts *TableSet) UpdateHealth(p *Partition) {
 	}
 	if p.Health.IsUnavailable() && !next.IsUnavailable() {
 		ts.FailoverTime = ts.term.Now
+	}
+	if isStalled := p.HasLearner() && next.State == keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM; isStalled != p.isCopyStalled {
+		ts.adjustLoads(p, -1)
+		p.isCopyStalled = isStalled
+		ts.adjustLoads(p, 1)
 	}
 	p.setHealth(next)
 	p.setCountedPrimary(ts.nodes.ByID[intended])

@@ -92,6 +92,8 @@ type Host interface {
 	GetWallTime() id.Time
 	// SetClusterClock takes effect at once. clock is nil if the cluster's time is unknown.
 	SetClusterClock(clock *clustertime.Clock)
+	// SetRepairRate takes HeartbeatResponse.RepairRate.
+	SetRepairRate(bytesPerSecond uint64)
 	// GetPeerHighWaterMark returns the highest durable position that store has acknowledged.
 	GetPeerHighWaterMark(store id.Store) id.Position
 	DeleteQuarantinedStore(store id.Store)

@@ -66,6 +66,7 @@ func (h *testHost) DeleteQuarantinedStore(id.Store)           {}
 func (h *testHost) Stop(err error)                            { h.stopErr = err }
 func (h *testHost) StopReplicas()                             { h.calls = append(h.calls, "stop replicas") }
 func (h *testHost) RaiseDoubtLevel(wire.DoubtLevel)           {}
+func (h *testHost) SetRepairRate(uint64)                      {}
 func (h *testHost) SetAdmissionNumber(uint64)                 {}
 func (h *testHost) CompleteAdmission(*wire.ReplicaAdmission)  {}
 func (h *testHost) Activate(*wire.ReplicaAdmission, uint64)   { h.calls = append(h.calls, "activate") }

@@ -211,6 +211,7 @@ func (a *Agent) handleHeartbeatResponse(response *wire.HeartbeatResponse, assign
 		return
 	}
 	a.heartbeat.requestedMarks = response.RequestedMarks
+	a.host.SetRepairRate(response.RepairRate)
 	a.handleAdmission(response, assignment)
 	a.advanceCleanStop(response)
 	a.updateReadiness(response)

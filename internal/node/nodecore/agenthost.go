@@ -51,6 +51,8 @@ func (h agentHost) GetPeerHighWaterMark(store id.Store) id.Position {
 	return 0
 }
 
+func (h agentHost) SetRepairRate(bytesPerSecond uint64) { h.copyPacer.repairRate.Store(bytesPerSecond) }
+
 func (h agentHost) Stop(err error) { h.driver.StopNode(err) }
 
 func (h agentHost) DeleteQuarantinedStore(store id.Store) {

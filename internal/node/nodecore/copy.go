@@ -16,15 +16,23 @@ const (
 	// The rate of each direction, in bytes a second, stays above minCopyRate so that a busy node is repaired too.
 	minCopyRate, initialCopyRate = 8 << 20, 32 << 20
 	// After each copyRatePeriod the rate changes by a factor of copyRateStep for each percent by which the slow requests
-	// differ from 1% of all, so that they are 1% on average. It rises only if it has delayed a chunk or half of it was used.
+	// differ from 1% of all, so that they are 1% on average. It rises only if it has delayed a chunk or a third of it was used.
 	copyRatePeriod                  = 250 * time.Millisecond
 	copyRateStep, minCopyRateFactor = 1.03, 0.8
 	// After rampDelay without a decrease, the rate is far below its limit, and rises by rampFactor instead.
 	rampDelay, rampFactor = 3 * time.Second, 1.1
+	// Until more than startSlowPercent of a period's requests are slow, the rate rises by startFactor. That step is then undone.
+	startSlowPercent, startFactor = 3, 2
+	// The rate stays above that of the manager's repair deadline, unless 1% of the requests take distressLatency.
+	distressLatency = 250 * time.Millisecond
 	// A request is slow if it is more than slowBucketCount buckets above the usual p99, which is 1.7 to 2 times that.
 	slowBucketCount = 3
 	// The usual p99 is the median of the last baselineCount intervals, each of at least minBaselineRequests requests.
 	baselineCount, minBaselineRequests = 5, 200
+	// Copies of up to negligibleRate do not explain slow requests. The p99 of minControlRequests at such rates therefore replaces
+	// the usual one for controlLifetime, if it is higher, but by at most maxControlBuckets, which is a factor of 2.
+	negligibleRate, controlLifetime       = 2 * minCopyRate, time.Minute
+	minControlRequests, maxControlBuckets = 500, 4
 	// defaultUsualLatency applies until there is such an interval.
 	defaultUsualLatency = 10 * time.Millisecond
 )
@@ -36,8 +44,14 @@ type copyPacer struct {
 	maxReceiveRate float64
 	sumLatencies   func() [requestClassCount]latencyHistogram
 
+	// repairRate is wire.HeartbeatResponse.RepairRate.
+	repairRate atomic.Uint64
+
 	mutex sync.Mutex
 	rate  float64
+	// floor is the lowest rate in this period.
+	floor      float64
+	isStarting bool
 	// rampTime is rampDelay after the last decrease.
 	rampTime time.Duration
 	// reservedUntil is, for each transfer.CopyDirection, the end of the time that the chunks have paid for.
@@ -45,7 +59,7 @@ type copyPacer struct {
 	periodStart   time.Duration
 	periodBytes   [2]int
 	hasDelayed    bool
-	// hasExceededFloor is true if a chunk has moved at more than minCopyRate since the last learnBaseline.
+	// hasExceededFloor is true if a chunk has moved at more than negligibleRate since the last learnBaseline.
 	hasExceededFloor bool
 	classes          [requestClassCount]latencyState
 }
@@ -55,6 +69,10 @@ type latencyState struct {
 	periodTotals, intervalTotals latencyHistogram
 	// usualBuckets holds the p99 of the last intervals.
 	usualBuckets []int
+	// control counts the requests of the periods at negligibleRate. Its last p99 applies until controlDeadline.
+	control         latencyHistogram
+	controlBucket   int
+	controlDeadline time.Duration
 }
 
 // reserveBandwidth is replica.Environment.ReserveCopyBandwidth.
@@ -73,38 +91,93 @@ func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyD
 	*reservedUntil = max(*reservedUntil, now-copyRatePeriod) + time.Duration(float64(byteCount)/rate*float64(time.Second))
 	p.periodBytes[direction] += byteCount
 	p.hasDelayed = p.hasDelayed || *reservedUntil > now && !isCapped
-	p.hasExceededFloor = p.hasExceededFloor || p.rate > minCopyRate
+	p.hasExceededFloor = p.hasExceededFloor || p.rate > negligibleRate
 	return max(*reservedUntil-now, 0)
 }
 
-// measureSlowPercent ends a period, and returns the percentage of slow requests in its worst class.
-func (p *copyPacer) measureSlowPercent() (percent float64) {
+// measureSlowPercents ends a period. It returns the percentages of the requests that are slow, and that take distressLatency,
+// each for its worst class.
+func (p *copyPacer) measureSlowPercents(now time.Duration) (slowPercent, distressPercent float64) {
 	// One slow request among a few is no evidence.
 	const minRequestCount = 100
 	for class, totals := range p.sumLatencies() {
 		state := &p.classes[class]
-		slowCount := totals.countSince(&state.periodTotals, state.getUsualBucket()+slowBucketCount+1)
-		percent = max(percent, float64(100*slowCount)/float64(max(totals.countSince(&state.periodTotals, 0), minRequestCount)))
+		measurePercent := func(firstBucket int) float64 {
+			return float64(100*totals.countSince(&state.periodTotals, firstBucket)) /
+				float64(max(totals.countSince(&state.periodTotals, 0), minRequestCount))
+		}
+		if p.rate != 0 && p.rate <= negligibleRate && state.addControlPeriod(now, &totals) {
+			p.isStarting = true
+		}
+		slowBucket := state.getReferenceBucket(now) + slowBucketCount + 1
+		slowPercent = max(slowPercent, measurePercent(slowBucket))
+		distressPercent = max(distressPercent, measurePercent(max(slowBucket, findLatencyBucket(distressLatency))))
 		state.periodTotals = totals
 	}
-	return percent
+	return slowPercent, distressPercent
 }
 
 func (p *copyPacer) adjustRate(now time.Duration) {
-	factor := max(math.Pow(copyRateStep, 1-p.measureSlowPercent()), minCopyRateFactor)
+	slowPercent, distressPercent := p.measureSlowPercents(now)
+	factor := max(math.Pow(copyRateStep, 1-slowPercent), minCopyRateFactor)
 	usedRate := float64(max(p.periodBytes[0], p.periodBytes[1])) / max(now-p.periodStart, 1).Seconds()
 	switch {
 	case p.rate == 0 || now >= p.periodStart+maintenanceInterval:
-		p.rate = initialCopyRate
+		p.rate, p.isStarting, distressPercent = initialCopyRate, true, 0
+	case p.isStarting && slowPercent > startSlowPercent:
+		p.rate, p.isStarting, p.rampTime = p.rate/startFactor, false, now+rampDelay
 	case factor < 1:
-		p.rate, p.rampTime = max(p.rate*factor, minCopyRate), now+rampDelay
-	case !p.hasDelayed && usedRate <= p.rate/2:
+		p.rate, p.rampTime = p.rate*factor, now+rampDelay
+	case !p.hasDelayed && usedRate <= p.rate/3:
+	case p.isStarting:
+		p.rate *= startFactor
 	case now >= p.rampTime:
 		p.rate *= rampFactor
 	default:
 		p.rate *= factor
 	}
+	p.updateFloor(distressPercent > 1)
+	p.rate = max(p.rate, p.floor)
 	p.periodStart, p.periodBytes, p.hasDelayed = now, [2]int{}, false
+}
+
+// updateFloor returns to the rate of the repair deadline only gradually after a distress, so that the requests can drain.
+func (p *copyPacer) updateFloor(isDistressed bool) {
+	repairRate := float64(p.repairRate.Load())
+	switch {
+	case isDistressed:
+		p.floor = min(p.floor*minCopyRateFactor, repairRate)
+	case p.rate >= repairRate:
+		p.floor = repairRate
+	default:
+		p.floor = min(max(p.floor, p.rate)*copyRateStep, repairRate)
+	}
+	p.floor = max(p.floor, minCopyRate)
+}
+
+// addControlPeriod takes a period at negligibleRate, and reports whether it has raised the reference.
+func (s *latencyState) addControlPeriod(now time.Duration, totals *latencyHistogram) (hasRisen bool) {
+	for bucket := range totals {
+		s.control[bucket] += totals[bucket] - s.periodTotals[bucket]
+	}
+	if s.control.countSince(&latencyHistogram{}, 0) < minControlRequests {
+		return false
+	}
+	previous := s.getReferenceBucket(now)
+	if bucket := s.control.findP99Since(&latencyHistogram{}); bucket >= previous {
+		s.controlBucket, s.controlDeadline = bucket, now+controlLifetime
+	}
+	s.control = latencyHistogram{}
+	return s.getReferenceBucket(now) > previous
+}
+
+// getReferenceBucket returns the p99 that the requests would have without copies.
+func (s *latencyState) getReferenceBucket(now time.Duration) int {
+	usual := s.getUsualBucket()
+	if now >= s.controlDeadline {
+		return usual
+	}
+	return min(max(s.controlBucket, usual), usual+maxControlBuckets)
 }
 
 func (s *latencyState) getUsualBucket() int {
@@ -114,7 +187,7 @@ func (s *latencyState) getUsualBucket() int {
 	return slices.Sorted(slices.Values(s.usualBuckets))[(len(s.usualBuckets)-1)/2]
 }
 
-// learnBaseline runs every maintenanceInterval. An interval at the lowest rate counts as one without copies, so that a
+// learnBaseline runs every maintenanceInterval. An interval at negligibleRate counts as one without copies, so that a
 // change of the workload cannot keep a long repair at that rate.
 func (p *copyPacer) learnBaseline() {
 	p.mutex.Lock()

@@ -61,6 +61,7 @@ func TestCopyRateFollowsLatency(t *testing.T) {
 
 func TestCopyRateHasFloorAndLimit(t *testing.T) {
 	n := newPacedNode(0)
+	n.slowLatency = 10 * n.usualLatency
 	n.runFor(3*time.Second, true)
 	requireRate(t, n.runFor(20*time.Second, true), 0.95*minCopyRate, 1.05*minCopyRate)
 
@@ -76,4 +77,33 @@ func TestCopyRateRecoversAfterWorkloadHasChanged(t *testing.T) {
 	n.usualLatency, n.slowLatency = 20*time.Millisecond, 50*time.Millisecond
 	n.runFor(90*time.Second, true)
 	requireRate(t, n.runFor(time.Minute, true), 0.8*harmlessRate, harmlessRate)
+}
+
+func TestCopyRateRisesQuicklyAtStart(t *testing.T) {
+	n := newPacedNode(1 << 40)
+	n.runFor(time.Second, true)
+	requireRate(t, n.runFor(250*time.Millisecond, true), 400<<20, 1<<30)
+}
+
+// The failure that starts a repair has tripled the latency, whatever the copy does.
+func TestLatencyAtLowRateIsNotAttributedToCopy(t *testing.T) {
+	const harmlessRate = 100 << 20
+	n := newPacedNode(harmlessRate)
+	n.usualLatency, n.slowLatency = 6*time.Millisecond, 15*time.Millisecond
+	n.runFor(4*time.Second, true)
+	requireRate(t, n.runFor(10*time.Second, true), 0.7*harmlessRate, harmlessRate)
+}
+
+func TestRepairRateIsFloorUntilRequestsAreInDistress(t *testing.T) {
+	const repairRate = 80 << 20
+	n := newPacedNode(0)
+	n.slowLatency = 10 * n.usualLatency
+	n.pacer.repairRate.Store(repairRate)
+	n.runFor(20*time.Second, true)
+	requireRate(t, n.runFor(time.Minute, true), 0.95*repairRate, 1.05*repairRate)
+
+	const harmlessRate = 30 << 20
+	n.harmlessRate, n.slowLatency = harmlessRate, 2*distressLatency
+	n.runFor(3*time.Second, true)
+	requireRate(t, n.runFor(time.Minute, true), 0.7*harmlessRate, harmlessRate)
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// The active links of one direction share linkRateFactor times the node's copy rate, because each pauses between two
 	// chunks. minLinkRate keeps a chunk within its timeout.
-	linkRateFactor, minLinkRate = 1.5, 4 << 20
+	linkRateFactor, minLinkRate = 1.5, 8 << 20
 	// A link is active for activeLinkDuration after a chunk.
 	activeLinkDuration = time.Second
 )

@@ -92,7 +92,7 @@ type Change struct {
 	IsDropped bool
 	// IsChunk is true if Rows holds only puts, all inside Deleted.
 	IsChunk bool
-	// Extent is nil, or holds the rows of a chunk as a verified portable extent of package run.
+	// Extent is nil, or holds the rows of a chunk as a verified portable extent or stack of package run.
 	Extent []byte
 	// IsCopying is true while further chunks will replace the rest of the partition.
 	IsCopying bool
@@ -113,6 +113,28 @@ type Cursor interface {
 	ReadRows() (rows []partition.Mutation, pending partition.DiskRead, err error)
 	// Close must not be called while a DiskRead is being performed.
 	Close()
+}
+
+// BaseCursor is a Cursor whose extents a copy can take as they are stored. Its methods precede the first ReadRows.
+type BaseCursor interface {
+	Cursor
+	// IterateExtents yields, in key order and until they exceed maxBytes, the stored extents of the query. It yields none
+	// unless the cursor is the query's oldest source.
+	IterateExtents(maxBytes int64) iter.Seq[BaseExtent]
+}
+
+// BaseExtent is valid until its BaseCursor is closed.
+type BaseExtent interface {
+	GetRange() keys.Range
+	GetSize() int64
+	// IsWhole is false if the extent has a row outside the query, or that a range deletion or horizon has removed.
+	IsWhole(horizon partition.Horizon) bool
+	// MeasureNewerBytes returns the stored size of the engine's newer rows in keyRange.
+	MeasureNewerBytes(keyRange keys.Range) int64
+	// ReadPortable blocks. It returns nil if the read or a checksum fails; the cursor's rows then locate the damage.
+	ReadPortable(allocate func(sizeBytes int) []byte) []byte
+	// ReviewDelete returns false if the extent has no row of key. hiddenBytes estimates a large one.
+	ReviewDelete(key []byte) (hiddenBytes int64, isNeeded bool)
 }
 
 // KeyFilter describes one state of a partition. It is immutable, and retains memory but no file.

@@ -87,8 +87,8 @@ func MeasureDecodedBytes(block []byte) int {
 // DecodeBlock verifies a block of index and returns the first slice of its rows within bounds. The rows of a slice are in
 // key order, and refer to block and to d.
 func (d *BlockDecoder) DecodeBlock(index *Index, blockNumber int, block []byte, bounds Bounds) ([]partition.Mutation, error) {
-	if len(block) < blockHeaderBytes || binary.LittleEndian.Uint64(block) != hashBlock(index.salt, blockNumber, block) {
-		return nil, fmt.Errorf("%w: block %d fails its checksum", ErrInvalid, blockNumber)
+	if err := verifyBlock(index, blockNumber, block); err != nil {
+		return nil, err
 	}
 	payload := block[blockHeaderBytes:]
 	switch codec := block[checksumBytes]; codec {
@@ -125,6 +125,13 @@ func (d *BlockDecoder) DecodeSlice() ([]partition.Mutation, error) {
 		d.key, d.restBounds.End = d.key[:0], bytes.Clone(d.rows[0].Key)
 	}
 	return d.rows, nil
+}
+
+func verifyBlock(index *Index, blockNumber int, block []byte) error {
+	if len(block) < blockHeaderBytes || binary.LittleEndian.Uint64(block) != hashBlock(index.salt, blockNumber, block) {
+		return fmt.Errorf("%w: block %d fails its checksum", ErrInvalid, blockNumber)
+	}
+	return nil
 }
 
 func hashBlock(salt uint64, blockNumber int, block []byte) uint64 {

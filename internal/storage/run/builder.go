@@ -16,6 +16,10 @@ import (
 // DefaultBlockBytes is the usual argument of Builder.Reset, and DefaultFilterBits that of Builder.Finish for a base run.
 const DefaultBlockBytes, DefaultFilterBits = 4 << 10, 10
 
+// SmallRunFilterBits is the argument of Builder.Finish for any other run. A false positive there costs a disk read for a
+// key that exists, and a partition has several small runs.
+const SmallRunFilterBits = 16
+
 const (
 	// The rows of one partition key stay in one block up to maxKeyBlockFactor times the block size.
 	maxKeyBlockFactor = 4

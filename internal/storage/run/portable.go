@@ -19,11 +19,17 @@ const trailerBytes = 12
 type PortableEncoder struct {
 	builder  Builder
 	maxBytes int
+	// baseBytes is 0 unless the result is a stack. The builder's output then begins inside memory.
+	baseBytes int
+	memory    []byte
 }
 
 // Reset takes the salt of Builder.Reset, and the approximate limit of the size of the rows.
 func (e *PortableEncoder) Reset(salt uint64, maxBytes int) {
-	e.maxBytes = maxBytes
+	if e.baseBytes > 0 {
+		e.builder.Output = e.memory
+	}
+	e.maxBytes, e.baseBytes, e.memory = maxBytes, 0, nil
 	e.builder.Reset(salt, DefaultBlockBytes)
 }
 
@@ -37,14 +43,17 @@ func (e *PortableEncoder) AddPut(key, value []byte) {
 	e.builder.AddRow(&partition.Mutation{Operation: partition.OperationPut, Key: key, Value: value})
 }
 
-// Finish returns the portable extent, which is valid until Reset, or nil if it has no row.
+// Finish returns the portable extent or the stack, which is valid until Reset, or nil if it has no row.
 func (e *PortableEncoder) Finish() []byte {
+	if e.baseBytes > 0 {
+		return e.finishStack()
+	}
 	if e.builder.IsEmpty() {
 		return nil
 	}
 	b := &e.builder
 	_, descriptor := b.Finish(DefaultFilterBits)
-	b.Output = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b.Output, descriptor.IndexBytes), descriptor.IndexChecksum)
+	b.Output = AppendTrailer(b.Output, descriptor)
 	return b.Output
 }
 
@@ -65,8 +74,11 @@ func VerifyPortable(portable []byte, keyRange keys.Range) error {
 	return VisitPortable(portable, keyRange, func([]partition.Mutation) {})
 }
 
-// DecodePortable returns the puts of an extent that has passed VerifyPortable, and panics for any other.
+// DecodePortable returns the puts of an extent or a stack that has been verified, and panics for any other.
 func DecodePortable(portable []byte) (puts partition.Batch) {
+	if base, overlay := SplitStack(portable); base != nil {
+		return decodeStack(base, overlay)
+	}
 	err := VisitPortable(portable, keys.MakeFullRange(), func(rows []partition.Mutation) {
 		for _, row := range rows {
 			puts.Put(row.Key, row.Value)
@@ -80,12 +92,21 @@ func DecodePortable(portable []byte) (puts partition.Batch) {
 
 // VisitPortable is VerifyPortable that also passes the rows to visitRows, a few at a time.
 func VisitPortable(portable []byte, keyRange keys.Range, visitRows func([]partition.Mutation)) error {
+	return visitExtent(portable, keyRange, false, visitRows)
+}
+
+func openInRange(portable []byte, keyRange keys.Range) (*Index, error) {
 	index, _, err := OpenPortable(portable)
+	if err == nil && (bytes.Compare(index.Range.Start, keyRange.Start) < 0 || bytes.Compare(index.Range.End, keyRange.End) > 0) {
+		err = fmt.Errorf("%w: its keys %v exceed the range %v", ErrInvalid, index.Range, keyRange)
+	}
+	return index, err
+}
+
+func visitExtent(portable []byte, keyRange keys.Range, allowsDeletes bool, visitRows func([]partition.Mutation)) error {
+	index, err := openInRange(portable, keyRange)
 	if err != nil {
 		return err
-	}
-	if bytes.Compare(index.Range.Start, keyRange.Start) < 0 || bytes.Compare(index.Range.End, keyRange.End) > 0 {
-		return fmt.Errorf("%w: its keys %v exceed the range %v", ErrInvalid, index.Range, keyRange)
 	}
 	var decoder BlockDecoder
 	var lastKey []byte
@@ -93,7 +114,8 @@ func VisitPortable(portable []byte, keyRange keys.Range, visitRows func([]partit
 		block := portable[index.GetBlockOffset(blockNumber):index.GetBlockOffset(blockNumber+1)]
 		rows, err := decoder.DecodeBlock(index, blockNumber, block, Bounds{})
 		for ; err == nil; rows, err = decoder.DecodeSlice() {
-			if len(rows) == 0 || !index.Range.Contains(rows[0].Key) || !index.Range.Contains(rows[len(rows)-1].Key) || !areAscendingPuts(lastKey, rows) {
+			if len(rows) == 0 || !index.Range.Contains(rows[0].Key) || !index.Range.Contains(rows[len(rows)-1].Key) ||
+				!areRowsValid(lastKey, rows, allowsDeletes) {
 				return fmt.Errorf("%w: the rows of block %d are not ascending puts in the range %v", ErrInvalid, blockNumber, index.Range)
 			}
 			lastKey = append(lastKey[:0], rows[len(rows)-1].Key...)
@@ -108,10 +130,11 @@ func VisitPortable(portable []byte, keyRange keys.Range, visitRows func([]partit
 	return nil
 }
 
-func areAscendingPuts(previousKey []byte, rows []partition.Mutation) bool {
+// areRowsValid reports whether rows are ascending puts, or also deletes if allowsDeletes is set.
+func areRowsValid(previousKey []byte, rows []partition.Mutation, allowsDeletes bool) bool {
 	for index := range rows {
 		row := &rows[index]
-		if row.Operation != partition.OperationPut || len(row.Key) < MinKeyBytes || bytes.Compare(previousKey, row.Key) >= 0 {
+		if row.Operation != partition.OperationPut && !allowsDeletes || len(row.Key) < MinKeyBytes || bytes.Compare(previousKey, row.Key) >= 0 {
 			return false
 		}
 		previousKey = row.Key

@@ -8,9 +8,9 @@ import (
 
 // writtenChange is a Change whose rows are in extents.
 type writtenChange struct {
-	segments  []segment
-	isBase    bool
-	chunkFile *dataFile
+	segments, overlay []segment
+	isBase            bool
+	chunkFile         *dataFile
 }
 
 // Commit implements engine.Engine. After an error none of the changes has taken effect.
@@ -59,8 +59,7 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 	}
 	writer := e.commitWriter
 	if change.Extent != nil {
-		plan.expectedBytes = int64(len(change.Extent))
-		written.segments, err = writer.writePortable(plan, change.Extent)
+		written.segments, written.overlay, err = writer.writeChunkExtents(plan, change.Extent)
 		return written, err
 	}
 	hasOutput := false
@@ -137,5 +136,6 @@ func (e *Engine) installChange(change *engine.Change, written writtenChange) {
 		sequence = p.lastSequence
 	}
 	addOwnerLocked(p, written.segments)
-	e.installLocked(p, insertSegments(removeRanges(p.current.runs, deleted, selectAll), sequence, written.segments), progress)
+	runs := insertSegments(removeRanges(p.current.runs, deleted, selectAll), sequence, written.segments)
+	e.installLocked(p, insertOverlayLocked(p, runs, written.overlay), progress)
 }

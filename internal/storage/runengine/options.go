@@ -39,7 +39,7 @@ type Options struct {
 // its default.
 type Tuning struct {
 	BlockBytes int
-	// MaxExtentBytes bounds the memory that building one extent takes.
+	// MaxExtentBytes bounds the memory that building one extent takes. An extent with its overlay fits a chunk of a copy.
 	MaxExtentBytes int64
 	// MaxFileBytes bounds a file, and the temporary space of one merge into the base run. It is at most 1 GiB.
 	MaxFileBytes int64
@@ -89,7 +89,7 @@ func (o *Options) setDefaults(directory string) {
 	t := &o.Tuning
 	t.BlockBytes = cmp.Or(t.BlockBytes, run.DefaultBlockBytes)
 	t.MaxFileBytes = min(cmp.Or(t.MaxFileBytes, maxFileBytes), maxFileBytes)
-	t.MaxExtentBytes = cmp.Or(t.MaxExtentBytes, min(32<<20, t.MaxFileBytes/8))
+	t.MaxExtentBytes = cmp.Or(t.MaxExtentBytes, min(4<<20, t.MaxFileBytes/8))
 	t.LargeMergeBytes = cmp.Or(t.LargeMergeBytes, 16<<20)
 	t.MinOwnFileBytes = cmp.Or(t.MinOwnFileBytes, 128<<10)
 	t.MaxSharedFileBytes = cmp.Or(t.MaxSharedFileBytes, min(64<<20, t.MaxFileBytes))

@@ -11,13 +11,13 @@ import (
 
 const (
 	writeBufferBytes = 256 << 10
+	// A write of a chunk from its own memory has at most maxUnbufferedBytes, because a sync of the WAL can queue behind it.
+	maxUnbufferedBytes = 1 << 20
 	// minAvailableBytes is left for the WAL, besides the space for a manifest record. It is less than a ballast file, so
 	// that deletes can free a disk that another program has filled.
 	minAvailableBytes = 1 << 20
 	// With more than this, the small outputs of a batch need no further measurement.
 	ampleSpareBytes = 8 << 20
-	// A false positive in a small run costs a disk read for a key that exists, and a partition has several small runs.
-	smallRunFilterBits = 16
 )
 
 // extentWriter turns sequences of rows, its outputs, into extents. The outputs of one batch can share pages. A batch is
@@ -161,6 +161,13 @@ func (w *extentWriter) appendBytes(data []byte) error {
 	if w.buffer == nil {
 		w.buffer = wal.AllocateAligned(writeBufferBytes)[:0]
 	}
+	for len(w.buffer) == 0 && len(data) >= writeBufferBytes && len(wal.AlignBuffer(data)) == len(data) {
+		count := min(len(data)&^(wal.PageSize-1), maxUnbufferedBytes)
+		if err := w.writePages(data[:count], count); err != nil {
+			return err
+		}
+		data = data[count:]
+	}
 	for rest := data; len(rest) > 0; {
 		count := min(len(rest), cap(w.buffer)-len(w.buffer))
 		w.buffer = append(w.buffer, rest[:count]...)
@@ -175,7 +182,7 @@ func (w *extentWriter) appendBytes(data []byte) error {
 }
 
 func (w *extentWriter) finishExtent() error {
-	filterBits := smallRunFilterBits
+	filterBits := run.SmallRunFilterBits
 	if w.output.isBase {
 		filterBits = run.DefaultFilterBits
 	}
@@ -206,9 +213,18 @@ func (w *extentWriter) flushBatch() error {
 	if len(w.buffer) == 0 {
 		return nil
 	}
-	e := w.engine
 	pages := w.buffer[:wal.AlignUp(len(w.buffer))]
 	clear(pages[len(w.buffer):])
+	err := w.writePages(pages, len(w.buffer))
+	if err == nil {
+		w.buffer = w.buffer[:0]
+	}
+	return err
+}
+
+// writePages appends aligned memory to the file. Its first usedBytes belong to extents.
+func (w *extentWriter) writePages(pages []byte, usedBytes int) error {
+	e := w.engine
 	err := e.files.useHandle(w.file, func(handle wal.File) error {
 		_, err := handle.WriteAt(pages, w.fileBytes)
 		return err
@@ -221,10 +237,9 @@ func (w *extentWriter) flushBatch() error {
 	w.writtenBytes += int64(len(pages))
 	e.mutex.Lock()
 	w.file.sizeBytes = w.fileBytes
-	w.file.usedBytes += int64(len(w.buffer))
+	w.file.usedBytes += int64(usedBytes)
 	e.diskBytes += int64(len(pages))
 	e.mutex.Unlock()
-	w.buffer = w.buffer[:0]
 	if w.onWrite != nil {
 		w.onWrite(len(pages))
 	}

@@ -242,10 +242,15 @@ func (s *snapshotRead) Execute(rows *partition.Rows) bool {
 	if cap(rows.Puts) == 0 && r.query.VisitRow == nil {
 		rows.Puts = make(partition.Batch, 0, min(r.query.ByteLimit+r.query.ByteLimit/8, maxReservedSnapshotBytes))
 	}
-	r.startMerge(rows, s.cursors)
-	err := executeSteps(func(pending *[]partition.DiskRead) (partition.Step, error) {
-		return r.mergeRows(rows, pending, math.MaxInt)
-	})
+	var err error
+	if r.query.Base != nil {
+		err = s.mergeChunk(rows)
+	} else {
+		r.startMerge(rows, s.cursors)
+		err = executeSteps(func(pending *[]partition.DiskRead) (partition.Step, error) {
+			return r.mergeRows(rows, pending, math.MaxInt)
+		})
+	}
 	if errors.Is(err, engine.ErrStale) {
 		return false
 	}

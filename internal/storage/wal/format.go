@@ -101,9 +101,12 @@ func AlignUp(size int) int { return (size + PageSize - 1) &^ (PageSize - 1) }
 
 // AllocateAligned returns zeroed memory that direct I/O accepts.
 func AllocateAligned(size int) []byte {
-	buffer := make([]byte, size+PageSize)
-	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) & (PageSize - 1))
-	return buffer[skip : skip+size : skip+size]
+	return AlignBuffer(make([]byte, size+PageSize))[:size:size]
+}
+
+// AlignBuffer returns buffer from its first page boundary on. buffer has at least PageSize bytes.
+func AlignBuffer(buffer []byte) []byte {
+	return buffer[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))&(PageSize-1):]
 }
 
 func formatSegmentName(start id.Position, identity identity) string {

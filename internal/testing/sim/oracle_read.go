@@ -9,6 +9,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 )
 
@@ -127,6 +128,9 @@ func (c *checkedCache) BeginSnapshot(query *partition.Query) partition.Read {
 			visitRow(key, value)
 		}
 	}
+	if query.Base != nil {
+		read.query.Base = checkedBase{query.Base, read}
+	}
 	read.read = c.cache.BeginSnapshot(&read.query)
 	return read
 }
@@ -147,6 +151,26 @@ type checkedRead struct {
 	isSnapshot bool
 	// visited holds the rows that Query.VisitRow has received.
 	visited partition.Batch
+	// base holds the rows of the extent that Query.Base has received.
+	base partition.Batch
+}
+
+// checkedBase records what a partition.BaseVisitor receives.
+type checkedBase struct {
+	partition.BaseVisitor
+	read *checkedRead
+}
+
+func (b checkedBase) SetBase(base []byte) {
+	b.read.cache.database.node.world.counters["path: extent sent as it is stored"]++
+	b.read.base = run.DecodePortable(base)
+	b.BaseVisitor.SetBase(base)
+}
+
+func (b checkedBase) AddDelete(key []byte, hiddenBytes int64) {
+	b.read.cache.database.node.world.counters["path: delete in an overlay"]++
+	b.read.visited.Delete(key)
+	b.BaseVisitor.AddDelete(key, hiddenBytes)
 }
 
 func (r *checkedRead) Execute(rows *partition.Rows) bool {
@@ -174,6 +198,9 @@ func (r *checkedRead) checkResult(result *partition.Rows) {
 	if result.OversizedBytes > 0 && result.RowCount == 0 {
 		r.cache.database.node.world.counters["path: read ended before a large row"]++
 		return // Such a result covers nothing.
+	}
+	if r.base != nil {
+		r.visited = run.ApplyOverlay(r.base, r.visited)
 	}
 	rows, covered := append(listPuts(result.Puts), listPuts(r.visited)...), result.Covered
 	if r.query.Reverse {

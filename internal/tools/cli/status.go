@@ -81,13 +81,17 @@ func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.Lis
 		// status.Problems has no entry for a node that is down, so no warning names its runbook.
 		nodes += "; see " + problem.NodesNeeded.MakeProblem("").Runbook
 	}
+	partitions := fmt.Sprintf("%d, %d without a primary, %d under-replicated",
+		status.PartitionCount, status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated)
+	if status.RedundancySecondsLeft > 0 {
+		partitions += "; full redundancy in " + formatSeconds(status.RedundancySecondsLeft)
+	}
 	rows := [][]any{
 		{"Cluster", fmt.Sprintf("%s, manager generation %s", status.ClusterId, status.Generation)},
 		{"Manager", formatManagers(status.Managers)},
 		{"Nodes", nodes},
 		{"Tables", status.TableCount},
-		{"Partitions", fmt.Sprintf("%d, %d without a primary, %d under-replicated",
-			status.PartitionCount, status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated)},
+		{"Partitions", partitions},
 		{"Reconfigurations", fmt.Sprintf("%d active, %d finished", status.ReconfigurationsActive, status.ReconfigurationsTotal)},
 	}
 	for _, change := range operations.Reconfigurations {

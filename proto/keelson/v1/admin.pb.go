@@ -142,6 +142,9 @@ type GetStatusResponse struct {
 	CopyTotalBytes uint64 `protobuf:"varint,15,opt,name=copy_total_bytes,json=copyTotalBytes,proto3" json:"copy_total_bytes,omitempty"`
 	// Estimate for the active and queued copies. 0 if there are none or their rate is unknown.
 	CopySecondsLeft float64 `protobuf:"fixed64,16,opt,name=copy_seconds_left,json=copySecondsLeft,proto3" json:"copy_seconds_left,omitempty"`
+	// Estimate of the time until no partition is under-replicated. 0 if none is, if the repair has made no progress yet, or if
+	// a partition is not being repaired, such as before --replace-delay.
+	RedundancySecondsLeft float64 `protobuf:"fixed64,140,opt,name=redundancy_seconds_left,json=redundancySecondsLeft,proto3" json:"redundancy_seconds_left,omitempty"`
 	// Partitions whose configuration a manager rebuild has not recovered yet.
 	PartitionsRebuilding uint32 `protobuf:"varint,17,opt,name=partitions_rebuilding,json=partitionsRebuilding,proto3" json:"partitions_rebuilding,omitempty"`
 	// The manager's state is missing or outdated. RebuildManager repairs it.
@@ -323,6 +326,13 @@ func (x *GetStatusResponse) GetCopyTotalBytes() uint64 {
 func (x *GetStatusResponse) GetCopySecondsLeft() float64 {
 	if x != nil {
 		return x.CopySecondsLeft
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRedundancySecondsLeft() float64 {
+	if x != nil {
+		return x.RedundancySecondsLeft
 	}
 	return 0
 }
@@ -5060,7 +5070,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1bkeelson/v1/monitoring.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe9\f\n" +
+	"\x10GetStatusRequest\"\xa2\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -5084,7 +5094,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\rcopies_queued\x18\r \x01(\rR\fcopiesQueued\x12!\n" +
 	"\fcopied_bytes\x18\x0e \x01(\x04R\vcopiedBytes\x12(\n" +
 	"\x10copy_total_bytes\x18\x0f \x01(\x04R\x0ecopyTotalBytes\x12*\n" +
-	"\x11copy_seconds_left\x18\x10 \x01(\x01R\x0fcopySecondsLeft\x123\n" +
+	"\x11copy_seconds_left\x18\x10 \x01(\x01R\x0fcopySecondsLeft\x127\n" +
+	"\x17redundancy_seconds_left\x18\x8c\x01 \x01(\x01R\x15redundancySecondsLeft\x123\n" +
 	"\x15partitions_rebuilding\x18\x11 \x01(\rR\x14partitionsRebuilding\x12)\n" +
 	"\x10rebuild_required\x18\x12 \x01(\bR\x0frebuildRequired\x12\x1a\n" +
 	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x12!\n" +

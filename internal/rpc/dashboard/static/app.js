@@ -728,7 +728,7 @@ function createTiles(status) {
     createTile(
       "Under-replicated",
       status.partitionsUnderReplicated,
-      "miss a live replica",
+      status.redundancySecondsLeft ? `full redundancy in ${formatSeconds(status.redundancySecondsLeft)}` : "miss a live replica",
       !!status.partitionsUnderReplicated && "degraded"
     ),
     createTile(

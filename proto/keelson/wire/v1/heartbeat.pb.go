@@ -1009,8 +1009,10 @@ type HeartbeatResponse struct {
 	AdmissionNumber uint64 `protobuf:"fixed64,73,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
 	// The answer to Heartbeat.awaits_complete_admission, once the members of all partitions are known.
 	CompleteAdmission *ReplicaAdmission `protobuf:"bytes,74,opt,name=complete_admission,json=completeAdmission,proto3" json:"complete_admission,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The bytes a second at which each node must copy for the running repairs to meet their deadline, or 0.
+	RepairRate    uint64 `protobuf:"varint,75,opt,name=repair_rate,json=repairRate,proto3" json:"repair_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1167,6 +1169,13 @@ func (x *HeartbeatResponse) GetCompleteAdmission() *ReplicaAdmission {
 		return x.CompleteAdmission
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetRepairRate() uint64 {
+	if x != nil {
+		return x.RepairRate
+	}
+	return 0
 }
 
 // CleanStop proves that a store's high-water mark is final, so that the replicas of its next process are not in doubt.
@@ -1509,7 +1518,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\vSampledRate\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xfa\x06\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\x9b\a\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1531,7 +1540,9 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x14clean_stop_committed\x18< \x01(\bR\x12cleanStopCommitted\x12B\n" +
 	"\x0frequested_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\x0erequestedMarks\x12)\n" +
 	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumber\x12P\n" +
-	"\x12complete_admission\x18J \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x11completeAdmissionJ\x04\b\x06\x10\aJ\x06\b\xab\x01\x10\xac\x01\"\x87\x01\n" +
+	"\x12complete_admission\x18J \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x11completeAdmission\x12\x1f\n" +
+	"\vrepair_rate\x18K \x01(\x04R\n" +
+	"repairRateJ\x04\b\x06\x10\aJ\x06\b\xab\x01\x10\xac\x01\"\x87\x01\n" +
 	"\tCleanStop\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12doubted_partitions\x18\x02 \x03(\x06R\x11doubtedPartitions\x12)\n" +

@@ -955,6 +955,13 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	if m.RepairRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairRate))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.CompleteAdmission != nil {
 		size, err := m.CompleteAdmission.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1742,6 +1749,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.CompleteAdmission != nil {
 		l = m.CompleteAdmission.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RepairRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RepairRate))
 	}
 	if m.LeaderClock != nil {
 		l = m.LeaderClock.SizeVT()
@@ -4406,6 +4416,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairRate", wireType)
+			}
+			m.RepairRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepairRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 87:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderClock", wireType)
@@ -7697,6 +7726,25 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairRate", wireType)
+			}
+			m.RepairRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepairRate |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 87:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderClock", wireType)

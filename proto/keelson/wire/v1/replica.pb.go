@@ -1778,7 +1778,9 @@ type Chunk struct {
 	MaxBytes uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// CHUNK_REQUEST, from cluster version 3 on: the source may send extent in place of data.
 	AcceptsExtent bool `protobuf:"varint,6,opt,name=accepts_extent,json=acceptsExtent,proto3" json:"accepts_extent,omitempty"`
-	// The puts as a portable extent of package run.
+	// CHUNK_REQUEST: extent may be a stack.
+	AcceptsStack bool `protobuf:"varint,10,opt,name=accepts_stack,json=acceptsStack,proto3" json:"accepts_stack,omitempty"`
+	// The puts as a portable extent or a stack of package run.
 	Extent []byte `protobuf:"bytes,7,opt,name=extent,proto3" json:"extent,omitempty"`
 	// CHUNK: the time in microseconds for which the source asks the receiver to delay its next request.
 	DelayMicros uint64 `protobuf:"varint,8,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
@@ -1858,6 +1860,13 @@ func (x *Chunk) GetMaxBytes() uint32 {
 func (x *Chunk) GetAcceptsExtent() bool {
 	if x != nil {
 		return x.AcceptsExtent
+	}
+	return false
+}
+
+func (x *Chunk) GetAcceptsStack() bool {
+	if x != nil {
+		return x.AcceptsStack
 	}
 	return false
 }
@@ -2040,7 +2049,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
 	"doubtToken\x12\x18\n" +
 	"\adamaged\x18\x1b \x01(\bR\adamaged\x12)\n" +
-	"\x10admission_number\x18( \x01(\x06R\x0fadmissionNumberJ\x04\b\x0f\x10\x10\"\xb7\x02\n" +
+	"\x10admission_number\x18( \x01(\x06R\x0fadmissionNumberJ\x04\b\x0f\x10\x10\"\xdc\x02\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
@@ -2048,7 +2057,9 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12%\n" +
-	"\x0eaccepts_extent\x18\x06 \x01(\bR\racceptsExtent\x12\x16\n" +
+	"\x0eaccepts_extent\x18\x06 \x01(\bR\racceptsExtent\x12#\n" +
+	"\raccepts_stack\x18\n" +
+	" \x01(\bR\facceptsStack\x12\x16\n" +
 	"\x06extent\x18\a \x01(\fR\x06extent\x12!\n" +
 	"\fdelay_micros\x18\b \x01(\x04R\vdelayMicros\x12(\n" +
 	"\x10bytes_per_second\x18\t \x01(\x04R\x0ebytesPerSecond\x12\x1a\n" +

@@ -104,7 +104,9 @@ function createTiles(status: admin.GetStatusResponseJson): Content[] {
     createTile(
       "Under-replicated",
       status.partitionsUnderReplicated,
-      "miss a live replica",
+      status.redundancySecondsLeft
+        ? `full redundancy in ${formatSeconds(status.redundancySecondsLeft)}`
+        : "miss a live replica",
       !!status.partitionsUnderReplicated && "degraded",
     ),
     createTile(
