@@ -1,0 +1,151 @@
+package rebuild
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const (
+	pollInterval, seriesInterval = 50 * time.Millisecond, 100 * time.Millisecond
+	warmupDuration, tailDuration = 2 * time.Second, 5 * time.Second
+	maxDuration                  = 2 * time.Hour
+	// The second voter fails when the learner has copied this share.
+	faultShare = 0.4
+	keyCount   = 20_000
+)
+
+// measurement has its times from the start of the loads.
+type measurement struct {
+	writes, other *loadgen.Result
+	// copyEnd is when the learner has all rows. The second voter is down from faultTime to restartTime.
+	copyStart, faultTime, restartTime, copyEnd time.Duration
+	// quorumTime is when the manager reports a primary again after that restart.
+	quorumTime  time.Duration
+	copiedBytes uint64
+}
+
+func (b *benchmark) measureRebuild(ctx context.Context) (*measurement, error) {
+	var m measurement
+	var workloads []loadgen.Workload
+	for _, parameters := range []loadgen.Parameters{{Name: "kv-write", Table: largeTable, KeyCount: keyCount}, {Name: "kv", KeyCount: keyCount}} {
+		workload, err := loadgen.NewWorkload(parameters)
+		if err == nil {
+			err = loadgen.Preload(ctx, workload, b.targets, loadgen.KeyPassOptions{})
+		}
+		if err != nil {
+			return nil, err
+		}
+		workloads = append(workloads, workload)
+	}
+	var isStopped atomic.Bool
+	start := time.Now().Add(warmupDuration)
+	group, groupContext := errgroup.WithContext(ctx)
+	runLoad := func(workload loadgen.Workload, rate float64, result **loadgen.Result) {
+		group.Go(func() (err error) {
+			*result, err = loadgen.Run(groupContext, workload, b.targets, loadgen.Options{
+				Rate: rate, Start: start, Warmup: warmupDuration, Duration: maxDuration, Stop: &isStopped, Interval: seriesInterval,
+			})
+			if err != nil {
+				return err
+			}
+			return (*result).CheckAnswers()
+		})
+	}
+	runLoad(workloads[0], b.writeRate, &m.writes)
+	runLoad(workloads[1], b.otherRate, &m.other)
+	group.Go(func() error {
+		defer isStopped.Store(true)
+		wait.Sleep(groupContext, time.Until(start)+b.baseline)
+		err := b.injectFaults(groupContext, start, &m)
+		wait.Sleep(groupContext, tailDuration)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, workload := range workloads {
+		if err := loadgen.Verify(ctx, workload, b.targets, loadgen.KeyPassOptions{}); err != nil {
+			return nil, err
+		}
+	}
+	return &m, nil
+}
+
+// injectFaults removes one secondary, and kills another, the copy's source, in the middle of the repair.
+func (b *benchmark) injectFaults(ctx context.Context, start time.Time, m *measurement) error {
+	described, err := b.waitForPartition(ctx, func(*keelsonv1.DescribePartitionResponse) bool { return true })
+	if err != nil {
+		return err
+	}
+	var secondaries []*devcluster.Process
+	for _, replica := range described.Replicas {
+		if replica.Node != described.Primary {
+			secondaries = append(secondaries, b.cluster.FindProcess(replica.Node))
+		}
+	}
+	removed, interrupted := secondaries[0], secondaries[1]
+	removed.Kill()
+	for _, err := b.admin.RemoveNode(ctx, &keelsonv1.RemoveNodeRequest{Node: removed.Name}); err != nil; {
+		if !wait.Sleep(ctx, pollInterval) || time.Since(start) > b.baseline+readyTimeout {
+			return fmt.Errorf("remove %s: %w", removed.Name, err)
+		}
+		_, err = b.admin.RemoveNode(ctx, &keelsonv1.RemoveNodeRequest{Node: removed.Name})
+	}
+	m.copyStart = time.Since(start)
+	isOld := func(replica *keelsonv1.ReplicaInfo) bool {
+		return slices.ContainsFunc(described.Replicas, func(old *keelsonv1.ReplicaInfo) bool { return old.ReplicaId == replica.ReplicaId })
+	}
+	var restartErr error
+	restarted := make(chan struct{})
+	_, err = b.waitForPartition(ctx, func(current *keelsonv1.DescribePartitionResponse) bool {
+		now := time.Since(start)
+		for _, learner := range slices.DeleteFunc(current.Replicas, isOld) {
+			m.copiedBytes = max(m.copiedBytes, learner.CopiedBytes)
+			if m.faultTime == 0 && (learner.Consistent || float64(learner.CopiedBytes) >= faultShare*float64(b.sizeMiB<<20)) {
+				m.faultTime, m.restartTime = now, now+b.outage
+				interrupted.Kill()
+				time.AfterFunc(b.outage, func() { restartErr = interrupted.Start(); close(restarted) })
+			}
+			if learner.Consistent && m.copyEnd == 0 {
+				m.copyEnd, m.copiedBytes = now, max(m.copiedBytes, learner.TotalBytes)
+			}
+		}
+		isServing := current.Health < keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY
+		if m.faultTime != 0 && now > m.restartTime && m.quorumTime == 0 && isServing {
+			m.quorumTime = now
+		}
+		return m.quorumTime != 0 && m.copyEnd != 0 && current.Health == keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY
+	})
+	if err != nil {
+		return err
+	}
+	<-restarted
+	return restartErr
+}
+
+// waitForPartition ignores failed calls, which can meet a killed node.
+func (b *benchmark) waitForPartition(
+	ctx context.Context, isDone func(*keelsonv1.DescribePartitionResponse) bool,
+) (*keelsonv1.DescribePartitionResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxDuration)
+	defer cancel()
+	for {
+		described, err := b.admin.DescribePartition(ctx, &keelsonv1.DescribePartitionRequest{Table: largeTable})
+		if err == nil && isDone(described) {
+			return described, nil
+		}
+		if !wait.Sleep(ctx, pollInterval) {
+			return nil, fmt.Errorf("wait for the partition: %w", ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,1 @@
+# Copies send extents as they are stored
