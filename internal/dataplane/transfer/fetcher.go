@@ -66,6 +66,8 @@ type rangeFetcher struct {
 	// A copy sends no request before pacedUntil, and none to a source before its time in delayedUntil.
 	pacedUntil   time.Duration
 	delayedUntil map[id.Node]time.Duration
+	// hasWaited is true once a copy has asked for the delay of its first request.
+	hasWaited bool
 	// lastSource has sent the latest chunk of a copy.
 	lastSource partition.Address
 	// attempt is the current one. readAhead holds those for the following ranges, in key order.
@@ -177,6 +179,11 @@ func (f *rangeFetcher) handleTick() {
 		f.delayRequest(ChunkRetryDelay)
 	case !isCopy:
 		f.continuePass()
+	case !f.hasWaited:
+		// The first chunk is small, but a node that pauses its copies must not start thousands of them.
+		f.hasWaited = true
+		f.deadline = h.now + h.environment.ReserveCopyBandwidth(CopyReceived, 0)
+		f.handleTick()
 	case f.acquireMemory():
 		f.beginAttempt(keys.Range{Start: d.progress.CopyCursor, End: d.keyRange.End}, true)
 	}

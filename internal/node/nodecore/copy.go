@@ -25,6 +25,9 @@ const (
 	startSlowPercent, startFactor = 3, 2
 	// The rate stays above that of the manager's repair deadline, unless 1% of the requests take distressLatency.
 	distressLatency = 250 * time.Millisecond
+	// A node that has shed a request in the last sheddingMemory falls to minCopyRate, and pauses after each chunk for
+	// sheddingPause. If it still sheds after maxSheddingPause, the copies are not the cause, and the pauses end.
+	sheddingMemory, sheddingPause, maxSheddingPause = time.Second, 2 * time.Second, time.Minute
 	// A request is slow if it is more than slowBucketCount buckets above the usual p99, which is 1.7 to 2 times that.
 	slowBucketCount = 3
 	// The usual p99 is the median of the last baselineCount intervals, each of at least minBaselineRequests requests.
@@ -46,6 +49,8 @@ type copyPacer struct {
 
 	// repairRate is wire.HeartbeatResponse.RepairRate.
 	repairRate atomic.Uint64
+	// shedTime is that of the latest shed request, and sheddingStart that of the first one after a gap of maintenanceInterval.
+	shedTime, sheddingStart atomic.Int64
 
 	mutex sync.Mutex
 	rate  float64
@@ -81,6 +86,12 @@ func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyD
 	defer p.mutex.Unlock()
 	if p.rate == 0 || now >= p.periodStart+copyRatePeriod {
 		p.adjustRate(now)
+	}
+	if shedTime := time.Duration(p.shedTime.Load()); shedTime != 0 && now < shedTime+sheddingMemory {
+		p.rate, p.floor, p.isStarting, p.rampTime = minCopyRate, minCopyRate, false, now+rampDelay
+		if now < time.Duration(p.sheddingStart.Load())+maxSheddingPause {
+			p.reservedUntil[direction] = max(p.reservedUntil[direction], now+sheddingPause)
+		}
 	}
 	rate := p.rate
 	isCapped := direction == transfer.CopyReceived && p.maxReceiveRate != 0 && p.maxReceiveRate < rate
@@ -205,6 +216,15 @@ func (p *copyPacer) learnBaseline() {
 	}
 	p.hasExceededFloor = false
 }
+
+func (p *copyPacer) recordShedding(now time.Duration) {
+	if previous := time.Duration(p.shedTime.Swap(int64(now))); previous == 0 || now > previous+maintenanceInterval {
+		p.sheddingStart.Store(int64(now))
+	}
+}
+
+// RecordShedding reports that the node has refused a request for its overload. Copies yield to that.
+func (n *Node) RecordShedding() { n.copyPacer.recordShedding(n.driver.GetTime()) }
 
 // GetCopyRate returns the bytes a second that copies may receive and send.
 func (n *Node) GetCopyRate() float64 {

@@ -11,7 +11,7 @@ import (
 type pacedNode struct {
 	pacer                     copyPacer
 	totals                    [requestClassCount]latencyHistogram
-	now                       time.Duration
+	now, requestTime          time.Duration
 	usualLatency, slowLatency time.Duration
 	harmlessRate              float64
 }
@@ -26,10 +26,9 @@ func newPacedNode(harmlessRate float64) *pacedNode {
 // runFor returns the bytes a second that the copy has received.
 func (n *pacedNode) runFor(duration time.Duration, isCopying bool) (bytesPerSecond float64) {
 	const chunkBytes, stepDuration = 1 << 20, time.Millisecond
-	var requestTime time.Duration
 	for end := n.now + duration; n.now < end; n.now += stepDuration {
-		if isCopying && n.now >= requestTime {
-			requestTime = n.now + n.pacer.reserveBandwidth(n.now, transfer.CopyReceived, chunkBytes)
+		if isCopying && n.now >= n.requestTime {
+			n.requestTime = n.now + n.pacer.reserveBandwidth(n.now, transfer.CopyReceived, chunkBytes)
 			bytesPerSecond += chunkBytes / duration.Seconds()
 		}
 		latency := n.usualLatency
@@ -106,4 +105,22 @@ func TestRepairRateIsFloorUntilRequestsAreInDistress(t *testing.T) {
 	n.harmlessRate, n.slowLatency = harmlessRate, 2*distressLatency
 	n.runFor(3*time.Second, true)
 	requireRate(t, n.runFor(time.Minute, true), 0.7*harmlessRate, harmlessRate)
+}
+
+func TestSheddingNodePausesCopiesForOneMinute(t *testing.T) {
+	n := newPacedNode(1 << 30)
+	n.pacer.repairRate.Store(80 << 20)
+	n.runFor(10*time.Second, true)
+	runShedding := func(secondCount int) (bytesPerSecond float64) {
+		for range 2 * secondCount {
+			n.pacer.recordShedding(n.now)
+			bytesPerSecond += n.runFor(time.Second/2, true) / float64(2*secondCount)
+		}
+		return bytesPerSecond
+	}
+	requireRate(t, runShedding(50), 0, 1<<20)
+	runShedding(20)
+	requireRate(t, runShedding(50), 0.95*minCopyRate, 1.05*minCopyRate)
+	n.runFor(20*time.Second, true)
+	requireRate(t, n.runFor(10*time.Second, true), 80<<20, 1<<30)
 }

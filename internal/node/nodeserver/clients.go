@@ -86,12 +86,17 @@ func (c *clientConnection) submitRequests(requests []*clientRequest) {
 		c.node.metrics.shedRequests.Add(float64(len(shed)))
 		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "")
 		response.NodeDurationUs = 1
+		isOverloaded := false
 		for _, r := range shed {
+			isOverloaded = isOverloaded || r.shedReason == shedByMemory || r.shedReason == shedByQueue
 			response.Id, response.Message, response.Reason = r.request.Id, r.shedReason.message, r.shedReason.reason
 			c.conn.Respond(response)
 			r.releaseToPool()
 		}
 		c.conn.Flush()
+		if isOverloaded {
+			c.node.core.RecordShedding()
+		}
 	}
 }
 
