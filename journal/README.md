@@ -50,6 +50,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [One fetcher, and chunks in the run format](fetcher.md)
 - [Pacing a rack's repair](repair-pacing.md)
 - [A repair within twice the usual p99](repair-roofline.md)
+- [Copies send extents as they are stored](stored-extents-in-copies.md)
+- [The rate of a repair](repair-deadline.md)
 
 ## Storage
 
