@@ -136,7 +136,8 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 			cursor.absentItemCount = pinned.absentItemCount
 		}
 		cursor.horizon = pinned.horizon
-		cursor.pinned, cursor.isBase = pinned, pinned.runs[index].sequence == baseSequence
+		cursor.isBase = pinned.runs[index].sequence == baseSequence
+		cursor.pinned = pinned
 		pinned.referenceCount.Add(1)
 		cursors = append(cursors, cursor)
 	}
