@@ -85,6 +85,16 @@ func (c *Client) DescribeWorkflow(ctx context.Context, request *keelsonv1.Descri
 	return invokeMethod[keelsonv1.DescribeResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "Describe", request)
 }
 
+// GetWorkflowHistory returns one page of a workflow's steps. A page before the last one may be empty.
+func (c *Client) GetWorkflowHistory(ctx context.Context, request *keelsonv1.GetHistoryRequest) (*keelsonv1.GetHistoryResponse, error) {
+	return invokeMethod[keelsonv1.GetHistoryResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "GetHistory", request)
+}
+
+// ListWorkflowTypes returns the types that have a workflow or a history with one ID.
+func (c *Client) ListWorkflowTypes(ctx context.Context, request *keelsonv1.ListTypesRequest) (*keelsonv1.ListTypesResponse, error) {
+	return invokeMethod[keelsonv1.ListTypesResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "ListTypes", request)
+}
+
 // RetryWorkflow resumes a parked workflow.
 func (c *Client) RetryWorkflow(ctx context.Context, request *keelsonv1.RetryRequest) (*keelsonv1.RetryResponse, error) {
 	return invokeMethod[keelsonv1.RetryResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "Retry", request)

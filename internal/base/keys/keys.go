@@ -31,6 +31,9 @@ const (
 	KindFeedState Kind = 'G'
 )
 
+// KindHistory is the kind of a workflow's history. Its records expire like items, and follow all others of their partition key.
+const KindHistory Kind = 'y'
+
 const (
 	rangePrefixLength = 16
 	partitionScope    = 0x00
@@ -93,6 +96,12 @@ func FindItemPrefix(key []byte) []byte {
 		return nil
 	}
 	return key[:length]
+}
+
+// HasItemHeader reports whether the value of key starts with a version and an optional expiry time.
+func HasItemHeader(key []byte) bool {
+	length := MeasurePrefix(key)
+	return length > 0 && key[rangePrefixLength] == partitionKeyScope && (Kind(key[length-1]) == KindItem || Kind(key[length-1]) == KindHistory)
 }
 
 // SplitItemKey returns the two parts of an item's key. isItem is false for the key of any other record.

@@ -80,9 +80,9 @@ func RemoveExpireAge(key, stored []byte) []byte {
 	return stored
 }
 
-// FindExpiringItem returns the header of a row of any kind, if that is an item with an expiry time.
+// FindExpiringItem returns the header of a row of any kind, if that is an item with an expiry time or a history record.
 func FindExpiringItem(key, value []byte) (header ItemHeader, found bool) {
-	if !HasExpiry(value) || keys.FindItemPrefix(key) == nil {
+	if !HasExpiry(value) || !keys.HasItemHeader(key) {
 		return ItemHeader{}, false
 	}
 	header, _ = DecodeItem(value)

@@ -71,7 +71,7 @@ func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateT
 	}
 	version := th.term.State.GetClusterVersion()
 	nodeCount := th.nodes.CountEligibleNodes()
-	settings := split.AddDefaultThresholds(makeInitialSettings(request), version)
+	settings := addHistoryRetention(split.AddDefaultThresholds(makeInitialSettings(request), version), version)
 	switch {
 	case !tableNamePattern.MatchString(request.Name):
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,

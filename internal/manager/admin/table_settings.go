@@ -173,5 +173,5 @@ func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return false
 	}
-	return true
+	return c.acceptHistoryRetention(settings.GetHistoryRetention())
 }

@@ -226,6 +226,14 @@ func (g *gateway) List(ctx context.Context, request *keelsonv1.ListRequest) (*ke
 	return executeCall(ctx, g, g.authorizeWorkflowMethod(ctx, "List", request), request, (*client.Client).ListWorkflows)
 }
 
+func (g *gateway) ListTypes(ctx context.Context, request *keelsonv1.ListTypesRequest) (*keelsonv1.ListTypesResponse, error) {
+	return executeCall(ctx, g, g.authorizeWorkflowMethod(ctx, "ListTypes", request), request, (*client.Client).ListWorkflowTypes)
+}
+
+func (g *gateway) GetHistory(ctx context.Context, request *keelsonv1.GetHistoryRequest) (*keelsonv1.GetHistoryResponse, error) {
+	return executeCall(ctx, g, g.authorizeWorkflowMethod(ctx, "GetHistory", request), request, (*client.Client).GetWorkflowHistory)
+}
+
 func (g *gateway) Retry(ctx context.Context, request *keelsonv1.RetryRequest) (*keelsonv1.RetryResponse, error) {
 	denial := g.authorizeWorkflowMethod(ctx, "Retry", request)
 	if denial == nil && request.SkipMessage && request.RequestId == "" {

@@ -179,7 +179,7 @@ func (i *Identity) AuthorizeRequest(request *wire.Request, table string) error {
 // workflowMethodRoles lists the public methods of wire.Request.Workflow. Any other method requires RoleNode.
 var workflowMethodRoles = map[string]Role{
 	"Describe": RoleReader, "List": RoleReader, "Retry": RoleWriter, "Cancel": RoleWriter, "DeleteDeadLetters": RoleWriter,
-	"Purge": RoleWriter,
+	"Purge": RoleWriter, "ListTypes": RoleReader, "GetHistory": RoleReader,
 }
 
 // dashboardMethods are the methods of AdminService that the dashboard calls. Other read-only methods return internal

@@ -26,6 +26,8 @@ func addSettingFlags(flags *pflag.FlagSet) (settings *keelsonv1.TableSettings, l
 		settings.FeedRetention, err = parseTTL(text)
 		return err
 	})
+	fieldsByFlag["history-retention"] = "history_retention"
+	addHistoryRetentionFlag(flags, settings)
 	fieldsByFlag["business-key-scope"] = "business_key_scope"
 	flags.StringVar(&settings.BusinessKeyScope, "business-key-scope", "",
 		"separate the table's business keys by this `name`; it can be set once, and changes the idempotency keys of later effects")

@@ -20,7 +20,7 @@ func newWorkflowCommand(connection *connectionFlags) *cobra.Command {
 	return newParentCommand("workflow", "Call and inspect workflows",
 		newWorkflowCallCommand(connection), newWorkflowSendCommand(connection), newWorkflowDescribeCommand(connection),
 		newWorkflowListCommand(connection), newWorkflowRetryCommand(connection), newWorkflowCancelCommand(connection),
-		newDeleteDeadLettersCommand(connection))
+		newWorkflowHistoryCommand(connection), newDeleteDeadLettersCommand(connection))
 }
 
 // addMetadataFlag returns the map that the flag fills. A value may have commas, as that of a tracestate does.

@@ -41,6 +41,9 @@ type TableSettings struct {
 	// turns a threshold off. Both need cluster version 5. CreateTable sets those that are absent to 32 GiB and 5,000.
 	SplitBytes               *int64  `protobuf:"varint,40,opt,name=split_bytes,json=splitBytes,proto3,oneof" json:"split_bytes,omitempty"`
 	SplitOperationsPerSecond *uint32 `protobuf:"varint,41,opt,name=split_operations_per_second,json=splitOperationsPerSecond,proto3,oneof" json:"split_operations_per_second,omitempty"`
+	// Each step that changes something stays in its workflow's history for this long: 0, which records none, or 1 s to 100 years.
+	// Stored records keep their expiry times. It needs cluster version 5. If it is absent, CreateTable sets 7 days.
+	HistoryRetention *durationpb.Duration `protobuf:"bytes,50,opt,name=history_retention,json=historyRetention,proto3" json:"history_retention,omitempty"`
 	// The consumers of the change feed, at most 8. Only UpdateTableRequest.add_subscription and remove_subscription change
 	// them. This field and the next need cluster version 5.
 	Subscriptions []*Subscription `protobuf:"bytes,60,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
@@ -140,6 +143,13 @@ func (x *TableSettings) GetSplitOperationsPerSecond() uint32 {
 		return *x.SplitOperationsPerSecond
 	}
 	return 0
+}
+
+func (x *TableSettings) GetHistoryRetention() *durationpb.Duration {
+	if x != nil {
+		return x.HistoryRetention
+	}
+	return nil
 }
 
 func (x *TableSettings) GetSubscriptions() []*Subscription {
@@ -317,7 +327,7 @@ var File_keelson_v1_table_settings_proto protoreflect.FileDescriptor
 const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\n" +
 	"\x1fkeelson/v1/table_settings.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xec\x05\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xb4\x06\n" +
 	"\rTableSettings\x12)\n" +
 	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPaused\x12;\n" +
 	"\x1anode_operations_per_second\x18\n" +
@@ -329,7 +339,8 @@ const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\fprimary_zone\x18\x1e \x01(\tR\vprimaryZone\x12$\n" +
 	"\vsplit_bytes\x18( \x01(\x03H\x00R\n" +
 	"splitBytes\x88\x01\x01\x12B\n" +
-	"\x1bsplit_operations_per_second\x18) \x01(\rH\x01R\x18splitOperationsPerSecond\x88\x01\x01\x12>\n" +
+	"\x1bsplit_operations_per_second\x18) \x01(\rH\x01R\x18splitOperationsPerSecond\x88\x01\x01\x12F\n" +
+	"\x11history_retention\x182 \x01(\v2\x19.google.protobuf.DurationR\x10historyRetention\x12>\n" +
 	"\rsubscriptions\x18< \x03(\v2\x18.keelson.v1.SubscriptionR\rsubscriptions\x12@\n" +
 	"\x0efeed_retention\x18= \x01(\v2\x19.google.protobuf.DurationR\rfeedRetention\x12\x1c\n" +
 	"\trestoring\x18\x14 \x01(\bR\trestoring\x12/\n" +
@@ -369,14 +380,15 @@ var file_keelson_v1_table_settings_proto_goTypes = []any{
 var file_keelson_v1_table_settings_proto_depIdxs = []int32{
 	3, // 0: keelson.v1.TableSettings.default_ttl:type_name -> google.protobuf.Duration
 	3, // 1: keelson.v1.TableSettings.workflow_retention:type_name -> google.protobuf.Duration
-	1, // 2: keelson.v1.TableSettings.subscriptions:type_name -> keelson.v1.Subscription
-	3, // 3: keelson.v1.TableSettings.feed_retention:type_name -> google.protobuf.Duration
-	2, // 4: keelson.v1.TableSettings.origin:type_name -> keelson.v1.TableOrigin
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 2: keelson.v1.TableSettings.history_retention:type_name -> google.protobuf.Duration
+	1, // 3: keelson.v1.TableSettings.subscriptions:type_name -> keelson.v1.Subscription
+	3, // 4: keelson.v1.TableSettings.feed_retention:type_name -> google.protobuf.Duration
+	2, // 5: keelson.v1.TableSettings.origin:type_name -> keelson.v1.TableOrigin
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_table_settings_proto_init() }

@@ -77,6 +77,18 @@ func (m *TableSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.HistoryRetention != nil {
+		size, err := (*durationpb.Duration)(m.HistoryRetention).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.SplitOperationsPerSecond != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SplitOperationsPerSecond))
 		i--
@@ -326,6 +338,10 @@ func (m *TableSettings) SizeVT() (n int) {
 	}
 	if m.SplitOperationsPerSecond != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SplitOperationsPerSecond))
+	}
+	if m.HistoryRetention != nil {
+		l = (*durationpb.Duration)(m.HistoryRetention).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Subscriptions) > 0 {
 		for _, e := range m.Subscriptions {
@@ -704,6 +720,42 @@ func (m *TableSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SplitOperationsPerSecond = &v
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HistoryRetention == nil {
+				m.HistoryRetention = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.HistoryRetention).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subscriptions", wireType)
@@ -1399,6 +1451,42 @@ func (m *TableSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SplitOperationsPerSecond = &v
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HistoryRetention == nil {
+				m.HistoryRetention = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.HistoryRetention).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subscriptions", wireType)

@@ -204,6 +204,66 @@ func (ReplyStatus) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{2}
 }
 
+type StepCause int32
+
+const (
+	StepCause_STEP_CAUSE_UNSPECIFIED StepCause = 0
+	StepCause_STEP_CAUSE_CALL        StepCause = 1
+	// A client's Send, or a message or request of a workflow.
+	StepCause_STEP_CAUSE_MESSAGE StepCause = 2
+	StepCause_STEP_CAUSE_TIMER   StepCause = 3
+	StepCause_STEP_CAUSE_REPLY   StepCause = 4
+	// A Run function.
+	StepCause_STEP_CAUSE_RESIDENT StepCause = 5
+)
+
+// Enum value maps for StepCause.
+var (
+	StepCause_name = map[int32]string{
+		0: "STEP_CAUSE_UNSPECIFIED",
+		1: "STEP_CAUSE_CALL",
+		2: "STEP_CAUSE_MESSAGE",
+		3: "STEP_CAUSE_TIMER",
+		4: "STEP_CAUSE_REPLY",
+		5: "STEP_CAUSE_RESIDENT",
+	}
+	StepCause_value = map[string]int32{
+		"STEP_CAUSE_UNSPECIFIED": 0,
+		"STEP_CAUSE_CALL":        1,
+		"STEP_CAUSE_MESSAGE":     2,
+		"STEP_CAUSE_TIMER":       3,
+		"STEP_CAUSE_REPLY":       4,
+		"STEP_CAUSE_RESIDENT":    5,
+	}
+)
+
+func (x StepCause) Enum() *StepCause {
+	p := new(StepCause)
+	*p = x
+	return p
+}
+
+func (x StepCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StepCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_v1_workflow_proto_enumTypes[3].Descriptor()
+}
+
+func (StepCause) Type() protoreflect.EnumType {
+	return &file_keelson_v1_workflow_proto_enumTypes[3]
+}
+
+func (x StepCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StepCause.Descriptor instead.
+func (StepCause) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{3}
+}
+
 type CallRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Type   string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -1388,6 +1448,518 @@ func (x *WorkflowSummary) GetDestination() string {
 	return ""
 }
 
+type ListTypesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTypesRequest) Reset() {
+	*x = ListTypesRequest{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTypesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTypesRequest) ProtoMessage() {}
+
+func (x *ListTypesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTypesRequest.ProtoReflect.Descriptor instead.
+func (*ListTypesRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListTypesRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ListTypesRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type ListTypesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 100, sorted.
+	Types         []string `protobuf:"bytes,1,rep,name=types,proto3" json:"types,omitempty"`
+	IsTruncated   bool     `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTypesResponse) Reset() {
+	*x = ListTypesResponse{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTypesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTypesResponse) ProtoMessage() {}
+
+func (x *ListTypesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTypesResponse.ProtoReflect.Descriptor instead.
+func (*ListTypesResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListTypesResponse) GetTypes() []string {
+	if x != nil {
+		return x.Types
+	}
+	return nil
+}
+
+func (x *ListTypesResponse) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+type GetHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	// Maximum number of steps in the page, at most 1,000. 0 means 1,000. A page also ends after 1 MiB.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Empty, or the next_page_token of a request with the same value of reverse.
+	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Lists the latest step first.
+	Reverse       bool `protobuf:"varint,6,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryRequest) Reset() {
+	*x = GetHistoryRequest{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryRequest) ProtoMessage() {}
+
+func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
+func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetHistoryRequest) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *GetHistoryRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GetHistoryRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *GetHistoryRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetHistoryRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *GetHistoryRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+type GetHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for a workflow that has never existed.
+	Steps []*HistoryStep `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The table has a history_retention now.
+	IsRecording   bool `protobuf:"varint,3,opt,name=is_recording,json=isRecording,proto3" json:"is_recording,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistoryResponse) Reset() {
+	*x = GetHistoryResponse{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistoryResponse) ProtoMessage() {}
+
+func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
+func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetHistoryResponse) GetSteps() []*HistoryStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *GetHistoryResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *GetHistoryResponse) GetIsRecording() bool {
+	if x != nil {
+		return x.IsRecording
+	}
+	return false
+}
+
+// HistoryStep describes a committed step that has changed something. It is also the stored form.
+type HistoryStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The workflow's step_count after the step. It starts again at 1 after a deletion.
+	StepNumber uint64 `protobuf:"varint,1,opt,name=step_number,json=stepNumber,proto3" json:"step_number,omitempty"`
+	// The time that the handler has received.
+	Time   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	Method string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	Cause  StepCause              `protobuf:"varint,4,opt,name=cause,proto3,enum=keelson.v1.StepCause" json:"cause,omitempty"`
+	// Each of the next five is set for its cause. A message that was stored while the table had no history_retention
+	// can lack its request ID and its sender.
+	RequestId        string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	SenderType       string `protobuf:"bytes,6,opt,name=sender_type,json=senderType,proto3" json:"sender_type,omitempty"`
+	SenderId         string `protobuf:"bytes,7,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	TimerName        string `protobuf:"bytes,8,opt,name=timer_name,json=timerName,proto3" json:"timer_name,omitempty"`
+	Reply            *Reply `protobuf:"bytes,9,opt,name=reply,proto3" json:"reply,omitempty"`
+	ActivationNumber uint64 `protobuf:"varint,10,opt,name=activation_number,json=activationNumber,proto3" json:"activation_number,omitempty"`
+	// The first 1 KiB of the input, or of a reply's output, and its whole size.
+	Input      []byte           `protobuf:"bytes,11,opt,name=input,proto3" json:"input,omitempty"`
+	InputBytes uint32           `protobuf:"varint,12,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	Effects    []*HistoryEffect `protobuf:"bytes,13,rep,name=effects,proto3" json:"effects,omitempty"`
+	// The timers that the step has set.
+	TimerNames    []string `protobuf:"bytes,14,rep,name=timer_names,json=timerNames,proto3" json:"timer_names,omitempty"`
+	Completes     bool     `protobuf:"varint,15,opt,name=completes,proto3" json:"completes,omitempty"`
+	Deletes       bool     `protobuf:"varint,16,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryStep) Reset() {
+	*x = HistoryStep{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryStep) ProtoMessage() {}
+
+func (x *HistoryStep) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
+func (*HistoryStep) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *HistoryStep) GetStepNumber() uint64 {
+	if x != nil {
+		return x.StepNumber
+	}
+	return 0
+}
+
+func (x *HistoryStep) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *HistoryStep) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *HistoryStep) GetCause() StepCause {
+	if x != nil {
+		return x.Cause
+	}
+	return StepCause_STEP_CAUSE_UNSPECIFIED
+}
+
+func (x *HistoryStep) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *HistoryStep) GetSenderType() string {
+	if x != nil {
+		return x.SenderType
+	}
+	return ""
+}
+
+func (x *HistoryStep) GetSenderId() string {
+	if x != nil {
+		return x.SenderId
+	}
+	return ""
+}
+
+func (x *HistoryStep) GetTimerName() string {
+	if x != nil {
+		return x.TimerName
+	}
+	return ""
+}
+
+func (x *HistoryStep) GetReply() *Reply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *HistoryStep) GetActivationNumber() uint64 {
+	if x != nil {
+		return x.ActivationNumber
+	}
+	return 0
+}
+
+func (x *HistoryStep) GetInput() []byte {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+func (x *HistoryStep) GetInputBytes() uint32 {
+	if x != nil {
+		return x.InputBytes
+	}
+	return 0
+}
+
+func (x *HistoryStep) GetEffects() []*HistoryEffect {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
+func (x *HistoryStep) GetTimerNames() []string {
+	if x != nil {
+		return x.TimerNames
+	}
+	return nil
+}
+
+func (x *HistoryStep) GetCompletes() bool {
+	if x != nil {
+		return x.Completes
+	}
+	return false
+}
+
+func (x *HistoryStep) GetDeletes() bool {
+	if x != nil {
+		return x.Deletes
+	}
+	return false
+}
+
+// HistoryEffect describes an effect for a sink, or, if sink is empty, a message for a workflow.
+type HistoryEffect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Sink  string                 `protobuf:"bytes,1,opt,name=sink,proto3" json:"sink,omitempty"`
+	// The key that the sink receives. For a request it equals Reply.idempotency_key. Any other message has none.
+	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	WorkflowType   string `protobuf:"bytes,3,opt,name=workflow_type,json=workflowType,proto3" json:"workflow_type,omitempty"`
+	WorkflowId     string `protobuf:"bytes,4,opt,name=workflow_id,json=workflowId,proto3" json:"workflow_id,omitempty"`
+	Method         string `protobuf:"bytes,5,opt,name=method,proto3" json:"method,omitempty"`
+	IsRequest      bool   `protobuf:"varint,6,opt,name=is_request,json=isRequest,proto3" json:"is_request,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HistoryEffect) Reset() {
+	*x = HistoryEffect{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryEffect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryEffect) ProtoMessage() {}
+
+func (x *HistoryEffect) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryEffect.ProtoReflect.Descriptor instead.
+func (*HistoryEffect) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *HistoryEffect) GetSink() string {
+	if x != nil {
+		return x.Sink
+	}
+	return ""
+}
+
+func (x *HistoryEffect) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *HistoryEffect) GetWorkflowType() string {
+	if x != nil {
+		return x.WorkflowType
+	}
+	return ""
+}
+
+func (x *HistoryEffect) GetWorkflowId() string {
+	if x != nil {
+		return x.WorkflowId
+	}
+	return ""
+}
+
+func (x *HistoryEffect) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *HistoryEffect) GetIsRequest() bool {
+	if x != nil {
+		return x.IsRequest
+	}
+	return false
+}
+
 type RetryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -1403,7 +1975,7 @@ type RetryRequest struct {
 
 func (x *RetryRequest) Reset() {
 	*x = RetryRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1987,7 @@ func (x *RetryRequest) String() string {
 func (*RetryRequest) ProtoMessage() {}
 
 func (x *RetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +2000,7 @@ func (x *RetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
 func (*RetryRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetryRequest) GetType() string {
@@ -1474,7 +2046,7 @@ type RetryResponse struct {
 
 func (x *RetryResponse) Reset() {
 	*x = RetryResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +2058,7 @@ func (x *RetryResponse) String() string {
 func (*RetryResponse) ProtoMessage() {}
 
 func (x *RetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +2071,7 @@ func (x *RetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
 func (*RetryResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{21}
 }
 
 type CancelRequest struct {
@@ -1517,7 +2089,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +2101,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +2114,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelRequest) GetType() string {
@@ -1588,7 +2160,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +2172,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +2185,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{23}
 }
 
 type DeleteDeadLettersRequest struct {
@@ -1631,7 +2203,7 @@ type DeleteDeadLettersRequest struct {
 
 func (x *DeleteDeadLettersRequest) Reset() {
 	*x = DeleteDeadLettersRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[18]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +2215,7 @@ func (x *DeleteDeadLettersRequest) String() string {
 func (*DeleteDeadLettersRequest) ProtoMessage() {}
 
 func (x *DeleteDeadLettersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[18]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +2228,7 @@ func (x *DeleteDeadLettersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDeadLettersRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDeadLettersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteDeadLettersRequest) GetType() string {
@@ -1702,7 +2274,7 @@ type DeleteDeadLettersResponse struct {
 
 func (x *DeleteDeadLettersResponse) Reset() {
 	*x = DeleteDeadLettersResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[19]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +2286,7 @@ func (x *DeleteDeadLettersResponse) String() string {
 func (*DeleteDeadLettersResponse) ProtoMessage() {}
 
 func (x *DeleteDeadLettersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[19]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +2299,7 @@ func (x *DeleteDeadLettersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDeadLettersResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDeadLettersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{25}
 }
 
 var File_keelson_v1_workflow_proto protoreflect.FileDescriptor
@@ -1848,7 +2420,58 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x122\n" +
 	"\x06status\x18\x03 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12:\n" +
 	"\fstuck_reason\x18\x04 \x01(\x0e2\x17.keelson.v1.StuckReasonR\vstuckReason\x12 \n" +
-	"\vdestination\x18\x05 \x01(\tR\vdestination\"\x8a\x01\n" +
+	"\vdestination\x18\x05 \x01(\tR\vdestination\"8\n" +
+	"\x10ListTypesRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"L\n" +
+	"\x11ListTypesResponse\x12\x14\n" +
+	"\x05types\x18\x01 \x03(\tR\x05types\x12!\n" +
+	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\"\x9c\x01\n" +
+	"\x11GetHistoryRequest\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12\x18\n" +
+	"\areverse\x18\x06 \x01(\bR\areverse\"\x8e\x01\n" +
+	"\x12GetHistoryResponse\x12-\n" +
+	"\x05steps\x18\x01 \x03(\v2\x17.keelson.v1.HistoryStepR\x05steps\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12!\n" +
+	"\fis_recording\x18\x03 \x01(\bR\visRecording\"\xba\x04\n" +
+	"\vHistoryStep\x12\x1f\n" +
+	"\vstep_number\x18\x01 \x01(\x04R\n" +
+	"stepNumber\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
+	"\x06method\x18\x03 \x01(\tR\x06method\x12+\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x15.keelson.v1.StepCauseR\x05cause\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12\x1f\n" +
+	"\vsender_type\x18\x06 \x01(\tR\n" +
+	"senderType\x12\x1b\n" +
+	"\tsender_id\x18\a \x01(\tR\bsenderId\x12\x1d\n" +
+	"\n" +
+	"timer_name\x18\b \x01(\tR\ttimerName\x12'\n" +
+	"\x05reply\x18\t \x01(\v2\x11.keelson.v1.ReplyR\x05reply\x12+\n" +
+	"\x11activation_number\x18\n" +
+	" \x01(\x04R\x10activationNumber\x12\x14\n" +
+	"\x05input\x18\v \x01(\fR\x05input\x12\x1f\n" +
+	"\vinput_bytes\x18\f \x01(\rR\n" +
+	"inputBytes\x123\n" +
+	"\aeffects\x18\r \x03(\v2\x19.keelson.v1.HistoryEffectR\aeffects\x12\x1f\n" +
+	"\vtimer_names\x18\x0e \x03(\tR\n" +
+	"timerNames\x12\x1c\n" +
+	"\tcompletes\x18\x0f \x01(\bR\tcompletes\x12\x18\n" +
+	"\adeletes\x18\x10 \x01(\bR\adeletes\"\xc9\x01\n" +
+	"\rHistoryEffect\x12\x12\n" +
+	"\x04sink\x18\x01 \x01(\tR\x04sink\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12#\n" +
+	"\rworkflow_type\x18\x03 \x01(\tR\fworkflowType\x12\x1f\n" +
+	"\vworkflow_id\x18\x04 \x01(\tR\n" +
+	"workflowId\x12\x16\n" +
+	"\x06method\x18\x05 \x01(\tR\x06method\x12\x1d\n" +
+	"\n" +
+	"is_request\x18\x06 \x01(\bR\tisRequest\"\x8a\x01\n" +
 	"\fRetryRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -1892,12 +2515,22 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x18REPLY_STATUS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREPLY_STATUS_OK\x10\x01\x12\x17\n" +
 	"\x13REPLY_STATUS_FAILED\x10\x02\x12\x1a\n" +
-	"\x16REPLY_STATUS_TIMED_OUT\x10\x032\xea\x03\n" +
+	"\x16REPLY_STATUS_TIMED_OUT\x10\x03*\x99\x01\n" +
+	"\tStepCause\x12\x1a\n" +
+	"\x16STEP_CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fSTEP_CAUSE_CALL\x10\x01\x12\x16\n" +
+	"\x12STEP_CAUSE_MESSAGE\x10\x02\x12\x14\n" +
+	"\x10STEP_CAUSE_TIMER\x10\x03\x12\x14\n" +
+	"\x10STEP_CAUSE_REPLY\x10\x04\x12\x17\n" +
+	"\x13STEP_CAUSE_RESIDENT\x10\x052\x81\x05\n" +
 	"\x0fWorkflowService\x129\n" +
 	"\x04Call\x12\x17.keelson.v1.CallRequest\x1a\x18.keelson.v1.CallResponse\x129\n" +
 	"\x04Send\x12\x17.keelson.v1.SendRequest\x1a\x18.keelson.v1.SendResponse\x12E\n" +
 	"\bDescribe\x12\x1b.keelson.v1.DescribeRequest\x1a\x1c.keelson.v1.DescribeResponse\x129\n" +
-	"\x04List\x12\x17.keelson.v1.ListRequest\x1a\x18.keelson.v1.ListResponse\x12<\n" +
+	"\x04List\x12\x17.keelson.v1.ListRequest\x1a\x18.keelson.v1.ListResponse\x12H\n" +
+	"\tListTypes\x12\x1c.keelson.v1.ListTypesRequest\x1a\x1d.keelson.v1.ListTypesResponse\x12K\n" +
+	"\n" +
+	"GetHistory\x12\x1d.keelson.v1.GetHistoryRequest\x1a\x1e.keelson.v1.GetHistoryResponse\x12<\n" +
 	"\x05Retry\x12\x18.keelson.v1.RetryRequest\x1a\x19.keelson.v1.RetryResponse\x12?\n" +
 	"\x06Cancel\x12\x19.keelson.v1.CancelRequest\x1a\x1a.keelson.v1.CancelResponse\x12`\n" +
 	"\x11DeleteDeadLetters\x12$.keelson.v1.DeleteDeadLettersRequest\x1a%.keelson.v1.DeleteDeadLettersResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
@@ -1914,76 +2547,92 @@ func file_keelson_v1_workflow_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_workflow_proto_rawDescData
 }
 
-var file_keelson_v1_workflow_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_keelson_v1_workflow_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_keelson_v1_workflow_proto_goTypes = []any{
 	(WorkflowStatus)(0),               // 0: keelson.v1.WorkflowStatus
 	(StuckReason)(0),                  // 1: keelson.v1.StuckReason
 	(ReplyStatus)(0),                  // 2: keelson.v1.ReplyStatus
-	(*CallRequest)(nil),               // 3: keelson.v1.CallRequest
-	(*CallResponse)(nil),              // 4: keelson.v1.CallResponse
-	(*SendRequest)(nil),               // 5: keelson.v1.SendRequest
-	(*SendResponse)(nil),              // 6: keelson.v1.SendResponse
-	(*DescribeRequest)(nil),           // 7: keelson.v1.DescribeRequest
-	(*DescribeResponse)(nil),          // 8: keelson.v1.DescribeResponse
-	(*Reply)(nil),                     // 9: keelson.v1.Reply
-	(*OpenRequest)(nil),               // 10: keelson.v1.OpenRequest
-	(*DeadLetter)(nil),                // 11: keelson.v1.DeadLetter
-	(*PendingMessage)(nil),            // 12: keelson.v1.PendingMessage
-	(*OutboxSummary)(nil),             // 13: keelson.v1.OutboxSummary
-	(*ListRequest)(nil),               // 14: keelson.v1.ListRequest
-	(*ListResponse)(nil),              // 15: keelson.v1.ListResponse
-	(*WorkflowSummary)(nil),           // 16: keelson.v1.WorkflowSummary
-	(*RetryRequest)(nil),              // 17: keelson.v1.RetryRequest
-	(*RetryResponse)(nil),             // 18: keelson.v1.RetryResponse
-	(*CancelRequest)(nil),             // 19: keelson.v1.CancelRequest
-	(*CancelResponse)(nil),            // 20: keelson.v1.CancelResponse
-	(*DeleteDeadLettersRequest)(nil),  // 21: keelson.v1.DeleteDeadLettersRequest
-	(*DeleteDeadLettersResponse)(nil), // 22: keelson.v1.DeleteDeadLettersResponse
-	nil,                               // 23: keelson.v1.CallRequest.MetadataEntry
-	nil,                               // 24: keelson.v1.SendRequest.MetadataEntry
-	(*durationpb.Duration)(nil),       // 25: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 26: google.protobuf.Timestamp
+	(StepCause)(0),                    // 3: keelson.v1.StepCause
+	(*CallRequest)(nil),               // 4: keelson.v1.CallRequest
+	(*CallResponse)(nil),              // 5: keelson.v1.CallResponse
+	(*SendRequest)(nil),               // 6: keelson.v1.SendRequest
+	(*SendResponse)(nil),              // 7: keelson.v1.SendResponse
+	(*DescribeRequest)(nil),           // 8: keelson.v1.DescribeRequest
+	(*DescribeResponse)(nil),          // 9: keelson.v1.DescribeResponse
+	(*Reply)(nil),                     // 10: keelson.v1.Reply
+	(*OpenRequest)(nil),               // 11: keelson.v1.OpenRequest
+	(*DeadLetter)(nil),                // 12: keelson.v1.DeadLetter
+	(*PendingMessage)(nil),            // 13: keelson.v1.PendingMessage
+	(*OutboxSummary)(nil),             // 14: keelson.v1.OutboxSummary
+	(*ListRequest)(nil),               // 15: keelson.v1.ListRequest
+	(*ListResponse)(nil),              // 16: keelson.v1.ListResponse
+	(*WorkflowSummary)(nil),           // 17: keelson.v1.WorkflowSummary
+	(*ListTypesRequest)(nil),          // 18: keelson.v1.ListTypesRequest
+	(*ListTypesResponse)(nil),         // 19: keelson.v1.ListTypesResponse
+	(*GetHistoryRequest)(nil),         // 20: keelson.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),        // 21: keelson.v1.GetHistoryResponse
+	(*HistoryStep)(nil),               // 22: keelson.v1.HistoryStep
+	(*HistoryEffect)(nil),             // 23: keelson.v1.HistoryEffect
+	(*RetryRequest)(nil),              // 24: keelson.v1.RetryRequest
+	(*RetryResponse)(nil),             // 25: keelson.v1.RetryResponse
+	(*CancelRequest)(nil),             // 26: keelson.v1.CancelRequest
+	(*CancelResponse)(nil),            // 27: keelson.v1.CancelResponse
+	(*DeleteDeadLettersRequest)(nil),  // 28: keelson.v1.DeleteDeadLettersRequest
+	(*DeleteDeadLettersResponse)(nil), // 29: keelson.v1.DeleteDeadLettersResponse
+	nil,                               // 30: keelson.v1.CallRequest.MetadataEntry
+	nil,                               // 31: keelson.v1.SendRequest.MetadataEntry
+	(*durationpb.Duration)(nil),       // 32: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 33: google.protobuf.Timestamp
 }
 var file_keelson_v1_workflow_proto_depIdxs = []int32{
-	23, // 0: keelson.v1.CallRequest.metadata:type_name -> keelson.v1.CallRequest.MetadataEntry
-	25, // 1: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
-	24, // 2: keelson.v1.SendRequest.metadata:type_name -> keelson.v1.SendRequest.MetadataEntry
+	30, // 0: keelson.v1.CallRequest.metadata:type_name -> keelson.v1.CallRequest.MetadataEntry
+	32, // 1: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
+	31, // 2: keelson.v1.SendRequest.metadata:type_name -> keelson.v1.SendRequest.MetadataEntry
 	0,  // 3: keelson.v1.DescribeResponse.status:type_name -> keelson.v1.WorkflowStatus
-	12, // 4: keelson.v1.DescribeResponse.inbox_messages:type_name -> keelson.v1.PendingMessage
-	12, // 5: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
-	13, // 6: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
-	11, // 7: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter
-	10, // 8: keelson.v1.DescribeResponse.open_requests:type_name -> keelson.v1.OpenRequest
+	13, // 4: keelson.v1.DescribeResponse.inbox_messages:type_name -> keelson.v1.PendingMessage
+	13, // 5: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
+	14, // 6: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
+	12, // 7: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter
+	11, // 8: keelson.v1.DescribeResponse.open_requests:type_name -> keelson.v1.OpenRequest
 	2,  // 9: keelson.v1.Reply.status:type_name -> keelson.v1.ReplyStatus
-	26, // 10: keelson.v1.OpenRequest.time:type_name -> google.protobuf.Timestamp
-	9,  // 11: keelson.v1.OpenRequest.reply:type_name -> keelson.v1.Reply
-	26, // 12: keelson.v1.DeadLetter.time:type_name -> google.protobuf.Timestamp
-	9,  // 13: keelson.v1.DeadLetter.reply:type_name -> keelson.v1.Reply
-	26, // 14: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
+	33, // 10: keelson.v1.OpenRequest.time:type_name -> google.protobuf.Timestamp
+	10, // 11: keelson.v1.OpenRequest.reply:type_name -> keelson.v1.Reply
+	33, // 12: keelson.v1.DeadLetter.time:type_name -> google.protobuf.Timestamp
+	10, // 13: keelson.v1.DeadLetter.reply:type_name -> keelson.v1.Reply
+	33, // 14: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
 	0,  // 15: keelson.v1.ListRequest.status:type_name -> keelson.v1.WorkflowStatus
-	16, // 16: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
+	17, // 16: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
 	0,  // 17: keelson.v1.WorkflowSummary.status:type_name -> keelson.v1.WorkflowStatus
 	1,  // 18: keelson.v1.WorkflowSummary.stuck_reason:type_name -> keelson.v1.StuckReason
-	3,  // 19: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
-	5,  // 20: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
-	7,  // 21: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
-	14, // 22: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
-	17, // 23: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
-	19, // 24: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
-	21, // 25: keelson.v1.WorkflowService.DeleteDeadLetters:input_type -> keelson.v1.DeleteDeadLettersRequest
-	4,  // 26: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
-	6,  // 27: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
-	8,  // 28: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
-	15, // 29: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
-	18, // 30: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
-	20, // 31: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
-	22, // 32: keelson.v1.WorkflowService.DeleteDeadLetters:output_type -> keelson.v1.DeleteDeadLettersResponse
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 19: keelson.v1.GetHistoryResponse.steps:type_name -> keelson.v1.HistoryStep
+	33, // 20: keelson.v1.HistoryStep.time:type_name -> google.protobuf.Timestamp
+	3,  // 21: keelson.v1.HistoryStep.cause:type_name -> keelson.v1.StepCause
+	10, // 22: keelson.v1.HistoryStep.reply:type_name -> keelson.v1.Reply
+	23, // 23: keelson.v1.HistoryStep.effects:type_name -> keelson.v1.HistoryEffect
+	4,  // 24: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
+	6,  // 25: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
+	8,  // 26: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
+	15, // 27: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
+	18, // 28: keelson.v1.WorkflowService.ListTypes:input_type -> keelson.v1.ListTypesRequest
+	20, // 29: keelson.v1.WorkflowService.GetHistory:input_type -> keelson.v1.GetHistoryRequest
+	24, // 30: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
+	26, // 31: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
+	28, // 32: keelson.v1.WorkflowService.DeleteDeadLetters:input_type -> keelson.v1.DeleteDeadLettersRequest
+	5,  // 33: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
+	7,  // 34: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
+	9,  // 35: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
+	16, // 36: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
+	19, // 37: keelson.v1.WorkflowService.ListTypes:output_type -> keelson.v1.ListTypesResponse
+	21, // 38: keelson.v1.WorkflowService.GetHistory:output_type -> keelson.v1.GetHistoryResponse
+	25, // 39: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
+	27, // 40: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
+	29, // 41: keelson.v1.WorkflowService.DeleteDeadLetters:output_type -> keelson.v1.DeleteDeadLettersResponse
+	33, // [33:42] is the sub-list for method output_type
+	24, // [24:33] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_workflow_proto_init() }
@@ -1996,8 +2645,8 @@ func file_keelson_v1_workflow_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_workflow_proto_rawDesc), len(file_keelson_v1_workflow_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   22,
+			NumEnums:      4,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

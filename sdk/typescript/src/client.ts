@@ -14,6 +14,7 @@ import {
 import { type Item, StoreService } from "./gen/keelson/v1/store_pb.js";
 import {
   type DescribeResponse,
+  type HistoryStep,
   WorkflowService,
   type WorkflowStatus,
   type WorkflowSummary,
@@ -284,6 +285,22 @@ export class Client {
       ({ strictWorkflows }, call) => strictWorkflows.retry(request, call),
       request.requestId,
     );
+  }
+
+  /** Yields the steps of a workflow within the table's history retention, oldest first unless reverse is set. */
+  async *getWorkflowHistory(
+    type: string,
+    id: string,
+    { reverse = false, ...options }: { reverse?: boolean } & RequestOptions = {},
+  ): AsyncGenerator<HistoryStep> {
+    const request = { table: this.#table, ...checkStrings({ type, id }), reverse, pageToken: "" };
+    do {
+      const page = await this.#invoker.invokeMethod(options, ({ workflows }, call) =>
+        workflows.getHistory(request, call),
+      );
+      yield* page.steps;
+      request.pageToken = page.nextPageToken;
+    } while (request.pageToken);
   }
 
   /** Deletes up to 100 dead letters that describeWorkflow has listed. */

@@ -10,7 +10,13 @@ export type { ConnectionOptions } from "./connection.js";
 export type { Metadata, Value } from "./encoding.js";
 export { FencedError } from "./executor.js";
 export type { Item } from "./gen/keelson/v1/store_pb.js";
-export { type DescribeResponse, WorkflowStatus, type WorkflowSummary } from "./gen/keelson/v1/workflow_pb.js";
+export {
+  type DescribeResponse,
+  type HistoryStep,
+  StepCause,
+  WorkflowStatus,
+  type WorkflowSummary,
+} from "./gen/keelson/v1/workflow_pb.js";
 export { OutcomeUnknownError, type RequestOptions } from "./invoker.js";
 export type { Condition, ExpiryOptions, Mutation, ScanOptions } from "./items.js";
 export { PermanentError, type Reply, type ReplyHandler, type ReplyOptions } from "./request.js";

@@ -165,6 +165,11 @@ test("a workflow that is implemented in Go", async () => {
   await assert.rejects(client.call(shipment, "shipment-3", "charge", { cents: "500" }), { code: Code.Aborted });
   await client.send(shipment, "shipment-3", "charge", { cents: 1 }, { delayMs: 3_600_000 });
   assert.equal((await client.describeWorkflow("shipment", "shipment-3")).timerCount, 1n);
+  const steps = await collectValues(client.getWorkflowHistory("shipment", "shipment-3"));
+  assert.deepEqual(
+    steps.map((step) => [step.stepNumber, step.method, step.effects[0]?.sink]),
+    [[1n, "charge", "billing"]],
+  );
   await client.retryWorkflow("shipment", "shipment-3");
   await client.cancelWorkflow("shipment", "shipment-3");
   const cancelled = await collectValues(client.listWorkflows({ status: WorkflowStatus.CANCELLED }));

@@ -12,6 +12,8 @@ package activation
 import (
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -70,6 +72,8 @@ type Engine struct {
 	callResponse keelsonv1.CallResponse
 	taskMessage  keelsonv1.Task
 	taskBatch    keelsonv1.NodeBatch
+	historyStep  keelsonv1.HistoryStep
+	historyTime  timestamppb.Timestamp
 }
 
 // NewEngine returns an Engine without tables.

@@ -48,6 +48,9 @@ func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responde
 	batch, next := t.records.BeginBatch(), workflow.Control
 	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: t.records.DrawCause()}
 	message.Metadata = t.filterMetadata(body.Metadata)
+	if t.records.GetHistoryRetention() != 0 {
+		message.RequestId = body.RequestId
+	}
 	if next.HasEnded() {
 		refusal := kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, workflow.makeEndedError().Error())
 		items.RejectOperation(t.records.Primary, &operation, refusal, respond)
@@ -179,7 +182,7 @@ func (i *inbox) makeReceivedMessage(request *wire.TransferRequest, message *wire
 		Method: message.Method, Payload: message.Payload, Time: int64(records.ReadClock().Time), Metadata: message.Metadata,
 		Cause: records.FindTransferCause(record.Key{Type: request.SenderType, ID: request.SenderId}, message),
 	}
-	if record.IsRequest(message) {
+	if record.IsRequest(message) || records.GetHistoryRetention() != 0 {
 		received.RequestName, received.RequestDeadline = message.RequestName, message.RequestDeadline
 		received.SenderType, received.SenderId = request.SenderType, request.SenderId
 	}

@@ -262,6 +262,9 @@ func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time, 
 		messages = t.makeEffectRecords(cause, effects, result, requestFailure)
 		t.openRequests(batch, &next, cause, effects, messages)
 	}
+	if isChanging {
+		t.putHistory(batch, result, messages)
+	}
 	var done partition.Completion
 	if !isMessage {
 		done = t.answerCall(batch, result.Output)

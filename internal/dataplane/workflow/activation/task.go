@@ -37,9 +37,9 @@ type task struct {
 	// cause and messageTime are the stored values of the message or timer.
 	cause       []byte
 	messageTime id.Time
-	// reply belongs to the request record that the step consumes, and request is the inbox message if that is a request.
-	reply   *keelsonv1.Reply
-	request *wire.StoredMessage
+	// message is nil for a call. request is message if that is a request, and reply is set if it is a request record.
+	message, request *wire.StoredMessage
+	reply            *keelsonv1.Reply
 	// clocks holds the time that the handler received.
 	clocks record.Clocks
 	// metadata is that of the call, the message or the timer.
@@ -52,7 +52,7 @@ func (t *task) isClientCall() bool { return t.call != nil && t.call.stepRequestI
 func startStep(workflow *Instance, next work) {
 	step := workflow.table.engine.freeTasks.TakeObject()
 	*step = task{
-		instance: workflow, method: next.getMethod(), call: next.call, timer: next.timer,
+		instance: workflow, method: next.getMethod(), call: next.call, timer: next.timer, message: next.message,
 		cause: next.message.GetCause(), messageTime: id.Time(next.message.GetTime()),
 	}
 	if step.reply = next.message.GetReply(); record.IsRequest(next.message) {

@@ -35,6 +35,7 @@ const (
 	KindSender keys.Kind = 's'
 	// KindDeadLetter + version + index holds a wire.StoredMessage. See deadletter.go.
 	KindDeadLetter keys.Kind = 'x'
+	// keys.KindHistory + version holds the header of an item and a keelsonv1.HistoryStep. See history.go.
 )
 
 // Records of a partition.

@@ -77,17 +77,22 @@ func (w *Workflow) MakeRequestRecords(
 		if target == nil {
 			continue
 		}
-		reply := &keelsonv1.Reply{Name: target.Name, Sink: effect.Sink}
-		if effect.Sink != "" {
-			reply.IdempotencyKey = hex.EncodeToString(messages[index].IdempotencyKey)
-		} else {
-			reply.IdempotencyKey = hex.EncodeToString(messages[index].Cause)
+		reply := &keelsonv1.Reply{Name: target.Name, Sink: effect.Sink, IdempotencyKey: FormatEffectKey(effect, &messages[index])}
+		if effect.Sink == "" {
 			reply.WorkflowType, reply.WorkflowId = effect.WorkflowType, effect.WorkflowId
 		}
 		cause := occurrences.finishDigest(w.Partition.beginDigest("reply").addBytes(stepCause).addStrings(reply.IdempotencyKey))
 		requests[index] = &wire.StoredMessage{Method: target.Method, Cause: cause, Reply: reply, Metadata: messages[index].Metadata}
 	}
 	return requests
+}
+
+// FormatEffectKey returns the key of a new effect with its outbox record. A message has one only if it is a request.
+func FormatEffectKey(effect *keelsonv1.Effect, message *wire.StoredMessage) string {
+	if effect.Sink == "" && effect.ReplyTarget != nil {
+		return hex.EncodeToString(message.Cause)
+	}
+	return hex.EncodeToString(message.IdempotencyKey)
 }
 
 // MakeReplyEffect returns the message that answers request, which is in an inbox or has the fields of one.

@@ -313,9 +313,10 @@ func TestReplyToAnotherRequestOrRepeatedReplyIsIgnored(t *testing.T) {
 	for index, cause := range [][]byte{make([]byte, record.CauseBytes), request.Cause, request.Cause} {
 		message := &wire.StoredMessage{Method: "method", Version: uint64(1 + index), Payload: fmt.Append(nil, "output ", index)}
 		record.SetReply(message, &wire.StoredMessage{RequestName: request.RequestName, Cause: cause}, "")
-		transfer.Messages = append(transfer.Messages, message)
+		if transfer.Messages = append(transfer.Messages, message); index != 1 {
+			f.queryMethod(MethodTransfer, transfer, &wire.TransferResponse{})
+		}
 	}
-	f.queryMethod(MethodTransfer, transfer, &wire.TransferResponse{})
 	f.finishTask(f.expectReply("0 OK output 1 0"), makeState("1"))
 	f.expectNoFurtherWork("alnsw")
 }

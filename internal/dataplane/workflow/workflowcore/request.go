@@ -14,6 +14,8 @@ import (
 const (
 	MethodDescribe          = "Describe"
 	MethodList              = "List"
+	MethodListTypes         = "ListTypes"
+	MethodGetHistory        = "GetHistory"
 	MethodRetry             = "Retry"
 	MethodCancel            = "Cancel"
 	MethodDeleteDeadLetters = "DeleteDeadLetters"
@@ -55,6 +57,10 @@ func (p *primaryState) handleInvocation(request *wire.Request, respond partition
 		return invokeHandler(request, respond, p.inspector.HandleDescribe)
 	case MethodList:
 		return invokeHandler(request, respond, p.inspector.HandleList)
+	case MethodListTypes:
+		return invokeHandler(request, respond, p.inspector.HandleListTypes)
+	case MethodGetHistory:
+		return invokeHandler(request, respond, p.inspector.HandleGetHistory)
 	case MethodRetry:
 		return invokeChange(request, respond, p.operator.HandleRetry)
 	case MethodCancel:

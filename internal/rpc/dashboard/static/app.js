@@ -640,6 +640,11 @@ function createViewButton(className, view, ...children) {
   button.dataset.view = JSON.stringify(view);
   return button;
 }
+function createViewLink(view, text) {
+  const link = createElement("a", "", text);
+  link.href = `#${new URLSearchParams(view)}`;
+  return link;
+}
 document.addEventListener("click", ({ target }) => {
   const view = target instanceof Element && target.closest("button")?.dataset.view;
   if (view) showView(JSON.parse(view));
@@ -659,9 +664,17 @@ function renderVerdict(severity, text) {
   getElement("verdict").className = `badge ${severity}`;
   updateContent("verdict", text);
 }
-function createProblemNotice({ message, severity, runbook }) {
+var WORKFLOW_LISTS = {
+  workflows_parked: "parked",
+  effects_stuck: "stuck",
+  steps_stuck: "stuck",
+  no_worker: "stuck"
+};
+function createProblemNotice({ kind = "", message = "", severity, runbook }) {
+  const [list, table] = [WORKFLOW_LISTS[kind], /[Tt]able "([\w.-]+)"/.exec(message)?.[1]];
+  const link = list && table && createViewLink({ table, list }, `List the ${list} workflows.`);
   const reference = runbook && createElement("span", "muted", ` See ${runbook}`);
-  return createElement("p", `notice ${severity === "critical" ? "unavailable" : ""}`, message, reference);
+  return createElement("p", `notice ${severity === "critical" ? "unavailable" : ""}`, message, " ", link, reference);
 }
 function renderUnknownStatus(error) {
   const lacksLeader = /no manager leader|manager leader did not answer/.test(formatError(error));
@@ -833,20 +846,214 @@ function renderOperations({ reconfigurations = [], copies = [] }, limit) {
   renderList("copies", ["Partition", "Reason", "To", "Progress", "Time left"], copyRows);
 }
 
-// src/details.ts
+// src/workflows.ts
 var MAX_SHOWN_STATE_BYTES = 2e3;
+var MAX_SHOWN_VALUE_BYTES = 200;
+var PAGE_SIZE = 20;
+var MAX_DESCRIBED_TYPE_COUNT = 5;
+var MAX_LISTED_WORKFLOW_COUNT = 100;
+var LIST_TIMEOUT_MS = 3e3;
+function formatValue(base64, maxBytes, totalBytes) {
+  const bytes = decodeBase64(base64);
+  const shown = bytes.subarray(0, maxBytes);
+  const size = totalBytes ?? bytes.length;
+  return new TextDecoder().decode(shown) + (size > shown.length ? `\u2026 (${formatBytes(size)})` : "");
+}
+async function createPart(title, load) {
+  const content = await load().catch((error) => [createElement("p", "notice", formatError(error))]);
+  return [createElement("h3", "", title), ...content];
+}
+function createWorkflowLink(table, type = "", id = "") {
+  return createViewLink({ table, type, id }, `${type}/${id}`);
+}
+function formatReply({ status, error, sink, idempotencyKey, workflowType, workflowId }) {
+  const request = sink ? `request ${idempotencyKey} to ${sink}` : `request to ${workflowType}/${workflowId}`;
+  return `${request}: ${formatEnum(status, "REPLY_STATUS_") || "no reply"}${error ? `, ${error}` : ""}`;
+}
+function createDeadLetters({ deadLetters = [], deadLetterCount }) {
+  const letters = deadLetters.slice(0, PAGE_SIZE).map(
+    (letter) => createPropertyList({
+      "Dead letter": letter.id,
+      Method: letter.method,
+      Time: letter.time,
+      Reply: letter.reply && formatReply(letter.reply),
+      Input: formatValue(letter.input, MAX_SHOWN_VALUE_BYTES)
+    })
+  );
+  return [
+    createElement("div", "records", ...letters),
+    createTruncationNote("dead letters", letters.length, deadLetterCount)
+  ];
+}
+async function describeKey(table, key, pageToken) {
+  const parts = await Promise.all([
+    createPart(`Items of ${key}`, () => listItems(table, key, pageToken)),
+    createPart(`Workflows of ${key}`, () => listWorkflowsOfKey(table, key))
+  ]);
+  return parts.flat();
+}
+async function listItems(table, key, pageToken) {
+  const page = await callMethod("StoreService/Scan", { table, partitionKey: key, limit: PAGE_SIZE, pageToken });
+  const rows = (page.items ?? []).map((item) => [
+    item.sortKey,
+    formatValue(item.value, MAX_SHOWN_VALUE_BYTES),
+    item.version
+  ]);
+  return [
+    createTable(["Sort key", "Value", "Version"], rows, "None."),
+    page.nextPageToken && createViewLink({ table, key, page: page.nextPageToken }, "Next items")
+  ];
+}
+async function listWorkflowsOfKey(table, id) {
+  const { types = [], isTruncated } = await callMethod("WorkflowService/ListTypes", { table, id });
+  const summarizeWorkflow = async (type, index) => {
+    const createSummary = (text) => createElement("p", "", createWorkflowLink(table, type, id), ` ${text}`);
+    if (index >= MAX_DESCRIBED_TYPE_COUNT) return [createSummary("")];
+    try {
+      const description = await callMethod("WorkflowService/Describe", { table, type, id });
+      const status = formatEnum(description.status, "WORKFLOW_STATUS_");
+      const counts = `steps: ${formatCount(description.stepCount)}, dead letters: ${formatCount(description.deadLetterCount)}`;
+      return [createSummary(`${status}, ${counts}`), ...createDeadLetters(description)];
+    } catch (error) {
+      return [createSummary(formatError(error))];
+    }
+  };
+  return [
+    ...(await Promise.all(types.map(summarizeWorkflow))).flat(),
+    createElement("span", "muted", types.length === 0 ? "None." : isTruncated ? "The key has further types." : "")
+  ];
+}
+async function describeWorkflow(table, type, id, pageToken) {
+  const parts = await Promise.all([
+    createPart(`Workflow ${type}/${id} in table ${table}`, () => describeState(table, type, id)),
+    createPart("History, latest step first", () => listSteps(table, type, id, pageToken))
+  ]);
+  return parts.flat();
+}
+async function describeState(table, type, id) {
+  const description = await callMethod("WorkflowService/Describe", { table, type, id });
+  const { inboxCount, timerCount, requestCount, undeliveredEffectCount, outboxes = [] } = description;
+  const messageRows = [
+    ...(description.inbox ?? []).map((message) => ["inbox", message.method, message.time]),
+    ...(description.timers ?? []).map((timer) => [
+      timer.timerName ? `timer ${timer.timerName}` : "delayed message",
+      timer.method,
+      timer.time
+    ]),
+    ...(description.openRequests ?? []).map((request) => [
+      formatReply(request.reply ?? {}),
+      request.method,
+      request.time
+    ])
+  ];
+  const outboxRows = outboxes.map((outbox) => [
+    outbox.sink ?? createWorkflowLink(table, outbox.workflowType, outbox.workflowId),
+    formatCount(outbox.effectCount),
+    formatCount(outbox.failureCount),
+    outbox.lastError
+  ]);
+  return [
+    createPropertyList({
+      Key: createViewLink({ table, key: id }, id),
+      Status: formatEnum(description.status, "WORKFLOW_STATUS_"),
+      "Activation number": description.activationNumber,
+      Worker: description.worker ?? "none",
+      "Running method": description.runningMethod,
+      Steps: formatCount(description.stepCount),
+      State: formatValue(description.state, MAX_SHOWN_STATE_BYTES),
+      Pending: `${formatCount(inboxCount)} messages, ${formatCount(timerCount)} timers, ${formatCount(requestCount)} requests, ${formatCount(undeliveredEffectCount)} effects`,
+      "Last error": description.lastError
+    }),
+    createTable(["Pending", "Method", "Time"], messageRows),
+    createTruncationNote(
+      "messages, timers and requests",
+      messageRows.length,
+      Number(inboxCount ?? 0) + Number(timerCount ?? 0) + Number(requestCount ?? 0)
+    ),
+    createTable(["Destination", "Effects", "Failures", "Last error"], outboxRows),
+    createTruncationNote(
+      "effects",
+      outboxes.reduce((sum, outbox) => sum + Number(outbox.effectCount ?? 0), 0),
+      undeliveredEffectCount
+    ),
+    ...createDeadLetters(description)
+  ];
+}
+function createCause(table, step) {
+  if (step.reply) return formatReply(step.reply);
+  const cause = formatEnum(step.cause, "STEP_CAUSE_");
+  if (!step.senderId) return `${cause} ${step.requestId ?? step.timerName ?? ""}`;
+  return createElement("span", "", `${cause} from `, createWorkflowLink(table, step.senderType, step.senderId));
+}
+function createEffects(table, effects) {
+  const lines = effects.slice(0, PAGE_SIZE).map(({ sink, idempotencyKey, method, workflowType, workflowId, isRequest }) => {
+    const content = sink ? [`${sink} ${idempotencyKey}`] : [`${method} to `, createWorkflowLink(table, workflowType, workflowId)];
+    return createElement("div", "", isRequest ? "request " : "", ...content);
+  });
+  return createElement("div", "", ...lines, createTruncationNote("effects", lines.length, effects.length));
+}
+async function listSteps(table, type, id, pageToken) {
+  const request = { table, type, id, reverse: true, limit: PAGE_SIZE, pageToken };
+  const { steps = [], nextPageToken, isRecording } = await callMethod("WorkflowService/GetHistory", request);
+  const records = steps.map(
+    (step) => createPropertyList({
+      [`Step ${formatCount(step.stepNumber)}`]: createElement("strong", "", step.method || "Run function"),
+      Time: step.time,
+      Cause: createCause(table, step),
+      Input: formatValue(step.input, MAX_SHOWN_VALUE_BYTES, step.inputBytes),
+      Effects: step.effects && createEffects(table, step.effects),
+      Timers: step.timerNames?.join(", "),
+      End: step.completes ? "completed" : step.deletes ? "deleted" : void 0
+    })
+  );
+  const note = isRecording ? steps.length > 0 ? "" : "None within the retention." : "The table records no history.";
+  return [
+    createElement("p", "muted", note),
+    createElement("div", "records", ...records),
+    nextPageToken && createViewLink({ table, type, id, page: nextPageToken }, "Earlier steps")
+  ];
+}
+async function listStuckWorkflows(table, list, pageToken) {
+  const isParked = list === "parked";
+  const filter = isParked ? { status: "WORKFLOW_STATUS_PARKED" } : { stuck: true };
+  const summaries = [];
+  const deadline = performance.now() + LIST_TIMEOUT_MS;
+  let nextPageToken = pageToken;
+  do {
+    const limit = MAX_LISTED_WORKFLOW_COUNT - summaries.length;
+    const page = await callMethod("WorkflowService/List", { table, ...filter, limit, pageToken: nextPageToken });
+    summaries.push(...page.workflows ?? []);
+    nextPageToken = page.nextPageToken;
+  } while (nextPageToken && summaries.length < MAX_LISTED_WORKFLOW_COUNT && performance.now() < deadline);
+  const rows = summaries.map(({ type, id, stuckReason, destination = "" }) => [
+    createWorkflowLink(table, type, id),
+    isParked ? "parked" : `${formatEnum(stuckReason, "STUCK_REASON_")} ${destination}`
+  ]);
+  return [
+    createElement("h3", "", `${isParked ? "Parked" : "Stuck"} workflows in table ${table}`),
+    createElement("p", "muted", `Listed at ${(/* @__PURE__ */ new Date()).toLocaleTimeString()}. Reload the page to list them again.`),
+    createTable(["Workflow", "Reason"], rows, nextPageToken ? "None so far." : "None."),
+    nextPageToken && createViewLink({ table, list, page: nextPageToken }, "Continue the list")
+  ];
+}
+
+// src/details.ts
 async function describeView({
   table,
   node,
   partition,
   key,
   type,
-  id
+  id,
+  list,
+  page
 }) {
   try {
     if (node) return await describeNode(node);
-    if (type && id) return await describeWorkflow(table, type, id);
-    if (key) return await describePartition({ table, partitionKey: key });
+    if (type && id) return await describeWorkflow(table, type, id, page);
+    if (list) return await listStuckWorkflows(table, list, page);
+    if (key)
+      return (await Promise.all([describePartition({ table, partitionKey: key }), describeKey(table, key, page)])).flat();
     if (!partition) return [];
     if (!/^\s*\d{1,9}\s*$/.test(partition))
       throw new Error(`The partition index "${partition}" is not a non-negative integer.`);
@@ -878,49 +1085,6 @@ async function describePartition(request) {
       Remedy: partition.remedy
     }),
     createTable(["Node", "Rack", "Role", "State", "Last index", "Size"], replicaRows)
-  ];
-}
-async function describeWorkflow(table, type, id) {
-  const workflow = await callMethod("WorkflowService/Describe", { table, type, id });
-  const state = decodeBase64(workflow.state);
-  const messageRows = [
-    ...(workflow.inbox ?? []).map((message) => ["inbox", message.method, message.time]),
-    ...(workflow.timers ?? []).map((timer) => [
-      timer.timerName ? `timer ${timer.timerName}` : "delayed message",
-      timer.method,
-      timer.time
-    ])
-  ];
-  const outboxRows = (workflow.outboxes ?? []).map((outbox) => [
-    outbox.sink ?? `${outbox.workflowType}/${outbox.workflowId}`,
-    formatCount(outbox.effectCount),
-    formatCount(outbox.failureCount),
-    outbox.lastError
-  ]);
-  return [
-    createElement("h3", "", `Workflow ${type}/${id} in table ${table}`),
-    createPropertyList({
-      Status: formatEnum(workflow.status, "WORKFLOW_STATUS_"),
-      "Activation number": workflow.activationNumber,
-      Worker: workflow.worker ?? "none",
-      "Running method": workflow.runningMethod,
-      Steps: formatCount(workflow.stepCount),
-      State: new TextDecoder().decode(state.subarray(0, MAX_SHOWN_STATE_BYTES)) + (state.length > MAX_SHOWN_STATE_BYTES ? `\u2026 (${formatBytes(state.length)})` : ""),
-      Pending: `${formatCount(workflow.inboxCount)} messages, ${formatCount(workflow.timerCount)} timers, ${formatCount(workflow.undeliveredEffectCount)} effects`,
-      "Last error": workflow.lastError
-    }),
-    createTable(["Pending", "Method", "Time"], messageRows),
-    createTruncationNote(
-      "messages and timers",
-      messageRows.length,
-      Number(workflow.inboxCount ?? 0) + Number(workflow.timerCount ?? 0)
-    ),
-    createTable(["Destination", "Effects", "Failures", "Last error"], outboxRows),
-    createTruncationNote(
-      "effects",
-      (workflow.outboxes ?? []).reduce((sum, outbox) => sum + Number(outbox.effectCount ?? 0), 0),
-      workflow.undeliveredEffectCount
-    )
   ];
 }
 async function describeNode(name) {
@@ -1204,8 +1368,11 @@ async function refreshPartitionMap() {
     if (table === getTable()) partitionMap.clearHealth(`Unknown: ${formatError(error)}`);
   }
 }
+var listedHash = "";
 async function refreshDetails() {
   const { hash } = location;
+  if (hash === listedHash && getView().list) return;
+  listedHash = hash;
   const content = await describeView({ ...getView(), table: getTable() });
   if (hash === location.hash) updateContent("details", ...content);
 }
@@ -1225,6 +1392,7 @@ var viewRefreshes = [refreshTables, refreshPartitionMap, refreshDetails];
 var allRefreshes = [refreshStatus, refreshRacks, refreshOperations, refreshTraffic, ...viewRefreshes];
 var shownTable = getTable();
 handleSubmit("token-form", () => {
+  listedHash = "";
   const isStored = storeToken(getInputValue("token"));
   updateContent(
     "token-error",
@@ -1240,13 +1408,15 @@ handleSubmit(
   () => showView({ type: getInputValue("workflow-type"), id: getInputValue("workflow-id") })
 );
 tableSelect.addEventListener("change", () => showView({ table: tableSelect.value }));
-window.addEventListener("hashchange", () => {
+window.addEventListener("hashchange", async () => {
   if (getView().table && getTable() !== shownTable) partitionMap.clearHealth("Loading.");
   shownTable = getTable();
   updateContent("details");
-  if (Object.keys(getView()).some((name) => name !== "table"))
+  const hasSubject = Object.keys(getView()).some((name) => name !== "table");
+  if (hasSubject) getElement("details").focus();
+  await Promise.all(viewRefreshes.map((refresh) => refresh()));
+  if (hasSubject && document.activeElement?.id === "details")
     getElement("details").scrollIntoView({ block: "nearest" });
-  for (const refresh of viewRefreshes) void refresh();
 });
 document.addEventListener("visibilitychange", async () => {
   document.body.classList.add("stale");

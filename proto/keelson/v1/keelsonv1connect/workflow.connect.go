@@ -42,6 +42,12 @@ const (
 	WorkflowServiceDescribeProcedure = "/keelson.v1.WorkflowService/Describe"
 	// WorkflowServiceListProcedure is the fully-qualified name of the WorkflowService's List RPC.
 	WorkflowServiceListProcedure = "/keelson.v1.WorkflowService/List"
+	// WorkflowServiceListTypesProcedure is the fully-qualified name of the WorkflowService's ListTypes
+	// RPC.
+	WorkflowServiceListTypesProcedure = "/keelson.v1.WorkflowService/ListTypes"
+	// WorkflowServiceGetHistoryProcedure is the fully-qualified name of the WorkflowService's
+	// GetHistory RPC.
+	WorkflowServiceGetHistoryProcedure = "/keelson.v1.WorkflowService/GetHistory"
 	// WorkflowServiceRetryProcedure is the fully-qualified name of the WorkflowService's Retry RPC.
 	WorkflowServiceRetryProcedure = "/keelson.v1.WorkflowService/Retry"
 	// WorkflowServiceCancelProcedure is the fully-qualified name of the WorkflowService's Cancel RPC.
@@ -61,6 +67,10 @@ type WorkflowServiceClient interface {
 	Describe(context.Context, *v1.DescribeRequest) (*v1.DescribeResponse, error)
 	// List returns one page of a table's workflows. A page before the last one may be empty.
 	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
+	// ListTypes returns the types that have a workflow or a history with one ID.
+	ListTypes(context.Context, *v1.ListTypesRequest) (*v1.ListTypesResponse, error)
+	// GetHistory returns one page of a workflow's steps. A page before the last one may be empty.
+	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Retry resumes a parked workflow, and ends the backoff of its messages and effects.
 	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
 	// Cancel fences the activation, discards the timers and turns pending messages into dead letters. Committed effects
@@ -105,6 +115,18 @@ func NewWorkflowServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(workflowServiceMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
+		listTypes: connect.NewClient[v1.ListTypesRequest, v1.ListTypesResponse](
+			httpClient,
+			baseURL+WorkflowServiceListTypesProcedure,
+			connect.WithSchema(workflowServiceMethods.ByName("ListTypes")),
+			connect.WithClientOptions(opts...),
+		),
+		getHistory: connect.NewClient[v1.GetHistoryRequest, v1.GetHistoryResponse](
+			httpClient,
+			baseURL+WorkflowServiceGetHistoryProcedure,
+			connect.WithSchema(workflowServiceMethods.ByName("GetHistory")),
+			connect.WithClientOptions(opts...),
+		),
 		retry: connect.NewClient[v1.RetryRequest, v1.RetryResponse](
 			httpClient,
 			baseURL+WorkflowServiceRetryProcedure,
@@ -132,6 +154,8 @@ type workflowServiceClient struct {
 	send              *connect.Client[v1.SendRequest, v1.SendResponse]
 	describe          *connect.Client[v1.DescribeRequest, v1.DescribeResponse]
 	list              *connect.Client[v1.ListRequest, v1.ListResponse]
+	listTypes         *connect.Client[v1.ListTypesRequest, v1.ListTypesResponse]
+	getHistory        *connect.Client[v1.GetHistoryRequest, v1.GetHistoryResponse]
 	retry             *connect.Client[v1.RetryRequest, v1.RetryResponse]
 	cancel            *connect.Client[v1.CancelRequest, v1.CancelResponse]
 	deleteDeadLetters *connect.Client[v1.DeleteDeadLettersRequest, v1.DeleteDeadLettersResponse]
@@ -167,6 +191,24 @@ func (c *workflowServiceClient) Describe(ctx context.Context, req *v1.DescribeRe
 // List calls keelson.v1.WorkflowService.List.
 func (c *workflowServiceClient) List(ctx context.Context, req *v1.ListRequest) (*v1.ListResponse, error) {
 	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTypes calls keelson.v1.WorkflowService.ListTypes.
+func (c *workflowServiceClient) ListTypes(ctx context.Context, req *v1.ListTypesRequest) (*v1.ListTypesResponse, error) {
+	response, err := c.listTypes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetHistory calls keelson.v1.WorkflowService.GetHistory.
+func (c *workflowServiceClient) GetHistory(ctx context.Context, req *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
+	response, err := c.getHistory.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -210,6 +252,10 @@ type WorkflowServiceHandler interface {
 	Describe(context.Context, *v1.DescribeRequest) (*v1.DescribeResponse, error)
 	// List returns one page of a table's workflows. A page before the last one may be empty.
 	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
+	// ListTypes returns the types that have a workflow or a history with one ID.
+	ListTypes(context.Context, *v1.ListTypesRequest) (*v1.ListTypesResponse, error)
+	// GetHistory returns one page of a workflow's steps. A page before the last one may be empty.
+	GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error)
 	// Retry resumes a parked workflow, and ends the backoff of its messages and effects.
 	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
 	// Cancel fences the activation, discards the timers and turns pending messages into dead letters. Committed effects
@@ -250,6 +296,18 @@ func NewWorkflowServiceHandler(svc WorkflowServiceHandler, opts ...connect.Handl
 		connect.WithSchema(workflowServiceMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workflowServiceListTypesHandler := connect.NewUnaryHandlerSimple(
+		WorkflowServiceListTypesProcedure,
+		svc.ListTypes,
+		connect.WithSchema(workflowServiceMethods.ByName("ListTypes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workflowServiceGetHistoryHandler := connect.NewUnaryHandlerSimple(
+		WorkflowServiceGetHistoryProcedure,
+		svc.GetHistory,
+		connect.WithSchema(workflowServiceMethods.ByName("GetHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	workflowServiceRetryHandler := connect.NewUnaryHandlerSimple(
 		WorkflowServiceRetryProcedure,
 		svc.Retry,
@@ -278,6 +336,10 @@ func NewWorkflowServiceHandler(svc WorkflowServiceHandler, opts ...connect.Handl
 			workflowServiceDescribeHandler.ServeHTTP(w, r)
 		case WorkflowServiceListProcedure:
 			workflowServiceListHandler.ServeHTTP(w, r)
+		case WorkflowServiceListTypesProcedure:
+			workflowServiceListTypesHandler.ServeHTTP(w, r)
+		case WorkflowServiceGetHistoryProcedure:
+			workflowServiceGetHistoryHandler.ServeHTTP(w, r)
 		case WorkflowServiceRetryProcedure:
 			workflowServiceRetryHandler.ServeHTTP(w, r)
 		case WorkflowServiceCancelProcedure:
@@ -307,6 +369,14 @@ func (UnimplementedWorkflowServiceHandler) Describe(context.Context, *v1.Describ
 
 func (UnimplementedWorkflowServiceHandler) List(context.Context, *v1.ListRequest) (*v1.ListResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.List is not implemented"))
+}
+
+func (UnimplementedWorkflowServiceHandler) ListTypes(context.Context, *v1.ListTypesRequest) (*v1.ListTypesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.ListTypes is not implemented"))
+}
+
+func (UnimplementedWorkflowServiceHandler) GetHistory(context.Context, *v1.GetHistoryRequest) (*v1.GetHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.GetHistory is not implemented"))
 }
 
 func (UnimplementedWorkflowServiceHandler) Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error) {

@@ -271,9 +271,10 @@ type StoredMessage struct {
 	RequestDeadline int64 `protobuf:"varint,15,opt,name=request_deadline,json=requestDeadline,proto3" json:"request_deadline,omitempty"`
 	// Set in the requester's record, and in the message that carries a workflow's reply. payload is then the output.
 	Reply *v1.Reply `protobuf:"bytes,16,opt,name=reply,proto3" json:"reply,omitempty"`
-	// The workflow that has sent a request in an inbox.
+	// The origin of a received message. Without a history_retention, only a request has one.
 	SenderType string `protobuf:"bytes,17,opt,name=sender_type,json=senderType,proto3" json:"sender_type,omitempty"`
 	SenderId   string `protobuf:"bytes,18,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	RequestId  string `protobuf:"bytes,19,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// keelson.v1.CallRequest.metadata. It is empty below cluster version 5.
 	Metadata      map[string]string `protobuf:"bytes,40,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -446,6 +447,13 @@ func (x *StoredMessage) GetSenderType() string {
 func (x *StoredMessage) GetSenderId() string {
 	if x != nil {
 		return x.SenderId
+	}
+	return ""
+}
+
+func (x *StoredMessage) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
 	}
 	return ""
 }
@@ -941,7 +949,7 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x10has_message_loss\x18\x12 \x01(\bR\x0ehasMessageLoss\x12 \n" +
 	"\fhas_run_loss\x18\x13 \x01(\bR\n" +
 	"hasRunLoss\x12#\n" +
-	"\rrequest_count\x18\x14 \x01(\rR\frequestCount\"\xb2\x06\n" +
+	"\rrequest_count\x18\x14 \x01(\rR\frequestCount\"\xd1\x06\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +
@@ -965,7 +973,9 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x05reply\x18\x10 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\x12\x1f\n" +
 	"\vsender_type\x18\x11 \x01(\tR\n" +
 	"senderType\x12\x1b\n" +
-	"\tsender_id\x18\x12 \x01(\tR\bsenderId\x12H\n" +
+	"\tsender_id\x18\x12 \x01(\tR\bsenderId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x13 \x01(\tR\trequestId\x12H\n" +
 	"\bmetadata\x18( \x03(\v2,.keelson.wire.v1.StoredMessage.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -1,5 +1,6 @@
 import type * as admin from "@dilworth-freight/keelson/gen/keelson/v1/admin_pb";
 import type * as monitoring from "@dilworth-freight/keelson/gen/keelson/v1/monitoring_pb";
+import type * as store from "@dilworth-freight/keelson/gen/keelson/v1/store_pb";
 import type * as workflow from "@dilworth-freight/keelson/gen/keelson/v1/workflow_pb";
 
 export type { admin, monitoring, workflow };
@@ -13,6 +14,10 @@ interface Methods {
   "AdminService/ListOperations": [admin.ListOperationsRequestJson, admin.ListOperationsResponseJson];
   "AdminService/GetPartitionMap": [admin.GetPartitionMapRequestJson, admin.GetPartitionMapResponseJson];
   "AdminService/DescribePartition": [admin.DescribePartitionRequestJson, admin.DescribePartitionResponseJson];
+  "StoreService/Scan": [store.ScanRequestJson, store.ScanResponseJson];
+  "WorkflowService/List": [workflow.ListRequestJson, workflow.ListResponseJson];
+  "WorkflowService/ListTypes": [workflow.ListTypesRequestJson, workflow.ListTypesResponseJson];
+  "WorkflowService/GetHistory": [workflow.GetHistoryRequestJson, workflow.GetHistoryResponseJson];
   "WorkflowService/Describe": [workflow.DescribeRequestJson, workflow.DescribeResponseJson];
 }
 

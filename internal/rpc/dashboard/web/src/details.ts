@@ -1,12 +1,11 @@
-// The look-up panel's views of a partition, a workflow and a node.
+// The look-up panel's views of a partition and a node, and the choice of its view.
 
-import { type admin, callMethod, decodeBase64 } from "./api.js";
-import { type Content, createElement, createPropertyList, createTable, createTruncationNote } from "./dom.js";
+import { type admin, callMethod } from "./api.js";
+import { type Content, createElement, createPropertyList, createTable } from "./dom.js";
 import { formatBytes, formatCount, formatEnum, formatError, formatSeconds } from "./format.js";
 import { createCopyProgress, formatNodeState, formatRack, formatVoterChange } from "./overview.js";
 import type { View } from "./view.js";
-
-const MAX_SHOWN_STATE_BYTES = 2000;
+import { describeKey, describeWorkflow, listStuckWorkflows } from "./workflows.js";
 
 export async function describeView({
   table,
@@ -15,11 +14,17 @@ export async function describeView({
   key,
   type,
   id,
+  list,
+  page,
 }: View & { table: string }): Promise<Content[]> {
   try {
     if (node) return await describeNode(node);
-    if (type && id) return await describeWorkflow(table, type, id);
-    if (key) return await describePartition({ table, partitionKey: key });
+    if (type && id) return await describeWorkflow(table, type, id, page);
+    if (list) return await listStuckWorkflows(table, list, page);
+    if (key)
+      return (
+        await Promise.all([describePartition({ table, partitionKey: key }), describeKey(table, key, page)])
+      ).flat();
     if (!partition) return [];
     if (!/^\s*\d{1,9}\s*$/.test(partition))
       throw new Error(`The partition index "${partition}" is not a non-negative integer.`);
@@ -52,52 +57,6 @@ async function describePartition(request: admin.DescribePartitionRequestJson): P
       Remedy: partition.remedy,
     }),
     createTable(["Node", "Rack", "Role", "State", "Last index", "Size"], replicaRows),
-  ];
-}
-
-async function describeWorkflow(table: string, type: string, id: string): Promise<Content[]> {
-  const workflow = await callMethod("WorkflowService/Describe", { table, type, id });
-  const state = decodeBase64(workflow.state);
-  const messageRows = [
-    ...(workflow.inbox ?? []).map((message) => ["inbox", message.method, message.time]),
-    ...(workflow.timers ?? []).map((timer) => [
-      timer.timerName ? `timer ${timer.timerName}` : "delayed message",
-      timer.method,
-      timer.time,
-    ]),
-  ];
-  const outboxRows = (workflow.outboxes ?? []).map((outbox) => [
-    outbox.sink ?? `${outbox.workflowType}/${outbox.workflowId}`,
-    formatCount(outbox.effectCount),
-    formatCount(outbox.failureCount),
-    outbox.lastError,
-  ]);
-  return [
-    createElement("h3", "", `Workflow ${type}/${id} in table ${table}`),
-    createPropertyList({
-      Status: formatEnum(workflow.status, "WORKFLOW_STATUS_"),
-      "Activation number": workflow.activationNumber,
-      Worker: workflow.worker ?? "none",
-      "Running method": workflow.runningMethod,
-      Steps: formatCount(workflow.stepCount),
-      State:
-        new TextDecoder().decode(state.subarray(0, MAX_SHOWN_STATE_BYTES)) +
-        (state.length > MAX_SHOWN_STATE_BYTES ? `… (${formatBytes(state.length)})` : ""),
-      Pending: `${formatCount(workflow.inboxCount)} messages, ${formatCount(workflow.timerCount)} timers, ${formatCount(workflow.undeliveredEffectCount)} effects`,
-      "Last error": workflow.lastError,
-    }),
-    createTable(["Pending", "Method", "Time"], messageRows),
-    createTruncationNote(
-      "messages and timers",
-      messageRows.length,
-      Number(workflow.inboxCount ?? 0) + Number(workflow.timerCount ?? 0),
-    ),
-    createTable(["Destination", "Effects", "Failures", "Last error"], outboxRows),
-    createTruncationNote(
-      "effects",
-      (workflow.outboxes ?? []).reduce((sum, outbox) => sum + Number(outbox.effectCount ?? 0), 0),
-      workflow.undeliveredEffectCount,
-    ),
   ];
 }
 

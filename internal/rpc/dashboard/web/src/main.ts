@@ -80,8 +80,13 @@ async function refreshPartitionMap(): Promise<void> {
   }
 }
 
+/** The fragment of the view whose list of workflows has been requested. A list scans its table, so no refresh repeats it. */
+let listedHash = "";
+
 async function refreshDetails(): Promise<void> {
   const { hash } = location;
+  if (hash === listedHash && getView().list) return;
+  listedHash = hash;
   const content = await describeView({ ...getView(), table: getTable() });
   if (hash === location.hash) updateContent("details", ...content);
 }
@@ -106,6 +111,7 @@ const allRefreshes = [refreshStatus, refreshRacks, refreshOperations, refreshTra
 let shownTable = getTable();
 
 handleSubmit("token-form", () => {
+  listedHash = "";
   const isStored = storeToken(getInputValue("token"));
   updateContent(
     "token-error",
@@ -119,13 +125,16 @@ handleSubmit("workflow-form", () =>
   showView({ type: getInputValue("workflow-type"), id: getInputValue("workflow-id") }),
 );
 tableSelect.addEventListener("change", () => showView({ table: tableSelect.value }));
-window.addEventListener("hashchange", () => {
+window.addEventListener("hashchange", async () => {
   if (getView().table && getTable() !== shownTable) partitionMap.clearHealth("Loading.");
   shownTable = getTable();
   updateContent("details");
-  if (Object.keys(getView()).some((name) => name !== "table"))
+  const hasSubject = Object.keys(getView()).some((name) => name !== "table");
+  // The next Tab then reaches the links of the result.
+  if (hasSubject) getElement("details").focus();
+  await Promise.all(viewRefreshes.map((refresh) => refresh()));
+  if (hasSubject && document.activeElement?.id === "details")
     getElement("details").scrollIntoView({ block: "nearest" });
-  for (const refresh of viewRefreshes) void refresh();
 });
 document.addEventListener("visibilitychange", async () => {
   document.body.classList.add("stale");

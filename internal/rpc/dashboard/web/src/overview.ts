@@ -3,7 +3,7 @@
 import type { admin, monitoring } from "./api.js";
 import { type Content, createElement, createTable, getElement, type Severity, updateContent } from "./dom.js";
 import { escapeText, formatBytes, formatCount, formatError, formatSeconds, type JsonNumber } from "./format.js";
-import { createViewButton } from "./view.js";
+import { createViewButton, createViewLink } from "./view.js";
 
 /** Above this count, a node is a square instead of a labelled row. */
 const MAX_LABELLED_NODE_COUNT = 40;
@@ -22,9 +22,19 @@ function renderVerdict(severity: Severity, text: string): void {
   updateContent("verdict", text);
 }
 
-function createProblemNotice({ message, severity, runbook }: monitoring.ProblemJson): HTMLElement {
+/** The list of workflows that belongs to each kind of problem. */
+const WORKFLOW_LISTS: Record<string, string> = {
+  workflows_parked: "parked",
+  effects_stuck: "stuck",
+  steps_stuck: "stuck",
+  no_worker: "stuck",
+};
+
+function createProblemNotice({ kind = "", message = "", severity, runbook }: monitoring.ProblemJson): HTMLElement {
+  const [list, table] = [WORKFLOW_LISTS[kind], /[Tt]able "([\w.-]+)"/.exec(message)?.[1]];
+  const link = list && table && createViewLink({ table, list }, `List the ${list} workflows.`);
   const reference = runbook && createElement("span", "muted", ` See ${runbook}`);
-  return createElement("p", `notice ${severity === "critical" ? "unavailable" : ""}`, message, reference);
+  return createElement("p", `notice ${severity === "critical" ? "unavailable" : ""}`, message, " ", link, reference);
 }
 
 /** Removes every value of the last status. */

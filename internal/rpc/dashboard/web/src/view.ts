@@ -2,8 +2,8 @@
 
 import { type Content, createElement } from "./dom.js";
 
-/** The table, and at most one subject of the look-up panel. */
-export type View = Partial<Record<"table" | "node" | "partition" | "key" | "type" | "id", string>>;
+/** The table, and at most one subject of the look-up panel with the token of its page. */
+export type View = Partial<Record<"table" | "node" | "partition" | "key" | "type" | "id" | "list" | "page", string>>;
 
 export function getView(): View {
   return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
@@ -21,6 +21,12 @@ export function createViewButton(className: string, view: View, ...children: Con
   button.id = new URLSearchParams(view).toString();
   button.dataset.view = JSON.stringify(view);
   return button;
+}
+
+export function createViewLink(view: View, text: string): HTMLAnchorElement {
+  const link = createElement("a", "", text);
+  link.href = `#${new URLSearchParams(view)}`;
+  return link;
 }
 
 document.addEventListener("click", ({ target }) => {

@@ -97,6 +97,63 @@ testPage("markup and control characters stay text", async (page, url) => {
   assert.equal(await page.locator("img, b").count(), 0);
 });
 
+async function listOverflowingTexts(page: Page): Promise<(string | null)[]> {
+  return page.evaluate(() =>
+    [...document.querySelectorAll("html, section, .tile")]
+      .filter((element) => element.scrollWidth > element.clientWidth)
+      .map((element) => element.textContent),
+  );
+}
+
+/** Presses Tab until a link with text has the focus, and follows it. */
+async function followLinkByKeyboard(page: Page, text: string): Promise<void> {
+  await waitForText(page, "a", text);
+  await waitUntil(`the link "${text}" has the focus`, async () => {
+    await page.keyboard.press("Tab");
+    return (await page.locator("a:focus", { hasText: text }).count()) > 0;
+  });
+  await page.keyboard.press("Enter");
+}
+
+testPage("a key leads to a charge's history on a phone, by keyboard", async (page, url) => {
+  const callShipment = (...rest: string[]) => cluster.runCommand("workflow", "call", "shipment", "shipment-7", ...rest);
+  callShipment("scan", '{"location": "Duluth"}');
+  callShipment("charge", '{"cents": 500}', "--request-id", "order-9");
+  callShipment("pay", '{"cents": 500, "timeout_ms": 3600000, "provider_delay_ms": 3600000}');
+  cluster.runCommand("workflow", "cancel", "shipment", "shipment-7", "--yes");
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.goto(url);
+  await page.getByLabel("Partition key or index").fill("shipment-7");
+  await page.keyboard.press("Enter");
+  await waitForText(page, "#details td", "Duluth");
+  await waitForText(page, "#details dd", "to payment: no reply");
+  assert.deepEqual(await listOverflowingTexts(page), []);
+  await followLinkByKeyboard(page, "shipment/shipment-7");
+  await waitForText(page, "#details dd", "call order-9");
+  await page.locator("#details dd", { hasText: /^billing [0-9a-f]{32}$/ }).waitFor();
+  assert.deepEqual(await listOverflowingTexts(page), []);
+});
+
+testPage("a warning leads to the parked workflows", async (page, url) => {
+  const message = `node-1: Table "default" has parked workflows, in 1 of this node's partitions.`;
+  const status = { generation: "1", problems: [{ kind: "workflows_parked", severity: "warning", message }] };
+  await page.route("**/GetStatus", (route) => route.fulfill({ json: status }));
+  let listCount = 0;
+  await page.route("**/keelson.v1.WorkflowService/List", (route) => {
+    assert.equal(route.request().postDataJSON().status, "WORKFLOW_STATUS_PARKED");
+    listCount++;
+    return route.fulfill({ json: { workflows: [{ type: "shipment", id: "parked" }] } });
+  });
+  let refreshCount = 0;
+  page.on("request", (request) => (refreshCount += Number(request.url().endsWith("/GetStatus"))));
+  await page.goto(url);
+  await followLinkByKeyboard(page, "List the parked workflows");
+  await waitForText(page, "#details td a", "shipment/parked");
+  const listedCount = refreshCount;
+  await waitUntil("the page has been refreshed", async () => refreshCount > listedCount + 1);
+  assert.equal(listCount, 1);
+});
+
 testPage("100000 partitions on 1000 nodes", async (page, url) => {
   const health = Buffer.alloc(100_000, 1);
   for (let index = 50_000; index < 62_000; index += 3) health[index] = index < 61_000 ? 3 : 2;
@@ -273,12 +330,7 @@ testPage("long names fit a phone", async (page, url) => {
   await page.goto(`${url}#node=${name}`);
   for (const selector of ["#outages", "#racks", "#details"]) await waitForText(page, selector, name);
   await waitForText(page, "#tiles", "Nodes");
-  const overflowing = await page.evaluate(() =>
-    [...document.querySelectorAll("html, section, .tile")]
-      .filter((element) => element.scrollWidth > element.clientWidth)
-      .map((element) => element.textContent),
-  );
-  assert.deepEqual(overflowing, []);
+  assert.deepEqual(await listOverflowingTexts(page), []);
 });
 
 testPage("a finished drain", async (page, url) => {

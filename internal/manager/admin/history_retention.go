@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/limits"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const defaultHistoryRetention = 7 * 24 * time.Hour
+
+// addHistoryRetention returns the settings of a new table with the default retention, unless they have one, or are those
+// of a restored table.
+func addHistoryRetention(settings *keelsonv1.TableSettings, version id.ClusterVersion) *keelsonv1.TableSettings {
+	if version < id.ClusterVersion5 || settings.GetHistoryRetention() != nil || settings.GetOrigin() != nil {
+		return settings
+	}
+	completed := &keelsonv1.TableSettings{HistoryRetention: durationpb.New(defaultHistoryRetention)}
+	proto.Merge(completed, settings)
+	return completed
+}
+
+// acceptHistoryRetention is acceptSettings for one field.
+func (c *Call) acceptHistoryRetention(retention *durationpb.Duration) bool {
+	switch version, duration := c.calls.term.State.GetClusterVersion(), retention.AsDuration(); {
+	case retention == nil:
+		return true
+	case version < id.ClusterVersion5:
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"history_retention needs cluster version 5, but the cluster has version %d; run `keelson cluster finalize-upgrade`", version)
+	case !retention.IsValid() || duration != 0 && duration < time.Second || duration > limits.MaxTTL:
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "history_retention is %v; it must be 0, or from 1 s to 100 years", duration)
+	default:
+		return true
+	}
+	return false
+}
