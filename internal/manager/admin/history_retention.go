@@ -8,15 +8,17 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/manager/split"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const defaultHistoryRetention = 7 * 24 * time.Hour
 
-// addHistoryRetention returns the settings of a new table with the default retention, unless they have one, or are those
-// of a restored table.
-func addHistoryRetention(settings *keelsonv1.TableSettings, version id.ClusterVersion) *keelsonv1.TableSettings {
+// AddDefaultSettings returns the settings, which may be nil, of a table that is created under version. A restored table
+// keeps those of its original.
+func AddDefaultSettings(settings *keelsonv1.TableSettings, version id.ClusterVersion) *keelsonv1.TableSettings {
+	settings = split.AddDefaultThresholds(settings, version)
 	if version < id.ClusterVersion5 || settings.GetHistoryRetention() != nil || settings.GetOrigin() != nil {
 		return settings
 	}

@@ -71,7 +71,7 @@ func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateT
 	}
 	version := th.term.State.GetClusterVersion()
 	nodeCount := th.nodes.CountEligibleNodes()
-	settings := addHistoryRetention(split.AddDefaultThresholds(makeInitialSettings(request), version), version)
+	settings := AddDefaultSettings(makeInitialSettings(request), version)
 	switch {
 	case !tableNamePattern.MatchString(request.Name):
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,

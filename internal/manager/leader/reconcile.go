@@ -3,7 +3,7 @@ package leader
 import (
 	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
-	"github.com/dilworth-freight/keelson/internal/manager/split"
+	"github.com/dilworth-freight/keelson/internal/manager/admin"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 )
 
@@ -63,7 +63,7 @@ func (l *Leader) bootstrapCluster() {
 		return
 	case l.tables.FindTable(routing.DefaultTableName) == nil && l.dropper.FindDrop(routing.DefaultTableName) == nil:
 		l.tables.CreateTable(routing.DefaultTableName, layout.NewLeaves(layout.New(uint32(o.BootstrapPartitionCount))),
-			uint32(o.BootstrapReplicaCount), split.AddDefaultThresholds(nil, l.term.ProposedClusterVersion))
+			uint32(o.BootstrapReplicaCount), admin.AddDefaultSettings(nil, l.term.ProposedClusterVersion))
 	}
 	l.term.IsBootstrapped = true
 	l.term.Commands.GetOpen().Message.Bootstrapped = true

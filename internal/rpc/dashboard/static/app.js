@@ -863,6 +863,9 @@ async function createPart(title, load) {
   const content = await load().catch((error) => [createElement("p", "notice", formatError(error))]);
   return [createElement("h3", "", title), ...content];
 }
+function createValueTable(...parameters) {
+  return createElement("div", "values", createTable(...parameters));
+}
 function createWorkflowLink(table, type = "", id = "") {
   return createViewLink({ table, type, id }, `${type}/${id}`);
 }
@@ -900,7 +903,7 @@ async function listItems(table, key, pageToken) {
     item.version
   ]);
   return [
-    createTable(["Sort key", "Value", "Version"], rows, "None."),
+    createValueTable(["Sort key", "Value", "Version"], rows, "None."),
     page.nextPageToken && createViewLink({ table, key, page: page.nextPageToken }, "Next items")
   ];
 }
@@ -964,13 +967,13 @@ async function describeState(table, type, id) {
       Pending: `${formatCount(inboxCount)} messages, ${formatCount(timerCount)} timers, ${formatCount(requestCount)} requests, ${formatCount(undeliveredEffectCount)} effects`,
       "Last error": description.lastError
     }),
-    createTable(["Pending", "Method", "Time"], messageRows),
+    createValueTable(["Pending", "Method", "Time"], messageRows),
     createTruncationNote(
       "messages, timers and requests",
       messageRows.length,
       Number(inboxCount ?? 0) + Number(timerCount ?? 0) + Number(requestCount ?? 0)
     ),
-    createTable(["Destination", "Effects", "Failures", "Last error"], outboxRows),
+    createValueTable(["Destination", "Effects", "Failures", "Last error"], outboxRows),
     createTruncationNote(
       "effects",
       outboxes.reduce((sum, outbox) => sum + Number(outbox.effectCount ?? 0), 0),
@@ -1032,7 +1035,7 @@ async function listStuckWorkflows(table, list, pageToken) {
   return [
     createElement("h3", "", `${isParked ? "Parked" : "Stuck"} workflows in table ${table}`),
     createElement("p", "muted", `Listed at ${(/* @__PURE__ */ new Date()).toLocaleTimeString()}. Reload the page to list them again.`),
-    createTable(["Workflow", "Reason"], rows, nextPageToken ? "None so far." : "None."),
+    createValueTable(["Workflow", "Reason"], rows, nextPageToken ? "None so far." : "None."),
     nextPageToken && createViewLink({ table, list, page: nextPageToken }, "Continue the list")
   ];
 }
@@ -1053,7 +1056,7 @@ async function describeView({
     if (type && id) return await describeWorkflow(table, type, id, page);
     if (list) return await listStuckWorkflows(table, list, page);
     if (key)
-      return (await Promise.all([describePartition({ table, partitionKey: key }), describeKey(table, key, page)])).flat();
+      return (await Promise.all([describeKey(table, key, page), describePartition({ table, partitionKey: key })])).flat();
     if (!partition) return [];
     if (!/^\s*\d{1,9}\s*$/.test(partition))
       throw new Error(`The partition index "${partition}" is not a non-negative integer.`);

@@ -23,7 +23,7 @@ export async function describeView({
     if (list) return await listStuckWorkflows(table, list, page);
     if (key)
       return (
-        await Promise.all([describePartition({ table, partitionKey: key }), describeKey(table, key, page)])
+        await Promise.all([describeKey(table, key, page), describePartition({ table, partitionKey: key })])
       ).flat();
     if (!partition) return [];
     if (!/^\s*\d{1,9}\s*$/.test(partition))

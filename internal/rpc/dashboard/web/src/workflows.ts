@@ -28,6 +28,11 @@ async function createPart(title: string, load: () => Promise<Content[]>): Promis
   return [createElement("h3", "", title), ...content];
 }
 
+/** Is createTable for cells with an application's text, which can have long words. */
+function createValueTable(...parameters: Parameters<typeof createTable>): HTMLElement {
+  return createElement("div", "values", createTable(...parameters));
+}
+
 function createWorkflowLink(table: string, type = "", id = ""): HTMLElement {
   return createViewLink({ table, type, id }, `${type}/${id}`);
 }
@@ -69,7 +74,7 @@ async function listItems(table: string, key: string, pageToken?: string): Promis
     item.version,
   ]);
   return [
-    createTable(["Sort key", "Value", "Version"], rows, "None."),
+    createValueTable(["Sort key", "Value", "Version"], rows, "None."),
     page.nextPageToken && createViewLink({ table, key, page: page.nextPageToken }, "Next items"),
   ];
 }
@@ -142,13 +147,13 @@ async function describeState(table: string, type: string, id: string): Promise<C
       Pending: `${formatCount(inboxCount)} messages, ${formatCount(timerCount)} timers, ${formatCount(requestCount)} requests, ${formatCount(undeliveredEffectCount)} effects`,
       "Last error": description.lastError,
     }),
-    createTable(["Pending", "Method", "Time"], messageRows),
+    createValueTable(["Pending", "Method", "Time"], messageRows),
     createTruncationNote(
       "messages, timers and requests",
       messageRows.length,
       Number(inboxCount ?? 0) + Number(timerCount ?? 0) + Number(requestCount ?? 0),
     ),
-    createTable(["Destination", "Effects", "Failures", "Last error"], outboxRows),
+    createValueTable(["Destination", "Effects", "Failures", "Last error"], outboxRows),
     createTruncationNote(
       "effects",
       outboxes.reduce((sum, outbox) => sum + Number(outbox.effectCount ?? 0), 0),
@@ -219,7 +224,7 @@ export async function listStuckWorkflows(table: string, list: string, pageToken?
   return [
     createElement("h3", "", `${isParked ? "Parked" : "Stuck"} workflows in table ${table}`),
     createElement("p", "muted", `Listed at ${new Date().toLocaleTimeString()}. Reload the page to list them again.`),
-    createTable(["Workflow", "Reason"], rows, nextPageToken ? "None so far." : "None."),
+    createValueTable(["Workflow", "Reason"], rows, nextPageToken ? "None so far." : "None."),
     nextPageToken && createViewLink({ table, list, page: nextPageToken }, "Continue the list"),
   ];
 }
