@@ -66,7 +66,7 @@ type trackingBenchmark struct {
 	rates                              []int
 	warmup, duration, timeout          time.Duration
 	isConditional, isPreloadOnly       bool
-	isIsolated, hasTLS                 bool
+	isIsolated, hasTLS, omitsHistory   bool
 
 	output                    io.Writer
 	nodeCores                 []rig.Cores
@@ -103,6 +103,7 @@ func newTrackingCommand(name string) *cobra.Command {
 		flags.StringVar(&b.faultRack, "fault-rack", "rack-0", "rack that goes silent after --duration; with --endpoints, by other means")
 	} else if name == benchmarkSteps {
 		b.nodeCount, b.nodeCoreCount, b.partitionCount, b.shipmentCount, b.rates = 3, 1, 200, 500_000, []int{9000}
+		flags.BoolVar(&b.omitsHistory, "no-history", false, "create the table with a history retention of 0")
 	} else {
 		flags.StringVar(&b.mongodBinary, "mongod", "", "mongod executable of a replica set to measure instead; --memory-mib is its cache")
 		sources = append(sources, "mongod")

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
@@ -113,6 +115,9 @@ func (b *trackingBenchmark) prepareCluster(ctx context.Context) error {
 	}
 	if err == nil && status.TableCount == 0 {
 		request := &keelsonv1.CreateTableRequest{Name: trackingTable, PartitionCount: uint32(b.partitionCount), ReplicaCount: trackingReplicaCount}
+		if b.omitsHistory {
+			request.Settings = &keelsonv1.TableSettings{HistoryRetention: durationpb.New(0)}
+		}
 		_, err = admin.CreateTable(ctx, request)
 	}
 	if err == nil && (status.PartitionCount == 0 || status.PartitionsWithoutPrimary > 0) {

@@ -93,6 +93,8 @@ def test_workflow_of_another_language(client: keelson.Client) -> None:
         client.call(keelson.Method[Any, int]("shipment", "charge", int), "shipment-1", {"cents": 1})
     assert caught.value.code == grpc.StatusCode.ALREADY_EXISTS
 
+    assert [step.step_number for step in client.get_workflow_history("shipment", "shipment-1")] == [1, 2, 3]
+
     client.send(charge, "shipment-1", {"cents": 1}, delay=timedelta(days=1))
     client.cancel_workflow("shipment", "shipment-1")
     (dead_letter,) = client.describe_workflow("shipment", "shipment-1").dead_letters

@@ -287,6 +287,18 @@ class Client:
                 return
             request.page_token = page.next_page_token
 
+    def get_workflow_history(
+        self, workflow_type: str, workflow_id: str, *, reverse: bool = False
+    ) -> Iterator[workflow_pb2.HistoryStep]:
+        """Yields the steps within the table's history retention, oldest first unless reverse is set."""
+        request = workflow_pb2.GetHistoryRequest(type=workflow_type, id=workflow_id, reverse=reverse)
+        while True:
+            page = self._invoke(_WORKFLOWS + "GetHistory", request, workflow_pb2.GetHistoryResponse)
+            yield from page.steps
+            if not page.next_page_token:
+                return
+            request.page_token = page.next_page_token
+
     def retry_workflow(
         self, workflow_type: str, workflow_id: str, *, skip_message: bool = False, request_id: str | None = None
     ) -> None:

@@ -11,6 +11,12 @@ REPLY_STATUS_FAILED: ReplyStatus
 REPLY_STATUS_OK: ReplyStatus
 REPLY_STATUS_TIMED_OUT: ReplyStatus
 REPLY_STATUS_UNSPECIFIED: ReplyStatus
+STEP_CAUSE_CALL: StepCause
+STEP_CAUSE_MESSAGE: StepCause
+STEP_CAUSE_REPLY: StepCause
+STEP_CAUSE_RESIDENT: StepCause
+STEP_CAUSE_TIMER: StepCause
+STEP_CAUSE_UNSPECIFIED: StepCause
 STUCK_REASON_CONFLICTS: StuckReason
 STUCK_REASON_DEAD_LETTERS: StuckReason
 STUCK_REASON_FAILING_EFFECTS: StuckReason
@@ -166,6 +172,84 @@ class DescribeResponse(_message.Message):
     worker: str
     def __init__(self, status: _Optional[_Union[WorkflowStatus, str]] = ..., activation_number: _Optional[int] = ..., worker: _Optional[str] = ..., step_count: _Optional[int] = ..., state: _Optional[bytes] = ..., resident: bool = ..., inbox_count: _Optional[int] = ..., inbox_messages: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ..., timer_count: _Optional[int] = ..., timers: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ..., undelivered_effect_count: _Optional[int] = ..., outboxes: _Optional[_Iterable[_Union[OutboxSummary, _Mapping]]] = ..., last_error: _Optional[str] = ..., failure_count: _Optional[int] = ..., running_method: _Optional[str] = ..., dead_letter_count: _Optional[int] = ..., dead_letters: _Optional[_Iterable[_Union[DeadLetter, _Mapping]]] = ..., request_count: _Optional[int] = ..., open_requests: _Optional[_Iterable[_Union[OpenRequest, _Mapping]]] = ...) -> None: ...
 
+class GetHistoryRequest(_message.Message):
+    __slots__ = ["id", "limit", "page_token", "reverse", "table", "type"]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    limit: int
+    page_token: str
+    reverse: bool
+    table: str
+    type: str
+    def __init__(self, type: _Optional[str] = ..., id: _Optional[str] = ..., table: _Optional[str] = ..., limit: _Optional[int] = ..., page_token: _Optional[str] = ..., reverse: bool = ...) -> None: ...
+
+class GetHistoryResponse(_message.Message):
+    __slots__ = ["is_recording", "next_page_token", "steps"]
+    IS_RECORDING_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    STEPS_FIELD_NUMBER: _ClassVar[int]
+    is_recording: bool
+    next_page_token: str
+    steps: _containers.RepeatedCompositeFieldContainer[HistoryStep]
+    def __init__(self, steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., next_page_token: _Optional[str] = ..., is_recording: bool = ...) -> None: ...
+
+class HistoryEffect(_message.Message):
+    __slots__ = ["idempotency_key", "is_request", "method", "sink", "workflow_id", "workflow_type"]
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    IS_REQUEST_FIELD_NUMBER: _ClassVar[int]
+    METHOD_FIELD_NUMBER: _ClassVar[int]
+    SINK_FIELD_NUMBER: _ClassVar[int]
+    WORKFLOW_ID_FIELD_NUMBER: _ClassVar[int]
+    WORKFLOW_TYPE_FIELD_NUMBER: _ClassVar[int]
+    idempotency_key: str
+    is_request: bool
+    method: str
+    sink: str
+    workflow_id: str
+    workflow_type: str
+    def __init__(self, sink: _Optional[str] = ..., idempotency_key: _Optional[str] = ..., workflow_type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., method: _Optional[str] = ..., is_request: bool = ...) -> None: ...
+
+class HistoryStep(_message.Message):
+    __slots__ = ["activation_number", "cause", "completes", "deletes", "effects", "input", "input_bytes", "method", "reply", "request_id", "sender_id", "sender_type", "step_number", "time", "timer_name", "timer_names"]
+    ACTIVATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    CAUSE_FIELD_NUMBER: _ClassVar[int]
+    COMPLETES_FIELD_NUMBER: _ClassVar[int]
+    DELETES_FIELD_NUMBER: _ClassVar[int]
+    EFFECTS_FIELD_NUMBER: _ClassVar[int]
+    INPUT_BYTES_FIELD_NUMBER: _ClassVar[int]
+    INPUT_FIELD_NUMBER: _ClassVar[int]
+    METHOD_FIELD_NUMBER: _ClassVar[int]
+    REPLY_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    SENDER_ID_FIELD_NUMBER: _ClassVar[int]
+    SENDER_TYPE_FIELD_NUMBER: _ClassVar[int]
+    STEP_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    TIMER_NAMES_FIELD_NUMBER: _ClassVar[int]
+    TIMER_NAME_FIELD_NUMBER: _ClassVar[int]
+    TIME_FIELD_NUMBER: _ClassVar[int]
+    activation_number: int
+    cause: StepCause
+    completes: bool
+    deletes: bool
+    effects: _containers.RepeatedCompositeFieldContainer[HistoryEffect]
+    input: bytes
+    input_bytes: int
+    method: str
+    reply: Reply
+    request_id: str
+    sender_id: str
+    sender_type: str
+    step_number: int
+    time: _timestamp_pb2.Timestamp
+    timer_name: str
+    timer_names: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, step_number: _Optional[int] = ..., time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., method: _Optional[str] = ..., cause: _Optional[_Union[StepCause, str]] = ..., request_id: _Optional[str] = ..., sender_type: _Optional[str] = ..., sender_id: _Optional[str] = ..., timer_name: _Optional[str] = ..., reply: _Optional[_Union[Reply, _Mapping]] = ..., activation_number: _Optional[int] = ..., input: _Optional[bytes] = ..., input_bytes: _Optional[int] = ..., effects: _Optional[_Iterable[_Union[HistoryEffect, _Mapping]]] = ..., timer_names: _Optional[_Iterable[str]] = ..., completes: bool = ..., deletes: bool = ...) -> None: ...
+
 class ListRequest(_message.Message):
     __slots__ = ["limit", "page_token", "status", "stuck", "table", "type"]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
@@ -189,6 +273,22 @@ class ListResponse(_message.Message):
     next_page_token: str
     workflows: _containers.RepeatedCompositeFieldContainer[WorkflowSummary]
     def __init__(self, workflows: _Optional[_Iterable[_Union[WorkflowSummary, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+
+class ListTypesRequest(_message.Message):
+    __slots__ = ["id", "table"]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    table: str
+    def __init__(self, table: _Optional[str] = ..., id: _Optional[str] = ...) -> None: ...
+
+class ListTypesResponse(_message.Message):
+    __slots__ = ["is_truncated", "types"]
+    IS_TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    TYPES_FIELD_NUMBER: _ClassVar[int]
+    is_truncated: bool
+    types: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, types: _Optional[_Iterable[str]] = ..., is_truncated: bool = ...) -> None: ...
 
 class OpenRequest(_message.Message):
     __slots__ = ["method", "reply", "time"]
@@ -316,4 +416,7 @@ class StuckReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []
 
 class ReplyStatus(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = []
+
+class StepCause(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []
