@@ -24,7 +24,7 @@ The hosts were fuller than in the earlier run: the median machine lost 9 to 16% 
 | Primaries after the split's heal; failed calls in the next 5 s, and later | 1.8 s; 11,025 and 0 | 0.87 s; 23,143 and 0 |
 | Repair: duration; failed calls; p99, times the usual | 69 s; 0; 2.7 | 72 s; **5,128**; 2.7 |
 
-No answer was wrong, no history had a violation, and the ledger was exact. No healthy node was declared dead in the three phases that count such verdicts.
+No answer was wrong, no history had a violation, and the ledger was exact. No healthy node was declared dead in the phases with a lost rack or a split.
 
 Balancing did what it was built for. Every change of a weight that was read named the CPU, and the errors of `steady` ended once the worst node had the weight 0.
 It needs about 10 s, though, and the host's interference moves from machine to machine.
