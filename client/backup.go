@@ -13,10 +13,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// ErrPartitionSplit is the cause of the error of InvokePartition for a partition that is split. It is for nodes.
-var ErrPartitionSplit = errors.New("the partition is split")
-
-// InvokePartition is InvokeWorkflow for the primary of the partition with index. It is for nodes.
+// InvokePartition is InvokeWorkflow for the leaf with the first hash of the partition with index. It is for nodes.
 func (c *Client) InvokePartition(ctx context.Context, table string, index uint32, method string, body []byte) ([]byte, error) {
 	target := c.locateWorkflow(table, "")
 	target.index, target.byIndex = index, true

@@ -107,7 +107,7 @@ func (c *Client) invokeSerialized(ctx context.Context, target destination, invoc
 
 // selectPageTokenPartition selects the partition whose index starts a page token of ListWorkflows.
 func (d *destination) selectPageTokenPartition(pageToken string) error {
-	d.byIndex, d.followsSplits = true, true
+	d.byIndex = true
 	if pageToken == "" {
 		return nil
 	}

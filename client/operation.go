@@ -21,12 +21,10 @@ import (
 type destination struct {
 	// table is empty for an operation that any node can serve.
 	table string
-	// The partition is the one with index if byIndex is set, and otherwise the one that holds key.
+	// The partition is the leaf with the first hash of partition index if byIndex is set, and otherwise the one that holds key.
 	key     string
 	index   uint32
 	byIndex bool
-	// followsSplits makes index select the leaf that holds the first hash of that partition.
-	followsSplits bool
 	// position replaces key in a table scan.
 	position *keys.TablePosition
 	// hasRequestID is true if the caller may be repeating an earlier operation.
@@ -237,10 +235,7 @@ func (o *operation) selectTarget() (*peer, error) {
 	if cache == nil {
 		return nil, o.waitForTable()
 	}
-	index, slot, err := o.selectLeaf(cache)
-	if err != nil {
-		return nil, err
-	}
+	index, slot := o.selectLeaf(cache)
 	if partition := id.MakePartition(id.Table(cache.table.Id), index); partition != o.partition {
 		if o.retry.IsUncertain() && partition.GetTable() != o.partition.GetTable() {
 			return nil, o.makeError(ErrUnavailable, fmt.Sprintf("table %q was dropped and created again", cache.table.Name))

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"maps"
 	"sync/atomic"
 
@@ -38,29 +37,17 @@ func (c *cluster) findTable(name string) *tableCache {
 }
 
 // selectLeaf returns the index and the slot of the partition that the operation's destination names.
-func (o *operation) selectLeaf(cache *tableCache) (index uint32, slot int, _ error) {
+func (o *operation) selectLeaf(cache *tableCache) (index uint32, slot int) {
 	var hash uint64
 	switch target := &o.destination; {
 	case target.position != nil:
 		hash = target.position.GetHash()
 	case !target.byIndex:
 		hash = layout.HashKey(target.key)
-	case target.followsSplits || cache.leaves.Has(target.index):
-		hash = cache.table.GetLayout().GetRange(target.index).First
-	case cache.leaves.IsSplit(target.index):
-		return 0, 0, &Error{
-			Code: ErrConditionFailed, OutcomeUnknown: o.retry.IsUncertain(), cause: ErrPartitionSplit,
-			Message: fmt.Sprintf("partition %d of table %q is split", target.index, cache.table.Name),
-		}
 	default:
-		o.cluster.mutex.Lock()
-		defer o.cluster.mutex.Unlock()
-		o.cluster.suggestRefreshLocked()
-		return 0, 0, o.makeError(ErrInvalidArgument, fmt.Sprintf("partition index %d is out of range: table %q has %d partitions",
-			target.index, cache.table.Name, cache.leaves.Count()))
+		hash = cache.table.GetLayout().GetRange(target.index).First
 	}
-	index, slot = cache.leaves.LocateHash(hash)
-	return index, slot, nil
+	return cache.leaves.LocateHash(hash)
 }
 
 // findPrimary returns nil if the primary or its address is unknown.

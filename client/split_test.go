@@ -1,11 +1,9 @@
 package client_test
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/testing/fakecluster"
@@ -75,7 +73,5 @@ func TestWaitingWriteFollowsSplitInRouting(t *testing.T) {
 	}
 	testutil.RequireValue(t, "the route count", len(leaves.Routes), fakecluster.PartitionCount+1)
 	testutil.RequireValue(t, "the key's partition", leaves.FindRoute(key).Index, findDescendant(key, 1).GetIndex())
-	if _, err := c.InvokePartition(t.Context(), "", 0, "Backup", nil); !errors.Is(err, client.ErrPartitionSplit) {
-		t.Errorf("InvokePartition of a split partition returned %v, expected ErrPartitionSplit", err)
-	}
+
 }

@@ -111,6 +111,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Backups
 
+- [Backups of a table that splits](backup-of-splits.md)
 - [Backups from snapshots and the log](backup.md)
 - [Claims own a backup URL](backup-claims.md)
 - [A paced scrub verifies backups](backup-scrub.md)

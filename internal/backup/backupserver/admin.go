@@ -90,7 +90,7 @@ func (s *Service) forwardTableCall(ctx context.Context, invocation *wire.Invocat
 	if err != nil {
 		return nil, markFinal(err)
 	}
-	result, err := s.sendTask(ctx, request.GetTable(), 0, makeControlTask(invocation, request, repositoryID))
+	result, err := s.sendTask(ctx, request.GetTable(), makeControlTask(invocation, request, repositoryID))
 	return result.GetAdminBody(), err
 }
 

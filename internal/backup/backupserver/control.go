@@ -30,10 +30,11 @@ func (t *term) updateControl(change func(control *wire.BackupControl) error) (*w
 			return nil, err
 		}
 		// Every forced recovery records a fork, unless it starts the partition without any entry.
-		if len(stored) == 0 && t.primary.GetConfiguration().RecoveryCount > 0 && len(t.forks) == 0 {
+		configuration := t.primary.GetConfiguration()
+		if len(stored) == 0 && configuration.RecoveryCount > configuration.Origin.GetRecoveryCount() && len(t.forks) == 0 {
 			control.IsScheduleLost = true
 		}
-		coordinator.DiscardCopiedTokens(control, t.primary.GetConfiguration().SuspectedNumber)
+		coordinator.DiscardCopiedTokens(control, configuration.SuspectedNumber)
 		if err := change(control); err != nil {
 			return nil, err
 		}

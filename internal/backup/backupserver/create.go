@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +17,9 @@ import (
 	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -34,6 +39,9 @@ type backupJob struct {
 	backupID  repository.BackupID
 	manifests repository.Directory
 	manifest  *wire.BackupManifest
+	leaves    *coordinator.LeafSet
+	// startHold makes the manager start no split of the table, until the summary is decided.
+	startHold func()
 	// replacementCount counts the partitions with an unreadable object.
 	replacementCount atomic.Int64
 }
@@ -44,18 +52,30 @@ func (j *job) createBackup(ctx context.Context) error {
 	if deadline := time.Now().Add(manifestReadTimeout); err == nil {
 		err = j.retryOperation(ctx, func(ctx context.Context) error { return b.loadManifest(ctx, deadline) })
 	}
+	holdContext, endHold := context.WithCancel(ctx)
+	b.startHold = sync.OnceFunc(func() { go b.holdSplits(holdContext) })
 	for err == nil && j.record.Summary == nil {
 		if err = b.prepareCut(ctx); err == nil {
 			err = b.takeCut(ctx)
 		}
 	}
-	if err == nil {
+	if endHold(); err == nil {
 		err = j.retryOperation(ctx, b.writeSummary)
 	}
 	if err == nil {
 		j.cleanupErr = b.releasePartitions(ctx)
 	}
 	return err
+}
+
+// holdSplits ignores errors: without a manager no split starts, and the job follows one that does.
+func (b *backupJob) holdSplits(ctx context.Context) {
+	hold := &wire.SplitHold{TableId: b.table.Id}
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, renewalInterval) {
+		if connected, err := b.service.config.GetClient(); err == nil {
+			_ = connected.InvokeAdmin(ctx, "HoldSplits", hold, &wire.SplitHold{})
+		}
+	}
 }
 
 func (b *backupJob) writeSummary(ctx context.Context) error {
@@ -83,13 +103,17 @@ func (b *backupJob) loadManifest(ctx context.Context, deadline time.Time) (err e
 	if repository.IsObjectError(err) && (!repository.IsUnreadable(err) || time.Now().After(deadline)) {
 		b.manifest, err = nil, nil
 	}
+	leaves := layout.NewLeaves(b.table.GetLayout())
+	b.service.config.ReadRouting(func(table *routing.Table) {
+		if routed := table.GetLeaves(id.Table(b.table.Id)); routed.Count() > 0 {
+			leaves = routed.Clone()
+		}
+	})
+	b.leaves = coordinator.NewLeafSet(leaves, maps.Collect(repository.IteratePartitions(b.manifest)))
 	b.manifest = &wire.BackupManifest{
-		BackupId: repository.FormatManifestID(b.backupID), Settings: b.table.Settings, Partitions: b.manifest.GetPartitions(),
-		Verification: b.manifest.GetVerification(),
+		BackupId: repository.FormatManifestID(b.backupID), Settings: b.table.Settings, Verification: b.manifest.GetVerification(),
 	}
-	for len(b.manifest.Partitions) < b.table.GetLayout().GetIndexLimit() {
-		b.manifest.Partitions = append(b.manifest.Partitions, &wire.PartitionBackup{})
-	}
+	b.leaves.UpdateManifest(b.manifest)
 	return err
 }
 
@@ -131,36 +155,45 @@ func (b *backupJob) prepareCut(ctx context.Context) error {
 // saves a checkpoint after each round. If too many partitions have an unreadable object, it fails once the others are complete.
 func (b *backupJob) runRounds(ctx context.Context, target float64, maxBaseAge int64) error {
 	const baseShare = 0.95
-	count := b.table.GetLayout().GetIndexLimit()
-	isComplete, mayReplace, errs := make([]bool, count), make([]bool, count), make([]error, count)
-	logInterval := min(time.Duration(count)*logIntervalPerPartition, maxLogInterval)
-	for round, logTime := 0, time.Now(); slices.Contains(isComplete, false); round++ {
+	for _, leaf := range b.leaves.All {
+		leaf.IsComplete = false
+	}
+	var mayReplace sync.Map
+	var refusal atomic.Pointer[error]
+	logInterval := min(time.Duration(len(b.leaves.All))*logIntervalPerPartition, maxLogInterval)
+	for round, logTime := 0, time.Now(); ; round++ {
+		if isComplete, needsHold := b.leaves.CheckProgress(); isComplete {
+			return *cmp.Or(refusal.Load(), new(error))
+		} else if needsHold {
+			b.startHold()
+		}
 		isLogDue := time.Since(logTime) >= logInterval
 		if isLogDue {
 			logTime = time.Now()
 		}
 		var hasChanged atomic.Bool
-		err := b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
-			if isComplete[index] && !isLogDue || errs[index] != nil {
+		err := b.visitLeaves(ctx, func(ctx context.Context, leaf *coordinator.Leaf) error {
+			isAllowed, isDecided := mayReplace.Load(leaf)
+			if leaf.IsComplete && !isLogDue || isAllowed == false {
 				return nil
 			}
-			previous := b.manifest.Partitions[index]
-			result, err := b.runTask(ctx, index, &wire.BackupTask{
-				Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0, TargetFraction: target,
-				MaxBaseAge: maxBaseAge, ReportsUnreadable: !mayReplace[index],
+			previous := leaf.Backup
+			result, err := b.uploadLeaf(ctx, leaf, &wire.BackupTask{
+				Type: wire.BackupTask_TYPE_PREPARE, UploadsLog: round > 0, TargetFraction: target,
+				MaxBaseAge: maxBaseAge, ReportsUnreadable: !isDecided,
 			})
 			if err != nil {
 				return err
 			}
-			if limit := coordinator.GetMaxReplacementCount(b.table.GetLayout().CountLeaves()); result.UnreadableError != "" {
-				if mayReplace[index] = b.replacementCount.Add(1) <= limit; !mayReplace[index] {
-					errs[index] = fmt.Errorf("partition %d: %s; one job replaces such objects in at most %d partitions",
-						index, result.UnreadableError, limit)
+			if limit := coordinator.GetMaxReplacementCount(len(b.leaves.All)); result.UnreadableError != "" {
+				leaf.IsComplete = b.replacementCount.Add(1) > limit
+				if mayReplace.Store(leaf, !leaf.IsComplete); leaf.IsComplete {
+					refusal.Store(new(fmt.Errorf("partition %d: %s; one job replaces such objects in at most %d partitions",
+						leaf.Index, result.UnreadableError, limit)))
 				}
 			}
-			b.manifest.Partitions[index], isComplete[index] = result.Partition, result.Progress == 1 || errs[index] != nil
-			b.setProgress(index, baseShare*result.Progress)
-			hasChanged.CompareAndSwap(false, round > 0 || !isComplete[index] || !proto.Equal(result.Partition, previous))
+			b.setProgress(leaf.Index, baseShare*result.Progress)
+			hasChanged.CompareAndSwap(false, round > 0 || !leaf.IsComplete || !proto.Equal(leaf.Backup, previous))
 			return nil
 		})
 		if err == nil && hasChanged.Load() {
@@ -170,7 +203,26 @@ func (b *backupJob) runRounds(ctx context.Context, target float64, maxBaseAge in
 			return err
 		}
 	}
-	return cmp.Or(errs...)
+}
+
+// visitLeaves is visitPartitions for the leaves. It then updates the manifest, and replaces the leaves that are split.
+func (b *backupJob) visitLeaves(ctx context.Context, visit func(context.Context, *coordinator.Leaf) error) error {
+	defer b.leaves.UpdateManifest(b.manifest)
+	leaves := map[uint32]*coordinator.Leaf{}
+	for _, leaf := range b.leaves.All {
+		leaves[leaf.Index] = leaf
+	}
+	return visitPartitions(ctx, b.job, leaves, func(ctx context.Context, _ uint32, leaf *coordinator.Leaf) error { return visit(ctx, leaf) })
+}
+
+// uploadLeaf runs a task that continues the objects of leaf.
+func (b *backupJob) uploadLeaf(ctx context.Context, leaf *coordinator.Leaf, request *wire.BackupTask) (*wire.BackupTaskResult, error) {
+	request.Partition = leaf.Backup
+	result, err := b.runTask(ctx, leaf.Index, request)
+	if err == nil {
+		leaf.Backup, leaf.IsComplete, leaf.IsSplit = cmp.Or(result.Partition, leaf.Backup), result.Progress == 1, result.IsSplit
+	}
+	return result, err
 }
 
 func (b *backupJob) saveCheckpoint(ctx context.Context) error {
@@ -191,7 +243,7 @@ func (b *backupJob) startCut() (summary *wire.BackupSummary, epoch uint64, _ err
 		summary = &wire.BackupSummary{
 			Backup: &keelsonv1.Backup{
 				Id: b.backupID.String(), Table: b.table.Name, Time: timestamppb.New(time.UnixMicro(state.PresentTime)),
-				PartitionCount: b.table.PartitionCount, ReplicaCount: state.ReplicaCount,
+				PartitionCount: uint32(len(b.leaves.All)), ReplicaCount: state.ReplicaCount,
 				Encrypted: len(record.Location.EncryptionKey) > 0,
 			},
 			ParentSequence: record.ParentSequence, ClusterId: b.service.config.GetClusterID(), Token: b.claim.Token,
@@ -208,7 +260,7 @@ func (b *backupJob) startCut() (summary *wire.BackupSummary, epoch uint64, _ err
 	return summary, epoch, err
 }
 
-// takeCut commits the job's summary, unless a partition has lost its log or a further request has joined meanwhile.
+// takeCut commits the job's summary, unless a partition has lost its log or is split, or a further request has joined meanwhile.
 func (b *backupJob) takeCut(ctx context.Context) error {
 	var summary *wire.BackupSummary
 	var epoch uint64
@@ -219,22 +271,22 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var needsCut atomic.Bool
-	var addedBytes atomic.Uint64
-	epochs := make([]uint64, b.table.GetLayout().GetIndexLimit())
-	err = b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
-		result, err := b.runTask(ctx, index, &wire.BackupTask{
-			Type: wire.BackupTask_TYPE_CUT, Partition: b.manifest.Partitions[index], CutEpoch: epoch,
-			PrecedingSequence: b.record.GetPrecedingSequence(), ReportsUnreadable: true,
+	var mutex sync.Mutex
+	highestEpoch, addedBytes := epoch, uint64(0)
+	err = b.visitLeaves(ctx, func(ctx context.Context, leaf *coordinator.Leaf) error {
+		result, err := b.uploadLeaf(ctx, leaf, &wire.BackupTask{
+			Type: wire.BackupTask_TYPE_CUT, CutEpoch: epoch, PrecedingSequence: b.record.GetPrecedingSequence(), ReportsUnreadable: true,
 		})
-		if err == nil {
-			b.manifest.Partitions[index], epochs[index] = result.Partition, result.CutEpoch
-			b.setProgress(index, result.Progress)
-			needsCut.CompareAndSwap(false, result.Progress != 1)
-			addedBytes.Add(result.AddedBytes)
-		}
+		b.setProgress(leaf.Index, result.GetProgress())
+		mutex.Lock()
+		defer mutex.Unlock()
+		highestEpoch, addedBytes = max(highestEpoch, result.GetCutEpoch()), addedBytes+result.GetAddedBytes()
 		return err
 	})
+	isComplete, needsHold := b.leaves.CheckProgress()
+	if needsHold {
+		b.startHold()
+	}
 	if err == nil {
 		err = repository.CheckVersionRoom(b.manifest)
 	}
@@ -250,14 +302,14 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	unreadDuration := b.claim.Age - coordinator.GetVerifiedAge(b.manifest)
 	if b.claim.Number != 0 {
 		// The sum of the transfers, which is all that a primary of release 0.4.0 reports, can count a task twice.
-		b.transferredBytes.Store(addedBytes.Load() + summary.Manifest.SizeBytes)
+		b.transferredBytes.Store(addedBytes + summary.Manifest.SizeBytes)
 		summary.Backup.VerifiedSince = timestamppb.New(time.UnixMicro(max(b.claim.Time-unreadDuration, 0)))
 	}
 	summary.Backup.UploadedBytes = b.transferredBytes.Load()
 	return b.updateJob(func(state *wire.BackupControlState, record *wire.BackupJobRecord) {
 		control := state.Control
-		control.CutEpoch, record.Checkpoint = max(epoch, slices.Max(epochs)), summary.Manifest
-		if !record.NeedsCut && !needsCut.Load() {
+		control.CutEpoch, record.Checkpoint = highestEpoch, summary.Manifest
+		if !record.NeedsCut && isComplete {
 			record.Summary = summary
 		}
 		if coordinator.FindSchedule(control, record) != nil && b.claim.Number != 0 {

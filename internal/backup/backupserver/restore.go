@@ -5,9 +5,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
+	"maps"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,9 +73,9 @@ func (s *Service) restoreSelected(ctx context.Context, invocation *wire.Invocati
 		return nil, err
 	}
 	creation := &keelsonv1.CreateTableRequest{
-		Name: cmp.Or(request.Table, summary.Backup.Table), PartitionCount: summary.Backup.PartitionCount,
-		ReplicaCount: cmp.Or(request.ReplicaCount, summary.Backup.ReplicaCount),
-		Settings:     makeRestoredSettings(backupID, manifest.Settings),
+		Name: cmp.Or(request.Table, summary.Backup.Table), PartitionCount: cmp.Or(manifest.RootCount, summary.Backup.PartitionCount),
+		ReplicaCount: cmp.Or(request.ReplicaCount, summary.Backup.ReplicaCount), LeafIndexes: manifest.LeafIndexes,
+		Settings: makeRestoredSettings(backupID, manifest.Settings),
 	}
 	if manifest.Settings.GetOrigin() == nil {
 		creation.Settings.Origin.OriginalTableName = summary.Backup.Table
@@ -90,7 +91,7 @@ func (s *Service) restoreSelected(ctx context.Context, invocation *wire.Invocati
 	if task.TableId, err = strconv.ParseUint(table.Id, 16, id.TableBits); err != nil {
 		return nil, err
 	}
-	result, err := s.sendTask(ctx, table.Name, 0, task)
+	result, err := s.sendTask(ctx, table.Name, task)
 	// Concatenated messages are merged.
 	return append(mustMarshal(&keelsonv1.RestoreBackupResponse{Backup: summary.Backup}), result.GetAdminBody()...), err
 }
@@ -279,35 +280,32 @@ func (j *job) readRestoredManifest(ctx context.Context, backupID repository.Back
 func (j *job) applyMissingObjects(ctx context.Context, manifest *wire.BackupManifest) (_ bool, err error) {
 	var hasApplied atomic.Bool
 	// Each round groups the partitions by their present primaries.
-	for isComplete := make([]bool, j.table.GetLayout().GetIndexLimit()); err == nil && slices.Contains(isComplete, false); {
-		j.waitForPlacement(ctx)
-		err = j.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
-			if isComplete[index] {
-				return nil
+	for pending := maps.Collect(repository.IteratePartitions(manifest)); err == nil && len(pending) > 0; {
+		j.waitForPlacement(ctx, slices.Collect(maps.Keys(pending)))
+		var complete sync.Map
+		err = visitPartitions(ctx, j, pending, func(ctx context.Context, index uint32, backedUp *wire.PartitionBackup) error {
+			result, err := j.runTask(ctx, index, &wire.BackupTask{Type: wire.BackupTask_TYPE_RESTORE, Partition: backedUp})
+			if j.setProgress(index, result.GetProgress()); result.GetProgress() == 1 {
+				complete.Store(index, nil)
 			}
-			request := &wire.BackupTask{Type: wire.BackupTask_TYPE_RESTORE, Partition: manifest.Partitions[index]}
-			result, err := j.runTask(ctx, index, request)
-			if err == nil {
-				isComplete[index] = result.Progress == 1
-				j.setProgress(index, result.Progress)
-				hasApplied.CompareAndSwap(false, result.TransferredBytes > 0)
-			}
+			hasApplied.CompareAndSwap(false, result.GetTransferredBytes() > 0)
 			return err
 		})
+		for index := range complete.Range {
+			delete(pending, index.(uint32))
+		}
 	}
 	return hasApplied.Load(), err
 }
 
-// waitForPlacement waits until the routing has the last partition, which the manager places after all others.
-func (j *job) waitForPlacement(ctx context.Context) {
-	lastIndex := j.table.GetLayout().FindHash(math.MaxUint64)
-	for isPlaced := false; !isPlaced && ctx.Err() == nil; {
+// waitForPlacement waits until the routing has the replicas of each of indexes.
+func (j *job) waitForPlacement(ctx context.Context, indexes []uint32) {
+	for isWaiting := true; isWaiting; isWaiting = len(indexes) > 0 && wait.Sleep(ctx, pollInterval) {
 		j.service.config.ReadRouting(func(table *routing.Table) {
-			route, _ := table.GetRoute(id.MakePartition(id.Table(j.table.Id), lastIndex))
-			isPlaced = len(route.ListVoters()) > 0
+			indexes = slices.DeleteFunc(indexes, func(index uint32) bool {
+				route, _ := table.GetRoute(id.MakePartition(id.Table(j.table.Id), index))
+				return len(route.ListVoters()) > 0 || table.GetLeaves(id.Table(j.table.Id)).IsSplit(index)
+			})
 		})
-		if !isPlaced {
-			wait.Sleep(ctx, pollInterval)
-		}
 	}
 }

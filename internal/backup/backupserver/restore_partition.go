@@ -93,11 +93,12 @@ func (r *partitionRestore) proposeObject(
 		return err
 	}
 	r.result.TransferredBytes += object.SizeBytes
-	ownRecords := r.ownArea.GetRange()
+	// An extent replaces its range, which must not hold the partition's own records. A child's staged ones can precede those.
+	ownEnd := r.ownArea.GetRange().End
 	for index, rest := r.position.objectIndex, partition.Batch(buffers.Content[r.position.offset:]); len(rest) > 0; {
 		first, _ := rest.SplitFirst()
 		rows, maxBytes := rest, maxBatchBytes
-		isExtent := isChunk && len(buffers.Content) > maxBatchBytes && !ownRecords.Contains(first.Key)
+		isExtent := isChunk && len(buffers.Content) > maxBatchBytes && bytes.Compare(first.Key, ownEnd) >= 0
 		if isExtent {
 			maxBytes = min(maxExtentBytes, r.service.chunkBytes/2)
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,7 +26,8 @@ type sweep struct {
 	oldestManifest *wire.BackupManifest
 	oldestSequence uint64
 	// expiredLists has the wire.BackupTask.ExpiredLists of each partition.
-	expiredLists [][]*wire.ObjectReference
+	expiredLists map[uint32][]*wire.ObjectReference
+	directories  []*wire.ExpiredDirectory
 }
 
 // releasePartitions follows a complete backup. It frees the logs that the backup covers, and deletes expired backups.
@@ -39,14 +39,22 @@ func (b *backupJob) releasePartitions(ctx context.Context) error {
 		}
 		return err
 	})
-	err := b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
-		request := &wire.BackupTask{
-			Type: wire.BackupTask_TYPE_RELEASE, Partition: b.manifest.Partitions[index], ExpiredPredecessors: s.predecessors,
-		}
-		if s.oldest != nil {
-			request.Oldest, request.OldestSequence = s.oldestManifest.Partitions[index], s.oldestSequence
-			request.ExpiredLists = s.expiredLists[index]
-		}
+	if err := b.retryOperation(ctx, func(ctx context.Context) error { return b.listExpiredDirectories(ctx, &s) }); err != nil {
+		s, expiryErr = sweep{}, cmp.Or(expiryErr, err)
+	}
+	requests := map[uint32]*wire.BackupTask{}
+	for index, backedUp := range repository.IteratePartitions(b.manifest) {
+		requests[index] = &wire.BackupTask{Type: wire.BackupTask_TYPE_RELEASE, Partition: backedUp}
+	}
+	for index, backedUp := range repository.IteratePartitions(s.oldestManifest) {
+		request := cmp.Or(requests[index], &wire.BackupTask{Type: wire.BackupTask_TYPE_RELEASE})
+		requests[index], request.Oldest, request.OldestSequence, request.ExpiredLists = request, backedUp, s.oldestSequence, s.expiredLists[index]
+	}
+	for position, directory := range s.directories {
+		request := requests[repository.GetLeafIndex(b.manifest, position%len(b.manifest.Partitions))]
+		request.ExpiredDirectories = append(request.ExpiredDirectories, directory)
+	}
+	err := visitPartitions(ctx, b.job, requests, func(ctx context.Context, index uint32, request *wire.BackupTask) error {
 		_, err := b.runTask(ctx, index, request)
 		return err
 	})
@@ -58,14 +66,37 @@ func (b *backupJob) releasePartitions(ctx context.Context) error {
 			err = b.manifests.DeleteUnreferenced(ctx, s.oldestSequence, []*wire.ObjectReference{s.oldest.Manifest})
 		}
 		for _, predecessor := range s.predecessors {
-			err = cmp.Or(err, b.repository.DeleteDirectory(ctx, getLastBackupID(predecessor), repository.ManifestDirectoryName))
+			last := repository.BackupID{Table: id.Table(predecessor.TableId), Sequence: predecessor.Sequence}
+			err = cmp.Or(err, b.repository.DeleteDirectory(ctx, last, repository.ManifestDirectoryName))
 		}
 		return err
 	}))
 }
 
-func getLastBackupID(predecessor *wire.BackupPredecessor) repository.BackupID {
-	return repository.BackupID{Table: id.Table(predecessor.TableId), Sequence: predecessor.Sequence}
+// listExpiredDirectories sets s.directories to those of the predecessors, and of the partitions that neither the oldest kept
+// backup nor the new one lists. A later backup needs none of their objects up to the oldest sequence.
+func (b *backupJob) listExpiredDirectories(ctx context.Context, s *sweep) error {
+	tables := s.predecessors
+	if len(s.oldestManifest.GetLeafIndexes()) > 0 {
+		tables = append(slices.Clip(tables), &wire.BackupPredecessor{TableId: b.table.Id, Sequence: s.oldestSequence})
+	}
+	isListed := map[string]bool{}
+	for _, index := range slices.Concat(s.oldestManifest.GetLeafIndexes(), b.manifest.LeafIndexes) {
+		isListed[fmt.Sprint(index)] = true
+	}
+	s.directories = nil
+	for _, table := range tables {
+		names, err := b.repository.ListTableDirectories(ctx, id.Table(table.TableId))
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if name != repository.ManifestDirectoryName && (table.TableId != b.table.Id || !isListed[name]) {
+				s.directories = append(s.directories, &wire.ExpiredDirectory{TableId: table.TableId, LastSequence: table.Sequence, Name: name})
+			}
+		}
+	}
+	return nil
 }
 
 // deleteExpiredSummaries adds to s what the deleted backups have left.
@@ -122,7 +153,7 @@ func (b *backupJob) deleteOwnSummaries(ctx context.Context, s *sweep, retention 
 	if err != nil || count == 0 && !hasRemains {
 		return err
 	}
-	s.expiredLists = make([][]*wire.ObjectReference, b.table.GetLayout().GetIndexLimit())
+	s.expiredLists = map[uint32][]*wire.ObjectReference{}
 	// A gap in the sequences may be a failed job, whose objects only a listing finds.
 	hasGap := backups[count].Sequence-backups[0].Sequence != uint64(count)
 	if !hasRemains && !hasGap && stored[0].Summary.GetParentSequence() != 0 && count <= maxExpiredListCount {
@@ -140,14 +171,14 @@ func (b *backupJob) deleteOwnSummaries(ctx context.Context, s *sweep, retention 
 }
 
 // readExpiredLists leaves lists empty after an error, so that the partitions list their directories.
-func (b *backupJob) readExpiredLists(ctx context.Context, expired []repository.BackupID, lists [][]*wire.ObjectReference) {
+func (b *backupJob) readExpiredLists(ctx context.Context, expired []repository.BackupID, lists map[uint32][]*wire.ObjectReference) {
 	for _, backupID := range expired {
 		_, manifest, err := b.repository.ReadBackup(ctx, backupID)
 		if err != nil {
 			clear(lists)
 			return
 		}
-		for index, backedUp := range manifest.Partitions {
+		for index, backedUp := range repository.IteratePartitions(manifest) {
 			lists[index] = append(lists[index], backedUp.Objects)
 		}
 	}
@@ -185,12 +216,15 @@ func (b *backupJob) deleteSummaries(ctx context.Context, backups []repository.Ba
 	return isDeleted, nil
 }
 
-func (t *task) releasePartition(ctx context.Context) error {
+// releasePartition can delete the objects of any partition, but holds only the log of its own.
+func (t *task) releasePartition(ctx context.Context, isOwnPartition bool) (err error) {
 	request := t.request
-	_, err := t.holdLog(t.getHolderID(), request.Partition.GetLastEntry().GetIndex())
-	for _, predecessor := range request.ExpiredPredecessors {
-		for index := t.partitionID.GetIndex(); err == nil && index < predecessor.PartitionCount; index += t.table.PartitionCount {
-			err = t.repository.DeleteDirectory(ctx, getLastBackupID(predecessor), strconv.Itoa(int(index)))
+	if isOwnPartition && request.Partition != nil {
+		_, err = t.holdLog(t.getHolderID(), request.Partition.GetLastEntry().GetIndex())
+	}
+	for _, directory := range request.ExpiredDirectories {
+		if last := (repository.BackupID{Table: id.Table(directory.TableId), Sequence: directory.LastSequence}); err == nil {
+			err = t.repository.DeleteDirectory(ctx, last, directory.Name)
 		}
 	}
 	if err != nil || request.Oldest == nil {

@@ -69,7 +69,7 @@ func (j *job) requestSwap(expected, replacement *wire.BackupControl) (*wire.Back
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), coordinator.RunnerTimeout)
 	defer cancel()
-	result, err := j.service.sendTask(ctx, j.table.Name, 0, request)
+	result, err := j.service.sendTask(ctx, j.table.Name, request)
 	return result.GetControlState(), err
 }
 

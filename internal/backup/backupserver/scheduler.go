@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
@@ -51,20 +54,19 @@ type overdueWarning struct {
 
 // StartPrimary runs in the shard of a primary that has started to serve.
 func (s *Service) StartPrimary(primary *replica.Primary) {
-	if primary.GetID().GetIndex() == 0 {
+	if keys.GetHash(primary.GetRange().Start) == 0 {
 		ctx, stop := context.WithCancel(context.Background())
 		started := &scheduler{term: s.newTerm(primary), termContext: ctx, stop: stop, signal: wait.NewSignal()}
 		started.warnings.Store(new([]overdueWarning))
-		s.schedulers.Store(primary.GetID().GetTable(), started)
+		s.schedulers.Store(primary.GetID(), started)
 		go started.runJobs(ctx)
 	}
 }
 
 // StopPrimary runs in the shard of a primary that has stopped.
 func (s *Service) StopPrimary(partitionID id.Partition) {
-	if partitionID.GetIndex() == 0 {
-		stored, _ := s.schedulers.LoadAndDelete(partitionID.GetTable())
-		stored.(*scheduler).stop() // StartPrimary has stored it.
+	if stored, found := s.schedulers.LoadAndDelete(partitionID); found {
+		stored.(*scheduler).stop()
 	}
 }
 
@@ -187,22 +189,16 @@ type job struct {
 	// hasCompletedOperation is cleared by renewClaim.
 	hasCompletedOperation atomic.Bool
 
-	// progressSum is the sum of partitionProgress. Both are in units of 1/progressScale.
-	partitionProgress []int64
-	progressSum       atomic.Int64
-	transferredBytes  atomic.Uint64
-	retriedError      atomic.Pointer[string]
+	// progressByIndex maps the index of a partition to the float64 part of the table that is complete in it.
+	progressByIndex  sync.Map
+	transferredBytes atomic.Uint64
+	retriedError     atomic.Pointer[string]
 }
-
-const progressScale = 1 << 20
 
 func (s *scheduler) runJob(ctx context.Context, record *wire.BackupJobRecord) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	j := &job{
-		scheduler: s, number: record.Job.Number, cancel: cancel, record: record, partitionProgress: make([]int64, s.table.GetLayout().GetIndexLimit()),
-		runnerToken: record.RunnerToken,
-	}
+	j := &job{scheduler: s, number: record.Job.Number, cancel: cancel, record: record, runnerToken: record.RunnerToken}
 	j.transferredBytes.Store(record.Job.TransferredBytes)
 	s.runningJob.Store(j)
 	defer s.runningJob.Store(nil)
@@ -258,7 +254,11 @@ func (j *job) executeRecord(ctx context.Context) error {
 }
 
 func (j *job) describeProgress(described *keelsonv1.BackupJob) {
-	described.Progress = max(described.Progress, float64(j.progressSum.Load())/progressScale/float64(j.table.GetLayout().CountLeaves()))
+	sum := 0.0
+	for _, progress := range j.progressByIndex.Range {
+		sum += progress.(float64)
+	}
+	described.Progress = min(max(described.Progress, sum), 1)
 	described.TransferredBytes = j.transferredBytes.Load()
 	described.Error = *cmp.Or(j.retriedError.Load(), new(string))
 }
@@ -293,9 +293,9 @@ func (j *job) retryOperation(ctx context.Context, operation func(context.Context
 // runTask completes request, and runs it on the partition with index.
 func (j *job) runTask(ctx context.Context, index uint32, request *wire.BackupTask) (result *wire.BackupTaskResult, _ error) {
 	request.TableId, request.BackupId = j.table.Id, j.record.Job.BackupId
-	request.Location, request.RepositoryId = j.record.Location, j.record.RepositoryId
+	request.Location, request.RepositoryId, request.PartitionIndex = j.record.Location, j.record.RepositoryId, &index
 	err := j.retryOperation(ctx, func(ctx context.Context) (err error) {
-		if result, err = j.service.sendTask(ctx, j.table.Name, index, request); err != nil {
+		if result, err = j.service.sendTask(ctx, j.table.Name, request); err != nil {
 			failure := classifyError(err)
 			return repository.NewError(failure.Code, "partition %d: %s", index, failure.Message)
 		}
@@ -306,16 +306,16 @@ func (j *job) runTask(ctx context.Context, index uint32, request *wire.BackupTas
 }
 
 func (j *job) setProgress(index uint32, fraction float64) {
-	progress := int64(fraction * progressScale)
-	j.progressSum.Add(progress - j.partitionProgress[index])
-	j.partitionProgress[index] = progress
+	tableLayout := j.table.GetLayout()
+	j.progressByIndex.Store(index, math.Ldexp(fraction, -tableLayout.GetDepth(index))/float64(tableLayout.CountRoots()))
 }
 
-// visitPartitions runs visit for every partition, a few at a time for the primaries of each node, until one fails.
-func (j *job) visitPartitions(ctx context.Context, visit func(ctx context.Context, index uint32) error) error {
+// visitPartitions runs visit for each index of values, a few at a time for the primaries of each node, until one fails.
+func visitPartitions[T any](ctx context.Context, j *job, values map[uint32]T, visit func(context.Context, uint32, T) error) error {
 	indexesByNode := map[id.Node][]uint32{}
+	indexes := slices.Sorted(maps.Keys(values))
 	j.service.config.ReadRouting(func(table *routing.Table) {
-		for index := range j.table.GetLayout().IterateLeaves() {
+		for _, index := range indexes {
 			route, _ := table.GetRoute(id.MakePartition(id.Table(j.table.Id), index))
 			indexesByNode[route.Primary] = append(indexesByNode[route.Primary], index)
 		}
@@ -326,7 +326,7 @@ func (j *job) visitPartitions(ctx context.Context, visit func(ctx context.Contex
 		for range min(len(indexes), tasksPerNode) {
 			group.Go(func() (err error) {
 				for next := takenCount.Add(1); err == nil && next <= int64(len(indexes)); next = takenCount.Add(1) {
-					err = visit(ctx, indexes[next-1])
+					err = visit(ctx, indexes[next-1], values[indexes[next-1]])
 				}
 				return err
 			})

@@ -1,7 +1,7 @@
 // Package backupserver creates, verifies and restores backups on a node. docs/internals/backup.md has the design.
 //
-// The primary of a table's partition 0 is its coordinator: it stores the jobs and the schedule in that partition, and
-// sends tasks to the primaries of all partitions. A task keeps no state on its node, and may be repeated on any primary.
+// "Partition 0" stands for a table's leaf with hash 0. Its primary is the coordinator: it stores the jobs and the schedule
+// there, and sends tasks to the primaries of all leaves. A task keeps no state on its node, and may be repeated on any primary.
 package backupserver
 
 import (
@@ -68,7 +68,7 @@ type Service struct {
 	requestSlots    *semaphore.Weighted
 	transferLimiter *transferLimiter
 	bufferPool      sync.Pool
-	// schedulers maps an id.Table to its *scheduler.
+	// schedulers maps an id.Partition to its *scheduler.
 	schedulers sync.Map
 	// restoringPartitions has the id.Partition of each running restore task.
 	restoringPartitions sync.Map

@@ -1,6 +1,7 @@
 package backupserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,17 +28,14 @@ type task struct {
 	directory  repository.Directory
 }
 
-// sendTask runs request on the primary of a partition.
-func (s *Service) sendTask(
-	ctx context.Context, tableName string, index uint32, request *wire.BackupTask,
-) (*wire.BackupTaskResult, error) {
+// sendTask runs request on the primary of the leaf with the first hash of its partition, which is 0 by default.
+func (s *Service) sendTask(ctx context.Context, tableName string, request *wire.BackupTask) (*wire.BackupTaskResult, error) {
 	sender, err := s.config.GetClient()
 	if err != nil {
 		return nil, err
 	}
-	body, err := sender.InvokePartition(ctx, routing.ResolveTableName(tableName), index, taskMethod, mustMarshal(request))
-	// The node is overloaded, or the client still has an earlier, smaller table with the name. The task of partition 0 corrects that.
-	if errors.Is(err, client.ErrResourceExhausted) || errors.Is(err, client.ErrInvalidArgument) && index > 0 {
+	body, err := sender.InvokePartition(ctx, routing.ResolveTableName(tableName), request.GetPartitionIndex(), taskMethod, mustMarshal(request))
+	if errors.Is(err, client.ErrResourceExhausted) {
 		return nil, repository.NewError(client.ErrUnavailable, "%v", err)
 	} else if err != nil {
 		return nil, err
@@ -78,7 +76,7 @@ func (t *task) executeRequest(ctx context.Context) (err error) {
 		return fmt.Errorf("table %q has the ID %010x, expected %010x", t.table.Name, t.table.Id, request.TableId)
 	}
 	if request.Type == wire.BackupTask_TYPE_CONTROL || request.Type == wire.BackupTask_TYPE_SWAP_CONTROL {
-		stored, found := t.service.schedulers.Load(t.partitionID.GetTable())
+		stored, found := t.service.schedulers.Load(t.partitionID)
 		switch {
 		case !found:
 			err = partition.ErrPrimaryStopped
@@ -96,14 +94,20 @@ func (t *task) executeRequest(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	t.directory = t.repository.GetPartitionDirectory(t.backupID.Table, t.partitionID.GetIndex())
-	switch request.Type {
-	case wire.BackupTask_TYPE_PREPARE, wire.BackupTask_TYPE_CUT:
+	ownIndex := t.partitionID.GetIndex()
+	index := *cmp.Or(request.PartitionIndex, &ownIndex)
+	t.directory = t.repository.GetPartitionDirectory(t.backupID.Table, index)
+	switch t.result.IsSplit = t.table.GetLayout().IsAncestor(index, ownIndex); {
+	case request.Type == wire.BackupTask_TYPE_RELEASE:
+		return t.releasePartition(ctx, index == ownIndex)
+	case request.Type == wire.BackupTask_TYPE_RESTORE && (index == ownIndex || t.result.IsSplit):
+		return t.restorePartition(ctx) // A table that is being restored has no split.
+	case t.result.IsSplit:
+		return nil
+	case index != ownIndex:
+		return fmt.Errorf("its range belongs to partition %d, whose split is unknown or lost", ownIndex)
+	case request.Type == wire.BackupTask_TYPE_PREPARE, request.Type == wire.BackupTask_TYPE_CUT:
 		return t.uploadPartition(ctx)
-	case wire.BackupTask_TYPE_RELEASE:
-		return t.releasePartition(ctx)
-	case wire.BackupTask_TYPE_RESTORE:
-		return t.restorePartition(ctx)
 	default:
 		return repository.NewError(client.ErrInvalidArgument, "backup task type %d is unknown", request.Type)
 	}

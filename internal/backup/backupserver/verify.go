@@ -91,9 +91,9 @@ func (v *verification) listPartitions(ctx context.Context, table id.Table) error
 		return err
 	}
 	first := int(v.page.PartitionIndex)
-	for index := first; index < min(first+partitionsPerGroup, len(manifest.Partitions)); index++ {
+	for position := first; position < min(first+partitionsPerGroup, len(manifest.Partitions)); position++ {
 		v.addPage(&wire.VerificationPage{
-			BackupId: v.page.BackupId, PartitionIndex: uint32(index), Objects: manifest.Partitions[index].Objects,
+			BackupId: v.page.BackupId, PartitionIndex: repository.GetLeafIndex(manifest, position), Objects: manifest.Partitions[position].Objects,
 		})
 	}
 	return nil

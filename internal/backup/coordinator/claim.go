@@ -56,9 +56,9 @@ func hasToken(control *wire.BackupControl, token, sequence uint64) bool {
 }
 
 // DiscardCopiedTokens takes wire.Configuration.SuspectedNumber. A partition that has started from copied files continues no
-// chain, and takes none over by a job that it has inherited.
+// chain, and takes none over by a job that it has inherited. A child has the number 0 until it is copied itself.
 func DiscardCopiedTokens(control *wire.BackupControl, suspectedNumber uint64) {
-	if control.SuspectedNumber != suspectedNumber {
+	if suspectedNumber != 0 && control.SuspectedNumber != suspectedNumber {
 		control.SuspectedNumber, control.Tokens = suspectedNumber, nil
 		for _, record := range ListJobs(control) {
 			record.Full = false

@@ -36,8 +36,8 @@ func ComputePosition(object *wire.ObjectReference) float64 {
 	return float64(xxh3.Hash(object.Checksum)>>(64-mantissaBits)) / (1 << mantissaBits)
 }
 
-// findPosition returns the position that all partitions have reached.
-func findPosition(manifest *wire.BackupManifest) float64 {
+// FindPosition returns the position that all partitions have reached.
+func FindPosition(manifest *wire.BackupManifest) float64 {
 	position := 1.0
 	for _, backedUp := range manifest.Partitions {
 		position = min(position, backedUp.VerifiedFraction)
@@ -47,7 +47,7 @@ func findPosition(manifest *wire.BackupManifest) float64 {
 
 // GetVerifiedAge returns the age since which every object of manifest has been read and found intact, or 0.
 func GetVerifiedAge(manifest *wire.BackupManifest) int64 {
-	pass, position := manifest.Verification, findPosition(manifest)
+	pass, position := manifest.Verification, FindPosition(manifest)
 	if index := int(position * segmentCount); index < len(pass.GetSegmentAges()) {
 		return pass.SegmentAges[index]
 	} else if position == 1 {
@@ -64,7 +64,7 @@ func PlanScrub(manifest *wire.BackupManifest, record *wire.BackupJobRecord, star
 			manifest.Verification.VerifiedAge = 0
 		}
 	}
-	pass, position := manifest.Verification, findPosition(manifest)
+	pass, position := manifest.Verification, FindPosition(manifest)
 	if pass.BackupId == record.Job.BackupId && pass.TargetPosition != 0 {
 		return
 	}
@@ -130,7 +130,7 @@ func startPass(manifest *wire.BackupManifest, segmentAges []int64) {
 // reach next, and whether the share ends at that one.
 func AdvanceScrub(manifest *wire.BackupManifest) (target float64, isLast bool) {
 	pass := manifest.Verification
-	if pass.TargetPosition > 1 && findPosition(manifest) == 1 {
+	if pass.TargetPosition > 1 && FindPosition(manifest) == 1 {
 		startPass(manifest, pass.SegmentAges[segmentCount:])
 		pass.TargetPosition--
 	}

@@ -1,9 +1,11 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -138,6 +140,25 @@ func FindClusterVersion(manifest *wire.BackupManifest) id.ClusterVersion {
 // FormatManifestID returns the BackupId to store in a manifest.
 func FormatManifestID(backupID BackupID) string { return backupID.String() + version4Suffix }
 
+// GetLeafIndex returns the index of manifest.Partitions[position].
+func GetLeafIndex(manifest *wire.BackupManifest, position int) uint32 {
+	if len(manifest.LeafIndexes) == 0 {
+		return uint32(position)
+	}
+	return manifest.LeafIndexes[position]
+}
+
+// IteratePartitions yields the partitions of manifest, which may be nil, with their indexes.
+func IteratePartitions(manifest *wire.BackupManifest) iter.Seq2[uint32, *wire.PartitionBackup] {
+	return func(yield func(uint32, *wire.PartitionBackup) bool) {
+		for position, backedUp := range manifest.GetPartitions() {
+			if !yield(GetLeafIndex(manifest, position), backedUp) {
+				return
+			}
+		}
+	}
+}
+
 // ReadBackup returns the summary and the manifest of a backup.
 func (r *Repository) ReadBackup(ctx context.Context, backupID BackupID) (*wire.BackupSummary, *wire.BackupManifest, error) {
 	summary, err := r.ReadSummary(ctx, backupID)
@@ -149,7 +170,8 @@ func (r *Repository) ReadBackup(ctx context.Context, backupID BackupID) (*wire.B
 		return summary, nil, err
 	}
 	manifest.BackupId = strings.TrimSuffix(manifest.BackupId, version4Suffix)
-	if manifest.BackupId != summary.Backup.Id || len(manifest.Partitions) != int(summary.Backup.PartitionCount) {
+	if count := len(manifest.Partitions); manifest.BackupId != summary.Backup.Id || count != int(summary.Backup.PartitionCount) ||
+		count != cmp.Or(len(manifest.LeafIndexes), count) {
 		return summary, nil, newDamageError(summaryDirectory+summary.Backup.Id, errors.New("it does not match its manifest"))
 	}
 	return summary, manifest, nil

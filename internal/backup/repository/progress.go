@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"path"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -44,5 +45,10 @@ func (r *Repository) DeleteDirectory(ctx context.Context, last BackupID, name st
 	if err := r.deleteObject(ctx, fmt.Sprintf("progress/%010x/%s", uint64(last.Table), name)); err != nil {
 		return err
 	}
-	return r.getDirectory(last.Table, name).DeleteUnreferenced(ctx, last.Sequence, nil)
+	directory := r.getDirectory(last.Table, name)
+	err := directory.DeleteUnreferenced(ctx, last.Sequence, nil)
+	if err == nil && r.directory != "" {
+		_ = r.deleteObject(ctx, path.Clean(directory.prefix)) // It fails if later objects remain.
+	}
+	return err
 }

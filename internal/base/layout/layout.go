@@ -7,9 +7,6 @@
 package layout
 
 import (
-	"iter"
-	"math"
-
 	"github.com/zeebo/xxh3"
 )
 
@@ -38,29 +35,3 @@ func (l Layout) FindHash(hash uint64) uint32 {
 
 // FindKey returns the index of the leaf that holds partitionKey.
 func (l Layout) FindKey(partitionKey string) uint32 { return l.FindHash(HashKey(partitionKey)) }
-
-// HasLeaf reports whether index is that of a leaf.
-func (l Layout) HasLeaf(index uint32) bool { return index < l.rootCount }
-
-// CountLeaves returns the number of leaves.
-func (l Layout) CountLeaves() int { return int(l.rootCount) }
-
-// GetIndexLimit returns the length of a slice that has an element for the index of each partition.
-func (l Layout) GetIndexLimit() int { return int(l.rootCount) }
-
-// IterateLeaves yields the indexes of the leaves in the order of their ranges.
-func (l Layout) IterateLeaves() iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for index := range l.rootCount {
-			if !yield(index) {
-				return
-			}
-		}
-	}
-}
-
-// FindNextLeaf returns the leaf whose range follows that of the partition with the given index.
-func (l Layout) FindNextLeaf(index uint32) (nextIndex uint32, exists bool) {
-	last := l.GetRange(index).Last
-	return l.FindHash(last + 1), last != math.MaxUint64
-}

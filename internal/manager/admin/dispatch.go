@@ -67,6 +67,8 @@ func (dp *Dispatcher) startHandler(call *Call, invocation *wire.Invocation) {
 		invokeHandler(call, body, dp.tableHandler.handleUpdateTable)
 	case "FinishRestore":
 		invokeHandler(call, body, dp.tableHandler.finishRestore)
+	case "HoldSplits":
+		invokeHandler(call, body, dp.splitHandler.handleHoldSplits)
 	case "DropTable":
 		invokeHandler(call, body, dp.tableHandler.handleDropTable)
 	case "ListNodes":

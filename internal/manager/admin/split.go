@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/split"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -89,4 +90,10 @@ func (sh *SplitHandler) maybeRespond(call *Call, t *view.Table, response encodab
 	case isComplete || sh.term.Now >= call.startTime+splitCallDuration:
 		call.finishCall(&wire.Response{Body: encodeResult(response)})
 	}
+}
+
+// handleHoldSplits serves the node that runs a backup of the table.
+func (sh *SplitHandler) handleHoldSplits(call *Call, hold *wire.SplitHold) {
+	sh.planner.HoldSplits(id.Table(hold.TableId))
+	call.respondWithResult(hold)
 }

@@ -27,6 +27,8 @@ const (
 	minBytes = 1 << 20
 	// requestLifetime is the time for which an operator's call starts splits.
 	requestLifetime = 3 * time.Second
+	// holdLifetime is the time for which a call of HoldSplits delays splits. The backup repeats it each second.
+	holdLifetime = 3 * time.Second
 	// maxReportedCount bounds the blockers of a response, and the warnings of the status.
 	maxReportedCount = 10
 	// warningFailureCount is the number of failed runs after which the status names a partition.
@@ -68,6 +70,8 @@ type Planner struct {
 	// requests holds the end of each requested partition's requestLifetime.
 	requests map[id.Partition]time.Duration
 	growths  map[id.Table]growth
+	// holds has the end of each table's holdLifetime.
+	holds map[id.Table]time.Duration
 }
 
 // growth is a request to split every partition of a table whose index is below indexLimit.
@@ -81,7 +85,7 @@ func NewPlanner(
 ) *Planner {
 	return &Planner{
 		term: term, nodes: nodeSet, tables: tables, repairQueue: repairQueue, splitter: splitter,
-		requests: map[id.Partition]time.Duration{}, growths: map[id.Table]growth{},
+		requests: map[id.Partition]time.Duration{}, growths: map[id.Table]growth{}, holds: map[id.Table]time.Duration{},
 	}
 }
 
@@ -136,6 +140,8 @@ func (pl *Planner) findDelay(p *view.Partition) string {
 		return "the last try has failed: " + failed.cause
 	case pl.term.IsOutdated || pl.term.IsRebuildStarting() || p.Table.HasSplitEvidence || slices.ContainsFunc(p.Voters, isUninspected):
 		return "the manager is reading the nodes' replicas"
+	case pl.term.Now < pl.holds[p.ID.GetTable()]:
+		return "a backup is catching up with the earlier splits of its table"
 	case p.HasLearner() || len(p.Voters) != int(p.Table.Info.ReplicaCount):
 		return "its replicas are changing"
 	case p.PendingNumber != 0 || !pl.nodes.HasPrimary(p) || p.Sequence > pl.term.Commands.AppliedSequence || p.HasOutdatedSettings() ||
@@ -165,6 +171,7 @@ func (pl *Planner) StartSplits() {
 	pl.splitter.forgetFailures()
 	maps.DeleteFunc(pl.requests, func(_ id.Partition, expiry time.Duration) bool { return pl.term.Now >= expiry })
 	maps.DeleteFunc(pl.growths, func(_ id.Table, g growth) bool { return pl.term.Now >= g.expiry })
+	maps.DeleteFunc(pl.holds, func(_ id.Table, expiry time.Duration) bool { return pl.term.Now >= expiry })
 	for _, partition := range slices.Sorted(maps.Keys(pl.requests)) {
 		pl.maybeStart(pl.tables.FindPartition(partition), requested)
 	}
@@ -215,6 +222,9 @@ func (pl *Planner) ListWarnings() (warnings []string) {
 	}
 	return warnings
 }
+
+// HoldSplits lets a backup end although its table keeps growing. The splits that have begun continue.
+func (pl *Planner) HoldSplits(table id.Table) { pl.holds[table] = pl.term.Now + holdLifetime }
 
 // RequestPartition asks for the split of p. It returns what that waits for, or "". After an error, nothing has changed.
 func (pl *Planner) RequestPartition(p *view.Partition) (delay string, _ error) {

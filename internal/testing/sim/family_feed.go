@@ -29,6 +29,7 @@ var _ = registerFamily(family{name: "feed", setUp: setUpFeed, faults: []fault{
 	{"consumer stopped", 2, injectWithFeed(func(w *world) {
 		getState[feedOracle](w).outageEnds[chooseValue(w.random, subscriptionNames...)] = w.now + w.drawDelay(15*time.Second)
 	})},
+	{"key of a subscribed table purged", 2, func(i *injector) bool { return getState[feedOracle](i.world).isEnabled && injectPurge(i) }},
 	{"feed retention changed", 1, injectWithFeed(func(w *world) {
 		settings := &keelsonv1.TableSettings{FeedRetention: durationpb.New(chooseValue(w.random, 2*time.Second, time.Hour, time.Hour))}
 		updateFeed(w, &keelsonv1.UpdateTableRequest{Settings: settings, Fields: []string{"feed_retention"}})

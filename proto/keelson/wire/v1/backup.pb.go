@@ -551,11 +551,14 @@ func (x *BackupPredecessor) GetIsTakenOver() bool {
 
 // BackupManifest lists the partitions of a complete backup, or the progress of a running one.
 type BackupManifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BackupId      string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	Settings      *v1.TableSettings      `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Partitions    []*PartitionBackup     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Verification  *VerificationPass      `protobuf:"bytes,4,opt,name=verification,proto3" json:"verification,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	BackupId     string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	Settings     *v1.TableSettings      `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Partitions   []*PartitionBackup     `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Verification *VerificationPass      `protobuf:"bytes,4,opt,name=verification,proto3" json:"verification,omitempty"`
+	// The index of each of partitions, and the number with which the table was created. Both are stored only if it is split.
+	LeafIndexes   []uint32 `protobuf:"varint,5,rep,packed,name=leaf_indexes,json=leafIndexes,proto3" json:"leaf_indexes,omitempty"`
+	RootCount     uint32   `protobuf:"varint,6,opt,name=root_count,json=rootCount,proto3" json:"root_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +619,20 @@ func (x *BackupManifest) GetVerification() *VerificationPass {
 		return x.Verification
 	}
 	return nil
+}
+
+func (x *BackupManifest) GetLeafIndexes() []uint32 {
+	if x != nil {
+		return x.LeafIndexes
+	}
+	return nil
+}
+
+func (x *BackupManifest) GetRootCount() uint32 {
+	if x != nil {
+		return x.RootCount
+	}
+	return 0
 }
 
 // VerificationPass is the state of the scrub: the reading of all inherited objects, by consecutive backups. Ages are of partition 0.
@@ -1689,11 +1706,9 @@ type BackupTask struct {
 	AdminMethod    string           `protobuf:"bytes,11,opt,name=admin_method,json=adminMethod,proto3" json:"admin_method,omitempty"`
 	AdminBody      []byte           `protobuf:"bytes,12,opt,name=admin_body,json=adminBody,proto3" json:"admin_body,omitempty"`
 	// The task verifies the inherited objects whose position is below this.
-	TargetFraction float64 `protobuf:"fixed64,13,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
-	// RELEASE: the tables whose objects are to be deleted.
-	ExpiredPredecessors []*BackupPredecessor `protobuf:"bytes,14,rep,name=expired_predecessors,json=expiredPredecessors,proto3" json:"expired_predecessors,omitempty"`
-	ExpectedControl     *BackupControl       `protobuf:"bytes,15,opt,name=expected_control,json=expectedControl,proto3" json:"expected_control,omitempty"`
-	NewControl          *BackupControl       `protobuf:"bytes,16,opt,name=new_control,json=newControl,proto3" json:"new_control,omitempty"`
+	TargetFraction  float64        `protobuf:"fixed64,13,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
+	ExpectedControl *BackupControl `protobuf:"bytes,15,opt,name=expected_control,json=expectedControl,proto3" json:"expected_control,omitempty"`
+	NewControl      *BackupControl `protobuf:"bytes,16,opt,name=new_control,json=newControl,proto3" json:"new_control,omitempty"`
 	// CONTROL: BackupCall.hash, or 0.
 	CallHash uint64 `protobuf:"fixed64,17,opt,name=call_hash,json=callHash,proto3" json:"call_hash,omitempty"`
 	// PREPARE and CUT: an unreadable object is reported instead of replaced.
@@ -1704,9 +1719,13 @@ type BackupTask struct {
 	PrecedingSequence uint64 `protobuf:"varint,20,opt,name=preceding_sequence,json=precedingSequence,proto3" json:"preceding_sequence,omitempty"`
 	// RELEASE: the ObjectList of each backup that has just expired, oldest first. If it is empty, or the first has another
 	// base than oldest, the task lists its directory.
-	ExpiredLists  []*ObjectReference `protobuf:"bytes,21,rep,name=expired_lists,json=expiredLists,proto3" json:"expired_lists,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpiredLists []*ObjectReference `protobuf:"bytes,21,rep,name=expired_lists,json=expiredLists,proto3" json:"expired_lists,omitempty"`
+	// The task reaches the leaf with the first hash of this partition. Release 0.4.0 does not set it.
+	PartitionIndex *uint32 `protobuf:"varint,22,opt,name=partition_index,json=partitionIndex,proto3,oneof" json:"partition_index,omitempty"`
+	// RELEASE: the directories that no kept backup lists.
+	ExpiredDirectories []*ExpiredDirectory `protobuf:"bytes,23,rep,name=expired_directories,json=expiredDirectories,proto3" json:"expired_directories,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BackupTask) Reset() {
@@ -1830,13 +1849,6 @@ func (x *BackupTask) GetTargetFraction() float64 {
 	return 0
 }
 
-func (x *BackupTask) GetExpiredPredecessors() []*BackupPredecessor {
-	if x != nil {
-		return x.ExpiredPredecessors
-	}
-	return nil
-}
-
 func (x *BackupTask) GetExpectedControl() *BackupControl {
 	if x != nil {
 		return x.ExpectedControl
@@ -1886,6 +1898,81 @@ func (x *BackupTask) GetExpiredLists() []*ObjectReference {
 	return nil
 }
 
+func (x *BackupTask) GetPartitionIndex() uint32 {
+	if x != nil && x.PartitionIndex != nil {
+		return *x.PartitionIndex
+	}
+	return 0
+}
+
+func (x *BackupTask) GetExpiredDirectories() []*ExpiredDirectory {
+	if x != nil {
+		return x.ExpiredDirectories
+	}
+	return nil
+}
+
+// ExpiredDirectory names the objects up to last_sequence in the directory of a partition.
+type ExpiredDirectory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TableId       uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	LastSequence  uint64                 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiredDirectory) Reset() {
+	*x = ExpiredDirectory{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiredDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiredDirectory) ProtoMessage() {}
+
+func (x *ExpiredDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiredDirectory.ProtoReflect.Descriptor instead.
+func (*ExpiredDirectory) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ExpiredDirectory) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *ExpiredDirectory) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *ExpiredDirectory) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type BackupTaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A client.Code, or empty after a success.
@@ -1903,14 +1990,16 @@ type BackupTaskResult struct {
 	// The error of an object that the task has not replaced because of reports_unreadable.
 	UnreadableError string `protobuf:"bytes,10,opt,name=unreadable_error,json=unreadableError,proto3" json:"unreadable_error,omitempty"`
 	// CUT: the size of the partition's objects above preceding_sequence.
-	AddedBytes    uint64 `protobuf:"varint,11,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	AddedBytes uint64 `protobuf:"varint,11,opt,name=added_bytes,json=addedBytes,proto3" json:"added_bytes,omitempty"`
+	// PREPARE and CUT: the partition is split, and the task has done nothing.
+	IsSplit       bool `protobuf:"varint,12,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupTaskResult) Reset() {
 	*x = BackupTaskResult{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2011,7 @@ func (x *BackupTaskResult) String() string {
 func (*BackupTaskResult) ProtoMessage() {}
 
 func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[18]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2024,7 @@ func (x *BackupTaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupTaskResult.ProtoReflect.Descriptor instead.
 func (*BackupTaskResult) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{18}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackupTaskResult) GetErrorCode() string {
@@ -2008,6 +2097,13 @@ func (x *BackupTaskResult) GetAddedBytes() uint64 {
 	return 0
 }
 
+func (x *BackupTaskResult) GetIsSplit() bool {
+	if x != nil {
+		return x.IsSplit
+	}
+	return false
+}
+
 // VerificationPage is a page token of VerifyBackup.
 type VerificationPage struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2024,7 +2120,7 @@ type VerificationPage struct {
 
 func (x *VerificationPage) Reset() {
 	*x = VerificationPage{}
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2132,7 @@ func (x *VerificationPage) String() string {
 func (*VerificationPage) ProtoMessage() {}
 
 func (x *VerificationPage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_backup_proto_msgTypes[19]
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2145,7 @@ func (x *VerificationPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationPage.ProtoReflect.Descriptor instead.
 func (*VerificationPage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{19}
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerificationPage) GetBackupId() string {
@@ -2083,6 +2179,51 @@ func (x *VerificationPage) GetObjects() *ObjectReference {
 func (x *VerificationPage) GetVerifiedCount() uint32 {
 	if x != nil {
 		return x.VerifiedCount
+	}
+	return 0
+}
+
+// SplitHold is the body of the manager's method "HoldSplits", after which no split of the table starts for a few seconds.
+type SplitHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TableId       uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitHold) Reset() {
+	*x = SplitHold{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitHold) ProtoMessage() {}
+
+func (x *SplitHold) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitHold.ProtoReflect.Descriptor instead.
+func (*SplitHold) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SplitHold) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
 	}
 	return 0
 }
@@ -2136,14 +2277,17 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x11protected_seconds\x18\x06 \x01(\x04R\x10protectedSeconds\x12\x1d\n" +
 	"\n" +
 	"is_dropped\x18\a \x01(\bR\tisDropped\x12\"\n" +
-	"\ris_taken_over\x18\b \x01(\bR\visTakenOverJ\x04\b\x05\x10\x06\"\xed\x01\n" +
+	"\ris_taken_over\x18\b \x01(\bR\visTakenOverJ\x04\b\x05\x10\x06\"\xaf\x02\n" +
 	"\x0eBackupManifest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12@\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\v2 .keelson.wire.v1.PartitionBackupR\n" +
 	"partitions\x12E\n" +
-	"\fverification\x18\x04 \x01(\v2!.keelson.wire.v1.VerificationPassR\fverification\"\xfb\x01\n" +
+	"\fverification\x18\x04 \x01(\v2!.keelson.wire.v1.VerificationPassR\fverification\x12!\n" +
+	"\fleaf_indexes\x18\x05 \x03(\rR\vleafIndexes\x12\x1d\n" +
+	"\n" +
+	"root_count\x18\x06 \x01(\rR\trootCount\"\xfb\x01\n" +
 	"\x10VerificationPass\x12\x1b\n" +
 	"\tstart_age\x18\x01 \x01(\x03R\bstartAge\x12!\n" +
 	"\fverified_age\x18\x02 \x01(\x03R\vverifiedAge\x12\x1b\n" +
@@ -2248,7 +2392,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0eclock_revision\x18\x14 \x01(\x04H\x00R\rclockRevision\x88\x01\x01\x12'\n" +
 	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStepB\x11\n" +
 	"\x0f_clock_revisionJ\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
-	"\"\xf6\b\n" +
+	"\"\xbb\t\n" +
 	"\n" +
 	"BackupTask\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.BackupTask.TypeR\x04type\x12\x19\n" +
@@ -2266,8 +2410,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\fadmin_method\x18\v \x01(\tR\vadminMethod\x12\x1d\n" +
 	"\n" +
 	"admin_body\x18\f \x01(\fR\tadminBody\x12'\n" +
-	"\x0ftarget_fraction\x18\r \x01(\x01R\x0etargetFraction\x12U\n" +
-	"\x14expired_predecessors\x18\x0e \x03(\v2\".keelson.wire.v1.BackupPredecessorR\x13expiredPredecessors\x12I\n" +
+	"\x0ftarget_fraction\x18\r \x01(\x01R\x0etargetFraction\x12I\n" +
 	"\x10expected_control\x18\x0f \x01(\v2\x1e.keelson.wire.v1.BackupControlR\x0fexpectedControl\x12?\n" +
 	"\vnew_control\x18\x10 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\n" +
 	"newControl\x12\x1b\n" +
@@ -2276,7 +2419,9 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\fmax_base_age\x18\x13 \x01(\x03R\n" +
 	"maxBaseAge\x12-\n" +
 	"\x12preceding_sequence\x18\x14 \x01(\x04R\x11precedingSequence\x12E\n" +
-	"\rexpired_lists\x18\x15 \x03(\v2 .keelson.wire.v1.ObjectReferenceR\fexpiredLists\"\x89\x01\n" +
+	"\rexpired_lists\x18\x15 \x03(\v2 .keelson.wire.v1.ObjectReferenceR\fexpiredLists\x12,\n" +
+	"\x0fpartition_index\x18\x16 \x01(\rH\x00R\x0epartitionIndex\x88\x01\x01\x12R\n" +
+	"\x13expired_directories\x18\x17 \x03(\v2!.keelson.wire.v1.ExpiredDirectoryR\x12expiredDirectories\"\x89\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_PREPARE\x10\x01\x12\f\n" +
@@ -2284,7 +2429,12 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\fTYPE_RELEASE\x10\x03\x12\x10\n" +
 	"\fTYPE_RESTORE\x10\x04\x12\x10\n" +
 	"\fTYPE_CONTROL\x10\x05\x12\x15\n" +
-	"\x11TYPE_SWAP_CONTROL\x10\x06\"\xa8\x03\n" +
+	"\x11TYPE_SWAP_CONTROL\x10\x06B\x12\n" +
+	"\x10_partition_indexJ\x04\b\x0e\x10\x0f\"f\n" +
+	"\x10ExpiredDirectory\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableId\x12#\n" +
+	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\xc3\x03\n" +
 	"\x10BackupTaskResult\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12\x14\n" +
@@ -2299,13 +2449,16 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x10unreadable_error\x18\n" +
 	" \x01(\tR\x0funreadableError\x12\x1f\n" +
 	"\vadded_bytes\x18\v \x01(\x04R\n" +
-	"addedBytesJ\x04\b\b\x10\t\"\xf9\x01\n" +
+	"addedBytes\x12\x19\n" +
+	"\bis_split\x18\f \x01(\bR\aisSplitJ\x04\b\b\x10\t\"\xf9\x01\n" +
 	"\x10VerificationPage\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12<\n" +
 	"\bmanifest\x18\x03 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\bmanifest\x12:\n" +
 	"\aobjects\x18\x04 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\aobjects\x12%\n" +
-	"\x0everified_count\x18\x05 \x01(\rR\rverifiedCountB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x0everified_count\x18\x05 \x01(\rR\rverifiedCount\"&\n" +
+	"\tSplitHold\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableIdB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_backup_proto_rawDescOnce sync.Once
@@ -2320,7 +2473,7 @@ func file_keelson_wire_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(BackupTask_Type)(0),                // 0: keelson.wire.v1.BackupTask.Type
 	(*RepositoryHeader)(nil),            // 1: keelson.wire.v1.RepositoryHeader
@@ -2341,20 +2494,22 @@ var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(*BackupJobRecord)(nil),             // 16: keelson.wire.v1.BackupJobRecord
 	(*BackupControlState)(nil),          // 17: keelson.wire.v1.BackupControlState
 	(*BackupTask)(nil),                  // 18: keelson.wire.v1.BackupTask
-	(*BackupTaskResult)(nil),            // 19: keelson.wire.v1.BackupTaskResult
-	(*VerificationPage)(nil),            // 20: keelson.wire.v1.VerificationPage
-	(*v1.Backup)(nil),                   // 21: keelson.v1.Backup
-	(*v1.TableSettings)(nil),            // 22: keelson.v1.TableSettings
-	(*v1.SetBackupScheduleRequest)(nil), // 23: keelson.v1.SetBackupScheduleRequest
-	(*v1.BackupJob)(nil),                // 24: keelson.v1.BackupJob
-	(*v1.BackupLocation)(nil),           // 25: keelson.v1.BackupLocation
+	(*ExpiredDirectory)(nil),            // 19: keelson.wire.v1.ExpiredDirectory
+	(*BackupTaskResult)(nil),            // 20: keelson.wire.v1.BackupTaskResult
+	(*VerificationPage)(nil),            // 21: keelson.wire.v1.VerificationPage
+	(*SplitHold)(nil),                   // 22: keelson.wire.v1.SplitHold
+	(*v1.Backup)(nil),                   // 23: keelson.v1.Backup
+	(*v1.TableSettings)(nil),            // 24: keelson.v1.TableSettings
+	(*v1.SetBackupScheduleRequest)(nil), // 25: keelson.v1.SetBackupScheduleRequest
+	(*v1.BackupJob)(nil),                // 26: keelson.v1.BackupJob
+	(*v1.BackupLocation)(nil),           // 27: keelson.v1.BackupLocation
 }
 var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
-	21, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
+	23, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
 	2,  // 1: keelson.wire.v1.BackupSummary.manifest:type_name -> keelson.wire.v1.ObjectReference
 	5,  // 2: keelson.wire.v1.BackupSummary.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
 	5,  // 3: keelson.wire.v1.BackupClaim.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	22, // 4: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
+	24, // 4: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
 	8,  // 5: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
 	7,  // 6: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
 	2,  // 7: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
@@ -2366,25 +2521,25 @@ var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
 	2,  // 13: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
 	2,  // 14: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
 	10, // 15: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
-	23, // 16: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
+	25, // 16: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
 	16, // 17: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
 	15, // 18: keelson.wire.v1.BackupControl.tokens:type_name -> keelson.wire.v1.BackupToken
 	14, // 19: keelson.wire.v1.BackupControl.calls:type_name -> keelson.wire.v1.BackupCall
 	16, // 20: keelson.wire.v1.BackupControl.queued_job:type_name -> keelson.wire.v1.BackupJobRecord
-	24, // 21: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
-	25, // 22: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
+	26, // 21: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
+	27, // 22: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
 	2,  // 23: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
 	3,  // 24: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
 	13, // 25: keelson.wire.v1.BackupControlState.control:type_name -> keelson.wire.v1.BackupControl
-	22, // 26: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
+	24, // 26: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
 	0,  // 27: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
-	25, // 28: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
+	27, // 28: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
 	8,  // 29: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
 	8,  // 30: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
-	5,  // 31: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	13, // 32: keelson.wire.v1.BackupTask.expected_control:type_name -> keelson.wire.v1.BackupControl
-	13, // 33: keelson.wire.v1.BackupTask.new_control:type_name -> keelson.wire.v1.BackupControl
-	2,  // 34: keelson.wire.v1.BackupTask.expired_lists:type_name -> keelson.wire.v1.ObjectReference
+	13, // 31: keelson.wire.v1.BackupTask.expected_control:type_name -> keelson.wire.v1.BackupControl
+	13, // 32: keelson.wire.v1.BackupTask.new_control:type_name -> keelson.wire.v1.BackupControl
+	2,  // 33: keelson.wire.v1.BackupTask.expired_lists:type_name -> keelson.wire.v1.ObjectReference
+	19, // 34: keelson.wire.v1.BackupTask.expired_directories:type_name -> keelson.wire.v1.ExpiredDirectory
 	8,  // 35: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
 	17, // 36: keelson.wire.v1.BackupTaskResult.control_state:type_name -> keelson.wire.v1.BackupControlState
 	2,  // 37: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
@@ -2404,13 +2559,14 @@ func file_keelson_wire_v1_backup_proto_init() {
 	file_keelson_wire_v1_backup_proto_msgTypes[2].OneofWrappers = []any{}
 	file_keelson_wire_v1_backup_proto_msgTypes[15].OneofWrappers = []any{}
 	file_keelson_wire_v1_backup_proto_msgTypes[16].OneofWrappers = []any{}
+	file_keelson_wire_v1_backup_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_backup_proto_rawDesc), len(file_keelson_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
