@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/split"
@@ -56,6 +57,10 @@ func (sr *SplitResolver) AddResponse(n *view.Node, response *wire.ReplicaRespons
 	}
 	if isSplit && (response.Tombstone || response.Quarantine != nil || response.ReplicaId == 0) {
 		if parent := t.Parents[index]; parent != nil {
+			if slices.ContainsFunc(parent.Replicas, func(r view.ParentReplica) bool { return r.Node == n.ID && uint64(r.Replica) != response.ReplicaId }) {
+				// The response can be older than that replica.
+				n.Inventory.NextTime = min(n.Inventory.NextTime, sr.term.Now+time.Second)
+			}
 			parent.RemoveReplica(n.ID)
 		}
 		if !isRebuilding {

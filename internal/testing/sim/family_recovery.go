@@ -136,10 +136,16 @@ func forceRecoveryFromQuarantine(i *injector) bool {
 // recoverStuckPartitions acts only where the world explains the loss of the quorum, so that it hides no other failure.
 func (o *recoveryOperator) recoverStuckPartitions() {
 	w := o.world
+	isStuck := func(record *partitionRecord) bool {
+		return record.forks.isRecoveryRequested || w.hasQuarantinedVoter(record) || o.isEnabled && w.hasLostQuorum(record)
+	}
 	for _, record := range w.oracle.partitions {
-		if record.forks.isRecoveryRequested || w.hasQuarantinedVoter(record) || o.isEnabled && w.hasLostQuorum(record) {
+		if isStuck(record) {
 			o.recoverIfUnavailable(record)
 		}
+	}
+	for _, parent := range listLostSplits(w, isStuck) {
+		o.recoverIfUnavailable(parent)
 	}
 }
 

@@ -264,6 +264,15 @@ func (o *splitOracle) checkChunkRequest(n *node, request *wire.PeerMessage) {
 	}
 }
 
+// listLostSplits returns the split partitions whose leaves all satisfy isLost. A rebuilt manager may find no proof of their splits.
+func listLostSplits(w *world, isLost func(*partitionRecord) bool) []*partitionRecord {
+	var hasLiveLeaf func(record *partitionRecord) bool
+	hasLiveLeaf = func(record *partitionRecord) bool {
+		return !record.isSplit() && !isLost(record) || slices.ContainsFunc(record.children, hasLiveLeaf)
+	}
+	return slices.DeleteFunc(slices.Clone(w.oracle.allPartitions), func(record *partitionRecord) bool { return !record.isSplit() || hasLiveLeaf(record) })
+}
+
 // hasRemainingParent reports whether a split partition still takes space although all leaves can recover.
 func (o *splitOracle) hasRemainingParent(parent *partitionRecord) bool {
 	w := o.world

@@ -252,7 +252,8 @@ func (r *phaseRunner) countUnrecoverablePartitions() (count int) {
 // isRepaired reports whether a status shows full redundancy, apart from the unrecoverable partitions.
 func (r *phaseRunner) isRepaired(status *keelsonv1.GetStatusResponse) bool {
 	lostCount := uint32(r.countUnrecoverablePartitions())
-	return int(status.PartitionCount) == max(len(r.world.oracle.partitions), r.world.partitionCount) && !status.RebuildRequired && status.NodesDown == 0 &&
+	missingCount := max(len(r.world.oracle.partitions), r.world.partitionCount) - int(status.PartitionCount)
+	return missingCount >= 0 && missingCount <= len(listLostSplits(r.world, r.world.hooks.isUnrecoverable.isAnyTrue)) && !status.RebuildRequired && status.NodesDown == 0 &&
 		max(status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated, status.PartitionsRebuilding) <= lostCount
 }
 

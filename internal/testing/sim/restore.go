@@ -104,7 +104,11 @@ func (n *node) checkDoubts(responses []*wire.ReplicaResponse) {
 		return
 	}
 	for _, response := range responses {
-		if response.InDoubt {
+		// The lost manager may have created the child of its split, and the rebuilt one cannot list that replica.
+		origin := n.world.oracle.getPartition(id.Partition(response.Partition)).origin
+		isChildOfLostManager := origin != nil && id.ConfigurationNumber(origin.Number).GetGeneration() != n.generation &&
+			id.Replica(response.ReplicaId).IsInitial()
+		if response.InDoubt && !isChildOfLostManager {
 			n.world.reportViolation("needless doubt: the replica of partition %v on %s is in doubt after a crash of its process",
 				id.Partition(response.Partition), n.name)
 		}
