@@ -36,7 +36,7 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 func (binaryCodec) Unmarshal(data []byte, message any) error {
 	var err error
 	switch message.(type) {
-	case *keelsonv1.WriteRequest, *keelsonv1.CallRequest, *keelsonv1.SendRequest:
+	case *keelsonv1.WriteRequest, *keelsonv1.CallRequest, *keelsonv1.SendRequest, *keelsonv1.BatchRequest:
 		err = wire.CheckWriteFields(data)
 	case *keelsonv1.WorkerBatch:
 		err = wire.CheckWorkerBatchFields(data)

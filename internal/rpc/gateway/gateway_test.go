@@ -190,7 +190,7 @@ func TestGRPCWithReflectionAndBodyLimit(t *testing.T) {
 	}
 	stream := grpcreflect.NewClient(g.http2, g.url, connect.WithGRPC()).NewStream(t.Context())
 	services, err := stream.ListServices()
-	if err != nil || len(services) != 4 {
+	if err != nil || len(services) != 5 {
 		t.Fatalf("services = %v, %v", services, err)
 	}
 	if files, err := stream.FileContainingSymbol(keelsonv1connect.AdminServiceName); err != nil || len(files) == 0 {

@@ -32,7 +32,8 @@ var (
 // refuseRequest writes an error in the protocol of the request.
 func (g *gateway) refuseRequest(writer http.ResponseWriter, request *http.Request, code connect.Code, reason error) {
 	g.calls.WithLabelValues(code.String()).Inc()
-	selectOutcomeField(writer, request).setValue(outcomeAttemptNotApplied)
+	outcome := selectOutcomeField(writer, request)
+	outcome.setValue(outcomeAttemptNotApplied)
 	_ = errorWriter.Write(writer, request, connect.NewError(code, shortenError(reason))) // It fails only if the caller is gone.
 }
 

@@ -93,9 +93,10 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if write, isWrite := message.(*keelsonv1.WriteRequest); isWrite && len(data) > minExtractedBytes {
 		return shortenError(unmarshalLargeWrite(data, write))
 	}
-	if _, isWorkerBatch := message.(*keelsonv1.WorkerBatch); isWorkerBatch {
+	switch message.(type) {
+	case *keelsonv1.WorkerBatch, *keelsonv1.BatchRequest:
 		// Only the binary codec bounds the memory of a decoded batch.
-		return errors.New("the worker protocol requires binary protobuf, not JSON")
+		return errors.New("this method requires binary protobuf, not JSON")
 	}
 	if err := errors.Join(checkListSize(data, message), checkMemberCount(data, message)); err != nil {
 		return err

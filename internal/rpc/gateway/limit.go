@@ -23,9 +23,13 @@ const (
 	freeBodyBytes   = 8 << 10
 )
 
-var errMemoryLimit = errors.New("the gateway has reached its memory limit for the bodies of calls in progress")
+var (
+	errCallLimit   = fmt.Errorf("the gateway has reached its limit of %d calls in progress", maxConcurrentCalls)
+	errMemoryLimit = errors.New("the gateway has reached its memory limit for the bodies of calls in progress")
+)
 
-// callState is the request body of one call, and its account with the memory budget.
+// callState is the request body of one call, and its account with the memory budget. A call in a batch has no body, writer
+// or header.
 type callState struct {
 	io.ReadCloser
 	writer                      http.ResponseWriter
@@ -52,8 +56,7 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 			return
 		}
 		if !g.callSlots.TryAcquire(1) {
-			g.refuseRequest(writer, request, connect.CodeResourceExhausted,
-				fmt.Errorf("the gateway has reached its limit of %d calls in progress", maxConcurrentCalls))
+			g.refuseRequest(writer, request, connect.CodeResourceExhausted, errCallLimit)
 			return
 		}
 		defer g.callSlots.Release(1)
@@ -109,7 +112,7 @@ func (s *callState) chargeResponse(byteCount int) *connect.Error {
 		s.outcome.setValue(outcomeNotApplied)
 		return connect.NewError(connect.CodeResourceExhausted, errMemoryLimit)
 	}
-	if s.chargedBytes != 0 {
+	if s.chargedBytes != 0 && s.writer != nil {
 		// It fails only on a closed connection.
 		_ = http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(bodyTimeout))
 	}
@@ -119,5 +122,6 @@ func (s *callState) chargeResponse(byteCount int) *connect.Error {
 func (s *callState) releaseMemory() {
 	if s.chargedBytes != 0 {
 		s.budget.Release(s.chargedBytes)
+		s.chargedBytes = 0
 	}
 }

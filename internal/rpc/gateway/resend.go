@@ -28,22 +28,29 @@ const (
 	outcomeUnknown           = "unknown"
 )
 
-// outcomeField is the header or the trailer that has the outcome of one request.
+// outcomeField is the header or the trailer that has the outcome of one request. A call in a batch has only value.
 type outcomeField struct {
-	header http.Header
-	name   string
+	header      http.Header
+	name, value string
 }
 
 // selectOutcomeField selects a trailer for gRPC, whose libraries give an error only the trailers. It cannot be both:
 // Connect's clients would join the two values.
 func selectOutcomeField(writer http.ResponseWriter, request *http.Request) outcomeField {
 	if contentType := request.Header.Get("Content-Type"); contentType == "application/grpc" || strings.HasPrefix(contentType, "application/grpc+") {
-		return outcomeField{writer.Header(), http.TrailerPrefix + outcomeHeader}
+		return outcomeField{header: writer.Header(), name: http.TrailerPrefix + outcomeHeader}
 	}
-	return outcomeField{writer.Header(), outcomeHeader}
+	return outcomeField{header: writer.Header(), name: outcomeHeader}
 }
 
-func (f outcomeField) setValue(outcome string) { f.header[f.name] = []string{outcome} }
+// setValue takes "" for a success.
+func (f *outcomeField) setValue(outcome string) {
+	if f.value = outcome; outcome == "" {
+		delete(f.header, f.name)
+	} else if f.header != nil {
+		f.header[f.name] = []string{outcome}
+	}
+}
 
 // describeRepeatableChange names what a resent request would apply again, or returns "". Only the primary can tell
 // whether a call changes anything; see wire.Request.ReadOnly.
@@ -68,9 +75,9 @@ func (g *gateway) refuseWithoutRequestID(ctx context.Context, change string) err
 
 // reportOutcome updates the outcome, which limitCall has set for a refusal, with the result of the client.
 func reportOutcome(ctx context.Context, request any, err error) {
-	field := getCallState(ctx).outcome
+	field := &getCallState(ctx).outcome
 	if err == nil {
-		delete(field.header, field.name)
+		field.setValue("")
 	} else if failure, isClientError := errors.AsType[*client.Error](err); !isClientError || mayBeApplied(failure) {
 		field.setValue(outcomeUnknown)
 	} else if routed, isRouted := request.(*wire.Request); isRouted && coversEveryDelivery(routed, failure) {

@@ -36,12 +36,16 @@ func (g *gateway) mountServices(router *http.ServeMux) []string {
 	}
 	mountUnary(keelsonv1connect.NewStoreServiceHandler(g, options))
 	mountUnary(keelsonv1connect.NewWorkflowServiceHandler(g, options))
+	mountUnary(keelsonv1connect.NewBatchServiceHandler(g, options, connect.WithReadMaxBytes(maxBatchBytes)))
 	methods := keelsonv1.File_keelson_v1_admin_proto.Services().ByName("AdminService").Methods()
 	for index := range methods.Len() {
 		mountUnary(g.makeAdminHandler(methods.Get(index), options))
 	}
 
-	services := []string{keelsonv1connect.StoreServiceName, keelsonv1connect.WorkflowServiceName, keelsonv1connect.AdminServiceName}
+	services := []string{
+		keelsonv1connect.StoreServiceName, keelsonv1connect.WorkflowServiceName, keelsonv1connect.AdminServiceName,
+		keelsonv1connect.BatchServiceName,
+	}
 	if g.Worker != nil {
 		services = append(services, keelsonv1connect.WorkerServiceName)
 		path, handler := keelsonv1connect.NewWorkerServiceHandler(g.Worker, options)

@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { durationFromMs } from "@bufbuild/protobuf/wkt";
 import { Code, ConnectError } from "@connectrpc/connect";
+import { Batcher } from "./batcher.js";
 import { Connection, type ConnectionOptions, getEndpoints } from "./connection.js";
 import {
   checkDelay,
@@ -32,7 +33,7 @@ import {
 } from "./items.js";
 import { decodeJson, encodeJson } from "./json.js";
 import { prepareStrictWrite } from "./strict-write.js";
-import { createStub } from "./unary.js";
+import { createStrictStub, createStub } from "./stub.js";
 import type { InputOf, MethodName, OutputOf, WorkflowReference } from "./workflow.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -67,12 +68,13 @@ function selectRequestId({ requestId }: { requestId?: string }): string {
 }
 
 function createStubs(connection: Connection) {
+  const batcher = new Batcher(connection);
   return {
     connection,
     window: connection.window,
-    store: createStub(StoreService, connection),
-    workflows: createStub(WorkflowService, connection),
-    strictWorkflows: createStub(WorkflowService, connection, "json"),
+    store: createStub(StoreService, batcher),
+    workflows: createStub(WorkflowService, batcher),
+    strictWorkflows: createStrictStub(WorkflowService, connection),
   };
 }
 
@@ -152,7 +154,7 @@ export class Client {
     if (!request.mutations.some(hasExpiry))
       return this.#invoker.invokeMethod(options, ({ store }, call) => store.write(request, call), requestId);
     const sendWrite = prepareStrictWrite(request);
-    return this.#invoker.invokeMethod(options, ({ connection }, call) => sendWrite(connection, call), requestId);
+    return this.#invoker.invokeMethod(options, sendWrite, requestId);
   }
 
   /** Returns the item's new version. */

@@ -3,7 +3,7 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { RetryBudget } from "./budget.js";
 import { Cancellation } from "./cancellation.js";
 import { formatError } from "./encoding.js";
-import type { AttemptOptions } from "./unary.js";
+import type { AttemptOptions } from "./grpc.js";
 import type { CallWindow } from "./window.js";
 
 const MIN_BACKOFF_MS = 10;

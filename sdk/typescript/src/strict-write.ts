@@ -1,4 +1,4 @@
-import { create, type JsonObject, type MessageInitShape, toBinary, toJson } from "@bufbuild/protobuf";
+import { create, type JsonObject, type MessageInitShape, toJson } from "@bufbuild/protobuf";
 import type { Connection } from "./connection.js";
 import {
   type Mutation,
@@ -8,7 +8,8 @@ import {
   WriteRequestSchema,
   type WriteResponse,
 } from "./gen/keelson/v1/store_pb.js";
-import { type AttemptOptions, prepareMethod } from "./unary.js";
+import type { AttemptOptions } from "./grpc.js";
+import { invokeWithJson, type Stub } from "./stub.js";
 
 const MAX_BODY_BYTES = (8 << 20) - 1024;
 
@@ -23,12 +24,14 @@ function convertMutation(mutation: Mutation): JsonObject {
 /** Returns a function that sends a write as JSON, which an earlier release refuses for an expiry, unless that is too large. */
 export function prepareStrictWrite(
   fields: MessageInitShape<typeof WriteRequestSchema>,
-): (connection: Connection, options: AttemptOptions) => Promise<WriteResponse> {
+): (
+  stubs: { connection: Connection; store: Stub<typeof StoreService> },
+  options: AttemptOptions,
+) => Promise<WriteResponse> {
   const request = create(WriteRequestSchema, fields);
   const json = toJson(WriteRequestSchema, { ...request, mutations: [] }) as JsonObject;
   json.mutations = request.mutations.map(convertMutation);
   const text = JSON.stringify(json);
-  const body = Buffer.byteLength(text) <= MAX_BODY_BYTES ? text : toBinary(WriteRequestSchema, request);
-  return (connection, options) =>
-    prepareMethod(StoreService.method.write, connection, body === text ? "json" : "proto")(body, options);
+  if (Buffer.byteLength(text) > MAX_BODY_BYTES) return ({ store }, options) => store.write(request, options);
+  return ({ connection }, options) => invokeWithJson(connection, StoreService.method.write, text, options);
 }

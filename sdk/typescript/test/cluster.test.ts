@@ -47,6 +47,24 @@ test("items", async () => {
   await assert.rejects(client.put("shipment-1", "large", new Uint8Array(2 ** 20 + 1)), { code: Code.InvalidArgument });
 });
 
+test("concurrent calls get their own results, and read-only calls write nothing", async () => {
+  const shipment = declareWorkflow<{ get(input: object): { step: number } }>("shipment");
+  const keys = Array.from({ length: 300 }, (_, index) => `concurrent-${index}`);
+  await Promise.all(keys.map((key) => client.put(key, "", key)));
+  const items = await Promise.all(keys.map((key) => client.get(key, "")));
+  assert.deepEqual(
+    items.map((item) => new TextDecoder().decode(item?.value)),
+    keys,
+  );
+  await assert.rejects(client.call(shipment, "polled", "get", {}, { readOnly: true, requireExisting: true }), {
+    code: Code.NotFound,
+  });
+  // A version counts the entries of its partition's log, of which an activation or a failover takes a few.
+  const firstVersion = await client.put("polled", "", "");
+  await Promise.all(keys.map(() => client.call(shipment, "polled", "get", {}, { readOnly: true })));
+  assert.ok((await client.put("polled", "", "")) - firstVersion < keys.length / 2);
+});
+
 test("a node executes only calls with its own cluster ID", async () => {
   const { endpoints } = cluster;
   assert.throws(() => new Client({ endpoints, clusterId: "production" }), /clusterId is "production"/);

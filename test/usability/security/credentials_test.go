@@ -60,6 +60,7 @@ func TestSecuredCluster(t *testing.T) {
 	t.Run("roles", func(t *testing.T) { checkRoles(t, c, c.useToken(readerToken), admin) })
 	t.Run("table grants", func(t *testing.T) { checkTableGrants(t, c, admin) })
 	t.Run("audit log", func(t *testing.T) { checkAuditLog(t, c) })
+	t.Run("batch", func(t *testing.T) { checkBatch(t, c) })
 	t.Run("reload", func(t *testing.T) { checkReload(t, c, c.useToken(readerToken)) })
 }
 

@@ -55,7 +55,7 @@ func checkFieldCount(encoded []byte, weigh func(protowire.Number, []byte) int) e
 		return nil
 	}
 	if count := sumFieldWeights(encoded, weigh); count > MaxWriteFields {
-		return fmt.Errorf("request is malformed or has %d fields; the limit is 1000 mutations and 1000 conditions, or 16 metadata entries", count)
+		return fmt.Errorf("request is malformed or has %d fields; the limit is 1000 mutations and 1000 conditions, 16 metadata entries or 128 calls", count)
 	}
 	return nil
 }
