@@ -16,6 +16,8 @@ const operations: Record<string, (key: string) => Promise<void>> = {
   call: async (key) => assert.equal((await client.call(shipment, key, "get", {})).step, 0),
 };
 
+let totalCount = 0;
+
 async function runCallers(operate: (key: string) => Promise<void>, minimumCount: number): Promise<number> {
   const deadline = performance.now() + DURATION_MS;
   let count = 0;
@@ -24,6 +26,7 @@ async function runCallers(operate: (key: string) => Promise<void>, minimumCount:
       await operate(`keelson.benchmark-${count++ % KEY_COUNT}`);
   };
   await Promise.all(Array.from({ length: callerCount }, runCaller));
+  totalCount += count;
   return count;
 }
 
@@ -34,4 +37,5 @@ for (const [name, operate] of Object.entries(operations)) {
   const [{ user, system }, seconds] = [process.cpuUsage(startUsage), (performance.now() - startTime) / 1000];
   console.log(`${name}: ${((user + system) / count).toFixed(0)} µs, ${(count / seconds).toFixed(0)} calls/s`);
 }
+console.log(`${totalCount} calls`);
 client.close();

@@ -89,6 +89,14 @@ class Client:
         response = self._invoker.invoke_method(path, request.SerializeToString(), self._timeout_seconds, request_id)
         return response_type.FromString(response)
 
+    def _fetch_pages(self, path: str, request: Any, response_type: type[Response]) -> Iterator[Response]:
+        while True:
+            page: Any = self._invoke(path, request, response_type)
+            yield page
+            if not page.next_page_token:
+                return
+            request.page_token = page.next_page_token
+
     def get(self, partition_key: str, sort_key: str = "") -> Item | None:
         """Returns None if the item is absent."""
         request = store_pb2.GetRequest(partition_key=partition_key, sort_key=check_string("sort_key", sort_key))
@@ -117,12 +125,8 @@ class Client:
         An item that exists throughout the scan appears exactly once.
         """
         request = store_pb2.ScanTableRequest(segment=segment, segment_count=segment_count)
-        while True:
-            page = self._invoke(_STORE + "ScanTable", request, store_pb2.ScanTableResponse)
+        for page in self._fetch_pages(_STORE + "ScanTable", request, store_pb2.ScanTableResponse):
             yield from ((group.partition_key, items.decode_item(item)) for group in page.groups for item in group.items)
-            if not page.next_page_token:
-                return
-            request.page_token = page.next_page_token
 
     def write(
         self,
@@ -280,24 +284,16 @@ class Client:
         self, workflow_type: str = "", *, status: "workflow_pb2.WorkflowStatus | None" = None, stuck: bool = False
     ) -> Iterator[workflow_pb2.WorkflowSummary]:
         request = workflow_pb2.ListRequest(type=workflow_type, status=status, stuck=stuck)
-        while True:
-            page = self._invoke(_WORKFLOWS + "List", request, workflow_pb2.ListResponse)
+        for page in self._fetch_pages(_WORKFLOWS + "List", request, workflow_pb2.ListResponse):
             yield from page.workflows
-            if not page.next_page_token:
-                return
-            request.page_token = page.next_page_token
 
     def get_workflow_history(
         self, workflow_type: str, workflow_id: str, *, reverse: bool = False
     ) -> Iterator[workflow_pb2.HistoryStep]:
         """Yields the steps within the table's history retention, oldest first unless reverse is set."""
         request = workflow_pb2.GetHistoryRequest(type=workflow_type, id=workflow_id, reverse=reverse)
-        while True:
-            page = self._invoke(_WORKFLOWS + "GetHistory", request, workflow_pb2.GetHistoryResponse)
+        for page in self._fetch_pages(_WORKFLOWS + "GetHistory", request, workflow_pb2.GetHistoryResponse):
             yield from page.steps
-            if not page.next_page_token:
-                return
-            request.page_token = page.next_page_token
 
     def retry_workflow(
         self, workflow_type: str, workflow_id: str, *, skip_message: bool = False, request_id: str | None = None
