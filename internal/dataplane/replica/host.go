@@ -51,7 +51,7 @@ type Config struct {
 	Store       partition.Store
 	Observer    partition.Observer
 	// PrepareDiscard extends the batch that deletes discarded, so that the services stay correct without those rows, and
-	// returns its completion. After a miss it has changed nothing. It is nil if no service runs on the primaries.
+	// returns its completion. After a miss it has changed nothing.
 	// lost holds discarded, and the ranges that later batches of the same command delete.
 	PrepareDiscard func(primary partition.Primary, discarded, lost keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool)
 	// StartStaging begins the preparation of a split. See staging.Stager.Start. It is nil if no service runs on the primaries.

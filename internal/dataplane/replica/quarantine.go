@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -101,7 +102,10 @@ func (h *Host) ImportChunk(chunk *ImportedChunk) ImportResult {
 	r := h.findReplica(chunk.Partition)
 	keyRange := keys.MakePartitionRange(chunk.Partition, chunk.Base.Configuration.Table.GetLayout())
 	if bytes.Equal(chunk.Range.Start, keyRange.Start) && (r == nil || r.canRestartImport()) {
-		r = h.startImport(r, chunk)
+		if r == nil {
+			r = h.addReplica(chunk.Partition)
+		}
+		r.startImport(chunk)
 	}
 	switch {
 	case r == nil || !r.isImporting() || r.id != chunk.ReplicaID || !bytes.Equal(chunk.Range.Start, r.data.GetCopyCursor()):
@@ -123,11 +127,8 @@ func (r *replica) canRestartImport() bool {
 		r.isImporting() && !bytes.Equal(r.data.GetCopyCursor(), r.data.GetRange().Start)
 }
 
-// startImport replaces r, which may be nil, by an empty quarantined replica.
-func (h *Host) startImport(r *replica, chunk *ImportedChunk) *replica {
-	if r == nil {
-		r = h.addReplica(chunk.Partition)
-	}
+// startImport makes r an empty quarantined replica.
+func (r *replica) startImport(chunk *ImportedChunk) {
 	r.id = chunk.ReplicaID
 	r.promised = max(r.promised, id.ConfigurationNumber(chunk.Base.Number))
 	r.setRole(roleQuarantined)
@@ -138,5 +139,19 @@ func (h *Host) startImport(r *replica, chunk *ImportedChunk) *replica {
 	r.copyEpoch++
 	r.replaceLog(chunk.Base)
 	r.data.StartCopy()
-	return r
+}
+
+// DescribeQuarantinedData returns the entries that continue the rows of a quarantined replica, if they are in memory, and
+// the last entry that both reflect. base is nil unless the rows are complete.
+func (h *Host) DescribeQuarantinedData(partitionID id.Partition) (base *wire.LogBase, unapplied []*wire.Entry) {
+	h.PollDamage()
+	r := h.replicas[partitionID]
+	switch {
+	case r == nil || r.role != roleQuarantined || !r.data.IsCompleteAtAppliedIndex() || r.getApplied() < r.log.GetBaseIndex():
+		return nil, nil
+	case r.getApplied() == r.log.GetLastIndex() || r.log.GetFirstCachedIndex() > r.getApplied()+1:
+		return r.log.MakeBase(r.getApplied()), nil
+	default:
+		return r.log.MakeBase(r.log.GetLastIndex()), slices.Clone(r.log.ListCachedEntries(r.getApplied() + 1))
+	}
 }

@@ -226,25 +226,33 @@ func (rh *RecoveryHandler) recoverFromObsoleteReplica(
 	})
 }
 
-// recoverFromQuarantine recovers from a quarantined replica. The copy in a quarantined store first becomes one.
+// canRecoverFrom reports whether entry is a complete copy of p or of an ancestor.
+func canRecoverFrom(p *view.Partition, entry QuarantineEntry) bool {
+	held := id.Partition(entry.replica.GetPartition())
+	return entry.Consistent && (held == p.ID ||
+		held.GetTable() == p.ID.GetTable() && p.Table.Leaves.GetLayout().IsAncestor(held.GetIndex(), p.ID.GetIndex()))
+}
+
+// recoverFromQuarantine recovers from a quarantined replica. A copy in a quarantined store, or of an ancestor, first
+// becomes one.
 func (rh *RecoveryHandler) recoverFromQuarantine(
 	call *Call, p *view.Partition, request *keelsonv1.ForceRecoverRequest, entries []QuarantineEntry,
 ) {
-	index := slices.IndexFunc(entries,
-		func(entry QuarantineEntry) bool { return id.Partition(entry.replica.GetPartition()) == p.ID })
-	if index < 0 || !entries[index].Consistent || p.IsRemoved() {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry QuarantineEntry) bool { return !canRecoverFrom(p, entry) })
+	if len(entries) == 0 || p.IsRemoved() {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%q holds no complete copy of partition %s",
 			request.Source, p.GetName())
 		return
 	}
-	entry := entries[index]
+	// A store can have the partition and its ancestors. The deepest has the highest ID and the latest data.
+	entry := slices.MaxFunc(entries, func(a, b QuarantineEntry) int { return cmp.Compare(a.replica.Partition, b.replica.Partition) })
 	if entry.needsMigration {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%q has an earlier format; %s", entry.Id, migrationAdvice)
 		return
 	}
 	n := entry.holder
 	source := view.Answer{Member: state.Member{Node: n.ID, Store: n.Condition.Store, Replica: id.Replica(entry.replica.ReplicaId)}, Response: entry.replica}
-	if entry.Kind == kindStore {
+	if entry.Kind == kindStore || id.Partition(entry.replica.Partition) != p.ID {
 		source.Response = rh.importReplica(call, p, entry, request.Confirm)
 		if source.Response == nil {
 			return
@@ -276,10 +284,14 @@ func (rh *RecoveryHandler) importReplica(
 			"node %q holds another copy of partition %s, and has room for one only; "+
 				"drain the node, or delete that copy if it is quarantined", entry.Node, p.GetName())
 	default:
-		rh.sender.QueueCommand(n, &wire.ReplicaCommand{
+		command := &wire.ReplicaCommand{
 			Type: wire.CommandType_COMMAND_TYPE_IMPORT, Partition: uint64(p.ID), ReplicaId: entry.replica.ReplicaId,
-			Source: &wire.Member{StoreId: uint64(entry.store)},
-		})
+			Source: &wire.Member{StoreId: uint64(cmp.Or(entry.store, n.Condition.Store))},
+		}
+		if id.Partition(entry.replica.Partition) != p.ID {
+			command.Ancestor = entry.replica.Partition
+		}
+		rh.sender.QueueCommand(n, command)
 		// An inventory shows the result, also if the replica turns out to be unreadable.
 		n.Inventory.NextTime = min(n.Inventory.NextTime, rh.term.Now+scheduler.PollInterval)
 		// The answer is not recorded, since a repeated call is to get another.
@@ -457,17 +469,34 @@ func (rh *RecoveryHandler) describeOtherSources(p *view.Partition, request *keel
 	var sources []string
 	for _, n := range rh.nodes.All {
 		for _, entry := range rh.quarantineHandler.ListQuarantineEntries(n) {
-			if id.Partition(entry.replica.GetPartition()) == p.ID && entry.Consistent && entry.Id != request.Source {
+			if canRecoverFrom(p, entry) && entry.Id != request.Source {
 				sources = append(sources, fmt.Sprintf("%s (last index %d)", entry.Id, entry.LastIndex))
 			}
 		}
 	}
-	obsolete := rh.partitionHandler.describeObsoleteSources(p, request.Source)
+	obsolete := rh.partitionHandler.describeObsoleteSources(p, request.Source) + rh.describeAncestors(p)
 	if len(sources) == 0 {
 		return obsolete
 	}
 	slices.SortFunc(sources, cmp.Compare)
 	return fmt.Sprintf(" Quarantined copies that can be the source instead: %q.", sources) + obsolete
+}
+
+// describeAncestors returns a sentence, after a space, that names the nodes with a replica of an ancestor of p, or "".
+func (rh *RecoveryHandler) describeAncestors(p *view.Partition) string {
+	var names []string
+	for index, parent := range p.Table.Parents {
+		for _, replica := range parent.Replicas {
+			if p.Table.Leaves.GetLayout().IsAncestor(index, p.ID.GetIndex()) && !state.ContainsNode(p.Voters, replica.Node) {
+				names = append(names, rh.nodes.GetNode(replica.Node).GetName())
+			}
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" These nodes keep a replica from before a split, which is quarantined after the recovery and can "+
+		"then be the source of another: %s.", view.FormatNames(slices.Compact(slices.Sorted(slices.Values(names)))))
 }
 
 // chooseEmptyTarget returns a random node that has no known replica of p.

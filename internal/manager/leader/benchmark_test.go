@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -103,13 +104,17 @@ func (c *benchmarkCluster) startLeader() {
 }
 
 func startBenchmarkCluster(b testing.TB, partitionCount int) *benchmarkCluster {
+	return startClusterWithLeaves(b, layout.NewLeaves(layout.New(uint32(partitionCount))))
+}
+
+func startClusterWithLeaves(b testing.TB, leaves layout.Leaves) *benchmarkCluster {
 	c := &benchmarkCluster{b: b, now: time.Second, state: state.NewState(state.Identity{ClusterID: testClusterID, Generation: testGeneration})}
 	c.startLeader()
 	c.sendHeartbeats()
 	c.sendHeartbeats()
 	c.managerTime, c.longestCall = 0, 0
 	c.measureWork(func() {
-		c.leader.tables.CreateTable("default", layout.NewLeaves(layout.New(uint32(partitionCount))), 3, nil)
+		c.leader.tables.CreateTable("default", leaves, 3, nil)
 	})
 	c.exchangeMessages()
 	c.sendHeartbeats()
@@ -163,6 +168,32 @@ func BenchmarkScale(b *testing.B) {
 			c.runBenchmark(b, "restore", func() {
 				c.measureWork(func() { testutil.RequireNoError(c.b, state.NewState(c.state.Identity).Restore(snapshot)) })
 			})
+		})
+	}
+}
+
+// BenchmarkLeaves measures the heap of a new leader with 100,000 partitions, of which some are the roots.
+func BenchmarkLeaves(b *testing.B) {
+	const leafCount = 100_000
+	for _, rootCount := range []uint32{leafCount, 40_000, 4} {
+		b.Run(fmt.Sprintf("roots=%d", rootCount), func(b *testing.B) {
+			leaves, random := layout.NewLeaves(layout.New(rootCount)), rand.New(rand.NewPCG(1, 1))
+			for leaves.Count() < leafCount {
+				leaves.MarkSplit(leaves.FindHash(random.Uint64()))
+			}
+			c := startClusterWithLeaves(b, leaves)
+			snapshot, err := c.state.Capture().Encode()
+			testutil.RequireNoError(b, errors.Join(err, c.state.Restore(snapshot)))
+			snapshotBytes := len(snapshot)
+			for b.Loop() {
+				c.startLeader()
+			}
+			runtime.GC()
+			var memory runtime.MemStats
+			runtime.ReadMemStats(&memory)
+			b.ReportMetric(float64(memory.HeapAlloc)/leafCount, "heap-B/leaf")
+			b.ReportMetric(float64(snapshotBytes)/leafCount, "snapshot-B/leaf")
+			b.ReportMetric(float64(c.state.MakeRoutingUpdate(0, 0).SizeVT())/leafCount, "routing-B/leaf")
 		})
 	}
 }

@@ -89,7 +89,7 @@ func (rc *Reconfigurer) discoverConfiguration(p *view.Partition, a *view.Attempt
 	c := next.EditChange()
 	next.Voters, c.PendingVoters = state.GetRequiredVoters(configuration)
 	next.Number = id.ConfigurationNumber(configuration.Number)
-	next.RecoveryCount = configuration.RecoveryCount
+	next.RecoveryCount = max(configuration.RecoveryCount, rc.lists.GetInheritedRecoveryCount(p))
 	c.IsJoint = c.PendingVoters != nil
 	a.Preferred = id.Node(configuration.PrimaryNodeId)
 	for _, s := range p.Task.InventoryResponses {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/split"
@@ -55,20 +54,16 @@ func (sr *SplitResolver) AddResponse(n *view.Node, response *wire.ReplicaRespons
 	if isLeaf && !isParentTombstone && (!isRebuilding || response.Configuration.GetOrigin() == nil) {
 		return
 	}
+	if !isLeaf && (response.Quarantine != nil) != (n.ListQuarantinedReplicas()[partition] != nil) {
+		n.Inventory = view.Inventory{IsReceived: n.Inventory.IsReceived}
+	}
 	if isSplit && (response.Tombstone || response.Quarantine != nil || response.ReplicaId == 0) {
 		if parent := t.Parents[index]; parent != nil {
-			if slices.ContainsFunc(parent.Replicas, func(r view.ParentReplica) bool { return r.Node == n.ID && uint64(r.Replica) != response.ReplicaId }) {
-				// The response can be older than that replica.
-				n.Inventory.NextTime = min(n.Inventory.NextTime, sr.term.Now+time.Second)
-			}
-			parent.RemoveReplica(n.ID)
+			parent.RemoveReplica(n.ID, response)
 		}
 		if !isRebuilding {
 			return
 		}
-	}
-	if response.Quarantine != nil && n.ListQuarantinedReplicas()[partition] == nil {
-		n.Inventory = view.Inventory{IsReceived: n.Inventory.IsReceived}
 	}
 	if sr.held[t] == nil {
 		sr.held[t] = map[uint32][]view.Answer{}

@@ -101,6 +101,7 @@ func (pc *ParentCollector) verifyLeaves(parent *view.Parent, replica view.Parent
 
 func (pc *ParentCollector) sendCommand(parent *view.Parent, replica view.ParentReplica, command *wire.ReplicaCommand) {
 	command.Partition, command.ReplicaId = parent.Record.Partition, uint64(replica.Replica)
+	parent.CommandNumber = command.Number
 	pc.sender.QueueCommand(pc.nodes.GetNode(replica.Node), command)
 }
 

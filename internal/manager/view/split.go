@@ -31,6 +31,8 @@ type Parent struct {
 	// Verified holds the leaves whose data has been read for the deletion of Replicas.
 	Verified map[id.Partition]bool
 	PollTime time.Duration
+	// CommandNumber is that of the latest command to the replicas.
+	CommandNumber uint64
 }
 
 // ParentReplica is a replica of a split partition.
@@ -50,12 +52,16 @@ func (t *Table) GetParent(index uint32) *Parent {
 
 // AddReplica replaces what is known about the node of replica.
 func (p *Parent) AddReplica(replica ParentReplica) {
-	p.RemoveReplica(replica.Node)
+	p.Replicas = slices.DeleteFunc(p.Replicas, func(known ParentReplica) bool { return known.Node == replica.Node })
 	p.Replicas = append(p.Replicas, replica)
 }
 
-func (p *Parent) RemoveReplica(nodeID id.Node) {
-	p.Replicas = slices.DeleteFunc(p.Replicas, func(known ParentReplica) bool { return known.Node == nodeID })
+// RemoveReplica takes a response without a live replica. That may be old, so it must name the known replica or answer a
+// command for its deletion.
+func (p *Parent) RemoveReplica(nodeID id.Node, response *wire.ReplicaResponse) {
+	p.Replicas = slices.DeleteFunc(p.Replicas, func(known ParentReplica) bool {
+		return known.Node == nodeID && (uint64(known.Replica) == response.ReplicaId || p.CommandNumber != 0 && response.Number == p.CommandNumber)
+	})
 }
 
 // GetRecordedOrigin returns the split that has created the partition index, while its parent's record has it.
@@ -146,6 +152,16 @@ func (sl *StoreLists) KeepSplit(partition id.Partition, split *wire.Split) {
 		sl.Recoveries[partition] = &wire.ForcedRecovery{Partition: listed.Partition, RecoveryCount: listed.RecoveryCount, Number: split.Number}
 		sl.RecoveryRevision++
 	}
+}
+
+// GetInheritedRecoveryCount returns the highest count of the ancestors of p. A forced recovery that has kept a split may
+// have abandoned later writes of the parent, whose versions the children must not use again.
+func (sl *StoreLists) GetInheritedRecoveryCount(p *Partition) (count uint32) {
+	tree := p.Table.Leaves.GetLayout()
+	for index, exists := tree.GetParent(p.ID.GetIndex()); exists; index, exists = tree.GetParent(index) {
+		count = max(count, sl.Recoveries[p.Table.GetPartitionID(index)].GetRecoveryCount())
+	}
+	return count
 }
 
 // MakeParentReplica describes the replica m from its response.

@@ -1,11 +1,14 @@
 package nodecore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	"github.com/dilworth-freight/keelson/internal/node/quarantinedstore"
@@ -14,12 +17,14 @@ import (
 
 const importRetryDelay = 10 * time.Millisecond
 
-// storeImport copies a replica from a quarantined store into the current one, with one task of QueueCleanup for each chunk.
+// storeImport copies a replica from a quarantined store or ancestor into the current store, with one task of QueueCleanup for each chunk.
 type storeImport struct {
-	node   *Node
-	store  id.Store
+	node  *Node
+	store id.Store
+	// source is the partition whose replica is read.
+	source id.Partition
 	data   quarantinedstore.Data
-	reader *quarantinedstore.Reader
+	reader *quarantinedstore.Extractor
 	// chunk has been read, and the shard has not accepted it yet.
 	chunk replica.ImportedChunk
 }
@@ -32,7 +37,7 @@ func (n *Node) startImport(command *wire.ReplicaCommand) {
 	}
 	n.isImporting.Store(true)
 	started := &storeImport{
-		node: n, store: id.Store(command.Source.GetStoreId()),
+		node: n, store: id.Store(command.Source.GetStoreId()), source: id.Partition(cmp.Or(command.Ancestor, command.Partition)),
 		chunk: replica.ImportedChunk{Partition: id.Partition(command.Partition), ReplicaID: id.Replica(command.ReplicaId)},
 	}
 	started.scheduleStep(0, started.openReplica)
@@ -49,20 +54,66 @@ func (i *storeImport) scheduleStep(delay time.Duration, step func() error) {
 }
 
 func (i *storeImport) openReplica() error {
+	source, err := i.openSource()
+	if err != nil {
+		return err
+	}
+	i.reader = quarantinedstore.NewExtractor(source, i.source, i.chunk.Partition)
+	i.chunk.Base = i.reader.GetBase()
+	return i.readChunk()
+}
+
+func (i *storeImport) openSource() (quarantinedstore.Source, error) {
 	if i.store == i.node.storeID {
-		return errors.New("the store is not quarantined")
+		rows := &quarantinedRows{shard: i.node.FindShard(i.source), maxBytes: i.node.config.Limits.ChunkBytes}
+		var unapplied []*wire.Entry
+		var base *wire.LogBase
+		rows.shard.runAction(func() { base, unapplied = rows.shard.DescribeQuarantinedData(i.source) })
+		if base == nil || i.source == i.chunk.Partition {
+			return nil, errors.New("the store is not quarantined, and has no complete quarantined replica of an ancestor")
+		}
+		return quarantinedstore.NewReaderWithEntries(i.source, rows, base, unapplied)
 	}
 	data, err := i.node.directory.OpenQuarantinedData(i.store)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	i.data = data
-	i.reader, err = quarantinedstore.NewReader(i.chunk.Partition, data, i.node.makeLogScanner(i.store))
-	if err != nil {
-		return err
+	return quarantinedstore.NewReader(i.source, data, i.node.makeLogScanner(i.store))
+}
+
+// quarantinedRows has the applied rows of the quarantined replicas in a shard of the current store.
+type quarantinedRows struct {
+	shard    *Shard
+	maxBytes int
+}
+
+func (q *quarantinedRows) ScanRows(partitionID id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error {
+	isComplete := func() bool {
+		base, _ := q.shard.DescribeQuarantinedData(partitionID)
+		return base != nil
 	}
-	i.chunk.Base = i.reader.GetBase()
-	return i.readChunk()
+	for !keyRange.IsEmpty() {
+		var read partition.Read
+		q.shard.runAction(func() {
+			if isComplete() {
+				read = q.shard.store.GetCache(partitionID).BeginSnapshot(&partition.Query{Range: keyRange, ByteLimit: q.maxBytes})
+			}
+		})
+		var rows partition.Rows
+		isIntact := read != nil && read.Execute(&rows)
+		q.shard.runAction(func() { isIntact = isIntact && isComplete() })
+		if !isIntact {
+			return errors.New("the quarantined replica is damaged or has been deleted")
+		}
+		for row := range rows.Puts.IterateMutations() {
+			if !visit(row.Key, row.Value) {
+				return nil
+			}
+		}
+		keyRange.Start = rows.Covered.End
+	}
+	return nil
 }
 
 func (i *storeImport) readChunk() (err error) {
@@ -92,8 +143,8 @@ func (i *storeImport) finishImport(failure error) {
 	n := i.node
 	store := fmt.Sprintf("%016x", uint64(i.store))
 	if failure != nil {
-		n.logger.Error("a replica of a quarantined store is unreadable", "store", store, "partition", i.chunk.Partition.String(), "error", failure)
-		n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { a.MarkUnreadable(i.store, i.chunk.Partition) })
+		n.logger.Error("a replica of a quarantined store is unreadable", "store", store, "partition", i.source.String(), "error", failure)
+		n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { a.MarkUnreadable(i.store, i.source) })
 	}
 	if i.data != nil {
 		if err := i.data.Close(); err != nil {

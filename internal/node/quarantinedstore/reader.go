@@ -21,18 +21,21 @@ import (
 type Data interface {
 	// LoadProgress returns nil if the store has no data of the partition.
 	LoadProgress(partition id.Partition) (*wire.Progress, error)
-	// ScanRows visits the rows of keyRange in key order, until visit returns false.
-	ScanRows(partition id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error
+	Rows
 	Close() error
 }
 
-// Reader yields the rows of one replica as of its last entry, whether or not that had committed.
+// Rows is the part of Data that a Reader needs after its creation.
+type Rows interface {
+	// ScanRows visits the rows of keyRange in key order, until visit returns false.
+	ScanRows(partition id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error
+}
+
+// Reader is a Source with the rows of one replica as of its last entry, whether or not that had committed.
 type Reader struct {
-	data      Data
+	data      Rows
 	partition id.Partition
 	base      *wire.LogBase
-	// unread is the range of the following chunks.
-	unread keys.Range
 	// The entries after the applied index have deleted deletedRanges, and then written rows. A nil value is a deletion.
 	deletedRanges keys.RangeSet
 	rows          map[string][]byte
@@ -60,13 +63,17 @@ func NewReader(partitionID id.Partition, data Data, scan LogScanner) (*Reader, e
 	if err != nil {
 		return nil, err
 	}
+	return NewReaderWithEntries(partitionID, data, base, tail.listEntries())
+}
+
+// NewReaderWithEntries takes the entries that continue data, up to base.
+func NewReaderWithEntries(partitionID id.Partition, data Rows, base *wire.LogBase, entries []*wire.Entry) (*Reader, error) {
 	r := &Reader{data: data, partition: partitionID, base: base, rows: map[string][]byte{}}
-	for _, entry := range tail.listEntries() {
+	for _, entry := range entries {
 		if err := r.applyEntry(entry); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
 	}
-	r.unread = keys.MakePartitionRange(partitionID, base.Configuration.Table.GetLayout())
 	r.sortedKeys = slices.Sorted(maps.Keys(r.rows))
 	return r, nil
 }
@@ -127,16 +134,14 @@ func (r *Reader) applyEntry(entry *wire.Entry) error {
 	return nil
 }
 
-// GetBase describes the last entry that the chunks reflect.
+// GetBase implements Source.
 func (r *Reader) GetBase() *wire.LogBase { return r.base }
 
-// IsDone reports whether the chunks have covered the partition.
-func (r *Reader) IsDone() bool { return r.unread.IsEmpty() }
-
-// ReadChunk returns the next range and its rows. The chunk ends with the row that reaches maxBytes.
-func (r *Reader) ReadChunk(maxBytes int) (keys.Range, partition.Batch, error) {
-	chunk := chunkBuilder{keyRange: r.unread, maxBytes: maxBytes, horizon: r.horizon}
-	err := r.data.ScanRows(r.partition, r.unread, func(key, value []byte) bool {
+// ReadRange implements Source.
+func (r *Reader) ReadRange(keyRange keys.Range, maxBytes int) (keys.Range, partition.Batch, error) {
+	first, _ := slices.BinarySearch(r.sortedKeys, string(keyRange.Start))
+	chunk := chunkBuilder{keyRange: keyRange, maxBytes: maxBytes, horizon: r.horizon, loggedKeys: r.sortedKeys[first:]}
+	err := r.data.ScanRows(r.partition, keyRange, func(key, value []byte) bool {
 		_, isOverwritten := r.rows[string(key)]
 		return r.addLoggedRows(&chunk, key) && (isOverwritten || r.deletedRanges.Contains(key) || chunk.addRow(key, value))
 	})
@@ -144,14 +149,13 @@ func (r *Reader) ReadChunk(maxBytes int) (keys.Range, partition.Batch, error) {
 		return keys.Range{}, nil, err
 	}
 	r.addLoggedRows(&chunk, chunk.keyRange.End)
-	r.unread.Start = chunk.keyRange.End
 	return chunk.keyRange, chunk.batch, nil
 }
 
 // addLoggedRows adds the rows of the log that precede end, and reports whether they all fitted.
 func (r *Reader) addLoggedRows(chunk *chunkBuilder, end []byte) bool {
-	for ; len(r.sortedKeys) > 0 && r.sortedKeys[0] < string(end); r.sortedKeys = r.sortedKeys[1:] {
-		if value := r.rows[r.sortedKeys[0]]; value != nil && !chunk.addRow([]byte(r.sortedKeys[0]), value) {
+	for ; len(chunk.loggedKeys) > 0 && chunk.loggedKeys[0] < string(end); chunk.loggedKeys = chunk.loggedKeys[1:] {
+		if value := r.rows[chunk.loggedKeys[0]]; value != nil && !chunk.addRow([]byte(chunk.loggedKeys[0]), value) {
 			return false
 		}
 	}
@@ -163,6 +167,8 @@ type chunkBuilder struct {
 	batch    partition.Batch
 	maxBytes int
 	horizon  partition.Horizon
+	// loggedKeys holds the keys of the log's rows that are not added yet.
+	loggedKeys []string
 }
 
 // addRow ends the chunk before key, and returns false, if the chunk is full.

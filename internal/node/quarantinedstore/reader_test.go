@@ -137,7 +137,12 @@ func (r *randomReplica) Close() error { return nil }
 
 func readRows(t *testing.T, reader *Reader) map[string]string {
 	t.Helper()
-	rows, start := map[string]string{}, testRange.Start
+	return extractRows(t, NewExtractor(reader, testPartition, testPartition), testRange.Start)
+}
+
+func extractRows(t *testing.T, reader *Extractor, start []byte) map[string]string {
+	t.Helper()
+	rows := map[string]string{}
 	for !reader.IsDone() {
 		keyRange, batch, err := reader.ReadChunk(40)
 		testutil.RequireNoError(t, err)

@@ -52,6 +52,10 @@ func Start(identity partition.Peer, disk *Disk, observer partition.Observer, now
 	h := &Host{disk: disk, durable: disk.getEnd()}
 	h.Host = replica.NewHost(replica.Config{
 		Node: identity.Node, StoreID: identity.Store, Environment: environment{h}, Store: disk.Store, Observer: observer, ChunkBytes: chunkBytes,
+		StartStaging: func(_ partition.Primary, _ int, onResult func()) partition.Staging {
+			environment{h}.StartLoad(partition.FunctionLoad{OnRead: func() {}, OnFinish: onResult})
+			return emptyStaging{}
+		},
 	})
 	for position := disk.first; position < disk.getEnd(); position++ {
 		h.Replay(position, environment{h}.readRecord(position))
@@ -182,3 +186,10 @@ func (e environment) RequestClone(request transfer.CloneRequest) {
 }
 
 func (e environment) ReportDamage(transfer.DamageReport) {}
+
+// emptyStaging prepares the split of a partition without services, which has no own records.
+type emptyStaging struct{}
+
+func (emptyStaging) AppendCopies(copies, _ partition.Batch) partition.Batch { return copies }
+func (emptyStaging) GetResult() (isComplete bool, refusal string)           { return true, "" }
+func (emptyStaging) Cancel()                                                {}

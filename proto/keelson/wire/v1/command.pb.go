@@ -240,7 +240,10 @@ type ReplicaCommand struct {
 	// PROMOTE: the committed admission numbers of the voters, without those that are 0.
 	Admissions []*StoreAdmission `protobuf:"bytes,50,rep,name=admissions,proto3" json:"admissions,omitempty"`
 	// SEAL: a forced recovery has left no other voter. A replica with a gap returns to its intact_index.
-	IsSoleVoter   bool `protobuf:"varint,60,opt,name=is_sole_voter,json=isSoleVoter,proto3" json:"is_sole_voter,omitempty"`
+	IsSoleVoter bool `protobuf:"varint,60,opt,name=is_sole_voter,json=isSoleVoter,proto3" json:"is_sole_voter,omitempty"`
+	// IMPORT: the ancestor whose replica has the partition's rows, or 0. With it, source.store_id may be the node's current
+	// store, in which that replica is quarantined.
+	Ancestor      uint64 `protobuf:"fixed64,70,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +423,13 @@ func (x *ReplicaCommand) GetIsSoleVoter() bool {
 		return x.IsSoleVoter
 	}
 	return false
+}
+
+func (x *ReplicaCommand) GetAncestor() uint64 {
+	if x != nil {
+		return x.Ancestor
+	}
+	return 0
 }
 
 type StoreAdmission struct {
@@ -1214,7 +1224,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\xe9\x06\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\x85\a\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -1247,7 +1257,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"admissions\x182 \x03(\v2\x1f.keelson.wire.v1.StoreAdmissionR\n" +
 	"admissions\x12\"\n" +
-	"\ris_sole_voter\x18< \x01(\bR\visSoleVoterJ\x04\b \x10!\"V\n" +
+	"\ris_sole_voter\x18< \x01(\bR\visSoleVoter\x12\x1a\n" +
+	"\bancestor\x18F \x01(\x06R\bancestorJ\x04\b \x10!\"V\n" +
 	"\x0eStoreAdmission\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12)\n" +
 	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xf1\b\n" +

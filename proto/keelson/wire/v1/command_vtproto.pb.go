@@ -50,6 +50,14 @@ func (m *ReplicaCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ancestor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ancestor))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.IsSoleVoter {
 		i--
 		if m.IsSoleVoter {
@@ -1119,6 +1127,9 @@ func (m *ReplicaCommand) SizeVT() (n int) {
 	if m.IsSoleVoter {
 		n += 3
 	}
+	if m.Ancestor != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1925,6 +1936,16 @@ func (m *ReplicaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSoleVoter = bool(v != 0)
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ancestor", wireType)
+			}
+			m.Ancestor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ancestor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4223,6 +4244,16 @@ func (m *ReplicaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSoleVoter = bool(v != 0)
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ancestor", wireType)
+			}
+			m.Ancestor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ancestor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
