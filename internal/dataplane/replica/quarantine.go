@@ -147,7 +147,8 @@ func (h *Host) DescribeQuarantinedData(partitionID id.Partition) (base *wire.Log
 	h.PollDamage()
 	r := h.replicas[partitionID]
 	switch {
-	case r == nil || r.role != roleQuarantined || !r.data.IsCompleteAtAppliedIndex() || r.getApplied() < r.log.GetBaseIndex():
+	case r == nil || r.role != roleQuarantined || !r.data.IsCompleteAtAppliedIndex() || len(r.data.Damage.GetRanges()) > 0 ||
+		r.getApplied() < r.log.GetBaseIndex():
 		return nil, nil
 	case r.getApplied() == r.log.GetLastIndex() || r.log.GetFirstCachedIndex() > r.getApplied()+1:
 		return r.log.MakeBase(r.getApplied()), nil
