@@ -14,7 +14,11 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-const maxConcurrentRecoveries = 16
+const (
+	maxConcurrentRecoveries = 16
+	// survivorStartTimeout is the wait for a node that is down and not in --lost. It may have been started just now.
+	survivorStartTimeout = 10 * time.Second
+)
 
 // clusterRecovery is one run of "cluster recover". Each of its steps does nothing once it is done.
 type clusterRecovery struct {
@@ -163,27 +167,42 @@ func (r *clusterRecovery) listPartitions(minHealth keelsonv1.PartitionHealth) (p
 }
 
 // planRecoveries fails if any recovery would give up more than the lost nodes hold.
-func (r *clusterRecovery) planRecoveries() ([]partitionRecovery, error) {
-	plan, err := r.listPartitions(keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM)
-	if err == nil {
-		plan, err = r.callForceRecover(plan, false)
-	}
+func (r *clusterRecovery) planRecoveries() (plan []partitionRecovery, _ error) {
+	deadline := time.Now().Add(survivorStartTimeout)
+	err := r.waitUntil(func() (state waitState, err error) {
+		if plan, err = r.listPartitions(keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM); err != nil {
+			return state, err
+		}
+		if plan, err = r.callForceRecover(plan, false); err != nil {
+			return state, err
+		}
+		if err = r.checkAbandonedNodes(plan); err == nil || time.Now().After(deadline) {
+			return waitState{done: true}, err
+		}
+		return waitState{description: "Surviving nodes", blockers: []string{err.Error()}, interruption: "no partition was recovered"}, nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	for _, p := range plan {
-		for _, name := range p.AbandonedNodes {
-			if !slices.Contains(r.lostNodes, name) {
-				return nil, fmt.Errorf("a recovery of partition %s/%d would abandon node %q, which is not in --lost; start that node or name it",
-					p.Table, p.Partition, name)
-			}
-		}
 		if len(p.SurvivingNodes) == 0 && !r.allowsEmpty {
 			return nil, fmt.Errorf("partition %s/%d has no surviving replica; restore its table from a backup, or add --allow-empty\n%s",
 				p.Table, p.Partition, p.Warning)
 		}
 	}
 	return plan, nil
+}
+
+func (r *clusterRecovery) checkAbandonedNodes(plan []partitionRecovery) error {
+	for _, p := range plan {
+		for _, name := range p.AbandonedNodes {
+			if !slices.Contains(r.lostNodes, name) {
+				return fmt.Errorf("a recovery of partition %s/%d would abandon node %q, which is not in --lost; start that node or name it",
+					p.Table, p.Partition, name)
+			}
+		}
+	}
+	return nil
 }
 
 // callForceRecover fills in plan, and omits the partitions that recover by themselves.

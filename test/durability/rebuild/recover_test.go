@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
@@ -53,6 +54,21 @@ func TestOneCommandRecoversFromTwoLostNodes(t *testing.T) {
 	testutil.RequireEqual(t, strings.Count(output, "default/"), 16)
 	testutil.RequireEqual(t, f.DescribePartition(0).RecoveryCount, 0)
 	f.requireRecovery(lost)
+}
+
+func TestRecoveryWaitsForSurvivorThatStarts(t *testing.T) {
+	f := startCluster(t, devcluster.Shape{NodeCount: 5, PartitionCount: 4, ReplicaCount: 5})
+	late, lost := f.ListNodes()[1], f.ListNodes()[2:]
+	f.Kill(f.ListNodes()[1:]...)
+	f.waitForStatus("four nodes are down", func(status *keelsonv1.GetStatusResponse) bool { return status.NodesDown == 4 })
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.runRecovery(lost, "--dry-run")
+		result <- err
+	}()
+	time.Sleep(time.Second)
+	f.StartProcesses(late)
+	testutil.RequireNoError(t, <-result)
 }
 
 func TestOneCommandRecoversFromTwoLostMachines(t *testing.T) {
