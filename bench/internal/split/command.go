@@ -134,8 +134,8 @@ func (b *benchmark) runOnCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(b.output, "data of a node: %.0f MiB before, at most %.0f MiB after a split, %.0f MiB at the end\n",
-		bytesBefore/mebibyte, peakBytes/mebibyte, bytesAfter/mebibyte)
+	fmt.Fprintf(b.output, "data of a node: %.0f MiB before, at most %.0f MiB after a split, %.0f MiB at the end; the load has written %d MiB\n",
+		bytesBefore/mebibyte, peakBytes/mebibyte, bytesAfter/mebibyte, b.table.countWrites()*valueBytes/mebibyte)
 	return b.table.verifyItems(ctx)
 }
 

@@ -44,6 +44,14 @@ func newTable(store *client.Client, partitionCount, partitionBytes int) *table {
 	return &table{store, layout.New(uint32(partitionCount)), make([]int64, partitionCount*partitionBytes/(itemCount*valueBytes))}
 }
 
+// countWrites returns the number of the load's writes.
+func (t *table) countWrites() (writeCount int64) {
+	for _, counter := range t.counters {
+		writeCount += counter
+	}
+	return writeCount
+}
+
 // makeValue returns incompressible bytes that depend only on its arguments.
 func makeValue(keyIndex, itemIndex int) []byte {
 	random := rand.NewPCG(uint64(keyIndex), uint64(itemIndex))
