@@ -334,7 +334,9 @@ func (o *forkOracle) releaseRestored(record *partitionRecord, command *wire.Repl
 		values := source.entries[protection.lost.index]
 		isRestored := protection.lost.index != 0 && len(values) > 0 && id.ConfigurationNumber(values[len(values)-1].value) == protection.lost.number
 		isVoter := protection.lost.index == 0 && listsStore(command.Configuration.NewVoters, key.store)
-		if key.partition == record.id && (key == sourceKey || isRestored || isVoter) {
+		// A manager rebuild can forget the recovery that has completed a split. The children then keep the split's voters.
+		isVoterOfChild := isVoter && record.parent != nil && key.partition == record.parent.id && listsStore(record.origin.GetVoters(), key.store)
+		if key.partition == record.id && (key == sourceKey || isRestored || isVoter) || isVoterOfChild {
 			delete(o.protected, key)
 		}
 	}
