@@ -24,3 +24,18 @@ func TestPrimaryOfEarlierGenerationCreatesNoReplica(t *testing.T) {
 		}
 	}
 }
+
+// A rebuilt manager cannot list a child of which it has found no replica, and a rollback may have removed this one.
+func TestUnlistedChildOfEarlierGenerationStartsInDoubt(t *testing.T) {
+	firstNumber := id.MakeNumber(2, 0)
+	for _, originNumber := range []id.ConfigurationNumber{id.MakeNumber(1, 7), id.MakeNumber(2, 7)} {
+		c := newTestCluster(t)
+		empty := c.nodes[3]
+		empty.host.AdmitReplicas(&wire.ReplicaAdmission{FirstNumber: uint64(firstNumber)}, wire.DoubtLevel_DOUBT_LEVEL_NONE, 1,
+			func(id.Partition) bool { return true })
+		absent, isInDoubt := empty.host.absent.takeDoubt(testPartition, 1, &wire.Split{Number: uint64(originNumber)})
+		if expected := originNumber < firstNumber; isInDoubt != expected || isInDoubt && absent.number != firstNumber {
+			t.Errorf("the child of the origin %v is in doubt: %v with the promise %v, expected %v", originNumber, isInDoubt, absent.number, expected)
+		}
+	}
+}

@@ -9,10 +9,10 @@ import (
 
 // This file is the mode of Selection.Outages: several outages in a row, with intact disks. In each outage a majority of
 // the servers is up and connected, and the others are down, paused, restarting or behind cut links. No repair is awaited
-// between two outages, no check is waived, and the operator only creates the cluster and reads its status.
+// between two outages, no check is waived, and the operator only creates the cluster, splits and reads its status.
 
 // outageFamilies inject the short faults between two outages.
-var outageFamilies = []string{"backfill", "checkpoint", "network", "process"}
+var outageFamilies = []string{"backfill", "checkpoint", "network", "process", "split"}
 
 const (
 	maxOutageCount = 5

@@ -57,6 +57,12 @@ var _ = registerMutants([]mutant{
 	{name: "recovery-applies-before-clone", test: "TestCloneThatIsLostInCrashIsRepeated", edits: []edit{{
 		"dataplane/replica/recovery.go", "min(r.commit, r.data.GetApplyLimit())", "r.commit",
 	}}},
+	{name: "unlisted-child-not-in-doubt", test: "TestUnlistedChildOfEarlierGenerationStartsInDoubt", testPackage: "dataplane/replica", edits: []edit{{
+		"dataplane/replica/absent.go", "origin != nil && id.ConfigurationNumber(origin.Number) < a.firstNumber", "false",
+	}}},
+	{name: "unlisted-child-not-fenced", test: "TestPrimaryOfEarlierGenerationCreatesNoReplica", testPackage: "dataplane/replica", edits: []edit{{
+		"dataplane/replica/absent.go", "max(a.firstNumber, a.doubts[partitionID].number)", "a.doubts[partitionID].number",
+	}}},
 	{name: "clone-keeps-own-records-of-parent", focus: "split", edits: []edit{{
 		"dataplane/transfer/clone.go", ".Remove(source.ownArea.GetRange())", "",
 	}}},
