@@ -25,17 +25,19 @@ import (
 
 const (
 	typeName, sinkName, replyMethod = "stepcost", "stepcost", "reply"
+	sendingSinkName                 = "stepcost-send"
 	callerCount, workflowCount      = 256, 2000
 	partitionCount                  = 48
 	undeliveredGauge                = "keelson_workflow_undelivered_effects"
 )
 
-// stepCounts holds the steps of one operation of each kind. An operation starts with a call.
-var stepCounts = map[string]int{"step": 1, "effect": 1, "message": 2, "sink-request": 2, "workflow-request": 3}
+// stepCounts holds the steps of one operation of each kind. An operation starts with a call. "sink-send" does the work of
+// "sink-request" with an effect, a timer and a sink that sends its result.
+var stepCounts = map[string]int{"step": 1, "effect": 1, "message": 2, "sink-request": 2, "sink-send": 2, "workflow-request": 3}
 
 var runStep = workflow.NewMethod[string, int](typeName, "run")
 
-func newWorker(endpoints []string, tables []string) *workflow.Worker {
+func newWorker(store *client.Client, endpoints, tables []string) *workflow.Worker {
 	counter := workflow.NewType[int](typeName)
 	workflow.Handle(counter, runStep, func(step *workflow.Step[int], kind string) (int, error) {
 		request, receiverID := workflow.Request{ReplyMethod: replyMethod, Timeout: time.Minute}, step.GetWorkflowID()+"-receiver"
@@ -46,6 +48,11 @@ func newWorker(endpoints []string, tables []string) *workflow.Worker {
 			step.Send(receiverID, runStep.With("step"))
 		case "sink-request":
 			step.RequestSink(sinkName, step.State, request)
+		case "sink-send":
+			step.Emit(sendingSinkName, step.State)
+			step.SetTimer("timeout", request.Timeout, runStep.With("step"))
+		case "result":
+			step.CancelTimer("timeout")
 		case "workflow-request":
 			step.RequestWorkflow(receiverID, runStep.With("step"), request)
 		}
@@ -61,6 +68,9 @@ func newWorker(endpoints []string, tables []string) *workflow.Worker {
 	worker := workflow.NewWorker(workflow.Config{Endpoints: endpoints, Tables: tables, Logger: slog.New(slog.DiscardHandler)})
 	worker.Register(counter)
 	workflow.RegisterReplySink(worker, sinkName, func(context.Context, workflow.Effect) (int, error) { return 1, nil })
+	worker.RegisterSink(sendingSinkName, func(ctx context.Context, effect workflow.Effect) error {
+		return runStep.Send(ctx, store.SelectTable(effect.Table), effect.WorkflowID, "result", workflow.WithRequestID(effect.IdempotencyKey))
+	})
 	return worker
 }
 
@@ -133,7 +143,7 @@ func runBenchmark(ctx context.Context, endpoints, kinds []string, operationCount
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	workerContext, stopWorker := context.WithCancel(ctx)
-	group.Go(func() error { return newWorker(endpoints, tables).Run(workerContext) })
+	group.Go(func() error { return newWorker(store, endpoints, tables).Run(workerContext) })
 	group.Go(func() error {
 		defer stopWorker()
 		// Round 0 is the warm-up.
@@ -155,7 +165,7 @@ func runBenchmark(ctx context.Context, endpoints, kinds []string, operationCount
 
 func main() {
 	endpoints := flag.String("endpoints", "127.0.0.1:7410", "comma-separated native addresses of nodes")
-	kinds := flag.String("kinds", "step,effect,message,sink-request,workflow-request", "comma-separated kinds of operations")
+	kinds := flag.String("kinds", "step,effect,message,sink-request,sink-send,workflow-request", "comma-separated kinds of operations")
 	operationCount := flag.Int("operations", 100_000, "operations in one measurement")
 	roundCount := flag.Int("rounds", 3, "measurements of each kind and table, after a warm-up")
 	flag.Parse()
