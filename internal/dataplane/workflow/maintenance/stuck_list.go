@@ -83,12 +83,11 @@ func (i *Inspector) listStuckWorkflows(request *keelsonv1.ListRequest, token pag
 	return nil
 }
 
-// collectFromListing reads the control records too, because a listing entry of format 1 or 2 does not show dead
-// letters, and looks like a later one.
+// collectFromListing reads the control record only of a workflow that may be stuck.
 func (p *stuckPage) collectFromListing(query partition.Query) (isLoaded bool) {
 	var listingKeys [][]byte
-	isLoaded = p.records.TryScan(query, func(key, _ []byte) bool {
-		if p.admitKey(key, len(listingKeys) == defaultListLimit) {
+	isLoaded = p.records.TryScan(query, func(key, value []byte) bool {
+		if p.admitKey(key, len(listingKeys) == defaultListLimit) && p.mayBeStuck(key, value) {
 			listingKeys = append(listingKeys, bytes.Clone(key))
 		}
 		return p.nextKey == nil
@@ -101,6 +100,12 @@ func (p *stuckPage) collectFromListing(query partition.Query) (isLoaded bool) {
 		isLoaded = p.collectListedWorkflow(record.DecodeListingKey(key)) && isLoaded
 	}
 	return isLoaded
+}
+
+// mayBeStuck takes a listing entry.
+func (p *stuckPage) mayBeStuck(key, value []byte) bool {
+	return record.MayHaveDeadLetters(value) || record.DecodeListingValue(value).Status == record.StatusParked ||
+		p.instances.FindInstance(record.DecodeListingKey(key)) != nil
 }
 
 func (p *stuckPage) collectListedWorkflow(key record.Key) (isLoaded bool) {

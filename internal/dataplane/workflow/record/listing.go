@@ -10,16 +10,21 @@ import (
 )
 
 // ListingValue is the value of a KindListing record: the status as one byte, then the end time as a varint and a byte 1
-// for dead letters. Trailing zero values are omitted. Formats 1 and 2 have only the status of the control record.
+// for dead letters. Up to format 4, trailing zero values are omitted. Formats 1 and 2 have only the status of the control record.
 type ListingValue struct {
 	Status         keelsonv1.WorkflowStatus
 	EndTime        id.Time
 	HasDeadLetters bool
 }
 
-func (v ListingValue) encodeValue() []byte {
+// MayHaveDeadLetters takes the value of a KindListing record. One with only a status may be of format 1 or 2.
+func MayHaveDeadLetters(encoded []byte) bool {
+	return len(encoded) == 1 || DecodeListingValue(encoded).HasDeadLetters
+}
+
+func (v ListingValue) encodeValue(version id.ClusterVersion) []byte {
 	encoded := []byte{byte(v.Status)}
-	if v.EndTime != 0 || v.HasDeadLetters {
+	if v.EndTime != 0 || v.HasDeadLetters || version >= id.ClusterVersion5 {
 		encoded = binary.AppendUvarint(encoded, uint64(v.EndTime))
 	}
 	if v.HasDeadLetters {
@@ -64,6 +69,6 @@ func (w *Workflow) PutListing(batch *partition.Batch) {
 // PutListingValue appends a listing entry with value.
 func (w *Workflow) PutListingValue(batch *partition.Batch, value ListingValue) {
 	key := w.Partition.MakeListingKey(w.Key)
-	batch.Put(key, value.encodeValue())
+	batch.Put(key, value.encodeValue(w.Partition.GetClusterVersion()))
 	w.Partition.Observer.ObserveListing(batch, key, value)
 }

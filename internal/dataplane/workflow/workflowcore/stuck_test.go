@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
@@ -157,4 +159,29 @@ func TestDeadLettersOfVersion2AreListed(t *testing.T) {
 	f.deleteWorkflow("b")
 	f.convertListingToFormat2()
 	testutil.RequireEqual(t, f.formatList(&keelsonv1.ListRequest{Stuck: true}), "b DELETED DEAD_LETTERS")
+}
+
+// controlReadCounter counts the reads of control records.
+type controlReadCounter struct {
+	partition.Primary
+	count int
+}
+
+func (c *controlReadCounter) TryGet(key []byte, summarize partition.Summarizer) (value []byte, found, isLoaded bool) {
+	if keys.Kind(key[keys.MeasurePrefix(key)-1]) == record.KindControl {
+		c.count++
+	}
+	return c.Primary.TryGet(key, summarize)
+}
+
+func TestStuckListReadsNoHealthyWorkflow(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("running", makeState("1"))
+	f.completeWorkflow("completed")
+	f.failOver(true)
+	counter := &controlReadCounter{Primary: f.primary}
+	f.getRecords().Primary = counter
+	testutil.RequireValue(t, "the list", f.formatList(&keelsonv1.ListRequest{Stuck: true}), "")
+	testutil.RequireValue(t, "the reads of control records", counter.count, 0)
 }
