@@ -175,7 +175,8 @@ func (o *feedOracle) consumeDelivery(delivery *keelsonv1.Delivery) *keelsonv1.De
 		o.hasReportedGap[delivery.Subscription] = true
 	}
 	for _, change := range delivery.Changes {
-		if w.injector.isEnabled && (w.now < o.outageEnds[delivery.Subscription] || w.drawChance(0.01)) {
+		isDown := w.now < o.outageEnds[delivery.Subscription]
+		if w.isScripted && isDown || w.injector.isEnabled && (isDown || w.drawChance(0.01)) {
 			result.Error = "the consumer is down"
 			break
 		}

@@ -381,3 +381,27 @@ func TestAbandonedPreparationLeavesNoStagedRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestFeedDeliversChangesOfTwoSplitsThatItsConsumerMissed(t *testing.T) {
+	runScriptWith(t, 3, func(p *parameters) { p.workerCount = 1 }, func(s *script) {
+		feed, name := getState[feedOracle](s.world), subscriptionNames[0]
+		feed.outageEnds[name] = time.Hour
+		s.repeatUntil("a change awaits its consumer", func() {
+			updateFeed(s.world, &keelsonv1.UpdateTableRequest{AddSubscription: name})
+			s.workload.startWrite(s.clients[0], s.workload.items[0], func(bool) {})
+		}, func() bool { return len(feed.changes) > 0 })
+		stopWorkload := s.startWorkload(10 * time.Millisecond)
+		s.splitLeaf(s.getRoot())
+		for _, child := range s.getRoot().children {
+			s.splitLeaf(child)
+		}
+		stopWorkload()
+		if slices.ContainsFunc(feed.changes, func(change *expectedChange) bool { return change.isDelivered }) {
+			s.reportViolation("a change has been delivered, expected that the consumer is down")
+		}
+		feed.outageEnds[name] = 0
+		s.waitUntil("all changes are delivered", func() bool {
+			return !slices.ContainsFunc(feed.changes, func(change *expectedChange) bool { return !change.isDelivered && !change.isPurged })
+		})
+	})
+}

@@ -93,6 +93,20 @@ func TestEffectCountIsCorrectedAfterDiscard(t *testing.T) {
 	testutil.RequireValue(t, "the undelivered effects", f.service.GetStats().UndeliveredEffects, 1)
 }
 
+// Both children of a split get the parent's count, which includes the sibling's effects.
+func TestEffectCountOfParentIsCorrectedInChild(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("a", makeSinkResult("pending"))
+	f.rewriteRecords(record.KindEffectCount, func([]byte) []byte { return record.MakeChildEffectCount([]byte{5}) })
+	f.advanceTime(0)
+	testutil.RequireValue(t, "the undelivered effects", f.service.GetStats().UndeliveredEffects, 1)
+	f.rewriteRecords(record.KindEffectCount, func(stored []byte) []byte {
+		testutil.RequireValue(t, "the stored count, without an explanation", string(stored), "\x01")
+		return stored
+	})
+}
+
 // rewriteRecords replaces each record of kind by the result of rewrite, and starts a new primary.
 func (f *fixture) rewriteRecords(kind keys.Kind, rewrite func(value []byte) []byte) {
 	f.primary.Commit()
