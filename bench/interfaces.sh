@@ -9,8 +9,9 @@ binary=$1
 shift
 directory=$(mktemp -d)
 taskset -c 3 "$binary" dev --json --base-port 0 --nodes 3 --racks 3 --managers 1 --workers 1 --partitions 48 --data-dir "$directory" >"$directory.ready" &
-trap 'kill $!; wait; rm -r "$directory" "$directory.ready"' EXIT
-until [[ -s $directory.ready ]]; do kill -0 $! && sleep 0.1; done
+cluster_pid=$!
+trap 'kill "$cluster_pid"; wait; rm -r "$directory" "$directory.ready"' EXIT
+until [[ -s $directory.ready ]]; do kill -0 "$cluster_pid" && sleep 0.1; done
 
 list_nodes() { jq -r ".processes[] | select(.role == \"node\").$1" "$directory/cluster.json"; }
 mapfile -t pids < <(list_nodes pid)
