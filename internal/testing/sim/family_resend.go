@@ -3,14 +3,19 @@ package sim
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // The resend family is a proxy that passes one HTTP request to two gateways. Each gateway is a client with a session of
-// its own, so only a request ID connects the two copies.
+// its own, so only a request ID connects the two copies. Each has the metadata of another span.
 var _ = registerFamily(family{name: "resend", faults: []fault{{"call resent by a proxy", 2, resendCall}}})
 
 // resendCall records one charge. With a request ID it may be applied once, and without one not at all.
@@ -34,9 +39,29 @@ func resendCall(i *injector) bool {
 		operation.Outcome = checker.OutcomeNotApplied
 	}
 	w.history.Operations = append(w.history.Operations, operation)
-	for range 2 {
-		request := &wire.Request{Partition: uint64(operation.Partition), Call: body, ReadOnly: body.RequestId == ""}
-		chooseValue(w.random, w.clients...).startCall(request, operationTimeout, func(*wire.Response, bool) {})
+	traces := getState[traceOracle](w)
+	traces.tracedCents = append(traces.tracedCents, operation.Step.Cents)
+	for span := range 2 {
+		request := &wire.Request{Partition: uint64(operation.Partition), Call: proto.CloneOf(body), ReadOnly: body.RequestId == ""}
+		request.Call.Metadata = map[string]string{traceKey: fmt.Sprint(operation.Step.Cents, "/", span)}
+		chooseValue(w.random, w.clients...).startCall(request, operationTimeout, func(response *wire.Response, _ bool) {
+			if body.RequestId != "" && response.GetCode() == wire.Code_CODE_INVALID_ARGUMENT {
+				w.reportViolation("metadata: a copy of %s from another span has the response {%v}", body.RequestId, response)
+			}
+		})
 	}
 	return true
+}
+
+const traceKey = "trace"
+
+// traceOracle requires each billed effect to have the metadata of its call, and of no other.
+type traceOracle struct{ tracedCents []int64 }
+
+func (o *traceOracle) checkEffect(w *world, cents int64, metadata map[string]string) {
+	trace, isTraced := metadata[traceKey], slices.Contains(o.tracedCents, cents)
+	isMissing := trace == "" && isTraced && w.creationVersion != id.ClusterVersion4
+	if isMissing || trace != "" && !strings.HasPrefix(trace, fmt.Sprint(cents, "/")) {
+		w.reportViolation("metadata: the effect of %d cents has the trace %q", cents, trace)
+	}
 }

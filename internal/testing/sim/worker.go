@@ -135,6 +135,7 @@ func (s *workerSession) handleBatch(batch *keelsonv1.NodeBatch) {
 			delivered := checker.Delivery{
 				IdempotencyKey: effect.IdempotencyKey, WorkflowID: delivery.WorkflowId, Cents: int64(binary.BigEndian.Uint64(effect.Payload)),
 			}
+			getState[traceOracle](w).checkEffect(w, delivered.Cents, effect.Metadata)
 			w.history.Deliveries = append(w.history.Deliveries, delivered)
 			w.hooks.onDelivery.notify(delivered)
 			if w.injector.isEnabled && w.drawChance(0.03) {

@@ -5,7 +5,10 @@ var _ = registerMutants([]mutant{
 	{name: "read-only-call-commits", focus: "resend", edits: []edit{
 		{activationPath + "call.go", "added.isReadOnly = request.ReadOnly || body.ReadOnly", "added.isReadOnly = false"},
 	}},
-	{name: "metadata-is-hashed", testPackage: workflowTests, test: "TestMetadataIsNoPartOfRequestIdentity", edits: []edit{
+	{name: "effect-loses-metadata", focus: "resend", edits: []edit{
+		{activationPath + "call_options.go", "filterMetadata(t.metadata)", "filterMetadata(nil)"},
+	}},
+	{name: "metadata-is-hashed", focus: "resend", edits: []edit{
 		{activationPath + "call.go", "RequireExisting: body.RequireExisting}", "RequireExisting: body.RequireExisting, Metadata: body.Metadata}"},
 	}},
 	{name: "require-existing-creates-workflow", testPackage: workflowTests, test: "TestRequireExistingIsEvaluatedInCallOrder", edits: []edit{

@@ -35,10 +35,13 @@ def read_signature(function: Callable[..., Any]) -> inspect.Signature:
 
 
 def read_type_argument(function: Callable[..., Any], parameter_index: int) -> Any:
-    """Returns T for a last parameter such as Effect[T]."""
-    parameters = list(read_signature(function).parameters.values())
-    if len(parameters) != parameter_index + 1:
-        raise TypeError(f"{function!r} has {len(parameters)} parameters, expected {parameter_index + 1}")
-    (argument,) = typing.get_args(parameters[parameter_index].annotation) or (Any,)
+    """Returns T for the last required parameter, such as Effect[T]."""
+    signature = read_signature(function)
+    try:
+        signature.bind(*range(parameter_index + 1))
+    except TypeError as error:
+        raise TypeError(f"{function!r} cannot take {parameter_index + 1} arguments: {error}") from None
+    parameters = list(signature.parameters.values())[: parameter_index + 1]
+    (argument,) = typing.get_args(parameters[-1].annotation) or (Any,)
     get_converter(argument)
     return argument
