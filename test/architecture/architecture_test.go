@@ -27,7 +27,7 @@ const (
 // purePackages hold protocol logic. The servers and the simulator both drive them, and a seed must replay exactly.
 var purePackages = []string{
 	"backup/coordinator",
-	"base/fairshare", "base/fifo", "base/id", "base/intrusive", "base/invariants", "base/keys",
+	"base/cpucache", "base/fairshare", "base/fifo", "base/id", "base/intrusive", "base/invariants", "base/keys",
 	"base/layout", "base/limits", "base/quorum",
 	"cluster/clustertime", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
 	"cluster/problem", "cluster/traffic",

@@ -4,9 +4,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/aio"
 )
+
+// The processor continues a sequential read by itself after maxPrefetchedBufferBytes.
+const maxPrefetchedBufferBytes = 1024
 
 // diskReader performs the loads of requests from the event loop, without a goroutine. A load alternates between a step
 // and the direct reads that the step names. Whatever cannot be done that way, the I/O pool finishes.
@@ -129,7 +133,13 @@ func (d *diskReader) reapReads() {
 }
 
 func (d *diskReader) finishRequests(requests []*aio.Request) {
-	for _, request := range requests {
+	for index, request := range requests {
+		// The device has written the buffers past the processor's cache.
+		if index+1 < len(requests) {
+			next := requests[index+1]
+			cpucache.PrefetchValue(next.Owner.(*steppedLoad))
+			cpucache.PrefetchBytes(next.Buffer, maxPrefetchedBufferBytes)
+		}
 		load := request.Owner.(*steppedLoad)
 		if load.runningCount.Add(-1) > 0 {
 			continue

@@ -1,23 +1,38 @@
 package rowcache
 
-import "github.com/dilworth-freight/keelson/internal/dataplane/partition"
+import (
+	"github.com/zeebo/xxh3"
 
-// PrefetchRows reads the slots, and then the records, of the keys with the given xxh3 hashes, so that their cache misses
-// overlap. The result is that of partition.PrefetchBytes.
-func (p *Partition) PrefetchRows(hashes []uint64, lineCount int) (sum byte) {
+	"github.com/dilworth-freight/keelson/internal/base/cpucache"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+)
+
+// PrefetchSlots prepares the processor's cache for UpdateRow of key, which has the given xxh3 hash.
+func (p *Partition) PrefetchSlots(key []byte, hash uint64) {
+	if p.hasRows {
+		p.cache.records.index.prefetchSlot(hash)
+	}
+	if !p.hasRanges {
+		return
+	}
+	if prefix := keys.FindItemPrefix(key); prefix != nil {
+		p.cache.records.index.prefetchSlot(xxh3.Hash(prefix))
+	}
+}
+
+func (x *hashIndex) prefetchSlot(hash uint64) {
+	if table := x.getTable(hash); table.usedCount > 0 {
+		cpucache.PrefetchValue(&table.slots[hash&tagMask&table.getMask()])
+	}
+}
+
+// PrefetchRow follows PrefetchSlots, and prepares the first byteCount bytes of the row.
+func (p *Partition) PrefetchRow(hash uint64, byteCount int) {
 	if !p.hasRows {
-		return 0
+		return
 	}
 	records := &p.cache.records
-	for _, hash := range hashes {
-		if table := records.index.getTable(hash); table.usedCount > 0 {
-			sum += byte(table.slots[hash&tagMask&table.getMask()])
-		}
+	if at := records.index.findAddress(hash, func(address) bool { return true }); at != noAddress {
+		cpucache.PrefetchBytes(records.getSegmentFrom(at), byteCount)
 	}
-	for _, hash := range hashes {
-		if at := records.index.findAddress(hash, func(address) bool { return true }); at != noAddress {
-			sum += partition.PrefetchBytes(records.getSegmentFrom(at), lineCount)
-		}
-	}
-	return sum
 }

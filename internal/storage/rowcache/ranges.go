@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
@@ -44,6 +45,8 @@ func (p *Partition) Scan(keyRange keys.Range, reverse bool, visit func(key, valu
 	if cached == nil {
 		return false
 	}
+	// Each item's position depends on the previous one, so their cache misses would not overlap.
+	cpucache.PrefetchBytes(cached.getValue(), maxRangeBytes)
 	bounds, encodedItems := cachedRange(cached.getValue()).SplitFirst()
 	covered := bounds.GetRange()
 	if !covered.ContainsBeginning(keyRange, reverse) {
@@ -122,6 +125,7 @@ func (p *Partition) updateRange(key, value []byte, absent bool) {
 	if !bounds.GetRange().Contains(key) {
 		return
 	}
+	cpucache.PrefetchBytes(items, maxRangeBytes)
 	s := p.cache
 	replacedBytes, suffix := findItem(items, key)
 	start := len(previous) - len(suffix) - replacedBytes

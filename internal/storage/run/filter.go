@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 )
 
@@ -87,6 +88,14 @@ type KeyFilter struct{ filter filter }
 
 // GetKeyFilter returns a KeyFilter that refers to x's encoding.
 func (x *Index) GetKeyFilter() KeyFilter { return KeyFilter{x.filter} }
+
+// PrefetchLine prepares the processor's cache for RejectsLookup.
+func (f KeyFilter) PrefetchLine(lookup *Lookup) {
+	if lookup.hasFilterKey && len(f.filter) > 0 {
+		line, _ := f.filter.locateHash(lookup.hash)
+		cpucache.PrefetchValue(line)
+	}
+}
 
 // RejectsLookup is true only if MatchLookup returns MatchNone. It reads one cache line.
 func (f KeyFilter) RejectsLookup(lookup *Lookup) bool {

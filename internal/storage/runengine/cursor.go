@@ -125,6 +125,7 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 	e.mutex.Unlock()
 	defer e.releaseVersion(pinned)
 	lookup, firstCursor := run.MakeLookup(query.Range), len(cursors)
+	pinned.prefetchFilters(&lookup)
 	for index := range pinned.runs {
 		segments := pinned.runs[index].findCandidates(query.Range, &lookup)
 		if !pinned.needsRead(segments, &lookup) {

@@ -21,6 +21,8 @@ func (e *Engine) GetKeyFilter(partitionID id.Partition) engine.KeyFilter {
 func (v *version) MayContain(key []byte) bool {
 	keyRange := keys.Range{Start: key}
 	lookup := run.MakeLookup(keyRange)
+	// A miss is followed by a read, which asks every filter.
+	v.prefetchFilters(&lookup)
 	// The oldest run has most keys.
 	for index := len(v.runs) - 1; index >= 0; index-- {
 		if v.needsRead(v.runs[index].findCandidates(keyRange, &lookup), &lookup) {
@@ -28,6 +30,12 @@ func (v *version) MayContain(key []byte) bool {
 		}
 	}
 	return false
+}
+
+func (v *version) prefetchFilters(lookup *run.Lookup) {
+	for index := range v.runs {
+		v.runs[index].filter.PrefetchLine(lookup)
+	}
 }
 
 // needsRead reports whether a query must read segments, which belong to v.

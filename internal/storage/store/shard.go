@@ -43,8 +43,8 @@ type Shard struct {
 	filtered []*partitionStore
 
 	acknowledgement damageAcknowledgement
-	// prefetchSum keeps the compiler from removing the reads of PrefetchRows.
-	prefetchSum byte
+	// prefetchedHashes is the scratch space of PrefetchRows.
+	prefetchedHashes [maxPrefetchedRows]uint64
 }
 
 var (

@@ -42,7 +42,11 @@ func (f *systemFile) callWithRetry(operation string, call func(descriptor int) e
 
 // enableDirectIO returns false if the file system does not support direct I/O.
 func enableDirectIO(file *os.File) bool {
-	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	// Only the owner of a file may save its reads the check of the access time.
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT|unix.O_NOATIME)
+	if errors.Is(err, unix.EPERM) {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	}
 	return err == nil
 }
 

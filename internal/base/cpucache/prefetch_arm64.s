@@ -1,0 +1,18 @@
+#include "textflag.h"
+
+// func prefetchLines(start unsafe.Pointer, byteCount int)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD byteCount+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+	B    check
+
+loop:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+
+check:
+	CMP R1, R0
+	BLO loop
+	RET
