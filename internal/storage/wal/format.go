@@ -15,10 +15,9 @@ const (
 	// PageSize is the alignment of batches in files and in memory.
 	PageSize = 4096
 
-	formatVersion = 1
-	segmentSuffix = ".wal"
-	spareSuffix   = ".spare"
-	segmentFormat = "%016x-%016x.v%d" + segmentSuffix
+	segmentSuffix  = ".wal"
+	spareSuffix    = ".spare"
+	segmentPattern = "%016x-%016x.v%d" + segmentSuffix
 
 	// Both headers are a 64-bit checksum and a 32-bit length, little-endian.
 	checksumSize     = 8
@@ -30,6 +29,30 @@ const (
 	// batchDomain keeps a record from passing as a batch header.
 	batchDomain = 0x6b65656c736f6e42
 )
+
+// segmentFormat is the version in a segment's name.
+type segmentFormat int
+
+const (
+	formatPlain segmentFormat = iota + 1
+	formatStamped
+)
+
+// getPageSize returns the number of positions in PageSize bytes of a file.
+func (f segmentFormat) getPageSize() int {
+	if f == formatStamped {
+		return PageSize / sectorSize * sectorPayloadSize
+	}
+	return PageSize
+}
+
+// alignUp rounds a number of positions up to whole pages.
+func (f segmentFormat) alignUp(size int) int {
+	return (size + f.getPageSize() - 1) / f.getPageSize() * f.getPageSize()
+}
+
+// getFileSize takes the number of positions in whole pages.
+func (f segmentFormat) getFileSize(size int) int64 { return int64(size/f.getPageSize()) * PageSize }
 
 // identity is a random value for each log. It is part of every checksum, so that neither another log's file nor a
 // client's value can pass as a record or a batch header.
@@ -72,6 +95,7 @@ func (i identity) decodeBatchHeader(data []byte, position id.Position) (size int
 type batch struct {
 	start  id.Position
 	data   []byte // aligned to PageSize in memory
+	format segmentFormat
 	sealed bool
 }
 
@@ -92,7 +116,7 @@ func (b *batch) extendBuffer(size int) []byte {
 func (b *batch) writeHeader(identity identity) {
 	binary.LittleEndian.PutUint32(b.data[checksumSize:], uint32(len(b.data)))
 	binary.LittleEndian.PutUint64(b.data, identity.computeBatchChecksum(b.data, b.start))
-	clear(b.extendBuffer(AlignUp(len(b.data)) - len(b.data)))
+	clear(b.extendBuffer(b.format.alignUp(len(b.data)) - len(b.data)))
 	b.sealed = true
 }
 
@@ -109,20 +133,19 @@ func AlignBuffer(buffer []byte) []byte {
 	return buffer[-uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))&(PageSize-1):]
 }
 
-func formatSegmentName(start id.Position, identity identity) string {
-	return fmt.Sprintf(segmentFormat, uint64(start), uint64(identity), formatVersion)
+func formatSegmentName(start id.Position, identity identity, format segmentFormat) string {
+	return fmt.Sprintf(segmentPattern, uint64(start), uint64(identity), format)
 }
 
-func parseSegmentName(name string) (start id.Position, identity identity, err error) {
-	var version int
-	if _, err := fmt.Sscanf(name, segmentFormat, &start, &identity, &version); err != nil {
-		return 0, 0, fmt.Errorf("%w: invalid segment name %q", ErrUnsupportedFormat, name)
+func parseSegmentName(name string) (start id.Position, identity identity, format segmentFormat, err error) {
+	if _, err := fmt.Sscanf(name, segmentPattern, &start, &identity, &format); err != nil || name != formatSegmentName(start, identity, format) {
+		return 0, 0, 0, fmt.Errorf("%w: invalid segment name %q", ErrUnsupportedFormat, name)
 	}
-	if name != formatSegmentName(start, identity) {
-		return 0, 0, fmt.Errorf("%w: segment %q has version %d, and this release reads version %d",
-			ErrUnsupportedFormat, name, version, formatVersion)
+	if format != formatPlain && format != formatStamped {
+		return 0, 0, 0, fmt.Errorf("%w: segment %q has version %d, and this release reads versions %d and %d",
+			ErrUnsupportedFormat, name, format, formatPlain, formatStamped)
 	}
-	return start, identity, nil
+	return start, identity, format, nil
 }
 
 func formatSpareName(segmentName string) string {

@@ -29,6 +29,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// WriteCached is WriteAt through the page cache, without any alignment. A File of DirectFS does not support it.
+	WriteCached(data []byte, offset int64) (int, error)
 	// Allocate extends the file to size with zeroes and reserves its blocks, so that a write cannot lack space.
 	Allocate(size int64) error
 	Truncate(size int64) error
@@ -113,6 +115,10 @@ func (f *systemFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.writer.WriteAt(data, offset)
 }
 
+func (f *systemFile) WriteCached(data []byte, offset int64) (int, error) {
+	return f.File.WriteAt(data, offset)
+}
+
 func (f *systemFile) Close() error {
 	if f.writer != nil && f.writer != f.File {
 		return errors.Join(f.writer.Close(), f.File.Close())
@@ -123,8 +129,8 @@ func (f *systemFile) Close() error {
 // appendZeroes extends the file to size on a file system that cannot reserve blocks.
 func (f *systemFile) appendZeroes(size int64) error {
 	offset, err := f.Seek(0, io.SeekEnd)
-	for ; err == nil && offset < size; offset += zeroFillSize {
-		_, err = f.File.WriteAt(getZeroes()[:min(zeroFillSize, size-offset)], offset)
+	for ; err == nil && offset < size; offset += fillSize {
+		_, err = f.File.WriteAt(getZeroes()[:min(fillSize, size-offset)], offset)
 	}
 	return err
 }

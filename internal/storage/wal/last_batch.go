@@ -21,7 +21,7 @@ func (s *segmentSet) rewriteLastBatch(reader *segmentReader, end id.Position) er
 	} else if err != nil {
 		return err
 	}
-	copied, err := s.openSegment(previous.start, previous.name)
+	copied, err := s.openSegment(previous.start, previous.name, previous.format)
 	if err != nil {
 		return err
 	}
@@ -47,16 +47,16 @@ func (s *segmentSet) replaceWithCopy(reader *segmentReader, end id.Position) err
 
 // copyBatches verifies the batches in [start, end), writes them to the same offsets of target, and syncs it.
 func (r *segmentReader) copyBatches(target File, start, end id.Position) error {
-	pending := batch{start: start}
+	pending, writer := batch{start: start}, pageWriter{}
 	for pending.start < end {
 		data, err := r.readBatch(pending.getEnd())
 		if data == nil {
 			return cmp.Or(err, fmt.Errorf("the batch at position %d has changed since its replay", pending.getEnd()))
 		}
-		pages := pending.extendBuffer(AlignUp(len(data)))
+		pages := pending.extendBuffer(r.segment.format.alignUp(len(data)))
 		clear(pages[copy(pages, data):])
 		if len(pending.data) >= replayReadSize || pending.getEnd() == end {
-			if _, err := target.WriteAt(pending.data, int64(pending.start-r.segment.start)); err != nil {
+			if err := writer.writePages(target, r.segment, pending.start, pending.data); err != nil {
 				return err
 			}
 			pending.start, pending.data = pending.getEnd(), pending.data[:0]

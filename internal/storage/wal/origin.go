@@ -1,9 +1,6 @@
 package wal
 
-import (
-	"encoding/binary"
-	"errors"
-)
+import "encoding/binary"
 
 // The bounds file changes with every sync, so every tool that restores the log writes it. Unless the tool overwrites it in
 // place, the result has another identity than the one that the file records.
@@ -66,10 +63,7 @@ func (s *segmentSet) recordOrigin(origin fileOrigin) error {
 		return nil
 	}
 	b.origin = origin
-	if err := classifyAllocationError(s.saveBoundsLocked()); !errors.Is(err, ErrDiskFull) {
-		return err
-	}
-	return nil
+	return s.trySaveBoundsLocked()
 }
 
 func (s *segmentSet) findOrigin(page []byte) (fileOrigin, error) {
@@ -90,7 +84,6 @@ func (b *boundsFile) encodeOriginLocked() {
 		recorded = foreignIdentity
 	}
 	frame := b.page[originOffset:][:recordHeaderSize+originSize]
-	clear(frame)
 	if b.origin != originUnknown && recorded.BirthTime != 0 {
 		binary.LittleEndian.PutUint64(frame[recordHeaderSize:], recorded.BirthTime)
 		binary.LittleEndian.PutUint64(frame[recordHeaderSize+8:], recorded.Inode)

@@ -20,8 +20,8 @@ const (
 )
 
 // Open creates or recovers the log in directory and calls visit for each record, in order. A record is valid only
-// during its call. Open discards a torn tail, and returns ErrCorrupt if synced data is damaged. Every visited record
-// is durable when Open returns.
+// during its call. Open discards a torn tail, and returns ErrCorrupt if synced data is damaged. If it cannot tell
+// which, it discards the batch and calls MarkAsCopy. Every visited record is durable when Open returns.
 func Open(directory string, options Options, visit func(start id.Position, record []byte) error) (*Log, error) {
 	segments := &segmentSet{
 		fs:        cmp.Or[FS](options.FS, systemFS{}),
@@ -35,7 +35,13 @@ func Open(directory string, options Options, visit func(start id.Position, recor
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open WAL %s: %w", directory, err), segments.closeSegments())
 	}
-	log := &Log{identity: segments.identity, segments: segments, batchLimit: int(min(MaxBatchSize, segments.sizeLimit)), end: end}
+	log := &Log{
+		identity: segments.identity, segments: segments, batchLimit: int(min(MaxBatchSize, segments.sizeLimit)),
+		canStamp: options.CanStamp, end: end, format: formatPlain,
+	}
+	if active := segments.active; active != nil {
+		log.format, log.minStampedStart = active.format, active.start+1
+	}
 	log.durable.Store(uint64(end))
 	return log, nil
 }
@@ -51,7 +57,7 @@ func (s *segmentSet) openFiles() error {
 	slices.Sort(names)
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
-			s.spares = append(s.spares, name)
+			s.spares = append(s.spares, spareFile{name: name})
 		}
 		if name == segmentCopyName {
 			if err := s.fs.Remove(s.getPath(name)); err != nil {
@@ -61,14 +67,14 @@ func (s *segmentSet) openFiles() error {
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue
 		}
-		start, identity, err := parseSegmentName(name)
+		start, identity, format, err := parseSegmentName(name)
 		if err != nil {
 			return err
 		}
 		if len(s.live) > 0 && identity != s.identity {
 			return fmt.Errorf("%w: segments %s and %s belong to different logs", ErrCorrupt, s.live[0].name, name)
 		}
-		opened, err := s.openSegment(start, name)
+		opened, err := s.openSegment(start, name, format)
 		if err != nil {
 			return err
 		}
@@ -105,6 +111,7 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 		if end, err = reader.replayBatches(visit); err != nil {
 			return 0, err
 		}
+		current.initializedSize = current.locatePage(end)
 	}
 	if err := reader.checkTail(end); err != nil {
 		return 0, err
@@ -112,14 +119,26 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 	if err := s.bounds.checkRange(s.live[0].start, end); err != nil {
 		return 0, err
 	}
+	isInDoubt, err := reader.judgeLastBatch(end, s.bounds.stamped)
+	if err != nil {
+		return 0, err
+	}
+	if isInDoubt {
+		s.bounds.origin = originCopy
+	}
 	return end, s.prepareTail(&reader, end)
 }
 
 // prepareTail makes the log durable up to end, and removes what follows. reader has replayed the newest segment.
 func (s *segmentSet) prepareTail(reader *segmentReader, end id.Position) error {
-	// Without the truncation, pages of a discarded batch could complete a later torn batch at the same position.
 	s.active = reader.segment
-	size := int64(end - s.active.start)
+	s.bounds.hasFirst.Store(s.bounds.first != unknownFirst)
+	s.bounds.first = s.live[0].start
+	if err := s.limitStampedRange(end); err != nil {
+		return err
+	}
+	// Without the truncation, pages of a discarded batch could complete a later torn batch at the same position.
+	size := s.active.locatePage(end)
 	s.active.allocatedSize, s.active.initializedSize = size, size
 	if err := s.active.file.Truncate(size); err != nil {
 		return err
@@ -132,9 +151,7 @@ func (s *segmentSet) prepareTail(reader *segmentReader, end id.Position) error {
 			return err
 		}
 	}
-	s.bounds.hasFirst.Store(s.bounds.first != unknownFirst)
-	s.bounds.first = s.live[0].start
-	return s.recordEnd(end)
+	return s.syncEnd(end)
 }
 
 // segmentReader reads a segment sequentially through a window.
@@ -185,7 +202,7 @@ func (r *segmentReader) replayBatches(visit func(id.Position, []byte) error) (id
 			offset = end
 		}
 		r.lastBatchStart = start
-		start += id.Position(AlignUp(len(data)))
+		start += id.Position(r.segment.format.alignUp(len(data)))
 	}
 }
 
@@ -212,7 +229,8 @@ func (r *segmentReader) readBatch(start id.Position) ([]byte, error) {
 
 // checkTail returns ErrCorrupt if a batch header after end proves that the invalid batch at end had been synced.
 func (r *segmentReader) checkTail(end id.Position) error {
-	for position := end + PageSize; ; position += PageSize {
+	pageSize := id.Position(r.segment.format.getPageSize())
+	for position := end + pageSize; ; position += pageSize {
 		header, err := r.readRange(position, batchHeaderSize)
 		if r.unreadableCount > maxUnreadableTailPages {
 			return fmt.Errorf("%w: more than %d pages of segment %s are unreadable", ErrCorrupt, maxUnreadableTailPages, r.segment.name)

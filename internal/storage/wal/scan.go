@@ -21,24 +21,23 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (
 	}
 	slices.Sort(names)
 	scanner := logScanner{visit: visit, visitGap: visitGap}
-	var bounds logBounds
 	for _, name := range names {
 		if !strings.HasSuffix(name, segmentSuffix) {
 			continue
 		}
-		start, identity, err := parseSegmentName(name)
+		start, identity, format, err := parseSegmentName(name)
 		if err != nil {
 			return 0, err
 		}
 		if !scanner.hasStarted {
 			segments.identity = identity
-			bounds = segments.decodeBounds(segments.readBoundsPage(names))
-			scanner.hasStarted, scanner.end = true, min(start, bounds.first)
+			scanner.bounds = segments.decodeBounds(segments.readBoundsPage(names))
+			scanner.hasStarted, scanner.end = true, min(start, scanner.bounds.first)
 		}
 		if identity != segments.identity {
 			scanner.skipTo(start)
 		}
-		opened, err := segments.openSegment(start, name)
+		opened, err := segments.openSegment(start, name, format)
 		if err != nil {
 			return 0, err
 		}
@@ -47,8 +46,8 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (
 			return 0, err
 		}
 	}
-	if scanner.hasUnreadablePage || scanner.end < bounds.end {
-		visitGap() // An unreadable last batch may be no torn write.
+	if scanner.mayLackLastBatch || scanner.end < scanner.bounds.end {
+		visitGap()
 	}
 	return scanner.end, nil
 }
@@ -60,8 +59,9 @@ type logScanner struct {
 	// end follows the last valid batch, and is set once hasStarted is true.
 	end        id.Position
 	hasStarted bool
-	// hasUnreadablePage describes the latest segment.
-	hasUnreadablePage bool
+	bounds     logBounds
+	// mayLackLastBatch is true if the latest segment may not end with a torn write.
+	mayLackLastBatch bool
 }
 
 func (s *logScanner) scanSegment(reader *segmentReader) error {
@@ -73,7 +73,7 @@ func (s *logScanner) scanSegment(reader *segmentReader) error {
 			return err
 		}
 		if data == nil {
-			position += PageSize
+			position += id.Position(reader.segment.format.getPageSize())
 			continue
 		}
 		s.skipTo(position)
@@ -82,11 +82,15 @@ func (s *logScanner) scanSegment(reader *segmentReader) error {
 			s.visit(data[offset+recordHeaderSize : end : end])
 			offset = end
 		}
-		position += id.Position(AlignUp(len(data)))
+		position += id.Position(reader.segment.format.alignUp(len(data)))
 		s.end = position
 	}
-	s.hasUnreadablePage = reader.unreadableCount > 0
-	return nil
+	isInDoubt, err := reader.judgeLastBatch(s.end, s.bounds.stamped)
+	isCorrupt := errors.Is(err, ErrCorrupt)
+	if s.mayLackLastBatch = reader.unreadableCount > 0 || isInDoubt || isCorrupt; isCorrupt {
+		return nil
+	}
+	return err
 }
 
 // skipTo reports a gap if the log continues at position, which is not its end.

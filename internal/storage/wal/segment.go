@@ -22,26 +22,46 @@ const (
 	// A file grows by a quarter of its size, within these limits.
 	minAllocationStep = 256 << 10
 	maxAllocationStep = 8 << 20
-	// A batch below zeroFillThreshold that reaches blocks which were never written also zeroes the next zeroFillSize
-	// bytes, so that the following syncs overwrite and need no file system journal commit. Larger batches amortize
-	// that commit, and zeroing would double their bandwidth.
-	zeroFillThreshold = 64 << 10
-	zeroFillSize      = 256 << 10
+	// A batch below fillThreshold that reaches blocks which were never written also fills the next fillSize bytes, so that
+	// the following commits overwrite. They need no journal commit of the file system, and with stamps no second sync.
+	// Larger batches amortize both, and filling would double their bandwidth.
+	fillThreshold = 64 << 10
+	fillSize      = 256 << 10
 	// readAheadSize is the size of the first read of a record. Most records need no second one.
 	readAheadSize = 1024
 )
 
-var getZeroes = sync.OnceValue(func() []byte { return AllocateAligned(zeroFillSize) })
+var getZeroes = sync.OnceValue(func() []byte { return AllocateAligned(fillSize) })
 
 // segment is one file. Its name holds the position of its first byte, and it ends where the next one starts.
 type segment struct {
-	start id.Position
-	name  string
-	file  File
-	// The writer owns these sizes. Blocks below initializedSize have been written before.
+	start  id.Position
+	name   string
+	format segmentFormat
+	file   File
+	// The writer owns these sizes. Blocks below initializedSize have been written before, in the segment's format if that has stamps.
 	allocatedSize, initializedSize int64
 	// isNameUnsynced belongs to the writer. isUnlinked and isRecycled describe a release that lacks its directory sync.
 	isNameUnsynced, isUnlinked, isRecycled bool
+}
+
+// locatePage returns the file offset of a position at a page boundary.
+func (s *segment) locatePage(position id.Position) int64 {
+	return s.format.getFileSize(int(position - s.start))
+}
+
+// getStampedSize returns the size of the file's prefix whose sectors all have valid stamps.
+func (s *segment) getStampedSize() int64 {
+	if s.format != formatStamped {
+		return 0
+	}
+	return s.initializedSize
+}
+
+// spareFile is a released segment. The stampedSize of one from an earlier process is unknown, and therefore 0.
+type spareFile struct {
+	name        string
+	stampedSize int64
 }
 
 // segmentSet owns the files of a log.
@@ -54,10 +74,11 @@ type segmentSet struct {
 	first     atomic.Uint64
 	// retiredEnd is the latest result of RetireSegments.
 	retiredEnd atomic.Uint64
-	// writtenBytes counts batches, with their padding, and zero fill.
+	// writtenBytes counts batches, with their padding, and filler.
 	writtenBytes atomic.Uint64
 	// active is the newest segment, or nil. The writer owns it.
 	active *segment
+	writer pageWriter
 	bounds boundsFile
 
 	// releaseMutex serializes release.
@@ -67,7 +88,7 @@ type segmentSet struct {
 	// mutex guards the fields below. It is never held during I/O.
 	mutex  sync.Mutex
 	live   []*segment
-	spares []string
+	spares []spareFile
 }
 
 func (s *segmentSet) getPath(name string) string { return filepath.Join(s.directory, name) }
@@ -90,12 +111,12 @@ func classifyOpenError(err error) error {
 
 func (s *segmentSet) syncDirectory() error { return classifyOpenError(s.fs.SyncDirectory(s.directory)) }
 
-// writeBatch writes and syncs data. It changes no record if it returns ErrDiskFull.
-func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
-	size := int64(len(data))
-	if s.active == nil || start > s.active.start && int64(start-s.active.start)+size > s.sizeLimit ||
+// writeBatch writes and syncs a sealed batch. It changes no record if it returns ErrDiskFull.
+func (s *segmentSet) writeBatch(written batch) error {
+	start, size := written.start, written.format.getFileSize(len(written.data))
+	if s.active == nil || s.active.format != written.format || start > s.active.start && s.active.locatePage(start)+size > s.sizeLimit ||
 		s.isRetired(s.active.start) && !s.isRetired(start) {
-		if err := s.addSegment(start); err != nil {
+		if err := s.addSegment(start, written.format); err != nil {
 			return err
 		}
 	}
@@ -107,8 +128,7 @@ func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 		}
 		active.isNameUnsynced = false
 	}
-	offset := int64(start - active.start)
-	end := offset + size
+	end := active.locatePage(start) + size
 	if end > active.allocatedSize {
 		step := min(max(active.allocatedSize/4&^(PageSize-1), minAllocationStep), maxAllocationStep)
 		newSize := max(end, min(end+step, s.sizeLimit))
@@ -123,35 +143,43 @@ func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 		}
 		active.allocatedSize = newSize
 	}
-	if _, err := active.file.WriteAt(data, offset); err != nil {
+	if err := s.writer.writePages(active.file, active, start, written.data); err != nil {
 		return classifyOpenError(err)
 	}
 	s.writtenBytes.Add(uint64(size))
 	if end > active.initializedSize {
 		active.initializedSize = end
-		if fillSize := min(zeroFillSize, active.allocatedSize-end); size < zeroFillThreshold && fillSize > 0 {
-			if _, err := active.file.WriteAt(getZeroes()[:fillSize], end); err != nil {
+		if fillerSize := min(fillSize, active.allocatedSize-end); size < fillThreshold && fillerSize > 0 {
+			filler := getZeroes()
+			if active.format == formatStamped {
+				filler = getFiller()
+			}
+			if _, err := active.file.WriteAt(filler[:fillerSize], end); err != nil {
 				return err
 			}
-			active.initializedSize += fillSize
-			s.writtenBytes.Add(uint64(fillSize))
+			active.initializedSize += fillerSize
+			s.writtenBytes.Add(uint64(fillerSize))
 		}
 	}
 	return active.file.Sync()
 }
 
 // addSegment makes a spare or a new file the active segment.
-func (s *segmentSet) addSegment(start id.Position) error {
-	name := formatSegmentName(start, s.identity)
-	if spare, found := s.takeSpare(); found {
-		if err := s.fs.Rename(s.getPath(spare), s.getPath(name)); err != nil {
+func (s *segmentSet) addSegment(start id.Position, format segmentFormat) error {
+	name := formatSegmentName(start, s.identity, format)
+	spare, found := s.takeSpare()
+	if found {
+		if err := s.fs.Rename(s.getPath(spare.name), s.getPath(name)); err != nil {
 			s.addSpare(spare)
 			return classifyAllocationError(err)
 		}
 	}
-	added, err := s.openSegment(start, name)
+	added, err := s.openSegment(start, name, format)
 	if err != nil {
 		return classifyAllocationError(err)
+	}
+	if format == formatStamped {
+		added.initializedSize = spare.stampedSize
 	}
 	s.active, added.isNameUnsynced = added, true
 	s.mutex.Lock()
@@ -160,30 +188,30 @@ func (s *segmentSet) addSegment(start id.Position) error {
 	return nil
 }
 
-func (s *segmentSet) openSegment(start id.Position, name string) (*segment, error) {
+func (s *segmentSet) openSegment(start id.Position, name string, format segmentFormat) (*segment, error) {
 	file, size, err := s.fs.OpenFile(s.getPath(name))
 	if err != nil {
 		return nil, err
 	}
 	size &^= PageSize - 1
-	return &segment{start: start, name: name, file: file, allocatedSize: size, initializedSize: size}, nil
+	return &segment{start: start, name: name, format: format, file: file, allocatedSize: size, initializedSize: size}, nil
 }
 
-func (s *segmentSet) takeSpare() (name string, found bool) {
+func (s *segmentSet) takeSpare() (spare spareFile, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.spares) == 0 {
-		return "", false
+		return spare, false
 	}
-	name = s.spares[0]
+	spare = s.spares[0]
 	s.spares = s.spares[1:]
-	return name, true
+	return spare, true
 }
 
-func (s *segmentSet) addSpare(name string) {
+func (s *segmentSet) addSpare(spare spareFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.spares = append(s.spares, name)
+	s.spares = append(s.spares, spare)
 }
 
 func (s *segmentSet) removeSpares(keptCount int) (err error) {
@@ -192,8 +220,8 @@ func (s *segmentSet) removeSpares(keptCount int) (err error) {
 	removed := slices.Clone(s.spares[keptCount:])
 	s.spares = s.spares[:keptCount]
 	s.mutex.Unlock()
-	for _, name := range removed {
-		err = errors.Join(err, s.fs.Remove(s.getPath(name)))
+	for _, spare := range removed {
+		err = errors.Join(err, s.fs.Remove(s.getPath(spare.name)))
 	}
 	return err
 }
@@ -245,7 +273,7 @@ func (s *segmentSet) releaseOldest(oldest *segment, recycle bool) error {
 		return errors.Join(s.fs.Remove(s.getPath(spare)), oldest.file.Close())
 	}
 	if oldest.isRecycled {
-		s.addSpare(spare)
+		s.addSpare(spareFile{spare, oldest.getStampedSize()})
 	}
 	return oldest.file.Close()
 }
@@ -285,10 +313,17 @@ func (s *segmentSet) readRecord(start id.Position) ([]byte, error) {
 	return payload, nil
 }
 
-// readAt returns the prefix of buffer that the file filled. An unreadable page reads as zeroes, so the rules for a wrong
-// checksum decide whether it is corruption, a torn tail or unused space.
+// readAt is readFile for a position.
 func (s *segment) readAt(buffer []byte, position id.Position) (data []byte, unreadableCount int, err error) {
-	offset := int64(position - s.start)
+	if s.format == formatStamped {
+		return s.readPayload(buffer, int64(position-s.start))
+	}
+	return s.readFile(buffer, int64(position-s.start))
+}
+
+// readFile returns the prefix of buffer that the file filled. An unreadable page reads as zeroes, so the rules for a wrong
+// checksum decide whether it is corruption, a torn tail or unused space.
+func (s *segment) readFile(buffer []byte, offset int64) (data []byte, unreadableCount int, err error) {
 	count, err := s.file.ReadAt(buffer, offset)
 	if errors.Is(err, medium.ErrUnreadable) {
 		for count, err = 0, nil; count < len(buffer) && err == nil; {
@@ -304,7 +339,7 @@ func (s *segment) readAt(buffer []byte, position id.Position) (data []byte, unre
 		}
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, 0, fmt.Errorf("read WAL at position %d: %w", position, err)
+		return nil, 0, fmt.Errorf("read the WAL segment %s at offset %d: %w", s.name, offset, err)
 	}
 	return buffer[:count], unreadableCount, nil
 }

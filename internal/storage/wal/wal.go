@@ -3,7 +3,8 @@
 // Each sync writes one batch of records, which starts on a page boundary and is padded to the next one, so no page
 // that holds synced bytes is written again. A batch is written only after all earlier batches are durable. A valid
 // batch header therefore proves that everything before it was synced, and recovery uses that to distinguish a torn
-// tail from corruption. For the last batch, logBounds is the proof. docs/internals/formats.md describes the format.
+// tail from corruption. For the last batch, logBounds or the stamps of its sectors are the proof.
+// docs/internals/formats.md describes the format.
 //
 // The package starts no goroutine.
 package wal
@@ -62,6 +63,9 @@ type Options struct {
 	SegmentSize int64
 	// Reads, which may be nil, observes the disk reads of records.
 	Reads *wait.StallDetector
+	// CanStamp, which may be nil, reports whether new segments may have stamps, with which most commits need one sync
+	// instead of two. Release 0.4.0 cannot read those. It must not block or call the Log.
+	CanStamp func() bool
 }
 
 // Log is an open write-ahead log. Its methods are safe for concurrent use.
@@ -69,6 +73,7 @@ type Log struct {
 	identity   identity
 	segments   *segmentSet
 	batchLimit int
+	canStamp   func() bool
 	durable    atomic.Uint64
 
 	// syncMutex serializes Sync and guards failure and mark.
@@ -77,10 +82,13 @@ type Log struct {
 	mark      *atomic.Uint64
 
 	// mutex guards the fields below. It is never held during I/O.
-	mutex       sync.Mutex
-	end         id.Position
-	batches     []batch // not durable yet, oldest first; only the last one can be unsealed
-	freeBuffers [][]byte
+	mutex sync.Mutex
+	end   id.Position
+	// format is that of the latest batch or segment. It can change from minStampedStart on, so that no segment stays empty.
+	format          segmentFormat
+	minStampedStart id.Position
+	batches         []batch // not durable yet, oldest first; only the last one can be unsealed
+	freeBuffers     [][]byte
 	// recentBatchSize is a maximum that decays with each sync.
 	recentBatchSize int
 }
@@ -120,12 +128,15 @@ func (l *Log) lockAfterSpinning() {
 func (l *Log) getOpenBatchLocked(frameSize int) *batch {
 	if count := len(l.batches); count > 0 {
 		last := &l.batches[count-1]
-		if !last.sealed && len(last.data)+frameSize <= l.batchLimit {
+		if !last.sealed && len(last.data)+frameSize <= l.batchLimit/PageSize*last.format.getPageSize() {
 			return last
 		}
 		l.sealLocked(last)
 	}
-	next := batch{start: l.end}
+	if l.format == formatPlain && l.end >= l.minStampedStart && l.canStamp != nil && l.canStamp() {
+		l.format = formatStamped
+	}
+	next := batch{start: l.end, format: l.format}
 	if count := len(l.freeBuffers); count > 0 {
 		next.data = l.freeBuffers[count-1]
 		l.freeBuffers = l.freeBuffers[:count-1]
@@ -160,7 +171,7 @@ func (l *Log) syncThrough(target id.Position) (id.Position, error) {
 		oldest := l.batches[0]
 		l.mutex.Unlock()
 
-		err := l.segments.writeBatch(oldest.start, oldest.data)
+		err := l.segments.writeBatch(oldest)
 		if errors.Is(err, ErrDiskFull) {
 			return l.GetDurable(), err
 		}

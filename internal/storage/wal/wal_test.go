@@ -179,9 +179,9 @@ func TestMissingSegmentIsCorruption(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	disk, _, _ := writeSyncedRecords(t, 1)
 	path := disk.ListPaths()[0]
-	testutil.RequireNoError(t, disk.Rename(path, strings.Replace(path, ".v1.", ".v2.", 1)))
-	if _, _, err := openOnDisk(disk); !errors.Is(err, wal.ErrUnsupportedFormat) || !strings.Contains(err.Error(), "version 2") {
-		t.Fatalf("error %v, expected ErrUnsupportedFormat that names version 2", err)
+	testutil.RequireNoError(t, disk.Rename(path, strings.Replace(path, ".v1.", ".v3.", 1)))
+	if _, _, err := openOnDisk(disk); !errors.Is(err, wal.ErrUnsupportedFormat) || !strings.Contains(err.Error(), "version 3") {
+		t.Fatalf("error %v, expected ErrUnsupportedFormat that names version 3", err)
 	}
 }
 

@@ -22,6 +22,8 @@ type Disk struct {
 	Full bool
 	// CopyCount is part of the identity of each file. Clone keeps it, so a caller raises it to simulate a copy of the files.
 	CopyCount uint64
+	// HasAtomicSectors keeps LosePower from filling a sector with random bytes.
+	HasAtomicSectors bool
 
 	files        map[string]*file
 	durableFiles map[string]*file
@@ -217,6 +219,8 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	return copy(f.data[offset:], data), nil
 }
 
+func (f *file) WriteCached(data []byte, offset int64) (int, error) { return f.WriteAt(data, offset) }
+
 func (f *file) saveUndo(offset, length int) {
 	f.unsyncedWrites = append(f.unsyncedWrites, byteRange{offset, length})
 	f.undoData = append(f.undoData, f.data[offset:offset+length]...)
@@ -274,7 +278,7 @@ func (f *file) losePower(random *rand.Rand) {
 			}
 			sector := f.data[write.offset+offset : write.offset+min(offset+sectorSize, write.length)]
 			copy(sector, previous[offset:])
-			if random.IntN(16) == 0 {
+			if random.IntN(16) == 0 && !f.disk.HasAtomicSectors {
 				for index := range sector {
 					sector[index] = byte(random.Uint32())
 				}
