@@ -44,13 +44,13 @@ func (x *hashIndex) insertAddress(arena *offheap.Arena, hash uint64, inserted ad
 	t.usedCount++
 	if t.usedCount > len(t.slots)/4*3 {
 		previous := t.slots
-		t.slots = arena.AllocateWords(max(minSlotCount, 2*len(previous)))
+		t.slots = offheap.AllocateWords[uint64](arena, max(minSlotCount, 2*len(previous)))
 		for _, slot := range previous {
 			if slot != 0 {
 				t.slots[t.findSlot(slot, 0)] = slot
 			}
 		}
-		arena.FreeWords(previous)
+		offheap.FreeWords(arena, previous)
 	}
 	slot := hash<<addressBits | uint64(inserted)
 	t.slots[t.findSlot(slot, 0)] = slot

@@ -19,9 +19,9 @@ const (
 	minChunkBytes, maxChunkBytes = 256, 1 << (chunkOffsetBits + 2)
 	chunkOffsetBits              = 13
 	minSlotCount                 = 8
-	// The first chunk has the size of the partition's previous memtable over firstChunkDivisor, and the first hash table a
-	// slot for each chunkBytesPerSlot of that.
-	firstChunkDivisor, chunkBytesPerSlot = 16, 128
+	// The first chunk has the size of the partition's previous memtable over firstChunkDivisor, and the first tables have
+	// an entry for each chunkBytesPerRow of that.
+	firstChunkDivisor, chunkBytesPerRow = 16, 32
 	// rowOverheadBytes is the memory of a row in a half-full hash table, and in the tree or the sorted rows.
 	rowOverheadBytes = 48
 	treeDegree       = 16
@@ -63,7 +63,7 @@ func (r rowRecord) getMutation() partition.Mutation {
 // A write overwrites the key's record, unless that is a session record. Only a scan puts the rows in order, so a
 // secondary does not pay for that.
 type memtable struct {
-	// arena holds chunks and slots until referenceCount, which counts the partition or its job and the reads, falls to 0.
+	// arena holds chunks, slots and sessions until referenceCount, which counts the partition or its job and the reads, falls to 0.
 	arena          *offheap.Arena
 	referenceCount atomic.Int32
 	// firstChunkBytes is 0 or a power of two.
@@ -102,6 +102,11 @@ func newMemtable(arena *offheap.Arena, previousBytes int64) *memtable {
 
 func roundChunkBytes(size int) int {
 	return min(1<<bits.Len(uint(max(size, minChunkBytes)-1)), maxChunkBytes)
+}
+
+// estimateRowCount returns a power of two.
+func (m *memtable) estimateRowCount() int {
+	return max(m.firstChunkBytes/chunkBytesPerRow, minSlotCount)
 }
 
 // getChunkFrom returns the record at an address, and the rest of its chunk.
@@ -146,7 +151,7 @@ func (m *memtable) writeRow(key, value []byte, state rowState) {
 	if isSessionKey(key) {
 		var at rowAddress
 		at, record = m.appendRecord(key, len(value), 0)
-		m.sessions = append(m.sessions, at)
+		m.sessions = offheap.AppendWord(m.arena, m.sessions, at, m.estimateRowCount())
 	} else {
 		record, isFirstWrite = m.prepareRecord(key, len(value))
 	}
@@ -171,7 +176,7 @@ func (m *memtable) prepareRecord(key []byte, valueLength int) (_ rowRecord, isFi
 	}
 	at, record := m.appendRecord(key, valueLength, spareBytes)
 	*slot = tag<<32 | uint64(at)
-	m.unordered = append(m.unordered, unorderedRow{getHashTag(key), at})
+	m.unordered = offheap.AppendWord(m.arena, m.unordered, unorderedRow(getHashTag(key))<<32|unorderedRow(at), m.estimateRowCount())
 	return record, isFirstWrite
 }
 
@@ -197,8 +202,8 @@ func (m *memtable) reserveSlot(key []byte) (slot *uint64, tag uint64) {
 
 func (m *memtable) growSlots() {
 	previous := m.slots
-	m.slots = m.arena.AllocateWords(max(minSlotCount, m.firstChunkBytes/chunkBytesPerSlot, 2*len(previous)))
-	defer m.arena.FreeWords(previous)
+	m.slots = offheap.AllocateWords[uint64](m.arena, max(m.estimateRowCount(), 2*len(previous)))
+	defer offheap.FreeWords(m.arena, previous)
 	mask := uint64(len(m.slots) - 1)
 	for _, slot := range previous {
 		index := slot >> 32
@@ -246,8 +251,9 @@ func (m *memtable) releaseReference() {
 	for _, chunk := range m.chunks {
 		m.arena.Free(chunk)
 	}
-	m.arena.FreeWords(m.slots)
-	m.chunks, m.slots = nil, nil
+	offheap.FreeWords(m.arena, m.slots)
+	offheap.FreeWords(m.arena, m.sessions)
+	m.chunks, m.slots, m.sessions = nil, nil, nil
 }
 
 // iterateRecords yields the records that are not removed, in the order of their creation.

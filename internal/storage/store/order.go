@@ -11,6 +11,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/offheap"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 )
@@ -22,11 +23,8 @@ const startBound, endBound rowAddress = math.MaxUint32 - 1, math.MaxUint32
 // maxSelectedRows. Passing over a row costs about a thousandth of its insertion.
 const maxFilteredRows, maxSelectedRows = 2048, 32
 
-// unorderedRow has the getHashTag of its key.
-type unorderedRow struct {
-	hashTag uint32
-	at      rowAddress
-}
+// unorderedRow holds the getHashTag of a row's key above its rowAddress.
+type unorderedRow uint64
 
 // getHashTag returns the low half of the hash of key's partition key. The high half selects the partition.
 func getHashTag(key []byte) uint32 { return binary.BigEndian.Uint32(key[run.MinKeyBytes-4:]) }
@@ -75,6 +73,7 @@ func (m *memtable) releaseOrder() {
 	if m.tree != nil {
 		m.tree.Clear(true)
 	}
+	offheap.FreeWords(m.arena, m.unordered)
 	m.tree, m.unordered, m.bounds = nil, nil, keys.Range{}
 }
 
@@ -87,7 +86,7 @@ func (m *memtable) visitRange(keyRange keys.Range, reverse bool, visit func(part
 		m.tree = btree.NewWithFreeListG(treeDegree, func(a, b orderedRow) bool { return m.compareRows(a, b) < 0 }, freeTreeNodes)
 	}
 	for _, row := range m.unordered {
-		m.tree.ReplaceOrInsert(makeOrderedRow(m.getRecord(row.at).getKey(), row.at))
+		m.tree.ReplaceOrInsert(makeOrderedRow(m.getRecord(rowAddress(row)).getKey(), rowAddress(row)))
 	}
 	m.unordered = m.unordered[:0]
 	m.bounds = keyRange
@@ -114,14 +113,14 @@ func (m *memtable) tryVisitPartitionKey(keyRange keys.Range, reverse bool, visit
 	}
 	hashTag, selected := getHashTag(start), make([]rowAddress, 0, maxSelectedRows)
 	for _, row := range m.unordered {
-		if row.hashTag != hashTag {
+		if uint32(row>>32) != hashTag {
 			continue
 		}
-		if record := m.getRecord(row.at); record.getState() != rowRemoved && keyRange.Contains(record.getKey()) {
+		if record := m.getRecord(rowAddress(row)); record.getState() != rowRemoved && keyRange.Contains(record.getKey()) {
 			if len(selected) == maxSelectedRows {
 				return false
 			}
-			selected = append(selected, row.at)
+			selected = append(selected, rowAddress(row))
 		}
 	}
 	slices.SortFunc(selected, func(a, b rowAddress) int { return bytes.Compare(m.getRecord(a).getKey(), m.getRecord(b).getKey()) })
