@@ -56,6 +56,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Storage
 
 - [One shared WAL, written in page-aligned batches](wal.md)
+- [One sync for a commit](one-sync.md)
 - [The storage engine: per-partition runs](storage-engine.md)
 - [Merges that follow the reads which they save](merge-policy.md)
 - [Conditions and request IDs without a disk read](absent-items.md)
