@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -37,7 +37,7 @@ func (s *script) listFilesWith(text string) (paths []string) {
 	for _, n := range s.nodes {
 		for _, files := range []*memdisk.Disk{n.data.files, n.device.files} {
 			for _, path := range files.ListPaths() {
-				if bytes.Contains(files.GetContent(path), []byte(text)) {
+				if testutil.FindStoredBytes(path, files.GetContent(path), []byte(text)) >= 0 {
 					paths = append(paths, n.name+"/"+path)
 				}
 			}

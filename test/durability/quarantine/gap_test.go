@@ -1,7 +1,6 @@
 package quarantine
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -35,7 +34,7 @@ func TestRecoveryFromStoreWithGapFollowsItsPlan(t *testing.T) {
 	for _, path := range source.ListDataFiles("*.wal") {
 		content, err := os.ReadFile(path)
 		testutil.RequireNoError(t, err)
-		if offset := bytes.Index(content, []byte(sortKeys[1])); offset >= 0 {
+		if offset := testutil.FindStoredBytes(path, content, []byte(sortKeys[1])); offset >= 0 {
 			f.FlipBit(path, int64(offset))
 		}
 	}

@@ -1,7 +1,6 @@
 package fault_test
 
 import (
-	"bytes"
 	"os"
 	"strings"
 	"testing"
@@ -22,7 +21,7 @@ func corruptItem(t *testing.T, cluster *harness.Cluster, node *harness.Process, 
 		}
 		content, err := os.ReadFile(path)
 		testutil.RequireNoError(t, err)
-		if offset := bytes.Index(content, value[1000:1016]); offset >= 0 {
+		if offset := testutil.FindStoredBytes(path, content, value[1000:1016]); offset >= 0 {
 			cluster.FlipBit(path, int64(offset))
 			flipCount++
 		}

@@ -2,7 +2,6 @@
 package expiry_test
 
 import (
-	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -95,7 +94,7 @@ func listNodeFilesWith(node *harness.Process, pattern string, texts ...string) (
 	for _, path := range node.ListDataFiles(pattern) {
 		// A file may be removed meanwhile.
 		content, _ := os.ReadFile(path)
-		if slices.ContainsFunc(texts, func(text string) bool { return bytes.Contains(content, []byte(text)) }) {
+		if slices.ContainsFunc(texts, func(text string) bool { return testutil.FindStoredBytes(path, content, []byte(text)) >= 0 }) {
 			paths = append(paths, path)
 		}
 	}
