@@ -131,7 +131,7 @@ func TestUncommittedTailOfOldPrimaryNeverAppears(t *testing.T) {
 func requireStoredText(t *testing.T, node *harness.Process, text []byte) {
 	t.Helper()
 	for _, path := range node.ListDataFiles("*") {
-		if content, err := os.ReadFile(path); err == nil && strings.Contains(string(content), string(text)) {
+		if content, err := os.ReadFile(path); err == nil && testutil.FindStoredBytes(path, content, text) >= 0 {
 			return
 		}
 	}
