@@ -38,6 +38,8 @@ const (
 
 	// maxSliceKeyBytes ends a slice of a block's rows. Long keys with a common prefix can take a hundred times their stored size.
 	maxSliceKeyBytes = 128 << 10
+	// maxForwardRowCount ends a slice in ascending order. A block of small rows has hundreds, of which a scan may need few.
+	maxForwardRowCount = 64
 )
 
 // Bounds selects rows of a block. A nil bound is open.
@@ -58,10 +60,9 @@ type BlockDecoder struct {
 	restBounds Bounds
 }
 
-// Reset prepares d for a pool. It keeps only the buffers of maxRowCount rows, and no pointer that the collector would follow.
-func (d *BlockDecoder) Reset(maxRowCount int) {
-	const maxBytesPerRow = 128
-	maxKeptBytes := maxRowCount * maxBytesPerRow
+// Reset prepares d for a pool. It keeps only small buffers, and no pointer that the collector would follow.
+func (d *BlockDecoder) Reset() {
+	const maxRowCount, maxKeptBytes = 256, 32 << 10
 	clear(d.rows)
 	d.rows, d.rest, d.restBounds = d.rows[:0], nil, Bounds{}
 	if cap(d.rows) > maxRowCount || cap(d.keys) > maxKeptBytes {
@@ -212,7 +213,7 @@ func (d *BlockDecoder) decodeRows(payload []byte, bounds Bounds) (isValid bool) 
 		if bounds.IsOneKey {
 			break
 		}
-		if len(d.keys) >= maxSliceKeyBytes && !bounds.IsReverse {
+		if (len(d.keys) >= maxSliceKeyBytes || len(d.rows) == maxForwardRowCount) && !bounds.IsReverse {
 			d.rest = input.data
 			break
 		}

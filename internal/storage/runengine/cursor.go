@@ -86,12 +86,7 @@ type runCursor struct {
 	deletedRange keys.Range
 }
 
-// Queries decode few rows of a block, and merges and snapshots whole blocks.
-var (
-	cursorPool       sync.Pool
-	decoderPools     [readForMerge + 1]sync.Pool
-	maxKeptRowCounts = [...]int{readForQuery: 256, readForSnapshot: 4096, readForMerge: 4096}
-)
+var cursorPool, decoderPool sync.Pool
 
 // AppendCursors implements engine.Engine.
 func (e *Engine) AppendCursors(cursors []engine.Cursor, partitionID id.Partition, query *partition.Query) []engine.Cursor {
@@ -168,8 +163,8 @@ func (c *runCursor) Close() {
 	}
 	c.engine.buffers.releaseBuffer(c.buffer)
 	if c.decoder != nil {
-		c.decoder.Reset(maxKeptRowCounts[c.purpose])
-		decoderPools[c.purpose].Put(c.decoder)
+		c.decoder.Reset()
+		decoderPool.Put(c.decoder)
 	}
 	*c = runCursor{}
 	cursorPool.Put(c)
@@ -284,7 +279,7 @@ func (c *runCursor) admitBlock(blockNumber int) bool {
 // decodeBlock returns the next slice of a block.
 func (c *runCursor) decodeBlock(blockNumber int) (rows []partition.Mutation, err error) {
 	if c.decoder == nil {
-		if c.decoder, _ = decoderPools[c.purpose].Get().(*run.BlockDecoder); c.decoder == nil {
+		if c.decoder, _ = decoderPool.Get().(*run.BlockDecoder); c.decoder == nil {
 			c.decoder = &run.BlockDecoder{}
 		}
 	}

@@ -3,13 +3,14 @@ package runengine
 import "time"
 
 const (
-	// maxChargedTime limits what one interval of a merge is charged, because a long one has waited for the disk.
-	maxChargedTime = 5 * time.Millisecond
+	// maxChargedTime limits what one write of a merge is charged. It is twice the CPU time of writeBufferBytes, and a longer
+	// interval has waited for the disk or for a processor.
+	maxChargedTime = 1500 * time.Microsecond
 	// From minContendedQueryRate queries a second on, merges write at most minMergeRate bytes a second plus
-	// mergeRateFactor times the rate of commits. A steady state needs about 1.5 times, so a backlog shrinks too.
+	// mergeRateFactor times the rate of commits. A steady state needs about 2.3 times, so a backlog shrinks too.
 	minContendedQueryRate = 500
 	minMergeRate          = 2 << 20
-	mergeRateFactor       = 2.2
+	mergeRateFactor       = 4.0
 	rateSampleInterval    = time.Second
 	// Merges without any pacing would overload a busy node, so behindSpeedFactor comes first.
 	behindSpeedFactor = 2

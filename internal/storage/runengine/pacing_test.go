@@ -36,9 +36,9 @@ func TestMergesFollowCommitsOnlyWhileQueriesUseTheDisk(t *testing.T) {
 		runCount         int
 		minRate, maxRate float64
 	}{
-		{"contended", 5000, 1, 2 * commitRate, 2.6 * commitRate},
+		{"contended", 5000, 1, 3.6 * commitRate, 4.4 * commitRate},
 		{"few queries", 50, 1, 0.99 * unpacedRate, unpacedRate},
-		{"behind", 5000, behindRunCount, 4 * commitRate, 5.2 * commitRate},
+		{"behind", 5000, behindRunCount, 7.2 * commitRate, 8.8 * commitRate},
 		{"overdue", 5000, overdueRunCount, 0.99 * unpacedRate, unpacedRate},
 	} {
 		if rate := measureMergeRate(commitRate, test.queryRate, test.runCount); rate < test.minRate || rate > test.maxRate {
