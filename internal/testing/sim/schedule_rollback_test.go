@@ -228,7 +228,8 @@ func TestLostWriteIsNotOverwritten(t *testing.T) {
 // The holder returns two configurations later, when only a copy could bring it up to date.
 func TestLostWriteIsNotReplacedByCopy(t *testing.T) {
 	configure := func(p *parameters) {
-		p.checkpointBytes = 16 << 10
+		// That is four batches. A checkpoint after the fifth, the lost write, would be evidence of its commit.
+		p.checkpointBytes = 15 << 10
 		p.retentionBytes = 32 << 10
 	}
 	runLossScript(t, 3, configure, func(s lossScript) {
