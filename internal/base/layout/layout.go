@@ -22,16 +22,15 @@ func (r HashRange) MeasureFraction(hash uint64) float64 {
 }
 
 // Layout gives the ranges and the relations of all partitions that a table can have. The zero value has no partition.
-// Its methods that return or count leaves describe a table without a split.
 type Layout struct{ rootCount uint32 }
 
 // New returns the layout of a table that was created with rootCount partitions.
 func New(rootCount uint32) Layout { return Layout{rootCount} }
 
-// FindHash returns the index of the leaf that holds hash.
+// FindHash returns the index of the root that holds hash. Leaves.FindHash returns the leaf.
 func (l Layout) FindHash(hash uint64) uint32 {
 	return l.FindAtDepth(hash, 0)
 }
 
-// FindKey returns the index of the leaf that holds partitionKey.
+// FindKey returns the index of the root that holds partitionKey.
 func (l Layout) FindKey(partitionKey string) uint32 { return l.FindHash(HashKey(partitionKey)) }

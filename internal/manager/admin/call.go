@@ -223,7 +223,7 @@ func (cs *Calls) inspectReplicas(call *Call, p *view.Partition, done func()) {
 	call.poll = func() {
 		if p.Table.IsDropped {
 			call.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q was dropped", p.Table.Info.Name)
-		} else if p.IsSplit {
+		} else if p.IsSplit() {
 			call.refuseSplitPartition(p.Table, p.ID.GetIndex())
 		} else if cs.term.Now >= deadline || !cs.nodes.IsAwaiting(call.answers) {
 			done()

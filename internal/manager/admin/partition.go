@@ -217,7 +217,7 @@ func (ph *PartitionHandler) handleMovePrimary(call *Call, request *keelsonv1.Mov
 	deadline := ph.term.Now + scheduler.MoveTimeout
 	call.poll = func() {
 		switch {
-		case p.IsSplit:
+		case p.IsSplit():
 			call.refuseSplitPartition(p.Table, p.ID.GetIndex())
 		case p.Primary == n.ID && p.PendingNumber == 0 && ph.nodes.HasPrimary(p) && !p.Table.IsDropped:
 			ph.work.GetTask(p).PinEnd = ph.term.Now + PinDuration

@@ -93,7 +93,7 @@ func (co *StoreCollector) explainOperatorQuarantine(replica *wire.ReplicaRespons
 	promised := id.ConfigurationNumber(replica.Promised)
 	leaves, forks := co.listLeaves(partition), []*wire.Fork(nil)
 	if p := co.tables.FindPartition(partition); p != nil {
-		forks = p.Redundancy.Forks
+		forks = p.GetForks()
 	} else if t := co.tables.ByID[partition.GetTable()]; t != nil && t.Parents[partition.GetIndex()] != nil {
 		forks = t.Parents[partition.GetIndex()].Record.Forks
 	}

@@ -70,7 +70,7 @@ func (mt *Maintainer) deleteObsoleteReplicas(p *view.Partition) {
 func (mt *Maintainer) sendDeleteCommand(p *view.Partition, m state.Member) {
 	mt.sender.SendCommand(p, m, &wire.ReplicaCommand{
 		Type: wire.CommandType_COMMAND_TYPE_DELETE, Number: uint64(p.Number),
-		Lineage: &wire.Lineage{RecoveryCount: p.RecoveryCount, Forks: p.Redundancy.Forks, OriginNumber: p.Task.OriginNumber},
+		Lineage: &wire.Lineage{RecoveryCount: p.RecoveryCount, Forks: p.GetForks(), OriginNumber: p.Task.OriginNumber},
 		Configuration: &wire.Configuration{
 			Number: uint64(p.Number), NewVoters: state.EncodeMembers(p.Voters), PrimaryNodeId: uint64(p.Primary),
 			Table: p.Table.GetCommittedInfo(), RecoveryCount: p.RecoveryCount,

@@ -123,13 +123,13 @@ func (ht *HandoverTracker) hasServingVoter(p *view.Partition) bool {
 
 // lacksFollowerStatus reports whether findStopBlocker needs a newer status of p for the stop of n, and can get one.
 func (ht *HandoverTracker) lacksFollowerStatus(p *view.Partition, n *view.Node) bool {
-	isOutdated := ht.term.Now >= p.Redundancy.Expiry || getStatusTime(p) <= n.StoppingSince
+	isOutdated := ht.term.Now >= p.RedundancyExpiry || getStatusTime(p) <= n.StoppingSince
 	return isOutdated && !ht.term.IsOutdated && p.PendingNumber == 0 && ht.nodes.HasPrimary(p) &&
 		p.HasQuorum(ht.nodes.IsReachable) && ht.hasServingVoter(p)
 }
 
 func getStatusTime(p *view.Partition) time.Duration {
-	return p.Redundancy.Expiry - view.RedundancyLifetime
+	return p.RedundancyExpiry - view.RedundancyLifetime
 }
 
 // requestFollowerStatuses asks the primaries of the partitions of the stopping node n which voters answer them.

@@ -32,12 +32,14 @@ func (rd *RedundancyTracker) recordRedundancy(p *view.Partition, status *wire.Re
 			}))
 	})
 	// The first status of a configuration precedes the timeout after which its primary reports a voter as unresponsive.
-	isFirst := p.Redundancy.Expiry == 0
+	isFirst := p.RedundancyExpiry == 0
+	p.RedundancyExpiry = rd.term.Now + view.RedundancyLifetime
 	p.Redundancy = view.Redundancy{
-		Expiry: rd.term.Now + view.RedundancyLifetime, IntactCount: uint8(intactCount),
+		IntactCount:    uint8(intactCount),
 		HasDamage:      rd.hasRepairableDamage(status),
-		IsDataVerified: !status.NeedsVerification, Forks: status.Configuration.GetForks(),
+		IsDataVerified: !status.NeedsVerification,
 	}
+	p.SetForks(status.Configuration.GetForks())
 	stopTime := rd.findLatestStopTime(p)
 	for _, f := range status.Followers {
 		bit := getVoterBit(p, state.DecodeMember(f.Member))
@@ -63,7 +65,7 @@ func (rd *RedundancyTracker) findLatestStopTime(p *view.Partition) time.Duration
 }
 
 // getVoterBit returns the bit of m in the masks of redundancy, or 0 if m is no voter.
-func getVoterBit(p *view.Partition, m state.Member) uint16 {
+func getVoterBit(p *view.Partition, m state.Member) uint8 {
 	if index := slices.Index(p.Voters, m); index >= 0 {
 		return 1 << index
 	}
@@ -102,7 +104,7 @@ func (rd *RedundancyTracker) MayHaveIntactVoters(p *view.Partition, count int) b
 // HasIntactVoters is MayHaveIntactVoters, confirmed by a recent status of the primary. If it is false, call
 // RequestIntactVoters and ask again later.
 func (rd *RedundancyTracker) HasIntactVoters(p *view.Partition, count int) bool {
-	return rd.MayHaveIntactVoters(p, count) && rd.term.Now < p.Redundancy.Expiry &&
+	return rd.MayHaveIntactVoters(p, count) && rd.term.Now < p.RedundancyExpiry &&
 		int(p.Redundancy.IntactCount) >= count && !p.Redundancy.HasDamage
 }
 
@@ -114,7 +116,7 @@ func CountFullRedundancy(p *view.Partition) int {
 // IsDataVerified reports whether all data of p has just been read without damage, by its primary or for the copy of a
 // new voter. If it is false, call RequestVerification and ask again later.
 func (rd *RedundancyTracker) IsDataVerified(p *view.Partition) bool {
-	return p.Redundancy.IsDataVerified && rd.term.Now < p.Redundancy.Expiry ||
+	return p.Redundancy.IsDataVerified && rd.term.Now < p.RedundancyExpiry ||
 		p.Task != nil && rd.term.Now < p.Task.CopyEvidenceExpiry
 }
 
@@ -129,7 +131,7 @@ func (rd *RedundancyTracker) RequestVerification(p *view.Partition) {
 // status expires, because the deletion of a store needs those of all its partitions at one time.
 func (rd *RedundancyTracker) RequestIntactVoters(p *view.Partition, count int) {
 	if rd.MayHaveIntactVoters(p, count) &&
-		(!rd.HasIntactVoters(p, count) || rd.term.Now > p.Redundancy.Expiry-view.RedundancyLifetime/2) {
+		(!rd.HasIntactVoters(p, count) || rd.term.Now > p.RedundancyExpiry-view.RedundancyLifetime/2) {
 		rd.RequestStatus(p)
 	}
 }

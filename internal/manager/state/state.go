@@ -234,6 +234,12 @@ func (s *State) Restore(snapshot []byte) error {
 	if err != nil {
 		return fmt.Errorf("restore manager snapshot of %d bytes: %w", len(snapshot), err)
 	}
+	for _, table := range restored.Tables {
+		if table.Leaves.CountSplits() > 0 {
+			// This frees the capacity that the growth has left.
+			table.Leaves, table.Records = table.Leaves.Clone(), slices.Clone(table.Records)
+		}
+	}
 	restored.nodeVersion = s.nodeVersion + 1
 	*s = *restored
 	return nil

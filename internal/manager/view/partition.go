@@ -20,7 +20,7 @@ const maxPlannedPause = time.Second
 // RedundancyLifetime is the time for which a primary's status counts as evidence.
 const RedundancyLifetime = 3 * time.Second
 
-// Partition is the Leader's view of a partition.
+// Partition is the Leader's view of a partition. Its 144 bytes fill a size class of the allocator; see BenchmarkLeaves.
 type Partition struct {
 	state.PartitionRecord
 	ID    id.Partition
@@ -31,13 +31,13 @@ type Partition struct {
 	Task *Task
 	// CountedPrimary is the node whose PrimaryCount includes this partition: its primary, or the intended one.
 	CountedPrimary *Node
-	Health         Health
-	Redundancy     Redundancy
-	IsDirty        bool
-	// IsSplit is true once the children have replaced the partition. It then has an empty record and no task.
-	IsSplit         bool
-	isRackDependent bool
-	isZoneDependent bool
+	// RedundancyExpiry ends the validity of Redundancy. It is 0 without a status under the current configuration.
+	RedundancyExpiry time.Duration
+	Health           Health
+	Redundancy       Redundancy
+	IsDirty          bool
+	isRackDependent  bool
+	isZoneDependent  bool
 	// isCopyStalled is true if the partition had a learner and no quorum at the last UpdateHealth.
 	isCopyStalled bool
 	// HasRemotePrimary is true if CountedPrimary is outside the primary zone, and a reachable voter is inside it.
@@ -61,8 +61,24 @@ func (h Health) IsUnavailable() bool {
 	return h.State >= keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY
 }
 
+// IsSplit reports whether the children have replaced the partition. It then has an empty record and no task.
+func (p *Partition) IsSplit() bool { return p.Table.Leaves.IsSplit(p.ID.GetIndex()) }
+
+// GetForks returns those of the status that Redundancy describes. They tell which other copies hold writes that the
+// partition has lost.
+func (p *Partition) GetForks() []*wire.Fork { return p.Table.forks[p.ID] }
+
+// SetForks sets the result of GetForks.
+func (p *Partition) SetForks(forks []*wire.Fork) {
+	if len(forks) == 0 {
+		delete(p.Table.forks, p.ID)
+	} else {
+		p.Table.forks[p.ID] = forks
+	}
+}
+
 // IsRemoved reports whether the partition is split or its table is dropped.
-func (p *Partition) IsRemoved() bool { return p.IsSplit || p.Table.IsDropped }
+func (p *Partition) IsRemoved() bool { return p.IsSplit() || p.Table.IsDropped }
 
 func (p *Partition) isCopying(m state.Member) bool {
 	return p.Task != nil && slices.Contains(p.Task.CopyingVoters, m)
@@ -112,7 +128,8 @@ func (ts *TableSet) WriteRecord(p *Partition, next state.PartitionRecord) {
 // ReplaceRecord changes the record of p and everything that is derived from it.
 func (ts *TableSet) ReplaceRecord(p *Partition, next state.PartitionRecord) {
 	ts.lists.trackRecovery(p, &next)
-	p.Redundancy = Redundancy{}
+	p.Redundancy, p.RedundancyExpiry = Redundancy{}, 0
+	p.SetForks(nil)
 	if slices.Equal(p.Voters, next.Voters) && slices.Equal(p.PendingVoters, next.PendingVoters) &&
 		p.Learner == next.Learner && p.Replaced == next.Replaced {
 		p.PartitionRecord = next
@@ -308,17 +325,13 @@ func (p *Partition) HasOutdatedSettings() bool {
 
 // Redundancy is what the latest status of a partition's primary showed.
 type Redundancy struct {
-	// Expiry is 0 without a status under the current configuration.
-	Expiry time.Duration
 	// IntactCount is the number of voters that were caught up with all their data.
 	IntactCount uint8
 	HasDamage   bool
 	// UnresponsiveMask has the bit of each index in the voters whose replica did not answer the primary.
-	UnresponsiveMask uint16
+	UnresponsiveMask uint8
 	// IdleMask likewise has those that had not acknowledged anything recently.
-	IdleMask uint16
+	IdleMask uint8
 	// IsDataVerified is true if the primary had just read all its data, so that it has no undetected damage either.
 	IsDataVerified bool
-	// Forks tell which other copies hold writes that the partition has lost.
-	Forks []*wire.Fork
 }

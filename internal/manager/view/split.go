@@ -131,7 +131,7 @@ func (ts *TableSet) ReplaceByDescendants(p *Partition, record *wire.ParentRecord
 	p.setCountedPrimary(nil)
 	ts.updateSpread(p)
 	ts.work.ReleaseTask(p)
-	p.IsSplit, p.RepairPriority = true, 0
+	p.RepairPriority = 0
 
 	t.Leaves.MarkSplit(id.Partition(record.Partition).GetIndex())
 	t.Partitions = append(t.Partitions, make([]*Partition, t.Leaves.Count()-len(t.Partitions))...)

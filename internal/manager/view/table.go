@@ -60,6 +60,8 @@ type Table struct {
 	Partitions []*Partition
 	// Parents holds, by index, the split partitions that still have a record or known replicas.
 	Parents map[uint32]*Parent
+	// forks is sparse, since few partitions have any.
+	forks map[id.Partition][]*wire.Fork
 	// HasSplitEvidence is true while a known replica descends from a leaf, or is not classified yet.
 	HasSplitEvidence bool
 	// earlierInfo is the latest revision before those that ReplaceTableInfo has in flight, or nil if it has none.
@@ -89,6 +91,7 @@ func (ts *TableSet) AddTable(encoded *wire.TableRecord, leaves layout.Leaves) *T
 	t := &Table{
 		Info: encoded.Table, IsDiscovered: encoded.Discovered, UncreatedIndexes: encoded.UncreatedIndexes,
 		Leaves: leaves, Partitions: make([]*Partition, leaves.Count()), Parents: map[uint32]*Parent{},
+		forks: map[id.Partition][]*wire.Fork{},
 	}
 	for index, slot := range leaves.IterateSlots() {
 		t.addPartition(index, slot)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
@@ -27,7 +28,7 @@ func (n *node) createFrontEnds() {
 	})
 	n.hub = workerhub.New(workerhub.Config{
 		Node: n.id, RunOnShards: n.runOnWorkflowServices, Logger: n.logger, Registerer: n.registry,
-		FindTable: n.findTable,
+		FindTable: n.findTable, CopyLeaves: n.copyLeaves,
 		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
 		SendDiscoveryRequest: func(to id.Node, request *wire.WorkerDiscoveryRequest) {
 			n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)
@@ -45,6 +46,11 @@ func (n *node) createFrontEnds() {
 func (n *node) findTable(name string) (found *wire.Table) {
 	n.control.ReadRouting(func(table *routing.Table) { found = table.FindTable(name) })
 	return found
+}
+
+func (n *node) copyLeaves(tableID id.Table) (leaves layout.Leaves) {
+	n.control.ReadRouting(func(table *routing.Table) { leaves = table.GetLeaves(tableID).Clone() })
+	return leaves
 }
 
 func (n *node) findTableID(name string) id.Table { return id.Table(n.findTable(name).GetId()) }

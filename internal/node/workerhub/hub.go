@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/outbox"
@@ -38,6 +39,8 @@ type Config struct {
 	ListNodes func() []*wire.NodeRoute
 	// FindTable returns the table with a name in the routing table, or nil.
 	FindTable func(name string) *wire.Table
+	// CopyLeaves returns those of a table in the routing table.
+	CopyLeaves func(table id.Table) layout.Leaves
 	// SendDiscoveryRequest sends request to another node in a WORKER frame, whose payload that node passes to HandleDiscoveryRequest.
 	SendDiscoveryRequest func(to id.Node, request *wire.WorkerDiscoveryRequest)
 	// Invoke runs an idempotent wire.Request.Workflow invocation on the primary of workflowID, until ctx ends.

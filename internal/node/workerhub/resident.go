@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
@@ -25,7 +26,7 @@ func (h *Hub) startResidents(ctx context.Context, definition *keelsonv1.Workflow
 					"type", definition.Name, "table", definition.ResidentTable)
 			}
 		} else if table.Id != startedTableID {
-			h.createResidents(ctx, definition, table.GetLayout())
+			h.createResidents(ctx, definition, h.config.CopyLeaves(id.Table(table.Id)))
 			startedTableID = table.Id
 		}
 	}
@@ -34,10 +35,10 @@ func (h *Hub) startResidents(ctx context.Context, definition *keelsonv1.Workflow
 func needsWarning(failureCount int) bool { return failureCount%60 == 10 }
 
 // createResidents retries until the residents exist or ctx ends. No partition waits for another.
-func (h *Hub) createResidents(ctx context.Context, definition *keelsonv1.WorkflowType, tableLayout layout.Layout) {
+func (h *Hub) createResidents(ctx context.Context, definition *keelsonv1.WorkflowType, leaves layout.Leaves) {
 	idsByPartition := map[uint32][]string{}
 	for _, workflowID := range definition.ResidentIds {
-		index := tableLayout.FindKey(workflowID)
+		index := leaves.FindKey(workflowID)
 		idsByPartition[index] = append(idsByPartition[index], workflowID)
 	}
 	var partitions sync.WaitGroup

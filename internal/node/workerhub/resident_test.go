@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -30,8 +31,9 @@ func TestUnavailableResidentDelaysNoOther(t *testing.T) {
 		var createdCount atomic.Int64
 		var isRepaired atomic.Bool
 		hub := New(Config{
-			Logger:    slog.New(slog.DiscardHandler),
-			FindTable: func(string) *wire.Table { return &wire.Table{Id: 1, PartitionCount: partitionCount} },
+			Logger:     slog.New(slog.DiscardHandler),
+			FindTable:  func(string) *wire.Table { return &wire.Table{Id: 1, PartitionCount: partitionCount} },
+			CopyLeaves: func(id.Table) layout.Leaves { return layout.NewLeaves(layout.New(partitionCount)) },
 			Invoke: func(ctx context.Context, _, workflowID, _ string, _ []byte) ([]byte, error) {
 				isUnavailable := layout.New(partitionCount).FindKey(workflowID) == 0 || workflowID == healthyIDs[0]
 				if isUnavailable && !isRepaired.Load() {

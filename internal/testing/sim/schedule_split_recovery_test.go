@@ -26,28 +26,30 @@ func (s *script) moveLeavesAway() {
 	s.runFor(5 * time.Second)
 }
 
-// omitFromInventories selects no message. It removes the matching responses, as if the inventories were older than those.
-func omitFromInventories(matches func(*wire.ReplicaResponse) bool) messagePredicate {
-	return func(_, _ *machine, message any) bool {
+// omitParts removes from control messages the commands and the elements of inventories that the predicates select. An
+// inventory then looks older than those replicas. Either predicate may be nil.
+func (s *script) omitParts(isOmittedCommand func(store id.Store, command *wire.ReplicaCommand) bool, isOmittedReplica func(*wire.ReplicaResponse) bool) {
+	s.network.rewrite = func(message any) {
 		control, _ := message.(*wire.ControlMessage)
-		if responses := control.GetReplicaResponses(); responses.GetInventoryId() != 0 {
-			responses.ReplicaResponses = slices.DeleteFunc(slices.Clone(responses.ReplicaResponses), matches)
+		if commands := control.GetReplicaCommands(); commands != nil && isOmittedCommand != nil {
+			commands.ReplicaCommands = slices.DeleteFunc(slices.Clone(commands.ReplicaCommands),
+				func(command *wire.ReplicaCommand) bool { return isOmittedCommand(id.Store(commands.StoreId), command) })
 		}
-		return false
+		if responses := control.GetReplicaResponses(); responses.GetInventoryId() != 0 && isOmittedReplica != nil {
+			responses.ReplicaResponses = slices.DeleteFunc(slices.Clone(responses.ReplicaResponses), isOmittedReplica)
+		}
 	}
 }
 
-// dropRootDeletions keeps the root's replicas on nodes.
-func (s *script) dropRootDeletions(nodes ...*node) messagePredicate {
-	return func(_, to *machine, message any) bool {
-		control, _ := message.(*wire.ControlMessage)
-		if commands := control.GetReplicaCommands(); commands != nil && slices.ContainsFunc(nodes, func(n *node) bool { return n.machine == to }) {
-			commands.ReplicaCommands = slices.DeleteFunc(slices.Clone(commands.ReplicaCommands), func(command *wire.ReplicaCommand) bool {
-				return command.Type == wire.CommandType_COMMAND_TYPE_DELETE && id.Partition(command.Partition) == s.getRoot().id
-			})
-		}
-		return false
-	}
+// waitForRecoveredLeaves asks the manager, because the earlier primaries can serve without it.
+func (s *script) waitForRecoveredLeaves() {
+	start := s.now
+	s.waitUntil("the manager has recovered all leaves", func() bool {
+		status := s.operator.status
+		return s.operator.statusTime > start && int(status.GetPartitionCount()) == len(s.oracle.partitions) && status.PartitionsWithoutPrimary == 0
+	})
+	s.omitParts(nil, nil)
+	s.writeAllLeaves()
 }
 
 func (s *script) recoverLeaf(leaf *partitionRecord, source string, allowsEmpty bool) {
@@ -67,7 +69,7 @@ func TestRebuildLearnsTwoSplitsFromTheLeavesAlone(t *testing.T) {
 		s.splitLeaf(s.oracle.partitions[0])
 		s.moveLeavesAway()
 		s.rebuildManagerWith(s.spares...)
-		s.writeAllLeaves()
+		s.waitForRecoveredLeaves()
 	})
 }
 
@@ -76,22 +78,13 @@ func TestRebuildCreatesTheChildrenThatTheLostManagerHasNot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, 3, func(s *script) {
 				s.runWorkloadFor(100 * time.Millisecond)
-				s.dropMessages(func(_, _ *machine, message any) bool {
-					control, _ := message.(*wire.ControlMessage)
-					if commands := control.GetReplicaCommands(); commands != nil {
-						commands.ReplicaCommands = slices.DeleteFunc(slices.Clone(commands.ReplicaCommands),
-							func(command *wire.ReplicaCommand) bool {
-								return id.Partition(command.Partition).GetIndex() > lastCreatedIndex
-							})
-					}
-					return false
-				})
+				s.omitParts(func(_ id.Store, command *wire.ReplicaCommand) bool { return id.Partition(command.Partition).GetIndex() > lastCreatedIndex }, nil)
 				s.requestSplitUntil(s.getRoot(), "the split is recorded", s.getRoot().isSplit)
 				s.runFor(time.Second)
 				s.managers[0].stopProcess(false)
-				s.dropMessages()
+				s.omitParts(nil, nil)
 				s.rebuildManagerWith(s.nodes...)
-				s.writeAllLeaves()
+				s.waitForRecoveredLeaves()
 				s.requireCounter("path: child copied over the network", 0)
 			})
 		})
@@ -103,17 +96,23 @@ func TestRebuildWithOutdatedInventoriesFindsMovedChildren(t *testing.T) {
 	for name, keptCount := range map[string]int{"the parent reports": 3, "a tombstone answers the seal": 1} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, 6, func(s *script) {
-				keepParent := s.dropRootDeletions(s.listInitialVoters()[:keptCount]...)
-				s.dropMessages(keepParent)
-				s.splitLeaf(s.getRoot())
+				root, keepers := s.getRoot(), s.listInitialVoters()[:keptCount]
+				isKeptParent := func(store id.Store, command *wire.ReplicaCommand) bool {
+					return command.Type == wire.CommandType_COMMAND_TYPE_DELETE && id.Partition(command.Partition) == root.id &&
+						slices.ContainsFunc(keepers, func(n *node) bool { return n.storeID == store })
+				}
+				s.omitParts(isKeptParent, nil)
+				s.splitLeaf(root)
 				s.moveLeavesAway()
-				s.dropMessages(keepParent, omitFromInventories(func(response *wire.ReplicaResponse) bool {
-					// The tombstones of the children appear once the manager knows of those.
-					return s.operator.status.GetPartitionCount() != 2 && (response.Tombstone || id.Partition(response.Partition) != s.getRoot().id)
-				}))
+				s.omitParts(isKeptParent, func(response *wire.ReplicaResponse) bool {
+					// The inventories are current once the manager knows of the children.
+					return s.operator.status.GetPartitionCount() != 2 && (response.Tombstone || id.Partition(response.Partition) != root.id)
+				})
+				s.managers[0].stopProcess(false)
+				s.runFor(time.Second)
 				s.operator.status = nil
 				s.rebuildManagerWith(s.nodes...)
-				s.writeAllLeaves()
+				s.waitForRecoveredLeaves()
 			})
 		})
 	}
@@ -147,9 +146,9 @@ func TestForcedRecoveryFromLogWithSplitKeepsItAcrossRebuild(t *testing.T) {
 		})
 		s.runFor(5 * time.Second)
 		// Only the children and the store list remain to tell of the split.
-		s.dropMessages(omitFromInventories(func(response *wire.ReplicaResponse) bool { return id.Partition(response.Partition) == root.id }))
+		s.omitParts(nil, func(response *wire.ReplicaResponse) bool { return id.Partition(response.Partition) == root.id })
 		s.rebuildManagerWith(append([]*node{survivor}, s.spares...)...)
-		s.writeAllLeaves()
+		s.waitForRecoveredLeaves()
 	})
 }
 

@@ -232,9 +232,11 @@ func TestLoadSplitsSaturatedPartition(t *testing.T) {
 		Configure: func(spec *devcluster.Spec) { spec.Environment = append(spec.Environment, "GOMAXPROCS=1") },
 	})
 	store := cluster.NewClient()
-	wait := startBench(t, cluster, "--workload", "scan", "--keys", "2000", "--items", "100", "--duration", "6m", "--interval", "20s")
+	// One thread serves about as many scans as the default threshold.
+	runCommand(t, cluster, "table", "set", "default", "--split-operations-per-second", "1000")
+	wait := startBench(t, cluster, "--workload", "scan", "--keys", "2000", "--duration", "6m", "--interval", "20s")
 	start := time.Now()
-	cluster.WaitUntil(10*time.Minute, "the partition has split", func() error {
+	cluster.WaitUntil(6*time.Minute, "the partition has split", func() error {
 		if countPartitions(t, store) == 1 {
 			return errors.New("it has not")
 		}
