@@ -78,7 +78,9 @@ func TestRebuildCreatesTheChildrenThatTheLostManagerHasNot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, 3, func(s *script) {
 				s.runWorkloadFor(100 * time.Millisecond)
-				s.omitParts(func(_ id.Store, command *wire.ReplicaCommand) bool { return id.Partition(command.Partition).GetIndex() > lastCreatedIndex }, nil)
+				s.omitParts(func(_ id.Store, command *wire.ReplicaCommand) bool {
+					return id.Partition(command.Partition).GetIndex() > lastCreatedIndex
+				}, nil)
 				s.requestSplitUntil(s.getRoot(), "the split is recorded", s.getRoot().isSplit)
 				s.runFor(time.Second)
 				s.managers[0].stopProcess(false)
