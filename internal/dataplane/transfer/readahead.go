@@ -34,12 +34,11 @@ func (f *rangeFetcher) handleAnnouncement(attempt *fetchAttempt, announcement *w
 }
 
 // canReadAhead is false before the first chunk, which tests the source and sets the size of the next. It leaves the memory
-// to the other copies of the Host, if there are any: those overlap with this one.
+// to the copies of the Host that wait for some.
 func (f *rangeFetcher) canReadAhead() bool {
 	h := f.data.host
-	isAlone := !slices.ContainsFunc(h.largeQueue, func(other *rangeFetcher) bool { return other != f })
 	return f.data.copy.totalBytes != 0 && len(f.readAhead) < maxReadAheadCount && h.now >= f.pacedUntil &&
-		h.CanStoreChunk() && isAlone && f.acquireMemory()
+		h.CanStoreChunk() && len(h.largeQueue) <= maxLargeChunks && f.acquireMemory()
 }
 
 func (f *rangeFetcher) maybeReadAhead() {

@@ -28,8 +28,9 @@ const (
 	// A node that has shed a request in the last sheddingMemory falls to minCopyRate, and pauses after each chunk for
 	// sheddingPause. If it still sheds after maxSheddingPause, the copies are not the cause, and the pauses end.
 	sheddingMemory, sheddingPause, maxSheddingPause = time.Second, 2 * time.Second, time.Minute
-	// A request is slow if it is more than slowBucketCount buckets above the usual p99, which is 1.7 to 2 times that.
-	slowBucketCount = 3
+	// A request is slow if it is more than slowBucketCount buckets above the usual p99, which is 1.7 to 2 times that, plus
+	// slowMargin. A p99 of 2 ms doubles from a failure alone, and clients also wait for the network.
+	slowBucketCount, slowMargin = 3, 5 * time.Millisecond
 	// The usual p99 is the median of the last baselineCount intervals, each of at least minBaselineRequests requests.
 	baselineCount, minBaselineRequests = 5, 200
 	// Copies of up to negligibleRate do not explain slow requests. The p99 of minControlRequests at such rates therefore replaces
@@ -120,7 +121,7 @@ func (p *copyPacer) measureSlowPercents(now time.Duration) (slowPercent, distres
 		if p.rate != 0 && p.rate <= negligibleRate && state.addControlPeriod(now, &totals) {
 			p.isStarting = true
 		}
-		slowBucket := state.getReferenceBucket(now) + slowBucketCount + 1
+		slowBucket := findLatencyBucket(getBucketStart(state.getReferenceBucket(now)+slowBucketCount+1) + slowMargin)
 		slowPercent = max(slowPercent, measurePercent(slowBucket))
 		distressPercent = max(distressPercent, measurePercent(max(slowBucket, findLatencyBucket(distressLatency))))
 		state.periodTotals = totals
@@ -129,6 +130,7 @@ func (p *copyPacer) measureSlowPercents(now time.Duration) (slowPercent, distres
 }
 
 func (p *copyPacer) adjustRate(now time.Duration) {
+	previousRate := p.rate
 	slowPercent, distressPercent := p.measureSlowPercents(now)
 	factor := max(math.Pow(copyRateStep, 1-slowPercent), minCopyRateFactor)
 	usedRate := float64(max(p.periodBytes[0], p.periodBytes[1])) / max(now-p.periodStart, 1).Seconds()
@@ -149,6 +151,12 @@ func (p *copyPacer) adjustRate(now time.Duration) {
 	}
 	p.updateFloor(distressPercent > 1)
 	p.rate = max(p.rate, p.floor)
+	// A delay from a lower rate would otherwise count as one of the new rate, which would then keep rising.
+	for direction, reservedUntil := range p.reservedUntil {
+		if reservedUntil > now && p.rate > previousRate {
+			p.reservedUntil[direction] = now + time.Duration(float64(reservedUntil-now)*previousRate/p.rate)
+		}
+	}
 	p.periodStart, p.periodBytes, p.hasDelayed = now, [2]int{}, false
 }
 

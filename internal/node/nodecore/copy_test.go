@@ -17,7 +17,7 @@ type pacedNode struct {
 }
 
 func newPacedNode(harmlessRate float64) *pacedNode {
-	n := &pacedNode{now: time.Second, usualLatency: 2 * time.Millisecond, slowLatency: 5 * time.Millisecond, harmlessRate: harmlessRate}
+	n := &pacedNode{now: time.Second, usualLatency: 8 * time.Millisecond, slowLatency: 24 * time.Millisecond, harmlessRate: harmlessRate}
 	n.pacer.sumLatencies = func() [requestClassCount]latencyHistogram { return n.totals }
 	n.runFor(time.Minute, false)
 	return n
@@ -73,7 +73,7 @@ func TestCopyRateHasFloorAndLimit(t *testing.T) {
 func TestCopyRateRecoversAfterWorkloadHasChanged(t *testing.T) {
 	const harmlessRate = 100 << 20
 	n := newPacedNode(harmlessRate)
-	n.usualLatency, n.slowLatency = 20*time.Millisecond, 50*time.Millisecond
+	n.usualLatency, n.slowLatency = 80*time.Millisecond, 200*time.Millisecond
 	n.runFor(90*time.Second, true)
 	requireRate(t, n.runFor(time.Minute, true), 0.8*harmlessRate, harmlessRate)
 }
@@ -88,7 +88,7 @@ func TestCopyRateRisesQuicklyAtStart(t *testing.T) {
 func TestLatencyAtLowRateIsNotAttributedToCopy(t *testing.T) {
 	const harmlessRate = 100 << 20
 	n := newPacedNode(harmlessRate)
-	n.usualLatency, n.slowLatency = 6*time.Millisecond, 15*time.Millisecond
+	n.usualLatency, n.slowLatency = 24*time.Millisecond, 60*time.Millisecond
 	n.runFor(4*time.Second, true)
 	requireRate(t, n.runFor(10*time.Second, true), 0.7*harmlessRate, harmlessRate)
 }
@@ -123,4 +123,12 @@ func TestSheddingNodePausesCopiesForOneMinute(t *testing.T) {
 	requireRate(t, runShedding(50), 0.95*minCopyRate, 1.05*minCopyRate)
 	n.runFor(20*time.Second, true)
 	requireRate(t, n.runFor(10*time.Second, true), 80<<20, 1<<30)
+}
+
+func TestBucketStartIsLowestLatencyOfBucket(t *testing.T) {
+	for bucket := 1; bucket < latencyBucketCount; bucket++ {
+		if start := getBucketStart(bucket); findLatencyBucket(start) != bucket || findLatencyBucket(start-1) != bucket-1 {
+			t.Errorf("bucket %d starts at %v, which is not the border to its predecessor", bucket, start)
+		}
+	}
 }

@@ -34,6 +34,12 @@ func findLatencyBucket(latency time.Duration) int {
 	return min((octave-1)<<octaveBits+int(units>>octave), latencyBucketCount-1)
 }
 
+// getBucketStart returns the lowest latency of a bucket, other than that of the first.
+func getBucketStart(bucket int) time.Duration {
+	const stepCount = 1 << octaveBits
+	return minLatency / stepCount * time.Duration(stepCount+bucket%stepCount) << (bucket / stepCount)
+}
+
 // RecordLatency takes the time from the arrival of a client's request to its response. Copies yield to it.
 func (s *Shard) RecordLatency(class RequestClass, latency time.Duration) {
 	s.latencies[class][findLatencyBucket(latency)].Add(1)
