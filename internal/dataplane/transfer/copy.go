@@ -104,7 +104,7 @@ func (f *rangeFetcher) resizeChunk(duration time.Duration) {
 	h := f.data.host
 	factor := min(float64(targetChunkDuration)/float64(max(duration, 1)), maxChunkGrowth)
 	byteCount := int(float64(f.chunkBytes) * factor)
-	if factor == maxChunkGrowth {
+	if f.isFast = factor == maxChunkGrowth; f.isFast {
 		byteCount = max(byteCount, h.provenChunkBytes)
 	}
 	h.provenChunkBytes = min(byteCount, max(f.chunkBytes, h.provenChunkBytes))

@@ -34,11 +34,14 @@ func (f *rangeFetcher) handleAnnouncement(attempt *fetchAttempt, announcement *w
 }
 
 // canReadAhead is false before the first chunk, which tests the source and sets the size of the next. It leaves the memory
-// to the copies of the Host that wait for some.
+// to the copies of the Host that wait for some. Beside another copy it also needs fast chunks, because a chunk is paid for
+// only on its arrival, and many in flight would overshoot a low rate.
 func (f *rangeFetcher) canReadAhead() bool {
 	h := f.data.host
+	isAlone := !slices.ContainsFunc(h.largeQueue, func(other *rangeFetcher) bool { return other != f })
+	hasRoom := isAlone || f.isFast && len(h.largeQueue) <= maxLargeChunks
 	return f.data.copy.totalBytes != 0 && len(f.readAhead) < maxReadAheadCount && h.now >= f.pacedUntil &&
-		h.CanStoreChunk() && len(h.largeQueue) <= maxLargeChunks && f.acquireMemory()
+		h.CanStoreChunk() && hasRoom && f.acquireMemory()
 }
 
 func (f *rangeFetcher) maybeReadAhead() {

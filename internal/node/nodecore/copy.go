@@ -23,6 +23,9 @@ const (
 	rampDelay, rampFactor = 3 * time.Second, 1.1
 	// Until more than startSlowPercent of a period's requests are slow, the rate rises by startFactor. That step is then undone.
 	startSlowPercent, startFactor = 3, 2
+	// A failover slows requests for about a second, just when its repair begins. After restartDelay without a decrease, a rate
+	// below the initial one therefore starts again, at most once in restartInterval.
+	restartDelay, restartInterval = time.Second / 2, time.Minute
 	// The rate stays above that of the manager's repair deadline, unless 1% of the requests take distressLatency.
 	distressLatency = 250 * time.Millisecond
 	// A node that has shed a request in the last sheddingMemory falls to minCopyRate, and pauses after each chunk for
@@ -58,8 +61,8 @@ type copyPacer struct {
 	// floor is the lowest rate in this period.
 	floor      float64
 	isStarting bool
-	// rampTime is rampDelay after the last decrease.
-	rampTime time.Duration
+	// decreaseTime is that of the last decrease, and nextRestartTime the earliest of another start.
+	decreaseTime, nextRestartTime time.Duration
 	// reservedUntil is, for each transfer.CopyDirection, the end of the time that the chunks have paid for.
 	reservedUntil [2]time.Duration
 	periodStart   time.Duration
@@ -89,7 +92,7 @@ func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyD
 		p.adjustRate(now)
 	}
 	if shedTime := time.Duration(p.shedTime.Load()); shedTime != 0 && now < shedTime+sheddingMemory {
-		p.rate, p.floor, p.isStarting, p.rampTime = minCopyRate, minCopyRate, false, now+rampDelay
+		p.rate, p.floor, p.isStarting, p.decreaseTime = minCopyRate, minCopyRate, false, now
 		if now < time.Duration(p.sheddingStart.Load())+maxSheddingPause {
 			p.reservedUntil[direction] = max(p.reservedUntil[direction], now+sheddingPause)
 		}
@@ -138,13 +141,15 @@ func (p *copyPacer) adjustRate(now time.Duration) {
 	case p.rate == 0 || now >= p.periodStart+maintenanceInterval:
 		p.rate, p.isStarting, distressPercent = initialCopyRate, true, 0
 	case p.isStarting && slowPercent > startSlowPercent:
-		p.rate, p.isStarting, p.rampTime = p.rate/startFactor, false, now+rampDelay
+		p.rate, p.isStarting, p.decreaseTime = p.rate/startFactor, false, now
 	case factor < 1:
-		p.rate, p.rampTime = p.rate*factor, now+rampDelay
+		p.rate, p.decreaseTime = p.rate*factor, now
 	case !p.hasDelayed && usedRate <= p.rate/3:
+	case p.rate < initialCopyRate && now >= max(p.decreaseTime+restartDelay, p.nextRestartTime):
+		p.rate, p.isStarting, p.nextRestartTime = initialCopyRate, true, now+restartInterval
 	case p.isStarting:
 		p.rate *= startFactor
-	case now >= p.rampTime:
+	case now >= p.decreaseTime+rampDelay:
 		p.rate *= rampFactor
 	default:
 		p.rate *= factor

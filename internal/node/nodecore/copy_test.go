@@ -132,3 +132,12 @@ func TestBucketStartIsLowestLatencyOfBucket(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyRateRecoversQuicklyFromFailover(t *testing.T) {
+	n := newPacedNode(0)
+	n.slowLatency = 10 * n.usualLatency
+	n.runFor(1500*time.Millisecond, true)
+	n.harmlessRate = 1 << 40
+	n.runFor(1500*time.Millisecond, true)
+	requireRate(t, n.runFor(time.Second, true), 200<<20, 1<<30)
+}
