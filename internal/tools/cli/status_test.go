@@ -44,3 +44,13 @@ func TestStatusNamesRunbookOnlyWhileNodeIsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusShowsTimeToFullRedundancyOnlyIfKnown(t *testing.T) {
+	for _, seconds := range []float64{0, 90} {
+		status := &keelsonv1.GetStatusResponse{Generation: "1", PartitionsUnderReplicated: 1, RedundancySecondsLeft: seconds}
+		text := fmt.Sprint(formatStatus(status, &keelsonv1.ListOperationsResponse{}))
+		if strings.Contains(text, "1 under-replicated; full redundancy in "+formatSeconds(seconds)) != (seconds > 0) {
+			t.Errorf("with an estimate of %v s, the status is %q", seconds, text)
+		}
+	}
+}

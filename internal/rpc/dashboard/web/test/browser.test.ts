@@ -198,6 +198,7 @@ testPage("100000 partitions on 1000 nodes", async (page, url) => {
     copiesActive: 100,
     copiesQueued: 3567,
     copySecondsLeft: 9000,
+    redundancySecondsLeft: 1800,
   };
   const responses = {
     GetStatus: status,
@@ -209,6 +210,7 @@ testPage("100000 partitions on 1000 nodes", async (page, url) => {
     await page.route(`**/${method}`, (route) => route.fulfill({ json }));
   await page.goto(url);
   await waitForText(page, "#legend", "1 no quorum");
+  await waitForText(page, "#tiles", "full redundancy in 30 min");
   await waitForText(page, "#racks h3", "rack-7 0/40 up");
   await waitForText(page, "#reconfigurations", "+node-9 −node-281");
   await waitForText(page, "#copies", "Showing only the oldest 100.");
