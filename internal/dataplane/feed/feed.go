@@ -26,7 +26,7 @@ import (
 const (
 	// MaintenanceInterval separates two runs of maintainRows, while the partition has a backlog or unsaved state.
 	MaintenanceInterval = 5 * time.Second
-	// cursorSaveInterval separates two writes that also save the cursors.
+	// cursorSaveInterval separates two writes that also save the cursors and trim. Few acknowledged changes reach a file then.
 	cursorSaveInterval = 250 * time.Millisecond
 	// Bounds on the recentChanges of one partition, and on their sum in a shard.
 	maxRecentBytes, maxShardRecentBytes = 4 << 20, 32 << 20
@@ -144,6 +144,7 @@ func (f *Feed) appendChange(batch *partition.Batch, partitionKey string) {
 	if now := f.jobs.GetTime(); now-f.cursorSaveTime >= cursorSaveInterval {
 		f.cursorSaveTime = now
 		f.saveCursors(batch)
+		f.trimChanges(batch)
 	}
 	f.StartWork()
 }
@@ -279,12 +280,16 @@ func (f *Feed) enforceRetention() {
 	}
 }
 
-// trimRows appends the cursors and the deletions to batch. isSettled is true if no further maintenance is needed.
-func (f *Feed) trimRows(batch *partition.Batch) (isSettled bool) {
+func (f *Feed) trimChanges(batch *partition.Batch) {
 	if version := f.findAcknowledgedVersion(); version > f.trimmedVersion {
 		f.trimmedVersion = version
 		batch.DeleteRange(f.records.MakePrefix(keys.KindChange), f.makeChangeBound(version))
 	}
+}
+
+// trimRows appends the cursors and the deletions to batch. isSettled is true if no further maintenance is needed.
+func (f *Feed) trimRows(batch *partition.Batch) (isSettled bool) {
+	f.trimChanges(batch)
 	for _, key := range f.obsoleteCursors {
 		batch.Delete(key)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"github.com/google/btree"
@@ -81,6 +82,8 @@ type memtable struct {
 	// reads one, so they get slots only then: the first indexedSessionCount have them.
 	sessions            []rowAddress
 	indexedSessionCount int
+	// changes holds the change records that no trim has removed. A feed trims several times a second.
+	changes []rowAddress
 	// sizeBytes is the memory in use, and dataBytes the size of the keys and values.
 	sizeBytes, dataBytes int64
 	// deletesOlderRows is true if the first write of some key was a delete.
@@ -177,6 +180,9 @@ func (m *memtable) prepareRecord(key []byte, valueLength int) (_ rowRecord, isFi
 	at, record := m.appendRecord(key, valueLength, spareBytes)
 	*slot = tag<<32 | uint64(at)
 	m.unordered = offheap.AppendWord(m.arena, m.unordered, unorderedRow(getHashTag(key))<<32|unorderedRow(at), m.estimateRowCount())
+	if isChangeKey(key) {
+		m.changes = append(m.changes, at)
+	}
 	return record, isFirstWrite
 }
 
@@ -272,6 +278,16 @@ func (m *memtable) iterateRecords(yield func(rowAddress, rowRecord) bool) {
 
 func (m *memtable) deleteRange(keyRange keys.Range) {
 	m.deleted = m.deleted.Add(keyRange)
+	if isChangeKey(keyRange.Start) && !keyRange.NeedsErasure() {
+		m.changes = slices.DeleteFunc(m.changes, func(at rowAddress) (isRemoved bool) {
+			record := m.getRecord(at)
+			if isRemoved = keyRange.Contains(record.getKey()); isRemoved {
+				record.setState(rowRemoved)
+			}
+			return isRemoved
+		})
+		return
+	}
 	for _, record := range m.iterateRecords {
 		if keyRange.Contains(record.getKey()) {
 			record.setState(rowRemoved)

@@ -22,9 +22,10 @@ func isSessionKey(key []byte) bool {
 
 // isUncachedKey reports whether key is that of a session record or of a change record, which is read at most once by each
 // subscription and is deleted in the same way.
-func isUncachedKey(key []byte) bool {
-	return len(key) >= partitionPrefixLength && key[scopeOffset] == 0 &&
-		(key[kindOffset] == byte(keys.KindSession) || key[kindOffset] == byte(keys.KindChange))
+func isUncachedKey(key []byte) bool { return isSessionKey(key) || isChangeKey(key) }
+
+func isChangeKey(key []byte) bool {
+	return len(key) >= partitionPrefixLength && key[scopeOffset] == 0 && key[kindOffset] == byte(keys.KindChange)
 }
 
 // reachesUncachedKeys reports whether keyRange starts among a partition's own records, and can hold an uncached one of them.
