@@ -26,7 +26,7 @@ func (u *upload) verifyInherited(ctx context.Context) error {
 		if err := u.directory.CheckObject(ctx, object, &u.buffers.Buffers); err != nil {
 			return err
 		}
-		u.hasVerifiedObject = true
+		u.verifiedBytes += object.SizeBytes
 		u.service.paceTransfer(ctx, int(object.SizeBytes))
 	}
 	u.verifiedFraction = max(u.verifiedFraction, target)

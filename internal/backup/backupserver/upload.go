@@ -21,6 +21,8 @@ const (
 	maxLogObjectCount = 4096
 	// maxIncompleteProgress is below 1, which means that the work is complete.
 	maxIncompleteProgress = 0.999
+	// A task that has written and verified less than minSavedBytes is cheaper to repeat than to save.
+	minSavedBytes = 256 << 10
 )
 
 // upload is a task that adds to the objects of its partition.
@@ -32,8 +34,8 @@ type upload struct {
 	// lastEntry is the last entry that list covers. Both stay consistent after an error.
 	lastEntry *wire.EntryIdentity
 	// verifiedFraction is wire.PartitionBackup.VerifiedFraction.
-	verifiedFraction  float64
-	hasVerifiedObject bool
+	verifiedFraction float64
+	verifiedBytes    uint64
 }
 
 func (t *task) uploadPartition(ctx context.Context) error {
@@ -78,7 +80,7 @@ func (t *task) uploadSlice(ctx context.Context) error {
 			t.result.AddedBytes += object.SizeBytes
 		}
 	}
-	if err == nil && (t.result.TransferredBytes > 0 || u.hasVerifiedObject) {
+	if err == nil && (t.result.TransferredBytes+u.verifiedBytes >= minSavedBytes || sliceErr != nil) {
 		err = t.repository.SaveProgress(ctx, t.partitionID, input, t.result)
 	}
 	return cmp.Or(sliceErr, err)

@@ -131,7 +131,7 @@ func (f fixture) waitForCounters(roundCount int) {
 	})
 }
 
-func TestTailMissesNothingAcrossFailuresOfNodesAndConsumer(t *testing.T) {
+func TestTailMissesNothingAcrossSplitsAndFailures(t *testing.T) {
 	f := startFixture(t)
 	stop := f.startTail()
 	f.incrementCounters()
@@ -140,7 +140,7 @@ func TestTailMissesNothingAcrossFailuresOfNodesAndConsumer(t *testing.T) {
 
 	f.incrementCounters()
 	f.WaitUntil(harness.RecoveryTimeout, "a node shows the lag", func() error {
-		if lag, err := f.FindPrimary(0).ReadMetric("keelson_feed_lag_seconds"); err != nil || lag == 0 {
+		if lag, err := f.FindPrimary(1).ReadMetric("keelson_feed_lag_seconds"); err != nil || lag == 0 {
 			return errors.Join(err, errors.New("keelson_feed_lag_seconds is 0"))
 		}
 		return nil
@@ -150,14 +150,17 @@ func TestTailMissesNothingAcrossFailuresOfNodesAndConsumer(t *testing.T) {
 		client.Put("a", large), client.Put("b", large), client.Put("c", large), client.Put("d", large),
 	}})
 	testutil.RequireNoError(t, err)
+	// Partition 4 is a child of partition 0.
+	f.runCommand("partition", "split", "0")
+	f.runCommand("partition", "split", "4")
 	f.Restart(f.ListNodes()...)
 	stop = f.startTail()
 	f.incrementCounters()
-	f.Kill(f.FindPrimary(0))
+	f.Kill(f.FindPrimary(1))
 	f.incrementCounters()
 	f.waitForCounters(4)
+	testutil.WaitUntil(t, harness.RecoveryTimeout, "the largest write is delivered", func() bool { return len(f.readFirstDeliveries()["large"]) == 4 })
 	testutil.RequireNoError(t, stop(os.Interrupt))
-	testutil.RequireValue(t, "the values of the largest write", len(f.readFirstDeliveries()["large"]), 4)
 }
 
 func TestRestoredTableHasNoSubscriptionAndNoBacklog(t *testing.T) {

@@ -23,6 +23,15 @@ var _ = registerMutants([]mutant{
 	{name: "feed-erases-other-keys", focus: "feed", edits: []edit{
 		{"dataplane/feed/purge.go", "s.hidesChange(decodeChange(encoded)) {", "len(encoded) > 0 {"},
 	}},
+	{name: "feed-changes-go-to-one-child", focus: "feed,split", edits: []edit{
+		{"dataplane/staging/owner.go", "owner: ownerByKey, findHash: findChangeHash}", "owner: ownerLeft, findHash: findChangeHash}"},
+	}},
+	{name: "feed-marker-is-not-staged", focus: "feed,split", edits: []edit{
+		{"dataplane/staging/owner.go", "matchPool(record.MarkerOfFeed), owner: ownerBoth", "matchPool(record.MarkerOfFeed), owner: ownerLeft"},
+	}},
+	{name: "cached-range-hides-changes", test: "TestScanOfOwnRecordsFollowsUncachedOnesAndTheirTrims", testPackage: "storage/store", edits: []edit{
+		{"storage/store/session.go", "if len(keyRange.Start) <= scopeOffset || keyRange.Start[scopeOffset] != 0 {", "if !isUncachedKey(keyRange.Start) {"},
+	}},
 	{name: "feed-ignores-discard", test: "TestDiscardEndsInAGap", testPackage: "dataplane/workflow/workflowcore", edits: []edit{
 		{"dataplane/feed/feed.go", "r.failWithGap(discardGap)", "r.endAttempt()"},
 	}},
