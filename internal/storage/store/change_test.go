@@ -11,8 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
-// A split's staging scans the own records across their kinds, and may do so again after it was refused.
-func TestScanOfOwnRecordsFollowsUncachedOnesAndTheirTrims(t *testing.T) {
+func TestScanFollowsTrimsOfChanges(t *testing.T) {
 	db := (&runDisk{Disk: memdisk.New()}).openStore(t, 16<<20)
 	defer func() { testutil.RequireNoError(t, db.Close()) }()
 	shard, model := db.NewShard(), newPartitionModel(0)

@@ -69,15 +69,8 @@ func (p *partitionStore) AddRow(key, value []byte, found bool) {
 
 // AddRange implements partition.Cache.
 func (p *partitionStore) AddRange(keyRange keys.Range, rows []partition.Mutation) {
-	if !reachesUncachedKeys(keyRange) {
-		p.shard.updateCacheBudget()
-		p.Partition.AddRange(keyRange, rows)
-	}
-}
-
-// Scan implements partition.Cache. A cached range that spans uncached records does not follow their writes.
-func (p *partitionStore) Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) (isCached bool) {
-	return !reachesUncachedKeys(keyRange) && p.Partition.Scan(keyRange, reverse, visit)
+	p.shard.updateCacheBudget()
+	p.Partition.AddRange(keyRange, rows)
 }
 
 // appendLayers appends the layers that the engine may lack, newest first. Jobs are committed in order, so the engine has

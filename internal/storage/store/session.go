@@ -28,21 +28,6 @@ func isChangeKey(key []byte) bool {
 	return len(key) >= partitionPrefixLength && key[scopeOffset] == 0 && key[kindOffset] == byte(keys.KindChange)
 }
 
-// reachesUncachedKeys reports whether keyRange starts among a partition's own records, and can hold an uncached one of them.
-func reachesUncachedKeys(keyRange keys.Range) bool {
-	if len(keyRange.Start) <= scopeOffset || keyRange.Start[scopeOffset] != 0 {
-		return false
-	}
-	start := keyRange.Start[kindOffset:]
-	end, isInside := bytes.CutPrefix(keyRange.End, keyRange.Start[:kindOffset])
-	for _, kind := range [...]keys.Kind{keys.KindChange, keys.KindSession} {
-		if (len(start) == 0 || start[0] <= byte(kind)) && (!isInside || len(end) > 0 && end[0] >= byte(kind)) {
-			return true
-		}
-	}
-	return false
-}
-
 // canContainSessions is false only if no key in keyRange is a session record.
 func canContainSessions(keyRange keys.Range) bool {
 	start := keyRange.Start

@@ -29,8 +29,8 @@ var _ = registerMutants([]mutant{
 	{name: "feed-marker-is-not-staged", focus: "feed,split", edits: []edit{
 		{"dataplane/staging/owner.go", "matchPool(record.MarkerOfFeed), owner: ownerBoth", "matchPool(record.MarkerOfFeed), owner: ownerLeft"},
 	}},
-	{name: "cached-range-hides-changes", test: "TestScanOfOwnRecordsFollowsUncachedOnesAndTheirTrims", testPackage: "storage/store", edits: []edit{
-		{"storage/store/session.go", "if len(keyRange.Start) <= scopeOffset || keyRange.Start[scopeOffset] != 0 {", "if !isUncachedKey(keyRange.Start) {"},
+	{name: "trim-keeps-changes-in-memtable", test: "TestScanFollowsTrimsOfChanges", testPackage: "storage/store", edits: []edit{
+		{"storage/store/memtable.go", "m.changes = append(m.changes, at)", ""},
 	}},
 	{name: "feed-ignores-discard", test: "TestDiscardEndsInAGap", testPackage: "dataplane/workflow/workflowcore", edits: []edit{
 		{"dataplane/feed/feed.go", "r.failWithGap(discardGap)", "r.endAttempt()"},
