@@ -121,3 +121,21 @@ The small changes were tried again on one-core nodes of a slower host, and again
 - Errors quoted whole field names and values. The gateway keeps the first and the last 1,200 bytes, because the cause can stand at either end.
 - `inbox` became `inbox_messages` with its old JSON name. Renaming `inbox_count` would have broken more callers. A test checks every public message for such Java collisions.
 - The release archive turns links into the source tree into plain text, since the project has no public URL.
+
+## Small changes, a third time
+
+The goal became 70 µs of the nodes' CPU time for a small call. In the profile of a one-core node under `kv` over gRPC, the handler's goroutine had 38% (of which Connect's own work was about 23, and the
+forwarding client 8), the HTTP/2 connection's goroutines 20%, the scheduler 10% and the event loop 23%.
+
+One experiment combined all that is possible without replacing a library: no flush before the trailers, no `Date` header, the stack grown in one step, and a deadline without a child context, whose map
+had 5% of the profile. `bench/interfaces.sh` at fbc42411, three alternating runs, in µs:
+
+| | Native | gRPC | JSON | gRPC over native |
+|---|---|---|---|---|
+| Unchanged | 38 / 49 / 37 | 191 / 219 / 169 | 158 / 205 / 153 | 5.0 / 4.5 / 4.6 |
+| The experiment | 50 / 52 / 39 | 311 / 291 / 168 | 308 / 196 / 170 | 6.2 / 5.6 / 4.3 |
+
+It gained nothing, and was dropped. Handing a call to the local event loop without a socket was not built: by the profile the hop is at most 22% of a call, and only one call in as many as there are nodes
+is local, so it would save about 7% on three nodes and nothing on fifty.
+
+**The goal is missed for unary calls.** Their cost is that of an HTTP request, so what helps is to [share one among calls](typescript-client-cost.md#batches), which any gRPC client can do.

@@ -44,3 +44,10 @@ run a slow read-only handler again and again. Every attempt is therefore a futur
 | Blocking grpcio call | 834 / 856 / 764 | 697 / 625 / 559 |
 | grpcio future | 1,130 / 1,289 / 1,334 | 678 / 637 / 684 |
 | The SDK | 1,270 / 1,389 / 1,578 | 779 / 704 / 684 |
+
+On an idle machine the SDK's get took 507 / 530 / 418 µs with one thread and 197 / 210 / 168 µs with 16 (`bench/interfaces.sh`). It sends no batches: its callers are threads, which share no turn of an event loop.
+
+## Under faults
+
+16 threads called counters on two Python workers for 45 s, with a request to a sink at every fifth step. Meanwhile each of four nodes was paused for 5 s and then killed, the workers were replaced four times
+by SIGTERM and SIGKILL, and 4 partitions split into 16. Each of the 11,621 calls returned the next number, the longest after 2.3 s, and each of the 2,319 requests had one reply with its step's metadata.

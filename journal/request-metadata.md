@@ -18,6 +18,8 @@ TypeScript queries wrote 1,000 log entries, and that a query for a mistyped ID r
 
 A map is a new way to make a small request decode into much memory: 8 MiB hold over a million entries. The field count that bounds a write now also bounds a call.
 
+The simulator's `resend` family gives the two copies of a call different metadata, and checks the metadata of every billed effect. Hashing the metadata fails at seed 3, and dropping it at seed 15.
+
 ## `read_only`
 
 The first idea was to stop logging unchanged results of request IDs that an SDK has generated. That is wrong: a proxy's delayed copy of the call could
