@@ -153,7 +153,7 @@ func measurePause(t *testing.T, cluster *harness.Cluster, store *client.Client, 
 func putValues(t *testing.T, store *client.Client, totalMiB int, makeKey func(sequence int) string) {
 	const valueBytes = 16 << 10
 	var writers errgroup.Group
-	writers.SetLimit(32)
+	writers.SetLimit(128)
 	for sequence := range totalMiB << 20 / valueBytes {
 		writers.Go(func() error {
 			value := make([]byte, valueBytes)
@@ -180,13 +180,15 @@ func TestPauses(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 1}, Exclusive: true})
 	store := cluster.NewClient(client.WithDefaultTimeout(time.Minute))
 	putValues(t, store, *preloadMiB, makeDistinctKey)
-	waitForTracking := startBench(t, cluster, "--workload", "tracking", "--keys", "20000", "--rate", "2000", "--duration", "80s")
-	time.Sleep(20 * time.Second)
+	waitForTracking := startBench(t, cluster, "--workload", "tracking", "--keys", "20000", "--rate", "2000", "--duration", "45s")
+	time.Sleep(11 * time.Second) // The nodes measure their use every 10 s.
 	usedBytes := sumUsedBytes(cluster)
 	var pauses []time.Duration
+	start := time.Now()
 	for index := range uint32(127) {
 		pauses = append(pauses, measurePause(t, cluster, store, index))
 	}
+	t.Logf("the splits took %v", time.Since(start))
 	testutil.RequireValue(t, "the kinds of failed calls", len(waitForTracking().Result.Errors), 0)
 	first := pauses[0]
 	slices.Sort(pauses)
