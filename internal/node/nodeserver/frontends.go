@@ -53,6 +53,12 @@ func (n *node) copyLeaves(tableID id.Table) (leaves layout.Leaves) {
 	return leaves
 }
 
+// isSplitInRouting also knows of the splits on other nodes, whose children may have moved here.
+func (n *node) isSplitInRouting(partition id.Partition) (isSplit bool) {
+	n.control.ReadRouting(func(table *routing.Table) { isSplit = table.GetLeaves(partition.GetTable()).IsSplit(partition.GetIndex()) })
+	return isSplit
+}
+
 func (n *node) findTableID(name string) id.Table { return id.Table(n.findTable(name).GetId()) }
 
 func (n *node) countGatewayCall(table string) {

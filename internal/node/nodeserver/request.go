@@ -204,7 +204,8 @@ func (r *clientRequest) reportDelays(response *wire.Response) {
 // sendResponse runs under the lock of the request's shard.
 func (r *clientRequest) sendResponse(response *wire.Response) {
 	n := r.runner.node
-	if response.IsSplit && r.conn.GetWireVersion() < uint32(id.ClusterVersion5) {
+	if response.Code == wire.Code_CODE_NOT_PRIMARY && r.conn.GetWireVersion() < uint32(id.ClusterVersion5) &&
+		(response.IsSplit || n.isSplitInRouting(id.Partition(r.request.Partition))) {
 		response = kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION,
 			"the partition has been split, which this client cannot follow; upgrade the client to release 0.5.0 or later")
 	}
