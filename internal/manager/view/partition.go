@@ -206,7 +206,7 @@ func (ts *TableSet) UpdateHealth(p *Partition) {
 	liveCount := ts.nodes.CountComplete(p)
 	replicaCount := int(p.Table.Info.ReplicaCount)
 	next := Health{IsUnderReplicated: liveCount < replicaCount, isResizing: len(p.Voters) != replicaCount}
-	next.isUpdating = p.HasOutdatedSettings()
+	next.isUpdating = p.mayLackSettings()
 	intended := id.Node(0)
 	isServing := ts.nodes.HasPrimary(p)
 	if isServing {
@@ -321,6 +321,11 @@ func (p *Partition) HasMember(nodeID id.Node, store id.Store) bool {
 // HasOutdatedSettings reports whether the current configuration of p has earlier settings than its table.
 func (p *Partition) HasOutdatedSettings() bool {
 	return p.SettingsRevision < p.Table.Info.SettingsRevision
+}
+
+// mayLackSettings includes a partition whose configuration, and so whose settings, a manager rebuild has not found.
+func (p *Partition) mayLackSettings() bool {
+	return p.HasOutdatedSettings() || len(p.Voters) == 0 && !p.IsUnplaced()
 }
 
 // Redundancy is what the latest status of a partition's primary showed.

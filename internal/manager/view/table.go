@@ -104,7 +104,7 @@ func (ts *TableSet) AddTable(encoded *wire.TableRecord, leaves layout.Leaves) *T
 
 func (t *Table) addPartition(index uint32, slot int) *Partition {
 	p := &Partition{PartitionRecord: state.PartitionRecord{Change: state.NoChange}, ID: t.GetPartitionID(index), Table: t}
-	p.setHealth(Health{State: keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM, IsUnderReplicated: true, isUpdating: p.HasOutdatedSettings()})
+	p.setHealth(Health{State: keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM, IsUnderReplicated: true, isUpdating: p.mayLackSettings()})
 	t.Partitions[slot] = p
 	t.VoterlessCount++
 	return p

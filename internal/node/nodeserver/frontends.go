@@ -55,7 +55,9 @@ func (n *node) copyLeaves(tableID id.Table) (leaves layout.Leaves) {
 
 // isSplitInRouting also knows of the splits on other nodes, whose children may have moved here.
 func (n *node) isSplitInRouting(partition id.Partition) (isSplit bool) {
-	n.control.ReadRouting(func(table *routing.Table) { isSplit = table.GetLeaves(partition.GetTable()).IsSplit(partition.GetIndex()) })
+	n.control.ReadRouting(func(table *routing.Table) {
+		isSplit = table.GetLeaves(partition.GetTable()).IsSplit(partition.GetIndex())
+	})
 	return isSplit
 }
 
