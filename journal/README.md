@@ -36,6 +36,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A manager leader that cannot reach a node](leader-proxy.md)
 - [Cluster creation and the store list](store-list.md)
 - [Table drops and linearizable admin calls](table-drop.md)
+- [Splits in the manager, the routing and the client](split-manager.md)
 - [Admin calls carry a horizon](admin-call-horizon.md)
 - [Operator mistakes that stopped a cluster](operator-mistakes.md)
 - [One list of problems, and the busiest keys](problems-and-traffic.md)

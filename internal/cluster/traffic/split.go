@@ -12,14 +12,10 @@ import (
 )
 
 const (
-	// SplitLoadDuration is the time for which a partition exceeds its threshold of operations before it splits.
-	SplitLoadDuration = 5 * time.Minute
-	// A window below the threshold takes back reliefFactor times its duration, so that a pause does not restart the count.
-	reliefFactor = 2
 	// A split is useless if one half has less than 1/minHalfDivisor of the bytes.
 	minHalfDivisor = 10
-	// maxCandidateCount bounds the candidates with and those without an obstacle, and so the size of a heartbeat.
-	maxCandidateCount = 8
+	// These bound the size of a heartbeat. The first applies to the candidates with and to those without an obstacle.
+	maxSizeCandidateCount, maxLoadCandidateCount = 8, 32
 )
 
 // SplitInput describes a serving primary.
@@ -43,9 +39,6 @@ type partitionLoad struct {
 	// suspect is the leader of the previous window. Its samples are counted exactly.
 	suspect      []byte
 	suspectCount int
-
-	threshold    uint32
-	heldDuration time.Duration
 }
 
 // SplitMeter finds the primaries of a node that exceed their tables' thresholds for splits. Its zero value is ready.
@@ -84,15 +77,9 @@ func (m *SplitMeter) AddSample(partition id.Partition, partitionKey string) {
 // EndWindow evaluates the node's primaries. Each sample stands for sampleInterval requests.
 func (m *SplitMeter) EndWindow(now time.Duration, sampleInterval int, primaries []SplitInput) {
 	slices.SortFunc(primaries, func(a, b SplitInput) int { return cmp.Compare(a.Partition, b.Partition) })
-	byLoad := m.evaluateLoads(now, sampleInterval, primaries)
 	var helpful, useless []*wire.SplitCandidate
 	for _, primary := range primaries {
-		candidate := byLoad[primary.Partition]
-		if candidate == nil || candidate.Obstacle != "" {
-			// The size can call for a split that the load alone would not.
-			candidate = cmp.Or(evaluateSize(primary), candidate)
-		}
-		switch {
+		switch candidate := evaluateSize(primary); {
 		case candidate == nil:
 		case candidate.Obstacle == "":
 			helpful = append(helpful, candidate)
@@ -100,33 +87,33 @@ func (m *SplitMeter) EndWindow(now time.Duration, sampleInterval int, primaries 
 			useless = append(useless, candidate)
 		}
 	}
-	m.candidates = slices.Concat(helpful[:min(len(helpful), maxCandidateCount)], useless[:min(len(useless), maxCandidateCount)])
+	busy := m.evaluateLoads(now, sampleInterval, primaries)
+	m.candidates = slices.Concat(helpful[:min(len(helpful), maxSizeCandidateCount)], busy[:min(len(busy), maxLoadCandidateCount)],
+		useless[:min(len(useless), maxSizeCandidateCount)])
 }
 
-func (m *SplitMeter) evaluateLoads(now time.Duration, sampleInterval int, primaries []SplitInput) map[id.Partition]*wire.SplitCandidate {
+func (m *SplitMeter) evaluateLoads(now time.Duration, sampleInterval int, primaries []SplitInput) (candidates []*wire.SplitCandidate) {
 	elapsed := max(now-m.windowStart, 1)
-	loads, candidates := make(map[id.Partition]*partitionLoad, len(m.loads)), map[id.Partition]*wire.SplitCandidate{}
+	loads := make(map[id.Partition]*partitionLoad, len(m.loads))
 	for _, primary := range primaries {
 		if primary.MaxOperationsPerSecond == 0 {
 			continue
 		}
 		load := m.loads[primary.Partition]
-		if load == nil || load.threshold != primary.MaxOperationsPerSecond {
-			load = &partitionLoad{threshold: primary.MaxOperationsPerSecond}
+		if load == nil {
+			load = &partitionLoad{}
 		}
 		loads[primary.Partition] = load
-		rate := float64(load.sampleCount*sampleInterval) / elapsed.Seconds()
-		if rate < float64(load.threshold) {
-			load.heldDuration = max(load.heldDuration-reliefFactor*elapsed, 0)
-		} else if load.heldDuration = min(load.heldDuration+elapsed, SplitLoadDuration); load.heldDuration == SplitLoadDuration {
+		if rate := float64(load.sampleCount*sampleInterval) / elapsed.Seconds(); rate >= float64(primary.MaxOperationsPerSecond) {
 			candidate := makeCandidate(primary, fmt.Sprintf("it serves %.0f operations a second", rate))
+			candidate.IsLoad = true
 			// The lead is a lower bound of the leader's samples, which covers a key that has just become busy.
 			if 2*load.leadCount > load.sampleCount {
 				candidate.Obstacle = describeBusyKey(load.leader)
 			} else if 2*load.suspectCount > load.sampleCount {
 				candidate.Obstacle = describeBusyKey(load.suspect)
 			}
-			candidates[primary.Partition] = candidate
+			candidates = append(candidates, candidate)
 		}
 		load.suspect, load.leader = load.leader, load.suspect
 		load.sampleCount, load.leadCount, load.suspectCount = 0, 0, 0

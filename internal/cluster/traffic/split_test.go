@@ -31,17 +31,11 @@ func (r *loadRun) serveRequests(duration time.Duration, rate int, chooseKey func
 
 func makeDistinctKey(sequence int) string { return fmt.Sprint("key-", sequence) }
 
-func TestLoadMustLastFiveMinutes(t *testing.T) {
+func TestLoadOfTheLastWindowMakesCandidate(t *testing.T) {
 	r := &loadRun{}
-	for _, phase := range []struct {
-		duration            time.Duration
-		rate, expectedCount int
-	}{
-		{time.Hour, 99, 0}, {time.Minute, 5000, 0}, {time.Minute, 0, 0}, {290 * time.Second, 100, 0},
-		{splitWindow, 0, 0}, {2 * splitWindow, 100, 0}, {splitWindow, 100, 1}, {splitWindow, 99, 0},
-	} {
-		if candidates := r.serveRequests(phase.duration, phase.rate, makeDistinctKey); len(candidates) != phase.expectedCount ||
-			len(candidates) > 0 && (candidates[0].Obstacle != "" || candidates[0].Number != 7) {
+	for _, phase := range []struct{ rate, expectedCount int }{{99, 0}, {100, 1}, {0, 0}, {5000, 1}, {99, 0}} {
+		if candidates := r.serveRequests(2*splitWindow, phase.rate, makeDistinctKey); len(candidates) != phase.expectedCount ||
+			len(candidates) > 0 && (candidates[0].Obstacle != "" || candidates[0].Number != 7 || !candidates[0].IsLoad) {
 			t.Fatalf("after the phase %+v the candidates are %v", phase, candidates)
 		}
 	}
@@ -49,7 +43,7 @@ func TestLoadMustLastFiveMinutes(t *testing.T) {
 
 func TestKeyWithMostOfTheLoadIsAnObstacle(t *testing.T) {
 	for percent, isObstacle := range map[int]bool{45: false, 55: true, 100: true} {
-		candidates := new(loadRun).serveRequests(6*time.Minute, 200, func(sequence int) string {
+		candidates := new(loadRun).serveRequests(3*splitWindow, 200, func(sequence int) string {
 			if sequence*37%100 < percent {
 				return "<busy>\n"
 			}

@@ -108,6 +108,24 @@ func TestCandidatesSplitUnlessTheyHaveAnObstacleOrAreOutdated(t *testing.T) {
 		"Partition default/1 is not split although it is large: one key is busy.")
 }
 
+func TestLoadMustLastFiveMinutesAcrossMovesOfThePrimary(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{BalanceDelay: time.Hour})
+	for _, phase := range []struct {
+		duration      time.Duration
+		isBusy        bool
+		expectedCount uint32
+	}{{time.Minute, true, 1}, {time.Minute, false, 1}, {4 * time.Minute, true, 1}, {20 * time.Second, false, 1}, {90 * time.Second, true, 1}, {30 * time.Second, true, 2}} {
+		c.invokeMethod("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: c.listVoters(0)[1].heartbeat.Name}, &keelsonv1.MovePrimaryResponse{})
+		if p := c.getPartition(0); phase.isBusy {
+			c.listVoters(0)[0].heartbeat.SplitCandidates = []*wire.SplitCandidate{{Partition: uint64(p.ID), Number: uint64(p.Number), IsLoad: true}}
+		}
+		c.runFor(phase.duration)
+		if count := c.getStatus().PartitionCount; count != phase.expectedCount {
+			t.Fatalf("the table has %d partitions after the phase %+v", count, phase)
+		}
+	}
+}
+
 func TestNextLeaderRecordsCommittedSplit(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
 	hasDropped := c.dropResponses(wire.ResponseType_RESPONSE_TYPE_SPLIT_COMMITTED)

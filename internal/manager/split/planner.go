@@ -70,6 +70,7 @@ type Planner struct {
 	// requests holds the end of each requested partition's requestLifetime.
 	requests map[id.Partition]time.Duration
 	growths  map[id.Table]growth
+	loads    loadTracker
 	// holds has the end of each table's holdLifetime.
 	holds map[id.Table]time.Duration
 }
@@ -85,6 +86,7 @@ func NewPlanner(
 ) *Planner {
 	return &Planner{
 		term: term, nodes: nodeSet, tables: tables, repairQueue: repairQueue, splitter: splitter,
+		loads:    loadTracker{updateTime: term.Now, loads: map[id.Partition]*partitionLoad{}},
 		requests: map[id.Partition]time.Duration{}, growths: map[id.Table]growth{}, holds: map[id.Table]time.Duration{},
 	}
 }
@@ -183,10 +185,18 @@ func (pl *Planner) StartSplits() {
 		}
 	}
 	for p, candidate := range pl.iterateCandidates() {
-		if candidate.Obstacle == "" {
+		if candidate.IsLoad {
+			pl.loads.markBusy(p.ID)
+		}
+		if candidate.Obstacle == "" && pl.isDue(p, candidate) {
 			pl.maybeStart(p, candidate.Cause)
 		}
 	}
+	pl.loads.advanceTime(pl.term.Now)
+}
+
+func (pl *Planner) isDue(p *view.Partition, candidate *wire.SplitCandidate) bool {
+	return !candidate.IsLoad || pl.loads.hasLasted(p.ID)
 }
 
 // iterateCandidates yields the partitions whose primaries report that they exceed a threshold.
@@ -213,7 +223,7 @@ func (pl *Planner) ListWarnings() (warnings []string) {
 		if failed := pl.splitter.failures[p.ID]; failed != nil && failed.count >= warningFailureCount {
 			obstacle = cmp.Or(obstacle, failed.cause)
 		}
-		if obstacle != "" {
+		if obstacle != "" && pl.isDue(p, candidate) {
 			warnings = append(warnings, fmt.Sprintf("Partition %s is not split although %s: %s.", p.GetName(), candidate.Cause, obstacle))
 		}
 		if len(warnings) == maxReportedCount {

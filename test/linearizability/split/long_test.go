@@ -236,9 +236,9 @@ func TestLoadSplitsSaturatedPartition(t *testing.T) {
 	store := cluster.NewClient()
 	// One thread serves about as many scans as the default threshold.
 	runCommand(t, cluster, "table", "set", "default", "--split-operations-per-second", "1000")
-	wait := startBench(t, cluster, "--workload", "scan", "--keys", "2000", "--duration", "6m", "--interval", "20s")
+	wait := startBench(t, cluster, "--workload", "scan", "--keys", "2000", "--duration", "400s", "--interval", "20s")
 	start := time.Now()
-	cluster.WaitUntil(6*time.Minute, "the partition has split", func() error {
+	cluster.WaitUntil(400*time.Second, "the partition has split", func() error {
 		if countPartitions(t, store) == 1 {
 			return errors.New("it has not")
 		}

@@ -525,7 +525,9 @@ type SplitCandidate struct {
 	// Why a split would not help, as a clause, or empty.
 	Obstacle string `protobuf:"bytes,3,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// The configuration whose settings have the threshold.
-	Number        uint64 `protobuf:"fixed64,4,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"fixed64,4,opt,name=number,proto3" json:"number,omitempty"`
+	// The cause is the load of the last seconds. The manager adds up its duration, which thus survives a move of the primary.
+	IsLoad        bool `protobuf:"varint,5,opt,name=is_load,json=isLoad,proto3" json:"is_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +588,13 @@ func (x *SplitCandidate) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *SplitCandidate) GetIsLoad() bool {
+	if x != nil {
+		return x.IsLoad
+	}
+	return false
 }
 
 // PeerMark is the highest durable position that a node has seen in the messages of another node's store.
@@ -1481,12 +1490,13 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x10admission_number\x18K \x01(\x06R\x0fadmissionNumber\x12+\n" +
 	"\x11awaits_activation\x18L \x01(\bR\x10awaitsActivation\x12:\n" +
 	"\x19awaits_complete_admission\x18M \x01(\bR\x17awaitsCompleteAdmission\x12K\n" +
-	"\x10split_candidates\x18\xb4\x01 \x03(\v2\x1f.keelson.wire.v1.SplitCandidateR\x0fsplitCandidatesJ\x06\b\xab\x01\x10\xac\x01\"x\n" +
+	"\x10split_candidates\x18\xb4\x01 \x03(\v2\x1f.keelson.wire.v1.SplitCandidateR\x0fsplitCandidatesJ\x06\b\xab\x01\x10\xac\x01\"\x91\x01\n" +
 	"\x0eSplitCandidate\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1a\n" +
 	"\bobstacle\x18\x03 \x01(\tR\bobstacle\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x06R\x06number\"y\n" +
+	"\x06number\x18\x04 \x01(\x06R\x06number\x12\x17\n" +
+	"\ais_load\x18\x05 \x01(\bR\x06isLoad\"y\n" +
 	"\bPeerMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
