@@ -105,6 +105,16 @@ in their process, syncs take over 1 s, and the nodes report stalled disks. Exten
 duration lowered the reconfigurations on one core from 33 to 11 (one run each; the first on a saturated machine), but 1,849
 clients still did not finish. The test therefore takes all cluster slots of the harness.
 
+With two syncs for a commit, the test took 28 to 32 s, and failed whenever it passed 30. That was taken for the load of the machine, but a commit carried only 4 MB:
+a follower had at most 8 MiB unacknowledged, and an acknowledgement takes two commits. One run each, on a shared machine:
+
+| Change | 2,000 clients, s | WAL for 197 MB of values |
+|---|---|---|
+| None | 28.6 | 255 MB |
+| [One sync](one-sync.md), which large batches in new files do not get | 29.8 to 32.0, three runs | |
+| Batches of 16 MiB | 30.6 | |
+| 16 MiB unacknowledged (chosen) | 17.5 | 204 MB |
+
 ## A small memory
 
 With `--memory 100MiB`, goodput under overload fell to a fraction of the capacity, and to 0 for whole seconds. The garbage collector was

@@ -15,8 +15,9 @@ const (
 	maxAppendBytes = 256 << 10
 	// bulkThresholdBytes is the size from which a message takes the bulk traffic class.
 	bulkThresholdBytes = 128 << 10
-	// maxInflightBytes is the size of unacknowledged entries after which a follower gets no further APPEND.
-	maxInflightBytes = 8 << 20
+	// maxInflightBytes is the size of unacknowledged entries after which a follower gets no further APPEND. It is two
+	// batches of the WAL, because an entry waits for the running sync and then for its own.
+	maxInflightBytes = 16 << 20
 	// maxCatchUpInflightBytes replaces maxInflightBytes for entries that are read from the WAL.
 	maxCatchUpInflightBytes = 2 * maxAppendBytes
 	// appendTimeout is the time without an acknowledgement after which the primary probes a follower.
