@@ -26,6 +26,9 @@ func (q *Queue[T]) Len() int { return len(q.elements) - q.head }
 // Push appends element.
 func (q *Queue[T]) Push(element T) { q.elements = append(q.elements, element) }
 
+// Peek returns the first element, which must exist.
+func (q *Queue[T]) Peek() T { return q.elements[q.head] }
+
 // Pop removes the first element, which must exist.
 func (q *Queue[T]) Pop() T {
 	first := q.elements[q.head]

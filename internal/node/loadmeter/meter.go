@@ -56,6 +56,12 @@ func (m *Meter) RecordBusyTime(duration time.Duration) {
 	m.squaredMicros.Add(micros * micros)
 }
 
+// RecordBacklog follows RecordBusyTime if the requests of that time have also waited for delay in their sockets. It is
+// goroutine-safe.
+func (m *Meter) RecordBacklog(duration, delay time.Duration) {
+	m.squaredMicros.Add(2 * min(duration, time.Second).Microseconds() * min(delay, time.Second).Microseconds())
+}
+
 // AddCost takes the estimated processor time of requests that the primary of partition has received.
 func (m *Meter) AddCost(partition id.Partition, cost time.Duration) {
 	if m.costs == nil {

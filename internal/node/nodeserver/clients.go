@@ -37,6 +37,7 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	now := n.getMonotonicTime()
 	for _, frame := range frames {
 		r := acquireRequest()
+		r.socketDelay = c.conn.GetInputDelay()
 		if err := r.decodeFrame(frame); err != nil {
 			n.logger.Warn("closing a connection that sent a malformed frame", "remote", c.conn.GetRemoteAddress(), "error", err)
 			c.conn.Send(wire.FrameType_FRAME_TYPE_RESPONSE, kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))

@@ -29,6 +29,7 @@ type loopThread struct {
 	nextShard int
 	output    output
 	slice     timeSlice
+	budget    readBudget
 	// executeSlice is the method slice.executeRequests.
 	executeSlice shardEvent
 	// batch is scratch space. unfinished holds the sources that have input left for the next cycle.
@@ -58,9 +59,7 @@ func (t *loopThread) runCycles(ctx context.Context) {
 			start := t.node.getMonotonicTime()
 			hadWork := t.runFullCycle(start)
 			for ctx.Err() == nil && t.pollOwnGroup() {
-				now := t.node.getMonotonicTime()
-				t.node.metrics.load.RecordBusyTime(now - start)
-				start = now
+				start = t.finishCycle(start)
 				t.runLocalCycle(start)
 			}
 			t.mutex.Lock()
@@ -103,6 +102,17 @@ func (t *loopThread) runLocalCycle(start time.Duration) {
 	t.flushOutput()
 }
 
+// finishCycle accounts for the cycle that began at start, and returns its end.
+func (t *loopThread) finishCycle(start time.Duration) time.Duration {
+	now := t.node.getMonotonicTime()
+	t.node.metrics.load.RecordBusyTime(now - start)
+	if t.budget.hasUnreadClients {
+		t.node.metrics.load.RecordBacklog(now-start, t.budget.socketDelay)
+	}
+	t.budget.finishCycle(now - start)
+	return now
+}
+
 // pollOwnGroup reports whether the next cycle is a local one. A paced loop has none, because its cycles are few.
 func (t *loopThread) pollOwnGroup() bool {
 	if t.countActiveThreads() < 2 || t.slot >= len(t.groups) || t.interval.Load() != 0 {
@@ -134,24 +144,47 @@ func (t *loopThread) selectLocalShards() shardSet {
 
 // readSources reads the queues of groupCount groups, from the thread's own on.
 func (t *loopThread) readSources(start time.Duration, groupCount int) (hadWork bool) {
-	for _, isUrgent := range []bool{true, false} {
-		for offset := range groupCount {
-			queue := &t.groups[(t.slot+offset)%len(t.groups)]
-			for queue.hasSources() {
-				now := t.node.getMonotonicTime()
-				if !isUrgent && now-start > maxPhaseDuration {
-					return hadWork
-				}
-				if t.batch = queue.takeSources(t.batch[:0], isUrgent); len(t.batch) == 0 {
-					break
-				}
-				hadWork = true
-				t.requestHelp(now)
-				t.unfinished = transport.HandleInputs(t.batch, t.unfinished)
-			}
+	for offset := range groupCount {
+		queue := &t.groups[(t.slot+offset)%len(t.groups)]
+		for t.readBatch(queue, true, noDeadline) {
+			hadWork = true
 		}
 	}
+	for offset := range groupCount {
+		queue := &t.groups[(t.slot+offset)%len(t.groups)]
+		hadWork = t.readClients(queue, start) || hadWork
+	}
 	return hadWork
+}
+
+func (t *loopThread) readClients(queue *sourceQueue, start time.Duration) (hadWork bool) {
+	for ; queue.clientCount.Load() > 0; hadWork = true {
+		now, latestTime := t.node.getMonotonicTime(), noDeadline
+		if t.budget.isExhausted() && !t.needsAllRequests.Load() {
+			latestTime = now - maxSocketDelay
+		}
+		if now-start > maxPhaseDuration || !t.readBatch(queue, false, latestTime) {
+			t.budget.hasUnreadClients = t.budget.hasUnreadClients || queue.clientCount.Load() > 0
+			break
+		}
+		t.budget.usedDuration += t.node.getMonotonicTime() - now
+	}
+	return hadWork
+}
+
+// readBatch handles the result of sourceQueue.takeSources, and reports whether there was one.
+func (t *loopThread) readBatch(queue *sourceQueue, isUrgent bool, latestTime time.Duration) bool {
+	var queueTime time.Duration
+	if t.batch, queueTime = queue.takeSources(t.batch[:0], isUrgent, latestTime); len(t.batch) == 0 {
+		return false
+	}
+	now := t.node.getMonotonicTime()
+	if !isUrgent {
+		t.budget.socketDelay = max(t.budget.socketDelay, now-queueTime)
+	}
+	t.requestHelp(now)
+	t.unfinished = transport.HandleInputs(t.batch, t.unfinished, now-queueTime)
+	return true
 }
 
 // runShards runs those of shards that are scheduled or due, and its own first.
@@ -226,10 +259,10 @@ func (t *loopThread) flushOutput() {
 // awaitCycle returns when the next cycle is due, or false at once if this thread is not needed for it. It is called
 // with the loop's mutex, and releases it while it waits.
 func (t *loopThread) awaitCycle(start time.Duration, hadWork bool) (isNeeded bool) {
-	now := t.node.getMonotonicTime()
+	isBehind := t.budget.hasUnreadClients
+	now := t.finishCycle(start)
 	interval := t.updatePace()
-	t.pacer.RecordCycle(now - start)
-	t.node.metrics.load.RecordBusyTime(now - start)
+	t.pacer.RecordCycle(now-start, isBehind)
 	delay := t.pollTime + interval - now
 	if delay <= 0 && t.waiter.Load() != waiterSleeping && (t.hasWork() || t.countActiveThreads() > 1 || interval != 0) {
 		// The loop is behind. Threads that find work continue, and do not pay for a wake-up.

@@ -54,6 +54,11 @@ type dispatcher struct {
 	cycleStart  time.Duration
 	// isCutOff is true if work waits for the next cycle's quantum.
 	isCutOff atomic.Bool
+	// needsAllRequests suspends the readBudget. It is true while flows compete, because only requests that have been read
+	// can be ordered fairly, and while workers have tasks, whose results must not wait behind new requests.
+	needsAllRequests atomic.Bool
+	// hasTasks is true if a worker has had a task since pressureTime.
+	hasTasks atomic.Bool
 	hotKeys  hotKeyDetector
 
 	_ cpu.CacheLinePad

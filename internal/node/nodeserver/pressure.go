@@ -85,6 +85,7 @@ func (l *eventLoop) updatePressures(now time.Duration) {
 	var maxCost time.Duration
 	var heaviest *tableShare
 	var totalPressure, lightPressure float64
+	var activeCount int
 	for share := range l.shares.iterateShares {
 		for kind := range share.flows {
 			activity := &share.flows[kind].activity
@@ -93,6 +94,9 @@ func (l *eventLoop) updatePressures(now time.Duration) {
 				maxCost, heaviest = activity.recentCost, share
 			}
 			totalPressure += activity.exertedPressure
+			if activity.exertedPressure > activePressure {
+				activeCount++
+			}
 		}
 	}
 	for share := range l.shares.iterateShares {
@@ -109,6 +113,7 @@ func (l *eventLoop) updatePressures(now time.Duration) {
 		share.spacing.Store(int64(largeSpacing*spacingUnit) * clampPressure(otherPressure) / fullPressure / int64(l.node.coreCount))
 	}
 	l.cyclePressure.Store(clampPressure(lightPressure))
+	l.needsAllRequests.Store(l.hasTasks.Swap(false) || activeCount > 1)
 	l.removeIdleShares(now)
 }
 

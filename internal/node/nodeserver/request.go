@@ -47,8 +47,10 @@ type clientRequest struct {
 	request *wire.Request
 	id      uint64
 	// respond is the method sendResponse.
-	respond      partition.Responder
-	arrivalTime  time.Duration
+	respond     partition.Responder
+	arrivalTime time.Duration
+	// socketDelay is the time for which the connection had input before arrivalTime.
+	socketDelay  time.Duration
 	byteCount    int64
 	isAuthorized bool
 	dispatchState
@@ -184,9 +186,9 @@ func (r *clientRequest) recordLatency() {
 	}
 	switch {
 	case r.request.Get != nil || r.request.Scan != nil:
-		r.runner.shard.RecordLatency(nodecore.RequestRead, out.responseTime-r.startTime)
+		r.runner.shard.RecordLatency(nodecore.RequestRead, out.responseTime-r.startTime+r.socketDelay)
 	case r.request.Call == nil && r.request.ScanTable == nil:
-		r.runner.shard.RecordLatency(nodecore.RequestWrite, out.responseTime-r.startTime)
+		r.runner.shard.RecordLatency(nodecore.RequestWrite, out.responseTime-r.startTime+r.socketDelay)
 	}
 }
 
@@ -216,7 +218,7 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 	if rand.N(traffic.SampleInterval) == 0 && response.Code != wire.Code_CODE_NOT_PRIMARY {
 		used := r.measureRequest()
 		used.addResponse(response)
-		n.metrics.recordSample(r.request, n.getMonotonicTime()-r.arrivalTime, used.cost)
+		n.metrics.recordSample(r.request, n.getMonotonicTime()-r.arrivalTime+r.socketDelay, used.cost)
 		n.core.SampleRequest(r.request, response.Code)
 	}
 	r.recordLatency()

@@ -237,6 +237,9 @@ func (r *shardRunner) ChargeWork(table id.Table, work dispatch.Usage) {
 	l, now := r.node.loop, r.getLockTime()
 	share, used := l.shares.findShare(table), measureWork(work)
 	state := &share.workflowShards[r.index]
+	if !l.hasTasks.Load() {
+		l.hasTasks.Store(true)
+	}
 	if !work.IsForCall {
 		share.getQueue(flowScheduled, r.index).activity.cost.Add(int64(used.cost))
 		l.getScheduledLimit().addCost(&state.debt, used.cost*time.Duration(len(r.node.shards))) // The shards divide the quantum.

@@ -8,7 +8,7 @@ import (
 )
 
 // heapPieceBytes is the size of one allocation. The runtime clears an allocation that overlaps memory used before, which
-// only the first can. That one also keeps small pages, so that an idle node's resident size does not grow.
+// only the first can.
 const heapPieceBytes = 48 << 20
 
 // hugePagePieces holds the start addresses of ranges of heapPieceBytes.
@@ -16,29 +16,32 @@ var hugePagePieces []uintptr
 
 // adviseHugePages makes the kernel back the heap, up to heapBytes, with transparent huge pages where the host allows it.
 // The kernel frees a killed process's memory before it closes its sockets, and with small pages that delays the
-// failover by about 0.3 ms per MiB (journal/failure-detection.md).
+// failover by about 0.3 ms per MiB (journal/failure-detection.md). They also save a busy node a twentieth of its
+// time in user space (journal/one-core-request-path.md).
 //
 // The runtime has no such setting, but it keeps its address ranges: allocations that touch no page map the range that
 // the heap later reuses.
 func adviseHugePages(heapBytes int64) {
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	for index := range heapBytes / heapPieceBytes {
-		piece := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, heapPieceBytes))))
-		if index > 0 {
-			hugePagePieces = append(hugePagePieces, piece)
-		}
+	for range heapBytes/heapPieceBytes + 1 {
+		hugePagePieces = append(hugePagePieces, uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, heapPieceBytes)))))
 	}
-	setHugePages(true)
+	// The first piece keeps small pages until the node is busy, so that an idle node's resident size does not grow.
+	advisePieces(hugePagePieces[1:], unix.MADV_HUGEPAGE)
 }
 
-// setHugePages changes the advice for the ranges of adviseHugePages. Existing huge pages remain.
+// setHugePages changes the advice for all ranges of adviseHugePages. Existing huge pages remain.
 func setHugePages(isEnabled bool) {
-	advice := uintptr(unix.MADV_NOHUGEPAGE)
 	if isEnabled {
-		advice = unix.MADV_HUGEPAGE
+		advisePieces(hugePagePieces, unix.MADV_HUGEPAGE)
+	} else {
+		advisePieces(hugePagePieces, unix.MADV_NOHUGEPAGE)
 	}
-	for _, piece := range hugePagePieces {
+}
+
+func advisePieces(pieces []uintptr, advice uintptr) {
+	for _, piece := range pieces {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, piece, heapPieceBytes, advice) // It fails if the kernel has no huge pages.
 	}
 }

@@ -60,5 +60,5 @@ func TestReleasedMemoryDoesNotReturnAsHugePages(t *testing.T) {
 	}
 	releaser.releaseIfIdle()
 	runtime.KeepAlive(buffers)
-	testutil.RequireValue(t, "areHugePagesDisabled after new allocations", releaser.areHugePagesDisabled, false)
+	testutil.RequireValue(t, "areHugePagesEnabled after new allocations", releaser.areHugePagesEnabled, true)
 }

@@ -22,7 +22,7 @@ type idleMemoryReleaser struct {
 	// These are totals of allocated bytes.
 	lastCheck, lastRelease, lastLongIdle uint64
 	idleCheckCount                       int
-	areHugePagesDisabled                 bool
+	areHugePagesEnabled                  bool
 }
 
 // releaseIfIdle is called about once a second.
@@ -42,13 +42,13 @@ func (r *idleMemoryReleaser) releaseIfIdle() {
 	if isDue {
 		r.lastRelease = allocated
 		// A huge page fault or khugepaged makes released pages resident again, and the runtime never releases a page twice.
-		r.areHugePagesDisabled = true
+		r.areHugePagesEnabled = false
 		setHugePages(false)
 		// The content of a sync.Pool survives one collection.
 		runtime.GC()
 		debug.FreeOSMemory()
-	} else if r.areHugePagesDisabled && r.idleCheckCount == 0 && allocated-r.lastRelease >= minReleaseBytes {
-		r.areHugePagesDisabled = false
+	} else if !r.areHugePagesEnabled && r.idleCheckCount == 0 && allocated-r.lastRelease >= minReleaseBytes {
+		r.areHugePagesEnabled = true
 		setHugePages(true)
 	}
 	r.lastCheck = allocated

@@ -44,6 +44,11 @@ const (
 	// are charged elapsed time, which on a busy core is several times their CPU time, and fall behind with a smaller share.
 	minBackgroundShare, maxBackgroundShare = 200, 400
 	maxCycleTime                           = 2500 * time.Microsecond
+	// While the loop is behind, background work gets pausedBackgroundShare. That is limited to one part in pauseDivisor of
+	// the time, and to maxPauseCredit in a row, so that merges keep up under a load that leaves the loop no slack.
+	pausedBackgroundShare = 20
+	pauseDivisor          = 3
+	maxPauseCredit        = 5 * time.Second
 )
 
 // Pacer sets the interval between the cycles of a node's event loop, and the share of background work.
@@ -77,6 +82,10 @@ type Pacer struct {
 	// batchIndex is the last window that followed one with requests to batch.
 	batchIndex int64
 
+	// pauseCredit is the time for which background work may still be paused.
+	pauseCredit time.Duration
+	isPaused    atomic.Bool
+
 	backgroundShare atomic.Int64
 	// busyDeadline is the time, in Unix nanoseconds, until which background work is limited.
 	busyDeadline atomic.Int64
@@ -90,6 +99,8 @@ type paceSample struct {
 	interval time.Duration
 	isTrial  bool
 	RequestCounts
+	// wasBehind is true if a cycle has left input unread.
+	wasBehind bool
 }
 
 // RequestCounts describes the requests of clients.
@@ -157,6 +168,7 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 	elapsed := max(now.Sub(ended.start), 1)
 	rate := float64(ended.RequestCount) * float64(paceWindow) / float64(elapsed)
 	p.recordCPUTime(now, p.window.cpuTime-ended.cpuTime, elapsed)
+	p.updatePause(ended.wasBehind, elapsed)
 	// A cycle must have requests to share its cost. One window without them can be a pause of the callers.
 	canBatch := 2*ended.OverlappingCount > ended.RequestCount && rate > float64(paceWindow/basePaceInterval) &&
 		ended.RequestCount < maxRequestsPerRead*ended.ReadCount
@@ -185,6 +197,14 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 	if !p.isPaced {
 		p.backgroundShare.Store(maxBackgroundShare)
 	}
+}
+
+func (p *Pacer) updatePause(wasBehind bool, elapsed time.Duration) {
+	if p.isPaused.Load() {
+		p.pauseCredit -= elapsed
+	}
+	p.pauseCredit = min(p.pauseCredit+elapsed/pauseDivisor, maxPauseCredit)
+	p.isPaused.Store(wasBehind && p.pauseCredit > 0)
 }
 
 func (p *Pacer) recordCPUTime(now time.Time, cpuTime, elapsed time.Duration) {
@@ -238,8 +258,10 @@ func (p *Pacer) setMode(isPaced bool, trialPeriod int64) {
 	p.pacedSum, p.unpacedSum, p.trialCount = 0, 0, 0
 }
 
-// RecordCycle gives background work the time that paced cycles do not need.
-func (p *Pacer) RecordCycle(duration time.Duration) {
+// RecordCycle gives background work the time that paced cycles do not need. isBehind tells that the cycle has left
+// input unread.
+func (p *Pacer) RecordCycle(duration time.Duration, isBehind bool) {
+	p.window.wasBehind = p.window.wasBehind || isBehind
 	if !p.isPaced {
 		return
 	}
@@ -255,5 +277,9 @@ func (p *Pacer) GetBackgroundCores() float64 {
 	if time.Now().UnixNano() >= p.busyDeadline.Load() {
 		return 0
 	}
-	return float64(p.backgroundShare.Load()) / 1000 * float64(p.coreCount)
+	share := p.backgroundShare.Load()
+	if p.isPaused.Load() {
+		share = pausedBackgroundShare
+	}
+	return float64(share) / 1000 * float64(p.coreCount)
 }

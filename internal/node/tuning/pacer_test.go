@@ -100,3 +100,27 @@ func TestHelpDelayIsShortOnlyForSaturatedThreadBesideIdleCores(t *testing.T) {
 		}
 	}
 }
+
+func TestBackgroundWorkPausesForALimitedShareOfABacklog(t *testing.T) {
+	now, pacer := time.Unix(1e9, 0), NewPacer(1)
+	countPausedWindows := func(windowCount int, isBehind bool) (pausedCount int) {
+		for range windowCount {
+			pacer.RecordCycle(time.Millisecond, isBehind)
+			now = now.Add(paceWindow)
+			if pacer.GetInterval(now); pacer.isPaused.Load() {
+				pausedCount++
+			}
+		}
+		return pausedCount
+	}
+	if count := countPausedWindows(1000, false); count != 0 {
+		t.Errorf("%d windows without a backlog are paused", count)
+	}
+	if count := countPausedWindows(200, true); count != 200 {
+		t.Errorf("%d of the first 200 windows of a backlog are paused, expected all", count)
+	}
+	countPausedWindows(1000, true)
+	if count := countPausedWindows(300, true); count < 95 || count > 105 {
+		t.Errorf("%d of 300 windows of a lasting backlog are paused, expected a third", count)
+	}
+}

@@ -35,6 +35,8 @@ type Conn struct {
 	inputBudget   *semaphore.Weighted
 	waitForMemory func()
 	inputProgress InputProgress
+	// inputDelay belongs to whoever reads the connection.
+	inputDelay time.Duration
 	// idleTimeout is 0 for a connection that may stay idle.
 	idleTimeout time.Duration
 
@@ -71,6 +73,10 @@ func (c *Conn) GetCaller() security.Caller {
 // GetIdentity returns the authenticated remote of an accepted connection. It is nil, which has all permissions, without
 // TLS and on a dialled connection.
 func (c *Conn) GetIdentity() *security.Identity { return c.identity }
+
+// GetInputDelay returns the time for which the present frames have waited for a Poller's loop. Only the handler of
+// ReadFrames may call it.
+func (c *Conn) GetInputDelay() time.Duration { return c.inputDelay }
 
 // GetWireVersion returns the highest wire version that both ends support.
 func (c *Conn) GetWireVersion() uint32 { return c.version }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 )
 
 // maxPolledReads is the number of full buffers after which a connection waits for its next turn.
@@ -53,6 +55,7 @@ type Source struct {
 	group    int
 	// handle is set for a descriptor that is not a connection.
 	handle func()
+	state  connectionState
 
 	// mutex is held during a read. reader is nil once it has been returned.
 	mutex    sync.Mutex
@@ -192,34 +195,58 @@ func (s *Source) IsUrgent() bool { return s.isUrgent }
 func (s *Source) GetGroup() int { return s.group }
 
 // HandleInputs passes a bounded amount of the input of each of sources to its handler. It appends those that may have
-// more to unfinished.
-func HandleInputs(sources, unfinished []*Source) []*Source {
+// more to unfinished. delay is the time since the poll that has returned them.
+func HandleInputs(sources, unfinished []*Source, delay time.Duration) []*Source {
 	for _, source := range sources {
-		if source.handleInput() {
+		source.state.prefetchState()
+	}
+	for _, source := range sources {
+		if source.handleInput(delay) {
 			unfinished = append(unfinished, source)
 		}
 	}
 	return unfinished
 }
 
-func (s *Source) handleInput() (hasMore bool) {
+// connectionState points to what a read needs, or to nothing for a descriptor. With hundreds of connections, that has left
+// the processor's cache since the last read, and each part would be a cache miss that depends on the previous one.
+type connectionState struct {
+	reader *reader
+	conn   *Conn
+	socket *socket
+	direct *directConn
+}
+
+func (s *connectionState) prefetchState() {
+	if s.reader != nil {
+		cpucache.PrefetchValue(s.reader)
+		cpucache.PrefetchValue(s.conn)
+		cpucache.PrefetchValue(s.socket)
+		cpucache.PrefetchValue(s.direct)
+	}
+}
+
+func (s *Source) handleInput(delay time.Duration) (hasMore bool) {
 	eventCount := s.eventCount.Load()
 	if s.handle != nil {
 		s.handle()
-	} else if s.readInput() {
+	} else if s.readInput(delay) {
 		return true
 	}
 	return s.eventCount.Add(-eventCount) != 0
 }
 
-func (s *Source) readInput() (hasMore bool) {
+func (s *Source) readInput(delay time.Duration) (hasMore bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.reader == nil {
 		return false
 	}
+	s.reader.conn.inputDelay = delay
+	scratch := readScratchPool.Get().(*readScratch)
+	defer readScratchPool.Put(scratch)
 	for range maxPolledReads {
-		err := s.reader.readBatch()
+		err := s.reader.readBatchInto(scratch)
 		switch {
 		case errors.Is(err, syscall.EAGAIN):
 			return false
@@ -239,6 +266,7 @@ func (s *Source) readInput() (hasMore bool) {
 func (p *Poller) lendReader(r *reader) error {
 	socket := r.conn.socket.direct
 	source := &Source{reader: r, returned: make(chan struct{}), isUrgent: IsPeerRole(r.conn.remote.Role)}
+	source.state = connectionState{r, r.conn, r.conn.socket, socket}
 	var idleTimeout <-chan time.Time
 	if !r.idleDeadline.IsZero() {
 		idleTimeout = time.After(time.Until(r.idleDeadline))
@@ -260,7 +288,7 @@ func (p *Poller) lendReader(r *reader) error {
 	p.removeSource(source, key)
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
-	source.reader = nil
+	source.reader, r.conn.inputDelay = nil, 0
 	if source.err != nil || !isDetached {
 		return source.err
 	}

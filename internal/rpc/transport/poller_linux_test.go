@@ -32,7 +32,7 @@ func makePolledConfig(t *testing.T) Config {
 
 // handleSources polls once, and returns the sources that have input left.
 func handleSources(poller *Poller, sources []*Source) []*Source {
-	return HandleInputs(poller.Poll(sources, 0), nil)
+	return HandleInputs(poller.Poll(sources, 0), nil, 0)
 }
 
 // runPoller is an event loop that runs until the test ends. It has no timer, so a lost event fails the test.

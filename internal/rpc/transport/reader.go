@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -55,6 +56,28 @@ type reader struct {
 	isDrained bool
 	// largeFrameLength is 0, or the length of a frame that starts with data and needs a buffer of its own.
 	largeFrameLength int
+}
+
+// readScratch is memory that the connections of a Poller share, so that it stays in the processor's cache.
+type readScratch struct {
+	data   [smallBufferBytes]byte
+	frames []Frame
+}
+
+var readScratchPool = sync.Pool{New: func() any { return &readScratch{} }}
+
+// readBatchInto is readBatch for a socket that does not block. It reads into scratch in place of the small buffer.
+func (r *reader) readBatchInto(scratch *readScratch) error {
+	if len(r.data) > 0 || r.large != nil {
+		return r.readBatch()
+	}
+	r.data, r.frames = scratch.data[:0], scratch.frames
+	err := r.readBatch()
+	scratch.frames, r.frames = r.frames, nil
+	if r.large == nil {
+		r.data = append(r.small, r.data...)
+	}
+	return err
 }
 
 func (r *reader) readBatch() error {
