@@ -54,7 +54,8 @@ The model has no forced recovery, so three rules were found later.
   once the parent's tombstones are gone. The manager therefore lowers the listed number to the origin's when it records that split.
 - **The children's recovery count.** The simulator combined that recovery with a rebuild (seed 700676 with `-focus split,recovery` at the
   time). The discovered children had the origin's count, so the abandoned parents were deleted instead of quarantined, and the children
-  could have reused their versions. Discovery now takes the highest count of the ancestors.
+  could have reused their versions. Discovery now takes the highest count of the ancestors. So does the creation of a replica: with the
+  origin's count, it belonged to another history than the store list had for the child, and was never promoted (seed 832679).
 
 The tombstone of a deleted quarantined child has no origin. The first version took its promised number as the proof's, which an
 abandonment can raise to that of the serving ancestor. Such a tombstone now proves nothing.
@@ -62,7 +63,7 @@ abandonment can raise to that of the serving ancestor. Such a tombstone now prov
 A delayed `ABSENT` from before a learner existed made the manager forget that node's parent replica (seed 700294). Only a response that
 names the replica, or answers the deletion, counts now.
 
-**Wrong tests.** Five of the eleven mutants first survived. The scripts wrote to every leaf after a rebuild, but the old primaries serve
+**Wrong tests.** Five of the first eleven mutants first survived. The scripts wrote to every leaf after a rebuild, but the old primaries serve
 without a manager. They now ask the manager. And their filter edited messages after the serialization, so it hid nothing.
 
 ## Recovery from an ancestor

@@ -181,17 +181,17 @@ func (rc *Reconfigurer) sealReplicas(p *view.Partition, a *view.Attempt, members
 			s.LacksOrigin = m.Replica.IsInitial() && !isCreatable
 			if isCreatable && creationVoters != nil {
 				command.ReplacesTombstone = p.IsRestartingEmpty
-				command.Configuration = makeInitialConfiguration(p, creationVoters, origin)
+				command.Configuration = rc.makeInitialConfiguration(p, creationVoters, origin)
 			}
 			return command
 		})
 	}
 }
 
-func makeInitialConfiguration(p *view.Partition, voters []state.Member, origin *wire.Split) *wire.Configuration {
+func (rc *Reconfigurer) makeInitialConfiguration(p *view.Partition, voters []state.Member, origin *wire.Split) *wire.Configuration {
 	return &wire.Configuration{
 		Number: uint64(id.InitialNumber), NewVoters: state.EncodeMembers(voters), Table: p.Table.GetCommittedInfo(),
-		RecoveryCount: max(p.RecoveryCount, origin.GetRecoveryCount()), Origin: origin,
+		RecoveryCount: max(p.RecoveryCount, origin.GetRecoveryCount(), rc.lists.GetInheritedRecoveryCount(p)), Origin: origin,
 	}
 }
 
@@ -202,7 +202,7 @@ func (rc *Reconfigurer) CreateChildReplicas(p *view.Partition) {
 	for _, m := range voters {
 		if rc.nodes.IsReachable(m) && (len(p.Voters) == 0 || slices.Contains(p.Voters, m)) {
 			rc.sender.SendCommand(p, m, &wire.ReplicaCommand{
-				Type: wire.CommandType_COMMAND_TYPE_SEAL, Configuration: makeInitialConfiguration(p, voters, origin),
+				Type: wire.CommandType_COMMAND_TYPE_SEAL, Configuration: rc.makeInitialConfiguration(p, voters, origin),
 				Number: uint64(max(p.Number, p.PendingNumber, id.MakeNumber(rc.term.GetGeneration(), 0))), RecoveryCount: p.RecoveryCount,
 			})
 		}

@@ -154,6 +154,25 @@ func TestForcedRecoveryFromLogWithSplitKeepsItAcrossRebuild(t *testing.T) {
 	})
 }
 
+// The store list has the children with the recovery's count, and the manager is lost before it creates them.
+func TestRebuildCreatesChildrenWithTheCountOfTheirParent(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		root := s.getRoot()
+		s.commitSplitUnrecorded()
+		s.stopNodes(s.primary, s.secondaries[1])
+		s.runFor(2 * time.Second)
+		s.dropMessages()
+		s.omitParts(func(_ id.Store, command *wire.ReplicaCommand) bool { return id.Partition(command.Partition) != root.id }, nil)
+		s.repeatUntil("the split is recorded", func() { s.recoveries.requestRecovery(root, "", false) }, root.isSplit)
+		s.runFor(time.Second)
+		s.managers[0].stopProcess(false)
+		s.omitParts(nil, nil)
+		s.rebuildManagerWith(s.nodes...)
+		s.waitForRecoveredLeaves()
+		s.waitUntil("the abandoned parents are quarantined", func() bool { return s.operator.status.GetQuarantinedCount() == 2 })
+	})
+}
+
 func TestReportOfSplitThatForcedRecoveryHasLostIsIgnored(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		root, survivor := s.getRoot(), s.secondaries[0]

@@ -32,6 +32,9 @@ var _ = registerMutants([]mutant{
 	{name: "kept-split-listed-as-lost", test: "TestForcedRecoveryFromLogWithSplitKeepsItAcrossRebuild", edits: []edit{{
 		splitterPath, "\tsp.lists.KeepSplit(p.ID, committed)\n", "",
 	}}},
+	{name: "children-forget-recovery-of-parent", test: "TestRebuildCreatesChildrenWithTheCountOfTheirParent", edits: []edit{{
+		splitViewPath, "count = max(count, sl.Recoveries[p.Table.GetPartitionID(index)].GetRecoveryCount())", "",
+	}}},
 	{name: "ancestor-deleted-after-recovery-of-leaf", test: "TestForcedRecoveryFromQuarantinedAncestor", edits: []edit{{
 		parentPath, "p.Incarnation != 0 && p.RecoveryCount != replica.RecoveryCount", "false",
 	}}},
