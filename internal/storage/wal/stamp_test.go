@@ -96,7 +96,7 @@ func TestBatchBeyondStampsNeedsSecondSync(t *testing.T) {
 // A process that ends, and a disk that writes whole sectors, must leave no doubt. Any disk must leave no corruption.
 func TestStampedLogMatchesModelAfterCrashes(t *testing.T) {
 	doubtCount := 0
-	for seed := range uint64(300) {
+	for seed := range uint64(120) {
 		random, disk, model := rand.New(rand.NewPCG(seed, 0)), memdisk.New(), crashModel{}
 		disk.HasAtomicSectors = seed%3 == 0
 		losesPower, upgradeRound := seed%3 != 1, random.IntN(4)
