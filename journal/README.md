@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Transport: sends that never block, dead connections and connection floods](transport.md)
 - [Packets on small machines](packets.md)
 - [The collector set the p99 of `tracking-large`](garbage-and-tail-latency.md)
+- [The CPU time of storage, part by part](storage-costs.md)
 - [Write buffers, row caches and read buffers outside the Go heap](off-heap-memory.md)
 - [Which runtime tricks still pay](runtime-tuning.md)
 - [The CPU time of an idle node](idle-cost.md)

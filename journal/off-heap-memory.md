@@ -33,3 +33,21 @@ after collections. So each collection caused the garbage for the next one.
 
 **The checking build** never reuses an address, and protects freed pages. A pattern in freed memory would detect only writes. CI runs the store's model tests and 100 simulator seeds
 with it. Without the tag the simulator uses the Go heap, and clears freed memory.
+
+## Gains
+
+Three one-core nodes of one cluster ran different builds in a closed loop, on shared cores ([method](storage-costs.md#method)). A cell has two consecutive periods of 30 s, from 10 s after the start; one run for each `--memory`.
+"Before" also lacks the changes to cold reads, and the last row adds a memtable's row lists in the arena and smaller decoders.
+
+| `--memory` | Build | Allocated, MB/s | Collections | Resident, MiB |
+|---|---|---|---|---|
+| 216MiB | Before | 6.6, 3.5 | 16, 6 | 152, 156 |
+| | Arena | 3.2, 2.6 | 10, 5 | 144, 150 |
+| | All changes | 2.5, 2.1 | 9, 4 | 146, 153 |
+| 100MiB | Before | 10.6, 10.1 | 47, 38 | 105, 110 |
+| | Arena | 3.7, 3.2 | 25, 15 | 96, 97 |
+| | All changes | 2.9, 2.2 | 18, 12 | 93, 95 |
+
+The gain is large where memory is short, and a third otherwise. It saves about 1% of the CPU time. In a cgroup of 230 MiB, a saturated node with `--memory 216MiB` had at most 157 MiB resident for a minute.
+
+**The goal of one collection a minute is missed.** An operation still allocates about 185 bytes, mostly outside storage: log entries, peers' messages, the parsing of `/proc/stat`, and pools that a collection has emptied.

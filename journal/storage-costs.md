@@ -16,9 +16,18 @@ There were three one-core nodes with 200 partitions, 160,000 shipments and `--me
 
 ## Each change
 
-Lower is better. Each cell has the three runs.
+Each row adds to the one above. A cell has the CPU time in each run, as a multiple of the fixed work.
 
-RESULTS
+| Series | Build | Cold reads in the process | Applying, row cache and replica | Whole node | Gain |
+|---|---|---|---|---|---|
+| 1 | Before | 0.398, 0.410, 0.413 | 0.333, 0.326, 0.325 | 2.28, 2.30, 2.33 | |
+| 1 | Cold reads | 0.330, 0.325, 0.331 | 0.337, 0.348, 0.348 | 2.20, 2.26, 2.27 | 2.6% |
+| 1 | Memory outside the heap | 0.326, 0.329, 0.329 | 0.334, 0.346, 0.336 | 2.19, 2.23, 2.23 | 1.1% |
+| 2 | The same | 0.318, 0.369 | 0.330, 0.339 | 2.17, 2.19 | |
+| 2 | Prefetching | 0.309, 0.302 | 0.289, 0.312 | 2.12, 2.12 | 2.9% |
+| 2 | Faster merges | 0.304, 0.312 | 0.310, 0.306 | 2.18, 2.12 | none |
+
+Series 2 has only two runs. An earlier one had about 2% for prefetching, on two nodes against a third. With about 1% for one sync, **the sum is 6 to 8% of a node's CPU time,** far from the roofline.
 
 **Cold reads.** These were measured together:
 
@@ -52,7 +61,8 @@ The higher limit writes only about a tenth more, because the policy asks for no 
 
 ## What remains
 
-These are shares of a node's CPU time with all changes, from 40 s of run 2. The last column scales them to the 92 µs of the roofline's profile, less the measured gain, so it is an estimate.
+These are shares of a node's CPU time with all changes, from 40 s of run 2. The column in µs is that share of 85 µs, the roofline's profile less the measured gain, so it is an estimate.
+Its sum is 34 µs. The 48 µs above came from another profile with another attribution, so the difference is not the gain.
 
 | Part | Share | Roofline, µs | About, µs | Why |
 |---|---|---|---|---|
