@@ -95,7 +95,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		}, []string{"code"}),
 	}
 	server := &http.Server{
-		Handler:           applyExperiment(coalesceHTTP2(g.guardOrigin(g.makeRouter()))),
+		Handler:           coalesceHTTP2(g.guardOrigin(g.makeRouter())),
 		ConnState:         g.connections.recordState,
 		ConnContext:       storeConnection,
 		Protocols:         &http.Protocols{},
