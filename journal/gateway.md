@@ -135,7 +135,7 @@ had 5% of the profile. `bench/interfaces.sh` at fbc42411, three alternating runs
 | Unchanged | 38 / 49 / 37 | 191 / 219 / 169 | 158 / 205 / 153 | 5.0 / 4.5 / 4.6 |
 | The experiment | 50 / 52 / 39 | 311 / 291 / 168 | 308 / 196 / 170 | 6.2 / 5.6 / 4.3 |
 
-It gained nothing, and was removed. Handing a call to the local event loop without a socket was not built: by the profile the hop is at most 22% of a call, and only one call in as many as there are nodes
+It gained nothing, and only commit d032b959 has it. Handing a call to the local event loop without a socket was not built: by the profile the hop is at most 22% of a call, and only one call in as many as there are nodes
 is local, so it would save about 7% on three nodes and nothing on fifty.
 
 **The goal is missed for unary calls.** Their cost is that of an HTTP request, so what helps is to [share one among calls](typescript-client-cost.md#batches), which any gRPC client can do.
