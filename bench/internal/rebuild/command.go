@@ -28,7 +28,8 @@ const (
 	readyTimeout = time.Minute
 	// The values of the preload are incompressible.
 	bulkValueBytes = 4 << 10
-	clientCount    = 8
+	// Each table has clientCount clients of its own.
+	clientCount = 8
 )
 
 // benchmark holds the flags and the cluster.
@@ -151,7 +152,7 @@ func (b *benchmark) prepareTables(ctx context.Context) (err error) {
 		return err
 	}
 	system := loadgen.Cluster{Protocol: loadgen.ProtocolNative, Endpoints: b.cluster.ListEndpoints()}
-	b.targets, err = loadgen.OpenTargets(clientCount, func(index int) (loadgen.Target, error) { return system.OpenTarget(ctx, index) })
+	b.targets, err = loadgen.OpenTargets(2*clientCount, func(index int) (loadgen.Target, error) { return system.OpenTarget(ctx, index) })
 	if err != nil {
 		return err
 	}

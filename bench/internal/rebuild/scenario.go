@@ -50,9 +50,9 @@ func (b *benchmark) measureRebuild(ctx context.Context) (*measurement, error) {
 	var isStopped atomic.Bool
 	start := time.Now().Add(warmupDuration)
 	group, groupContext := errgroup.WithContext(ctx)
-	runLoad := func(workload loadgen.Workload, rate float64, result **loadgen.Result) {
+	runLoad := func(index int, rate float64, result **loadgen.Result) {
 		group.Go(func() (err error) {
-			*result, err = loadgen.Run(groupContext, workload, b.targets, loadgen.Options{
+			*result, err = loadgen.Run(groupContext, workloads[index], b.targets[index*clientCount:][:clientCount], loadgen.Options{
 				Rate: rate, Start: start, Warmup: warmupDuration, Duration: maxDuration, Stop: &isStopped, Interval: seriesInterval,
 			})
 			if err != nil {
@@ -61,8 +61,8 @@ func (b *benchmark) measureRebuild(ctx context.Context) (*measurement, error) {
 			return (*result).CheckAnswers()
 		})
 	}
-	runLoad(workloads[0], b.writeRate, &m.writes)
-	runLoad(workloads[1], b.otherRate, &m.other)
+	runLoad(0, b.writeRate, &m.writes)
+	runLoad(1, b.otherRate, &m.other)
 	group.Go(func() error {
 		defer isStopped.Store(true)
 		wait.Sleep(groupContext, time.Until(start)+b.baseline)
