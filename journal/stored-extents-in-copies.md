@@ -31,3 +31,26 @@ The overlay was 1 to 10% of the base in most chunks of a cluster with `tracking`
   The chunk's checksum covers the base through its index's checksum, and the overlay row by row.
 
 The simulator compares each such chunk with its model. Six mutants in `sim/mutate/stack.go` were each detected within 250 focused seeds.
+
+## Measurements
+
+A quiet machine with 32 cores, three alternating runs. Four nodes with one core and `--memory 512MiB` each share one disk, with 24 partitions of 41 MB of `tracking` data. One node is removed,
+and an empty one is added, first idle and then under 6,000 ops/s. The second build also has the first four changes of the [rate](repair-deadline.md#changes). No call failed.
+
+| MB/s a receiving node | c65b88d2 | f20e1858 |
+|---|---|---|
+| Idle, removed node | 62, 68, 65 | 142, 90, 130 |
+| Idle, added node | 114, 114, 104 | 202, 243, 286 |
+| Under load, removed node | 10, 9, 10 | 15, 18, 18 |
+| Under load, added node | 103, 97, 106 | 148, 196, 125 |
+| p99 of that repair, times the usual 4 ms | 1.9, 2.0, 1.8 | 3.5, 2.5, 2.3 |
+
+The host delayed the first two runs of the second build. The load had ended before or during most copies to the added node, so the fourth row is no figure under load.
+
+**The stored extents alone** gained nothing in one run on a shared machine: 38 MB/s against 44 after the removal, and 85 against 85 for the added node. The controller limited both. They halved the
+processor time of the idle repair, from 0.67 to 0.34 cores a node. A faster start alone was not measured.
+
+**400 MB/s is missed.** After the removal each node sends and receives, and was 70% busy. The first extent of each partition is encoded, because the first request is small: a tenth of the bytes here, and nothing
+in a partition of gigabytes. The added node was a third busy. Balancing gives it two copies at a time, each of which lasts 0.3 s between a start and a reconfiguration.
+
+**Just after a bulk load** a secondary's small runs can exceed its base run. No extent then fits a chunk with its overlay, and the copy is encoded as before, until the merges have caught up.
