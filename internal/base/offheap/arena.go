@@ -26,7 +26,9 @@ const (
 	hugePageBytes  = 2 << 20
 	// minRegionBytes is the size of one mapping, unless an allocation needs more.
 	minRegionBytes = 64 << 20
-	treeDegree     = 16
+	// maxReservedBytes bounds the huge pages of one free span, which ReleaseMemory visits with the mutex.
+	maxReservedBytes = 64 << 30
+	treeDegree       = 16
 )
 
 // span is a range of mapped memory.
@@ -107,7 +109,10 @@ func (a *Arena) allocateSpan(size, alignment int) []byte {
 		return false
 	})
 	if source == nil {
-		source = a.mapRegionLocked(neededBytes)
+		var err error
+		if source, err = a.mapRegionLocked(neededBytes); err != nil {
+			panic(err)
+		}
 	} else {
 		a.removeSpanLocked(source)
 	}
@@ -122,15 +127,25 @@ func (a *Arena) allocateSpan(size, alignment int) []byte {
 	return allocated
 }
 
-func (a *Arena) mapRegionLocked(minBytes int) span {
+// ReserveAddresses maps address space for expectedBytes and a margin, so that allocations of that much make no system call.
+// It takes no physical memory.
+func (a *Arena) ReserveAddresses(expectedBytes int64) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	region, err := a.mapRegionLocked(int(min(expectedBytes, maxReservedBytes)) + minRegionBytes)
+	a.insertSpanLocked(region)
+	return err
+}
+
+func (a *Arena) mapRegionLocked(minBytes int) (span, error) {
 	size := roundUp(max(minBytes, minRegionBytes), hugePageBytes)
-	region, err := unix.Mmap(-1, 0, size+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	region, err := unix.Mmap(-1, 0, size+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
-		panic(fmt.Sprintf("offheap: map %d bytes: %v", size, err))
+		return nil, fmt.Errorf("map %d bytes of memory: %w", size, err)
 	}
 	a.regions = append(a.regions, region)
 	a.adviseRegionLocked(len(a.regions) - 1)
-	return span(region).alignStart(hugePageBytes)[:size]
+	return span(region).alignStart(hugePageBytes)[:size], nil
 }
 
 func (a *Arena) insertSpanLocked(free span) {

@@ -65,6 +65,17 @@ func TestAllocationCanExceedRegion(t *testing.T) {
 	testutil.RequireValue(t, "the used bytes", arena.GetUsedBytes(), 0)
 }
 
+func TestReservedAddressesServeLaterAllocations(t *testing.T) {
+	const expectedBytes = 4 * minRegionBytes
+	arena := newTestArena(t)
+	testutil.RequireNoError(t, arena.ReserveAddresses(expectedBytes))
+	testutil.RequireValue(t, "the resident bytes", arena.GetResidentBytes(), 0)
+	for arena.GetUsedBytes() < expectedBytes {
+		arena.AllocateAligned(1 << 20)
+	}
+	testutil.RequireValue(t, "the number of mappings", len(arena.regions), 1)
+}
+
 func TestSecondFreePanics(t *testing.T) {
 	arena := newTestArena(t)
 	allocations := [][]byte{arena.Allocate(100), arena.Allocate(100), arena.Allocate(100)}

@@ -115,6 +115,9 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("the data directory belongs to cluster %016x, but --cluster-id is %016x", stored, config.ClusterID)
 	}
 	n := newNode(config, directory)
+	if err := n.arena.ReserveAddresses(config.getStoreBytes()); err != nil {
+		return fmt.Errorf("reserve the store's part of --memory: %w", err)
+	}
 	n.coreCount = tuning.ConfigureProcessors()
 	n.loop, err = newEventLoop(n)
 	if err != nil {
