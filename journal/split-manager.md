@@ -82,11 +82,17 @@ the only key that can have a majority, and the next window counts that key exact
 The node first counted the five minutes too. In a real run a failover after 67 s restarted the count, and the partition had not split after
 6 minutes. The manager counts now, and time below the threshold takes back twice its duration.
 
-Three nodes with one core each, one partition, and a closed loop:
+Three nodes with one core each, one partition, a threshold of 2,000, and `keelson bench --workload scan --keys 2000` in a closed loop. The table has
+thousands of scans a second, as the range of the intervals of 10 s. The host's speed varied by a factor of two.
 
-| Workload | Before the split | After it |
-|---|---|---|
-| `scan`, with a hold time of 30 s | 3,700 to 4,600 a second | 9,200 to 10,500 with two partitions |
+| Run | 1 partition | 2 partitions | 4 partitions |
+|---|---|---|---|
+| Hold time of 20 s | 4.1 to 5.0 | 10.4 to 11.3 | 15.2 to 15.9 |
+| The same | 7.2 to 9.0 | 11.9 to 16.6 | 14.6 to 16.0 |
+| The same | 3.0 to 5.1 | 5.4 to 7.6 | 8.4 to 9.4 |
+| Unchanged code; the split came after 317 s | 4.5 to 7.8 | 7.9 to 11.4 for 40 s, then 2.4 to 3.3 for 30 s | |
+
+The fall at the end of the last run is unexplained. The other three did not show it.
 
 A write-heavy partition has many session records to stage. With `kv` at about 100,000 operations a second, the rate fell to 37,000 and
 49,000 in the two intervals of 10 s after the start of the split, and it did not rise beyond the earlier one afterwards. Every node holds every
