@@ -22,8 +22,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 )
 
-// slicePause follows each full slice. A read of session records also flushes the partition's memtable, so slices without a
-// pause would take much of a busy primary's time (journal/split-node.md).
+// slicePause follows each full slice. Slices without a pause take half of a busy primary's time (journal/split-node.md).
 const slicePause = 40 * time.Millisecond
 
 // Stager stages the records of one primary, and deletes those that are no longer needed.

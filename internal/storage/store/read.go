@@ -69,11 +69,15 @@ func (r *layeredRead) isPresent(row *partition.Mutation) bool {
 // copyRows returns false if the copy would take too long. The memtable hides whatever is below it, so the query ends at
 // the latest where its present rows alone reach the limit.
 func (r *layeredRead) copyRows(table *memtable) (isCopied bool) {
-	if len(table.unordered) > maxOrderedRows || canContainSessions(r.query.Range) {
-		return false
-	}
 	if len(table.deleted.ListOverlapping(r.query.Range)) > 0 {
 		return false // Until the engine has the deletion, a scan passes over its rows.
+	}
+	if containsOnlySessions(r.query.Range) {
+		// The staging of a split reads old sessions in many slices. A run for each could make the engine refuse writes.
+		return !slices.ContainsFunc(table.sessions, func(at rowAddress) bool { return r.query.Contains(table.getRecord(at).getKey()) })
+	}
+	if len(table.unordered) > maxOrderedRows || canContainSessions(r.query.Range) {
+		return false
 	}
 	isCopied = true
 	var rowCount, putCount int

@@ -28,6 +28,11 @@ func isChangeKey(key []byte) bool {
 	return len(key) >= partitionPrefixLength && key[scopeOffset] == 0 && key[kindOffset] == byte(keys.KindChange)
 }
 
+// containsOnlySessions is true only if every key in keyRange is a session record.
+func containsOnlySessions(keyRange keys.Range) bool {
+	return isSessionKey(keyRange.Start) && bytes.HasPrefix(keyRange.End, keyRange.Start[:partitionPrefixLength])
+}
+
 // canContainSessions is false only if no key in keyRange is a session record.
 func canContainSessions(keyRange keys.Range) bool {
 	start := keyRange.Start
