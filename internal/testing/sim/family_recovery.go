@@ -143,6 +143,12 @@ func (o *recoveryOperator) recoverStuckPartitions() {
 		if isStuck(record) {
 			o.recoverIfUnavailable(record)
 		}
+		if record.forks.isRecoveryRequested && len(record.splits) > 0 {
+			// The recovery may have completed a split whose children get no command before their own recovery.
+			for _, index := range w.getLayout().GetChildren(record.id.GetIndex()) {
+				o.recoverIfUnavailable(w.oracle.getPartition(id.MakePartition(record.id.GetTable(), index)))
+			}
+		}
 	}
 	for _, parent := range listLostSplits(w, isStuck) {
 		o.recoverIfUnavailable(parent)
