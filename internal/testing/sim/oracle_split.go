@@ -277,7 +277,10 @@ func listLostSplits(w *world, isLost func(*partitionRecord) bool) []*partitionRe
 func (o *splitOracle) hasRemainingParent(parent *partitionRecord) bool {
 	w := o.world
 	return parent.isSplit() && w.phases.countUnrecoverablePartitions() == 0 && slices.ContainsFunc(w.nodes, func(n *node) bool {
-		return n.data.partitions[parent.id].progress != nil && !getState[quarantineOracle](w).quarantined[copyKey{n.storeID, parent.id}]
+		// Only the periodic inventory finds a learner that a superseded primary has created, as for a partition that is not split.
+		wasVoter := slices.ContainsFunc(parent.configurations, func(c *wire.Configuration) bool { return listsStore(c.NewVoters, n.storeID) })
+		return wasVoter && n.data.partitions[parent.id].progress != nil &&
+			!getState[quarantineOracle](w).quarantined[copyKey{n.storeID, parent.id}]
 	})
 }
 
