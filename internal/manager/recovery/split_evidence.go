@@ -201,6 +201,13 @@ func (sr *SplitResolver) recordReplica(t *view.Table, answer view.Answer) {
 	} else if t.Leaves.IsSplit(index) && !response.Tombstone {
 		parent := t.GetParent(index)
 		parent.AddReplica(view.MakeParentReplica(answer.Member, response.Configuration))
+		for _, leaf := range t.ListLeavesBelow(index) {
+			if len(leaf.Voters) == 0 {
+				// This node may complete the quorum of a child that no node has a replica of.
+				sr.work.GetTask(leaf)
+				sr.work.MarkDirty(leaf)
+			}
+		}
 		if forks := response.Configuration.GetForks(); response.Configuration.GetSplit() != nil && len(forks) > len(parent.Record.Forks) {
 			sr.tables.WriteParent(t, &wire.ParentRecord{Partition: parent.Record.Partition, Split: parent.Record.Split, Forks: forks})
 		}

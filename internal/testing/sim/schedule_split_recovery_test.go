@@ -154,6 +154,25 @@ func TestForcedRecoveryFromLogWithSplitKeepsItAcrossRebuild(t *testing.T) {
 	})
 }
 
+// The quorum fails while the rebuilt manager records the split, and no inventory shows a child when it returns.
+func TestRebuildCreatesChildrenOnceTheirQuorumReturns(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.commitSplitUnrecorded()
+		s.rebuildManagerWith(s.nodes...)
+		s.runFor(time.Second)
+		report := &capturedMessage{}
+		s.dropMessages(report.captureMatch(matchResponse(wire.ResponseType_RESPONSE_TYPE_SPLIT_COMMITTED), true))
+		s.waitUntil("the new term reports the split", report.isCaptured)
+		s.dropMessages()
+		report.deliverControl()
+		s.stopNodes(s.nodes...)
+		s.runFor(5 * time.Second)
+		s.startNodes(s.nodes...)
+		s.waitUntil("the children are created", s.getRoot().isSplit)
+		s.waitForRecoveredLeaves()
+	})
+}
+
 // The store list has the children with the recovery's count, and the manager is lost before it creates them.
 func TestRebuildCreatesChildrenWithTheCountOfTheirParent(t *testing.T) {
 	runScript(t, 5, func(s *script) {

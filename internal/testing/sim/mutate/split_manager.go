@@ -7,6 +7,9 @@ const (
 )
 
 var _ = registerMutants([]mutant{
+	{name: "returned-voter-wakes-no-child", test: "TestRebuildCreatesChildrenOnceTheirQuorumReturns", edits: []edit{{
+		"manager/recovery/split_evidence.go", "sr.work.MarkDirty(leaf)", "",
+	}}},
 	{name: "restart-counter", focus: "split", edits: []edit{{splitViewPath, "{Counter: counter, ", "{Counter: 0 * counter, "}}},
 	{name: "delete-parent-early", focus: "split", edits: []edit{{
 		parentPath, "case areRedundant && pc.verifyLeaves(parent, replica, leaves):", "case leaves[0].Incarnation != 0:",
