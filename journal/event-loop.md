@@ -1,5 +1,7 @@
 # One event loop for a lone client and a full load
 
+[loop-on-many-cores.md](loop-on-many-cores.md) later gave each busy thread an `epoll` instance of its own.
+
 ## Problem
 
 A node had two paths. Goroutines served it until it used 70% of its CPU time and had 32 connections for each core; then a batch loop
