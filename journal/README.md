@@ -157,6 +157,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking that no needed copy is deleted](deletion-oracle.md)
 - [Testing the run engine](engine-testing.md)
 - [Injecting faults into real processes](fault-harness.md)
+- [The tests of real processes run after the others](test-phases.md)
 - [Checking histories](history-checker.md)
 - [An independent check of the promises](promise-check.md)
 - [An independent check of backups, expiry, purges and table scans](promise-check-lifecycle.md)
@@ -182,3 +183,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Scale on real machines](real-machine-scale.md)
 - [Faults and a 20 GB rebuild on real machines](real-machine-faults.md)
 - [One unattended run for the scale target, rehearsed on 50 and 200 machines](scale-rehearsal.md)
+- [Overload control and balancing on real machines, and how long a call waits in its client](rehearsal-with-balancing.md)

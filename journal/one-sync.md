@@ -54,3 +54,4 @@ bytes, one restart was in doubt in 150 seeds of 20 crashes each.
 
 The simulator has that disk too, and its liveness check has no exemption for this case. A build that doubted every torn batch had 3 doubts and 1 such violation in 700 seeds. By the disk's
 probabilities a real doubt is about 140 times rarer, so expect one violation in 100,000 seeds.
+The first came within 15,000 seeds: 830657 with `-focus split,recovery,rebuild`, at commit `16a178b3`. The case is a known issue, and the check is unchanged.

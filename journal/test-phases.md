@@ -17,3 +17,12 @@ A node without a processor for 350 ms equals a paused one, and must be declared 
 | **Two phases, and no other cluster beside that test** | Chosen. No assertion, limit or workload changes |
 
 The cause is inferred from the time of the verdict; the node's scheduling was not traced.
+
+## Two failures that the load did not cause
+
+A full run beside other work failed two more tests. Both were faults of the product.
+
+| Test | Cause |
+|---|---|
+| `TestClientStartStormOnSlowDisks` | It needed 28 to 32 of its 30 s, also on five reserved cores, because [a follower's window held only one batch](overload.md#slow-disks) |
+| `TestClusterRecoversFromCopiesOfQuorum` | `cluster recover` refused at once to abandon a survivor that had been started a second earlier. It now waits 10 s for it |

@@ -13,6 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -124,6 +125,19 @@ func TestStampedLogMatchesModelAfterCrashes(t *testing.T) {
 		}
 	}
 	t.Logf("%d restarts were in doubt", doubtCount)
+}
+
+// The disk equals one whose power failed in the last sync, with one sector half written and all others complete.
+func TestPowerLossThatDestroysSectorLeavesNoDoubt(t *testing.T) {
+	disk, path, offset, _ := writeStampedLog(t, true, 1)
+	copy(disk.GetContent(path)[offset+sectorSize:], bytes.Repeat([]byte{0xa5}, sectorSize))
+	log, _, err := openStamped(disk)
+	testutil.RequireNoError(t, err)
+	var violation error
+	if log.IsCopy() {
+		violation = errors.New("the restart is suspected")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // writeStampedLog returns a disk whose last batch took one sync. That has lastPageCount pages from offset on in the file at
