@@ -103,6 +103,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Workflows
 
+- [The change feed](change-feed.md)
 - [The workflow model](workflow-model.md)
 - [Timers, inboxes and outboxes in storage](workflow-schedule.md)
 - [Idempotency keys from causes, and dead letters](effect-keys.md)

@@ -43,3 +43,17 @@ the special case for a cached table with the same name and fewer partitions.
 - The staged records of a left child can sort before the own records. A restore took them for the start of an extent, whose range would have replaced the
   record of the running job.
 - A child's scrub position of 0 would have set back the whole pass. It starts at the pass's position, because its uploads are read back.
+
+## The cost of each partition
+
+With 1,000 nearly empty partitions and a `file://` URL, creating files took a third to a half of the profile, and one of each partition's objects was its task's
+progress. A task now saves that only after 256 KiB, or when its term has ended. The figures are the three nodes' CPU milliseconds for a partition, in three
+alternating runs on 5 reserved cores of a shared machine.
+
+| Backup | Before | After | Goal |
+|---|---|---|---|
+| Full | 9.6, 7.8, 7.2 | 6.3, 5.8, 5.0 | 0.5 |
+| Unchanged | 3.8, 2.8, 2.7 | 2.2, 1.8, 1.7 | 0.3 |
+
+Both goals are missed. What remains of an unchanged backup is three tasks, about ten small reads and two log entries for each partition. The goals need tasks
+and object lists that cover many partitions.

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -221,6 +222,9 @@ func (t *task) releasePartition(ctx context.Context, isOwnPartition bool) (err e
 	request := t.request
 	if isOwnPartition && request.Partition != nil {
 		_, err = t.holdLog(t.getHolderID(), request.Partition.GetLastEntry().GetIndex())
+	}
+	if len(request.ExpiredPredecessors) > 0 {
+		return repository.NewError(client.ErrConditionFailed, "the objects of a dropped table stay until the upgrade is finalized")
 	}
 	for _, directory := range request.ExpiredDirectories {
 		if last := (repository.BackupID{Table: id.Table(directory.TableId), Sequence: directory.LastSequence}); err == nil {

@@ -1706,9 +1706,11 @@ type BackupTask struct {
 	AdminMethod    string           `protobuf:"bytes,11,opt,name=admin_method,json=adminMethod,proto3" json:"admin_method,omitempty"`
 	AdminBody      []byte           `protobuf:"bytes,12,opt,name=admin_body,json=adminBody,proto3" json:"admin_body,omitempty"`
 	// The task verifies the inherited objects whose position is below this.
-	TargetFraction  float64        `protobuf:"fixed64,13,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
-	ExpectedControl *BackupControl `protobuf:"bytes,15,opt,name=expected_control,json=expectedControl,proto3" json:"expected_control,omitempty"`
-	NewControl      *BackupControl `protobuf:"bytes,16,opt,name=new_control,json=newControl,proto3" json:"new_control,omitempty"`
+	TargetFraction float64 `protobuf:"fixed64,13,opt,name=target_fraction,json=targetFraction,proto3" json:"target_fraction,omitempty"`
+	// RELEASE: only release 0.4.0 sets it. The task fails, so that the manifests stay until a later job has deleted the objects.
+	ExpiredPredecessors []*BackupPredecessor `protobuf:"bytes,14,rep,name=expired_predecessors,json=expiredPredecessors,proto3" json:"expired_predecessors,omitempty"`
+	ExpectedControl     *BackupControl       `protobuf:"bytes,15,opt,name=expected_control,json=expectedControl,proto3" json:"expected_control,omitempty"`
+	NewControl          *BackupControl       `protobuf:"bytes,16,opt,name=new_control,json=newControl,proto3" json:"new_control,omitempty"`
 	// CONTROL: BackupCall.hash, or 0.
 	CallHash uint64 `protobuf:"fixed64,17,opt,name=call_hash,json=callHash,proto3" json:"call_hash,omitempty"`
 	// PREPARE and CUT: an unreadable object is reported instead of replaced.
@@ -1847,6 +1849,13 @@ func (x *BackupTask) GetTargetFraction() float64 {
 		return x.TargetFraction
 	}
 	return 0
+}
+
+func (x *BackupTask) GetExpiredPredecessors() []*BackupPredecessor {
+	if x != nil {
+		return x.ExpiredPredecessors
+	}
+	return nil
 }
 
 func (x *BackupTask) GetExpectedControl() *BackupControl {
@@ -2392,7 +2401,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0eclock_revision\x18\x14 \x01(\x04H\x00R\rclockRevision\x88\x01\x01\x12'\n" +
 	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStepB\x11\n" +
 	"\x0f_clock_revisionJ\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
-	"\"\xbb\t\n" +
+	"\"\x8c\n" +
+	"\n" +
 	"\n" +
 	"BackupTask\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.BackupTask.TypeR\x04type\x12\x19\n" +
@@ -2410,7 +2420,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\fadmin_method\x18\v \x01(\tR\vadminMethod\x12\x1d\n" +
 	"\n" +
 	"admin_body\x18\f \x01(\fR\tadminBody\x12'\n" +
-	"\x0ftarget_fraction\x18\r \x01(\x01R\x0etargetFraction\x12I\n" +
+	"\x0ftarget_fraction\x18\r \x01(\x01R\x0etargetFraction\x12U\n" +
+	"\x14expired_predecessors\x18\x0e \x03(\v2\".keelson.wire.v1.BackupPredecessorR\x13expiredPredecessors\x12I\n" +
 	"\x10expected_control\x18\x0f \x01(\v2\x1e.keelson.wire.v1.BackupControlR\x0fexpectedControl\x12?\n" +
 	"\vnew_control\x18\x10 \x01(\v2\x1e.keelson.wire.v1.BackupControlR\n" +
 	"newControl\x12\x1b\n" +
@@ -2430,7 +2441,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\fTYPE_RESTORE\x10\x04\x12\x10\n" +
 	"\fTYPE_CONTROL\x10\x05\x12\x15\n" +
 	"\x11TYPE_SWAP_CONTROL\x10\x06B\x12\n" +
-	"\x10_partition_indexJ\x04\b\x0e\x10\x0f\"f\n" +
+	"\x10_partition_index\"f\n" +
 	"\x10ExpiredDirectory\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12\x12\n" +
@@ -2536,19 +2547,20 @@ var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
 	27, // 28: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
 	8,  // 29: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
 	8,  // 30: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
-	13, // 31: keelson.wire.v1.BackupTask.expected_control:type_name -> keelson.wire.v1.BackupControl
-	13, // 32: keelson.wire.v1.BackupTask.new_control:type_name -> keelson.wire.v1.BackupControl
-	2,  // 33: keelson.wire.v1.BackupTask.expired_lists:type_name -> keelson.wire.v1.ObjectReference
-	19, // 34: keelson.wire.v1.BackupTask.expired_directories:type_name -> keelson.wire.v1.ExpiredDirectory
-	8,  // 35: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
-	17, // 36: keelson.wire.v1.BackupTaskResult.control_state:type_name -> keelson.wire.v1.BackupControlState
-	2,  // 37: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
-	2,  // 38: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	5,  // 31: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
+	13, // 32: keelson.wire.v1.BackupTask.expected_control:type_name -> keelson.wire.v1.BackupControl
+	13, // 33: keelson.wire.v1.BackupTask.new_control:type_name -> keelson.wire.v1.BackupControl
+	2,  // 34: keelson.wire.v1.BackupTask.expired_lists:type_name -> keelson.wire.v1.ObjectReference
+	19, // 35: keelson.wire.v1.BackupTask.expired_directories:type_name -> keelson.wire.v1.ExpiredDirectory
+	8,  // 36: keelson.wire.v1.BackupTaskResult.partition:type_name -> keelson.wire.v1.PartitionBackup
+	17, // 37: keelson.wire.v1.BackupTaskResult.control_state:type_name -> keelson.wire.v1.BackupControlState
+	2,  // 38: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
+	2,  // 39: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_backup_proto_init() }
