@@ -33,6 +33,7 @@ type Change struct {
 }
 
 // IsAfter reports whether c follows previous, a change of the same partition key. Otherwise c is a duplicate.
+// Both must be of one table: the numbers of a restored table, or of a new one with the same name, can be lower.
 func (c Change) IsAfter(previous Change) bool {
 	return c.ConfigurationNumber > previous.ConfigurationNumber ||
 		c.ConfigurationNumber == previous.ConfigurationNumber && c.Version > previous.Version
