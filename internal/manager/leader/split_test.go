@@ -66,6 +66,7 @@ func TestSplitThatCannotStartSaysWhyAndChangesNothing(t *testing.T) {
 	c.killNodes(c.listVoters(0)[2])
 	c.runFor(time.Second)
 	requireRefusal(t, c.invokeMethod("SplitPartition", &keelsonv1.SplitPartitionRequest{}, nil), wire.Code_CODE_FAILED_PRECONDITION, "is down")
+	requireRefusal(t, c.invokeMethod("SplitPartition", &keelsonv1.SplitPartitionRequest{}, nil), wire.Code_CODE_FAILED_PRECONDITION, "has 2 of 3")
 	requireRefusal(t, c.invokeMethod("SplitPartition", &keelsonv1.SplitPartitionRequest{Partition: 1<<32 - 1}, nil), wire.Code_CODE_NOT_FOUND, "0 to 0")
 	requireRefusal(t, c.invokeMethod("SplitTable", &keelsonv1.SplitTableRequest{PartitionCount: 1 << 21}, nil), wire.Code_CODE_INVALID_ARGUMENT, "from 1 to")
 	requireRefusal(t, c.invokeMethod("SplitTable", &keelsonv1.SplitTableRequest{PartitionCount: 60_000}, nil),

@@ -116,7 +116,8 @@ func (pl *Planner) findObstacle(p *view.Partition) string {
 	isCloning := p.Table.GetRecordedOrigin(p.ID.GetIndex()) != nil && len(p.Voters) > 0 &&
 		state.CountMembers(p.Voters, pl.nodes.IsReachable) == len(p.Voters)
 	if !isCloning && (p.Health.IsUnderReplicated || pl.nodes.CountComplete(p) < len(p.Voters)) {
-		return "it needs all its replicas: " + cmp.Or(pl.nodes.DescribeVoters(p), "none is known")
+		return fmt.Sprintf("it needs all its replicas, and has %d of %d: %s", pl.nodes.CountComplete(p),
+			max(len(p.Voters), int(p.Table.Info.ReplicaCount)), cmp.Or(pl.nodes.DescribeVoters(p), "none is known"))
 	}
 	for _, m := range p.Voters {
 		n := pl.nodes.GetNode(m.Node)
