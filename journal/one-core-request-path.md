@@ -48,8 +48,9 @@ This is the profile of one saturated core at 15,000 ops/s and 67 µs, on a slow 
 | Loop, scheduler, collector, kernel threads | 3.1 | 2.5 | |
 
 Of the 27 µs above the roofline, 13 are in encoding and the protocol, and 9.5 in sockets. The p99 is short for another reason: at 15,000
-the median write takes 8 to 15 ms and the p99 over 40. The probable cause is the collector, which takes 25 ms of the core ([off-heap-memory.md](off-heap-memory.md)). In the profiles it had 40 to 80% of the core in
-about 1% of the periods of 20 ms, on each of five nodes, and a node that is 90% busy needs long to catch up.
+the median write takes 8 to 15 ms and the p99 over 40. One probable cause is the collector, which takes 25 ms of the core ([off-heap-memory.md](off-heap-memory.md)). In the profiles it had 40 to 80% of the core in
+about 1% of the periods of 20 ms, on each of five nodes, and a node that is 90% busy needs long to catch up. That is not the whole cause: in a later profile
+on a shared machine, with the faster merges, the collector had over 30% of the core in 0.5% of the periods, and merges in 7%.
 
 ## Each change by itself
 
@@ -62,9 +63,10 @@ about 1% of the periods of 20 ms, on each of five nodes, and a node that is 90% 
 | Cycles of 2.5 and 3.5 ms instead of 1.5, at 14,000 | 65.2 to 64.5 and 60.8 µs, but a write's median rises from 14 to 23 and 18 ms | Switching | No |
 | Syncs 3 or 4 ms apart | 65.1 against 65.2 µs, and 65.4 against 65.1 | Switching | No |
 | `sched_yield` in flushes and merges, every 128 rows | No gain by itself. With the pause, merges fell from 5 to 1.3% of the time, and a cold scan took 3.1 reads | Switching; one profile | No |
+| Merges limited to 0.2 or 0.12 cores instead of 0.4, at 8,000 | None: the median write p99 of the periods was 61 and 55 ms against 46 | Switching, 15 periods each, shared machine | No |
 | Profile-guided optimization | None: ratios of 1.05, 1.15 and 1.09 against 1.03, 1.05 and 1.11 | Mixed nodes | No |
 
-**Wrong guesses.** Flushes and merges were expected to cause the stalls, but they took over 40% of a 20 ms period in only 6 of 401. The budget's first form shrank after any long
+**Wrong guesses.** Flushes and merges were expected to cause the stalls, but before merges became faster they took over 40% of a 20 ms period in only 6 of 401. The budget's first form shrank after any long
 cycle, which would have spread the backlog of one pause over many cycles; it now tolerates two.
 
 **Not built.** One confirmation for each peer instead of each partition saves at most the 3% that those messages cost, and changes the proof of reads. Holding a connection's
