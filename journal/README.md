@@ -107,6 +107,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [The workflow model](workflow-model.md)
 - [Timers, inboxes and outboxes in storage](workflow-schedule.md)
 - [Idempotency keys from causes, and dead letters](effect-keys.md)
+- [A request is a delayed message that its result replaces](requests.md)
+- [A step's history is one expiring row in its own log entry](history.md)
 - [Metadata for tracing, and options of a call](request-metadata.md)
 - [Budgets and blame for workflows](workflow-budgets.md), revised in [lost-workers.md](lost-workers.md)
 - [A lost worker costs time, and never parks a workflow](lost-workers.md)
