@@ -24,10 +24,33 @@ the slower of two survivors. The controller attributed that to the copy. It coul
 The manager knows no partition's size, so a replica counts as the mean of its source's node. One rate goes to all nodes: the receivers of queued copies are not known yet.
 The time to full redundancy extrapolates the same backlog from the start of the repair.
 
+## Measurements
+
+With every change, the runs of [the four nodes](stored-extents-in-copies.md#measurements) were repeated only on a shared machine, with partitions of 25 MB, and did not alternate with another build.
+One earlier run there, with 34 MB, had repaired at 10 MB/s. No call failed.
+
+| MB/s a receiving node | Three runs | Goal |
+|---|---|---|
+| Under load, removed node | 54, 16, 41 | 100 |
+| p99 of that repair, in ms (the usual one) | 34 (19), 17 (16), 20 (5) | twice the usual |
+| Under load, added node | 133, 121, 145 | 100 |
+| Idle, removed node | 88, 69, 69 | 400 |
+| Idle, added node | 145, 139, 167 | 400 |
+
+**The goal for a repair is missed.** These repairs last 4 to 12 s, of which the failover takes the first. In the slowest run one node stayed below 30 MB/s. The other two still had the latency of the preload
+as their usual one, so they limited themselves less than they would in service. With the rate fixed at 170 MB/s or more, one run moved 74 MB/s at 0.8 cores a node, so the processor would be the next limit.
+The deadline does not act at these sizes, and only tests with fake nodes and a model of the latency cover it.
+
+`bench/cmd/rebuild --size-mib 1400 --baseline 40s`, with all processes on five cores of that machine, copied 148, 136 and 176 MB/s. That is 20 to 39% of the disk's rate for writes, where the goal is 70%.
+About half of each copy ran without a quorum, and so without writes. The full 20 GB was not run.
+
 ## Calls after a quorum's return
 
 Calls had been reported to fail for 5 s after a quorum had returned. That did not recur, with release 0.4.0 or now: three nodes, one partition, 3,000 writes/s in an open loop, and two voters killed or
 paused for 25 s. No call that was sent after the return failed. Up to 172 a second of those from the last 4 s of the outage did, and their timeout of 5 s ends after the return, which may be what was seen.
+
+In one of three runs of `bench/cmd/rebuild` on a shared machine, 50 writes of the first second after the return did fail, and none later. The writes of the outage's last 5 s, about 15,000,
+all arrive then, and the median latency of that second was 365 ms. That is not fixed.
 
 ## Not built
 
