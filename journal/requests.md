@@ -41,6 +41,9 @@ a workflow stays in the ordinary outbox, because the receiver's deduplication ne
 - The first version stored a receipt for every message of a call, because it read the step's call after the answer had released it. An existing test of receipts found it.
 - The oracle's first violations, in 3 of 300 seeds, were its own: it read a responder before the last request had arrived. It now reads all states twice.
 - The mutant that ignores the reply's key survived a test that put the wrong reply and the right one into one transfer. The later write hid the earlier one.
+- The timeout bounds when a node sends an attempt, and not when the sink begins. With a timeout of 1 s and a worker stopped for 2.5 s, the sink began 1.5 s late
+  with a live context, in 5 of 5 runs; a stopped node did the same once in about 63,000 attempts. The simulator checks only the sending. An absolute deadline would
+  trust the worker's clock, and one that is ahead would fail every request. A worker could instead learn the node's clock from its pings. That is not built, and the guide states the limit.
 
 ## Cost
 

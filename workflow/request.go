@@ -15,7 +15,7 @@ import (
 type Request struct {
 	// ReplyMethod names a handler of the workflow's type that HandleReply has set.
 	ReplyMethod string
-	// Timeout must be positive. It starts at StepContext.GetTime, and no attempt starts after it.
+	// Timeout must be positive. It starts at StepContext.GetTime, and no node starts an attempt after it.
 	Timeout time.Duration
 	// Name is optional. Reply.Name repeats it.
 	Name string
@@ -117,9 +117,9 @@ func HandleReply[S, O any](workflowType *Type[S], method string, handler func(st
 
 func (t *Type[S]) hasReplyHandler(method string) bool { return t.isReplyMethod[method] }
 
-// RegisterReplySink adds a sink whose result answers StepContext.RequestSink. Its context ends at the request's timeout. An
-// error is retried until then, unless it is one of MarkPermanent. RegisterReplySink panics if the name is already registered,
-// or if O has no JSON encoding.
+// RegisterReplySink adds a sink whose result answers StepContext.RequestSink. Its context ends at the request's timeout, plus
+// the attempt's time in transit. An error is retried until the timeout, unless it is one of MarkPermanent.
+// RegisterReplySink panics if the name is already registered, or if O has no JSON encoding.
 func RegisterReplySink[O any](worker *Worker, name string, sink func(ctx context.Context, effect Effect) (O, error)) {
 	outputCodec := codec.For[O]()
 	if err := outputCodec.CheckEncoding(); err != nil {
