@@ -1,0 +1,69 @@
+# A node's part in a split
+
+A split must not copy items, stop a partition for long, or need a step that changes two replicas atomically. [splits.md](../docs/internals/splits.md) describes the result.
+
+## Own records
+
+Items are in the order of their hashes, so a key range divides them. Sessions, the schedule, the workflow list and the expiries of request IDs are in the order of a time or a name.
+
+| Option | Why not |
+|---|---|
+| Divide them when `SPLIT` is applied | The pause grows with their number, and a child that copies over the network would need the same code |
+| Let each child filter the parent's records as it reads | Every reader must know of splits, for ever |
+| **Stage them with ordinary entries** | Chosen. Replication, copies, repairs and backups need no change. Each own record is written up to three times during a staging |
+
+The children's areas must differ from the parent's, and a table without a split must keep its keys. An area's hash is therefore the partition's first one plus its depth modulo 2.
+
+New sessions sort after the old ones, so a copy that ends when it finds no more records could follow them for ever. The copy therefore fixes the last record of each kind when it reaches that kind. Later ones are mirrored anyway.
+
+Both children get the parent's count of effects, which is too high. The audit of outboxes takes an excess for lost effects, and scans the whole partition for them. A flag in the record explains the excess, and the child only corrects the count.
+
+## The drain waits for every voter
+
+With a quorum, a slow voter would lack the rows before `SPLIT`, and would copy both children over the network. The drain therefore waits for all, and the preparation ends only once all have answered, so that it rarely waits for a dead one. The stable index stops before `SPLIT` for the same reason: otherwise a voter that lacked only that entry was reset.
+
+## Children that a rebuilt manager cannot list
+
+The model starts every child that its node's admission did not list in doubt. That is every new child, and its first failover would wait for the silent voter. Only a child from a split of an earlier manager generation can have been lost unnoticed, so only that one starts in doubt.
+
+## Erasure
+
+A purge lists the files in which its own partition has a segment. After a split, a file can hold the purged row while only the sibling refers to it. Tracking the ancestors' files would need a list for each partition, so the clone lists each file with rows of both children once. A split of 15 MiB in files of 1 MiB rewrites at most two. Dropping the parent like any partition rewrote all 15.
+
+## Measurements
+
+These are of `bench/cmd/split` on three nodes and a quiet machine of 32 cores, at commit 2bfaed63. All load goes to the partition that splits.
+
+The prototype that preceded this code lost half of a saturated primary's throughput during a staging. Three alternating runs compared the pause between slices. Each split a partition of 1 GiB and then its two children, under 32 callers without a rate limit:
+
+| Median of 9 splits (range) | No pause | 40 ms |
+|---|---|---|
+| Calls/s from the request until 0.5 s after the split, as a share of those before | 51% (26 to 72) | 67% (59 to 79) |
+| Duration of the split | 0.46 s (0.38 to 0.67) | 1.22 s (0.79 to 1.37) |
+| Longest call | 72 ms (44 to 116) | 87 ms (31 to 138) |
+
+One run of 100 splits of 32 MiB, at 4,500 calls/s, had a median pause of 16 ms, a p99 of 195 ms and a maximum of 204 ms. The cause of that tail is unknown. On a shared machine with a busy disk, the longest of 31 splits took 374 ms, which misses the goal of 300 ms. The memtable is not flushed before the drain; that might shorten the pause there.
+
+Those 31 splits divided 130 MiB. A node had at most 228 MiB, while it rewrote the shared files, and 137 MiB at the end.
+
+**A split of 8 GiB failed a call**, 7 s after a preload at full speed: the node refused writes until the client gave up. The engine does that from 96 runs on, and each slice of sessions froze the memtable, which added up to 25 runs a second. A scan of sessions now freezes only a memtable that has one in its range.
+
+That this was the cause is not confirmed. Two later attempts reached no split: in one, the preload itself was refused in the same way, and the other exceeded its 150 s. No split above 1 GiB has been measured.
+
+## Testing
+
+The simulator ran 42,600 fresh seeds with `-focus split`, alone or with a second family, on successive builds. The goal was 200,000. They found three defects, none of which lost data:
+
+- [A crash turned a child's clone into a copy over the network](bugs/lost-clone-copied-over-network.md)
+- [An outdated `ABSENT` kept a split partition on a node](bugs/outdated-absent-keeps-parent.md)
+- [A rebuilt manager never created the children of a split](bugs/children-wait-after-rebuild.md)
+
+The other violations were faults of the checks, which now permit these cases:
+
+| Case | Why it is correct |
+|---|---|
+| A parent is quarantined after a descendant's forced recovery | It may hold what that recovery lost |
+| A child of an earlier generation's split is in doubt after a mere crash | See above |
+| A rebuilt manager knows only the ancestor of leaves that have all lost their quorum | No proof of the split may be left |
+| An abandoned replica of a parent is deleted | It holds no lost write, and its node is a voter of a child |
+| A learner of a parent stays until the next inventory | The manager has not seen it, as without a split |
