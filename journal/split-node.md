@@ -52,7 +52,7 @@ That this was the cause is not confirmed. Two later attempts reached no split: i
 
 ## Testing
 
-The simulator ran 42,600 fresh seeds with `-focus split`, alone or with a second family, on successive builds. The goal was 200,000. They found three defects, none of which lost data:
+The simulator ran 43,100 fresh seeds with `-focus split`, alone or with a second family, on successive builds. The goal was 200,000. They found [a loss after a rollback](bugs/replaced-store-ends-wait.md) that needs no split, and three defects of splits, none of which lost data:
 
 - [A crash turned a child's clone into a copy over the network](bugs/lost-clone-copied-over-network.md)
 - [An outdated `ABSENT` kept a split partition on a node](bugs/outdated-absent-keeps-parent.md)

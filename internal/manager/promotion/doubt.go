@@ -74,6 +74,10 @@ func getDoubtLevel(response *wire.ReplicaResponse) wire.DoubtLevel {
 // getRestartWaitEnd returns the earliest end of the wait for the replica m of p. The wait advances only while the Leader
 // handles the heartbeats of n.
 func (se *Selector) getRestartWaitEnd(p *view.Partition, n *view.Node, m state.Member) time.Duration {
+	if !n.HoldsStore(m.Store) {
+		// The answer is older than the node's new store, whose wait says nothing about m.
+		return NoDeadline
+	}
 	remaining := getRequiredDuration(p, n, m) - n.ContactDuration
 	if remaining > liveness.MaxContactGap || remaining > 0 && !n.HasHeartbeat {
 		return max(n.HeartbeatTime+remaining, se.term.Now+view.TickInterval)

@@ -384,3 +384,20 @@ func TestRemovalOfHolderEndsWaitAndRecordsFork(t *testing.T) {
 		}
 	})
 }
+
+// The rolled-back voter is sealed, and its node then continues with an empty store, which needs no wait.
+func TestSealedAnswerOfReplacedStoreEndsNoWait(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, rolledBack, lagging := s.rollBackWrite()
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(rolledBack, lagging)
+			s.runFor(4 * time.Second)
+			rolledBack.stopProcess(true)
+			rolledBack.eraseDisk()
+			s.startNodes(rolledBack)
+			s.runFor(10 * time.Second)
+		})
+		s.startNodes(holder)
+		s.commitWrite()
+	})
+}
