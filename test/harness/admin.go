@@ -21,6 +21,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// adminAttemptTimeout limits one admin call through one node, which may be isolated.
 	adminAttemptTimeout = time.Second
+	// primaryReturnTimeout exceeds the 45 s for which the manager lets a restarted node with a penalty await its primaries.
+	primaryReturnTimeout = time.Minute
 )
 
 // httpClient ignores proxy variables, and keeps no connection that a fault could have broken.
@@ -152,15 +154,30 @@ func (c *Cluster) WaitUntilHealthy() {
 	c.t.Helper()
 	for _, node := range c.ListNodes() {
 		if node.IsRunning() {
-			c.WaitUntil(RecoveryTimeout, node.name+" is ready", func() error {
-				_, err := node.FetchPage("/readyz")
-				return err
-			})
+			c.waitUntilReady(node)
 		}
 	}
 	c.WaitForStatus(RecoveryTimeout, "the cluster is healthy", func(status *keelsonv1.GetStatusResponse) bool {
 		return status.PartitionCount > 0 && status.PartitionsWithoutPrimary == 0 && status.PartitionsUnderReplicated == 0
 	})
+}
+
+// waitUntilReady allows RecoveryTimeout for every condition of /readyz but the last, the return of the node's primaries.
+func (c *Cluster) waitUntilReady(node *Process) {
+	c.t.Helper()
+	var err error
+	c.WaitUntil(RecoveryTimeout, node.name+" is ready or awaits its primaries", func() error {
+		if _, err = node.FetchPage("/readyz"); err != nil && strings.Contains(err.Error(), "the primaries of the node have not returned") {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		c.WaitUntil(primaryReturnTimeout, node.name+" is ready", func() error {
+			_, err := node.FetchPage("/readyz")
+			return err
+		})
+	}
 }
 
 // DescribePartition describes the partition of the table "default" with the given index.
