@@ -32,6 +32,8 @@ const (
 type logBounds struct {
 	first, end id.Position
 	stamped    stampedRange
+	// isLost is true if Open has found no valid record.
+	isLost bool
 }
 
 // stampedRange is a prefix of a segment whose sectors all have durable stamps. A batch inside it is acknowledged before
@@ -78,7 +80,7 @@ func (s *segmentSet) readBoundsPage(names []string) []byte {
 func (s *segmentSet) decodeBounds(page []byte) (bounds logBounds) {
 	var isValid bool
 	if bounds.first, bounds.end, isValid = s.identity.decodePair(page, boundsPosition); !isValid {
-		bounds.first = unknownFirst
+		bounds.first, bounds.isLost = unknownFirst, true
 	}
 	bounds.stamped.segmentStart, bounds.stamped.end, _ = s.identity.decodePair(page[stampedOffset:], stampedPosition)
 	_, cachedEnd, _ := s.identity.decodePair(page[cachedEndOffset:], cachedEndPosition)
@@ -194,6 +196,10 @@ func (s *segmentSet) limitStampedRange(end id.Position) error {
 	b := &s.bounds
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.isLost && b.origin == originCopy {
+		b.stamped = stampedRange{}
+		return s.trySaveBoundsLocked()
+	}
 	if !b.stamped.containsBatch(s.active, end+1) {
 		return nil
 	}

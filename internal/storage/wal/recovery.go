@@ -119,7 +119,7 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 	if err := s.bounds.checkRange(s.live[0].start, end); err != nil {
 		return 0, err
 	}
-	isInDoubt, err := reader.judgeLastBatch(end, s.bounds.stamped)
+	isInDoubt, err := reader.judgeLastBatch(end, s.bounds.logBounds)
 	if err != nil {
 		return 0, err
 	}

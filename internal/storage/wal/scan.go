@@ -85,7 +85,7 @@ func (s *logScanner) scanSegment(reader *segmentReader) error {
 		position += id.Position(reader.segment.format.alignUp(len(data)))
 		s.end = position
 	}
-	isInDoubt, err := reader.judgeLastBatch(s.end, s.bounds.stamped)
+	isInDoubt, err := reader.judgeLastBatch(s.end, s.bounds)
 	isCorrupt := errors.Is(err, ErrCorrupt)
 	if s.mayLackLastBatch = reader.unreadableCount > 0 || isInDoubt || isCorrupt; isCorrupt {
 		return nil

@@ -119,9 +119,23 @@ func classifySector(sector []byte, tag uint32) sectorState {
 	return sectorUnknown
 }
 
+// hasBatchRemains reports whether the write of a batch at start has begun.
+func (r *segmentReader) hasBatchRemains(start id.Position, hasValidHeader bool) (bool, error) {
+	if hasValidHeader || r.segment.format != formatStamped {
+		return hasValidHeader, nil
+	}
+	page, _, err := r.segment.readFile(make([]byte, PageSize), r.segment.locatePage(start))
+	for ; len(page) >= sectorSize; page = page[sectorSize:] {
+		if classifySector(page[:sectorSize], computeTag(r.segment.start)) == sectorNew {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
 // judgeLastBatch takes the position of the first invalid batch in the newest segment. It returns ErrCorrupt if that was written
 // completely, and isInDoubt if its sectors do not show whether it was.
-func (r *segmentReader) judgeLastBatch(start id.Position, stamped stampedRange) (isInDoubt bool, err error) {
+func (r *segmentReader) judgeLastBatch(start id.Position, bounds logBounds) (isInDoubt bool, err error) {
 	header, err := r.readRange(start, batchHeaderSize)
 	if err != nil {
 		return false, err
@@ -131,7 +145,11 @@ func (r *segmentReader) judgeLastBatch(start id.Position, stamped stampedRange) 
 		size = batchHeaderSize
 	}
 	size = r.segment.format.alignUp(size)
-	if !stamped.containsBatch(r.segment, start+id.Position(size)) {
+	if bounds.isLost && start > 0 {
+		// The bounds are written between two batches, so one power loss hardly destroys them and tears a batch too.
+		return r.hasBatchRemains(start, isValid)
+	}
+	if !bounds.stamped.containsBatch(r.segment, start+id.Position(size)) {
 		return false, nil // An acknowledgement would have followed the sync of logBounds.end.
 	}
 	// The sectors beyond the end of the file stay zeroes.

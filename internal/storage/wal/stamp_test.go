@@ -201,6 +201,31 @@ func TestFlippedBitInLastStampedBatchAfterPowerLossIsCorruption(t *testing.T) {
 	})
 }
 
+func TestDamageToLastBatchAndBoundsIsDoubt(t *testing.T) {
+	forEachStampedLog(t, func(original *memdisk.Disk, path string, start, _ int) {
+		testutil.RequireNoError(t, original.Remove(boundsPath))
+		if log, _, err := openStamped(original.Clone()); err != nil || log.IsCopy() {
+			t.Fatalf("without damage to the batch: error %v, expected a log without a doubt", err)
+		}
+		// The first offset is in the batch's header.
+		for _, offset := range []int{start, start + 100} {
+			disk := original.Clone()
+			disk.GetContent(path)[offset] ^= 0x10
+			// The end of the process interrupts each recovery one operation later, until one is complete.
+			for operationCount, err := 1, errors.ErrUnsupported; err != nil; operationCount++ {
+				disk.FailOperation(operationCount)
+				if _, _, err = openStamped(disk); errors.Is(err, wal.ErrCorrupt) {
+					t.Fatalf("offset %d: %v", offset, err)
+				}
+			}
+			disk.FailOperation(0)
+			if log, _, err := openStamped(disk); err != nil || !log.IsCopy() {
+				t.Fatalf("offset %d: error %v, expected a log in doubt", offset, err)
+			}
+		}
+	})
+}
+
 func TestDamagedTagIsNoTornWrite(t *testing.T) {
 	forEachStampedLog(t, func(disk *memdisk.Disk, path string, start, _ int) {
 		disk.GetContent(path)[start+sectorSize-8] ^= 1
