@@ -19,6 +19,7 @@ var _ = registerMutants([]mutant{
 	makeStampMutant("destroyed-sector-is-old", destroyedStampTest, stampPath, "\treturn sectorUnknown\n", "\treturn sectorOld\n"),
 	makeStampMutant("doubt-not-saved-before-truncation", destroyedStampTest,
 		boundsPath, "b.stamped.end = end\n", "b.stamped.end, b.origin = end, originOriginal\n"),
+	makeStampMutant("lost-bounds-hide-damage", "TestDamageToLastBatchAndBoundsIsDoubt", "storage/wal/stamp.go", "if bounds.isLost && start > 0 {", "if false {"),
 	makeStampMutant("truncation-inside-stamped-range", stampModelTest, boundsPath, "if !b.stamped.containsBatch(s.active, end+1) {", "if true {"),
 	makeStampMutant("stamped-range-of-other-segment", stampModelTest, boundsPath, " && source.start == r.segmentStart", ""),
 	makeStampMutant("one-sync-beyond-stamped-range", "TestBatchBeyondStampsNeedsSecondSync",
