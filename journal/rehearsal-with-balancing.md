@@ -51,3 +51,8 @@ The cost is that the first calls of a lasting overload fail after half of their 
 The repair was not repeated. Its errors named machines that were short of CPU time before it began, so copies must yield on such a node.
 
 The two runs took 51 core-hours.
+
+## Second question
+
+Do the steady load and the repair fail no call with the longer wait, copies that pause on an overloaded node, and the new event loop? The starved machines that caused those failures exist only on real hosts.
+And does the [WAL with one sync](one-sync.md) lose nothing when a real kernel's unsynced writes are dropped? So far only a model of a disk and a FUSE file system have tested it. That needs three servers and a client.
