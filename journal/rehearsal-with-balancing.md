@@ -56,3 +56,20 @@ The two runs took 51 core-hours.
 
 Do the steady load and the repair fail no call with the longer wait, copies that pause on an overloaded node, and the new event loop? The starved machines that caused those failures exist only on real hosts.
 And does the [WAL with one sync](one-sync.md) lose nothing when a real kernel's unsynced writes are dropped? So far only a model of a disk and a FUSE file system have tested it. That needs three servers and a client.
+
+One run at commit `7a7887b2`, with the first run's load and similar hosts: the median machine lost 10 to 11% of its time, and the worst 62 to 64%. **No call failed.** The upgrade and the split were not repeated.
+
+| Phase | First run | This run |
+|---|---|---|
+| `steady`: failed calls; write p99 | 69 in 90 s; 157 ms | 0 in 120 s; 139 ms |
+| Primaries after the loss of a rack with the leader | 0.88 s | 0.70 s |
+| Repair: failed calls; duration; p99, times the usual | 5,128; 72 s; 2.7 | 0; 78 s; **2.3** |
+| Primaries after the further loss in the repair | 0.66 s | **1.07 s** |
+
+The slowest call of the repair took 4.8 s of its 5 s, so a larger cluster may well fail some. The nodes had 2.1 GB instead of 2.5, and the run does not separate the three changes.
+
+Three further machines each ran a node and a manager member under `keelson verify -d 210s --rate 3000 --keys 64 --workflows 16 --value-size 1500`. All three lost power at once 6 times, and one of them 9 times, on recycled
+segments with stamps. The 571,092 operations and 54,807 deliveries had no violation, and no server logged a warning. That power loss drops the page cache, but keeps direct writes, tears no block and is no reboot. So it tests
+the unsynced end and the files beside the WAL; only the simulated disks test a torn batch.
+
+This run took 22 core-hours.
