@@ -2,8 +2,42 @@
 
 ## Problem and result
 
-The goal of `tracking-large` is 20,000 ops/s a core at a p99 of 20 ms, and at least 15,000. **Both are missed.** The saturated rate has risen by 3 to 11%. At 12,000 a core the new build is
-worse in all three pairs.
+The goal of `tracking-large` is 20,000 ops/s a core at a p99 of 20 ms, and at least 15,000. **Both are missed.** With data about 20 times memory, the saturated rate is 2 to 21% above that of 0.4.0,
+and the p99 at 12,000 a core is lower in all three pairs. In shorter runs on less data, an earlier build was worse at 12,000 than its baseline.
+
+### Runs of 40 s, with data 16 to 23 times memory
+
+88f09be (0.4.0) and 9d338718 alternated three times on a dedicated 32-core EPYC VM, with the generator of 9d338718. Each build had its own preload of 1.2 million shipments, with 8 events a write, and kept
+that directory for its three runs. Five one-core nodes had `--memory 168MiB` in a cgroup of 200 MiB, which is below the memory that the deployment guide recommends. After each restart the three loads ran in this order,
+for 40 s after 3 s of warmup. [Performance](../docs/performance.md#data-beyond-memory) has the commands. Cells list the runs in order. No answer was wrong, and every recorded first error was `resource_exhausted`.
+
+| Load a core | Build | Achieved a core | Read p99, ms | Write p99, ms | Errors | CPU, µs | Disk reads an operation |
+|---|---|---|---|---|---|---|---|
+| 12,000 | 88f09be | 12,017; 12,007; 12,000 | 36, 153, 50 | 40, 161, 55 | 0 | 71.0, 75.8, 72.5 | 0.57, 0.79, 0.86 |
+| 12,000 | 9d338718 | 11,994; 11,997; 12,005 | 29, 34, 34 | 33, 41, 40 | 0 | 70.2, 71.5, 71.9 | 0.57, 0.70, 0.78 |
+| 15,000 | 88f09be | 14,905; 11,810; 12,126 | 1,040; infinite; infinite | 1,020; infinite; infinite | 987; 577,415; 500,477 | 63.6, 82.3, 79.7 | 0.73, 0.83, 0.88 |
+| 15,000 | 9d338718 | 15,002; 15,017; 14,683 | 424, 60, **infinite** | 426, 66, **infinite** | 0; 0; **46,748** | 62.3, 62.1, 63.4 | 0.69, 0.79, 0.84 |
+| Closed loop | 88f09be | 14,365; 11,859; 11,139 | 52, 67, 94 | 59, 73, 97 | 0 | 64.4, 77.3, 79.2 | 0.76, 0.83, 0.87 |
+| Closed loop | 9d338718 | 14,607; 14,349; 13,107 | 47, 47, 55 | 51, 51, 60 | 0 | 63.8, 64.1, 69.8 | 0.76, **0.87, 0.93** |
+
+| Load a core | Build | Data, times the cgroup | Reads a cold scan | Bytes that the store writes for a byte | Host's constant loop, µs |
+|---|---|---|---|---|---|
+| 12,000 | 88f09be | 16.1, 18.4, 19.6 | 1.7, 2.8, 3.1 | 2.0, 2.2, 2.5 | 11.5, 12.5, 9.9 |
+| 12,000 | 9d338718 | 16.1, 18.0, 19.8 | 1.8, 2.5, 3.0 | 1.9, 2.4, 2.5 | 12.5, 9.9, 9.9 |
+| 15,000 | 88f09be | 17.2, 18.6, 20.1 | 2.4, 2.7, 3.0 | 2.1, 2.6, 2.5 | 9.9, 12.5, 9.9 |
+| 15,000 | 9d338718 | 17.6, 19.7, 21.2 | **2.6, 3.1, 3.4** | 1.5, 1.6, 1.4 | 12.3, 9.9, 10.0 |
+| Closed loop | 88f09be | 18.0, 19.2, 20.7 | 2.4, 2.8, 2.9 | 2.2, 2.4, 2.6 | 9.9, 9.9, 9.9 |
+| Closed loop | 9d338718 | 19.0, 21.0, 22.9 | **3.0, 3.5, 3.9** | 1.6, 1.9, 2.1 | 10.0, 9.9, 9.9 |
+
+- **This is still no steady state.** Reads a cold scan rose from run to run in both builds, and the saturated rate fell.
+- **Part of the gain at saturation is probably deferred merging.** There the new store writes less for a byte, and ends with more data and more reads a scan. It also served more writes, and the two causes were not separated.
+  So these runs do not show that faster merges pay off later.
+- At 12,000 the CPU time is level, except in the second pair, where the host was slower for 88f09be. That pair overstates the gain at both fixed rates.
+- **The new build needs more memory.** Its peak resident size was 179, 182 and 190 MiB, which exceeds `--memory`, against 163, 165 and 165. The cause was not examined.
+
+### Runs of 8 s, with data 7 to 8 times memory
+
+The saturated rate rose by 3 to 11%. At 12,000 a core the new build was worse in all three pairs.
 
 Five one-core nodes had 800,000 shipments, which is 7 to 8 times their cgroup of 300 MiB. The builds alternated on a dedicated 32-core EPYC VM. After each restart the three loads ran
 in this order, for 8 s after 3 s of warmup, so **none is a steady state**. The host was slower in the third pair. No call failed, and no answer was wrong. The builds also differ in their storage.
