@@ -9,7 +9,11 @@ An invalid bounds record required nothing, because a power loss during its write
 |---|---|
 | Every restart without valid bounds is suspected | Rejected: a full disk removes that file, and a crash would then make failovers wait |
 | The log is corrupt if all sectors of the batch are new | Misses a destroyed sector, and segments without stamps |
-| **Suspected, if the bounds are invalid and an invalid batch has left a header or a stamp** | Chosen. The bounds are written between batches, so a power loss alone hardly causes both |
+| **Suspected, if the bounds are invalid and an invalid batch may have been written** | Chosen. The bounds are written between batches, so a power loss alone hardly causes both |
 
-A batch that vanishes without any remains, together with the bounds and a reboot, equals a rollback below the file system, and has its [assumption](../../docs/guarantees.md#assumptions).
+The first fix looked for a valid header, or a new stamp in the first page. A second reader lost the batch again with a zeroed page, and without stamps with one flipped bit of the header.
+With stamps, only an intact old sector or the end of the file now shows that nothing was written. A file that is cut there equals a rollback below the file system, and has its [assumption](../../docs/guarantees.md#assumptions).
+
+**Still open:** without stamps, a destroyed first page looks like the stale content of a reused file. Stamps for the manager's WAL would close that for finalized clusters.
+
 `TestDamageToLastBatchAndBoundsIsDoubt` covers the rule.

@@ -119,18 +119,19 @@ func classifySector(sector []byte, tag uint32) sectorState {
 	return sectorUnknown
 }
 
-// hasBatchRemains reports whether the write of a batch at start has begun.
-func (r *segmentReader) hasBatchRemains(start id.Position, hasValidHeader bool) (bool, error) {
-	if hasValidHeader || r.segment.format != formatStamped {
-		return hasValidHeader, nil
+// mayHaveBatch reports whether the write of a batch at start may have begun. Without stamps it needs the batch's header or
+// its first record, because the stale content of a reused file looks like a destroyed page.
+func (r *segmentReader) mayHaveBatch(start id.Position, hasValidHeader bool) (bool, error) {
+	if hasValidHeader {
+		return true, nil
 	}
-	page, _, err := r.segment.readFile(make([]byte, PageSize), r.segment.locatePage(start))
-	for ; len(page) >= sectorSize; page = page[sectorSize:] {
-		if classifySector(page[:sectorSize], computeTag(r.segment.start)) == sectorNew {
-			return true, nil
-		}
+	if r.segment.format == formatPlain {
+		data, err := r.readRange(start+batchHeaderSize, replayReadSize)
+		_, isValid := r.identity.decodeRecord(data, start+batchHeaderSize)
+		return isValid, err
 	}
-	return false, err
+	sector, _, err := r.segment.readFile(make([]byte, sectorSize), r.segment.locatePage(start))
+	return len(sector) == sectorSize && classifySector(sector, computeTag(r.segment.start)) != sectorOld, err
 }
 
 // judgeLastBatch takes the position of the first invalid batch in the newest segment. It returns ErrCorrupt if that was written
@@ -147,7 +148,7 @@ func (r *segmentReader) judgeLastBatch(start id.Position, bounds logBounds) (isI
 	size = r.segment.format.alignUp(size)
 	if bounds.isLost && start > 0 {
 		// The bounds are written between two batches, so one power loss hardly destroys them and tears a batch too.
-		return r.hasBatchRemains(start, isValid)
+		return r.mayHaveBatch(start, isValid)
 	}
 	if !bounds.stamped.containsBatch(r.segment, start+id.Position(size)) {
 		return false, nil // An acknowledgement would have followed the sync of logBounds.end.

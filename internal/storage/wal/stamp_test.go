@@ -207,10 +207,13 @@ func TestDamageToLastBatchAndBoundsIsDoubt(t *testing.T) {
 		if log, _, err := openStamped(original.Clone()); err != nil || log.IsCopy() {
 			t.Fatalf("without damage to the batch: error %v, expected a log without a doubt", err)
 		}
-		// The first offset is in the batch's header.
-		for _, offset := range []int{start, start + 100} {
+		// The first offset is in the batch's header, and the last stands for a zeroed page.
+		for _, offset := range []int{start, start + 100, start + wal.PageSize - 1} {
 			disk := original.Clone()
 			disk.GetContent(path)[offset] ^= 0x10
+			if offset == start+wal.PageSize-1 {
+				clear(disk.GetContent(path)[start : offset+1])
+			}
 			// The end of the process interrupts each recovery one operation later, until one is complete.
 			for operationCount, err := 1, errors.ErrUnsupported; err != nil; operationCount++ {
 				disk.FailOperation(operationCount)
@@ -224,6 +227,36 @@ func TestDamageToLastBatchAndBoundsIsDoubt(t *testing.T) {
 			}
 		}
 	})
+}
+
+// isPlainDamageDetected damages the last batch of a log without stamps, and removes its bounds.
+func isPlainDamageDetected(t *testing.T, damage func(page []byte)) bool {
+	disk := memdisk.New()
+	log, _, err := openOnDisk(disk)
+	testutil.RequireNoError(t, err)
+	for range 2 {
+		appendPayload(log, []byte("record"))
+		_, err = log.Sync()
+		testutil.RequireNoError(t, err)
+	}
+	testutil.RequireNoError(t, disk.Remove(boundsPath))
+	damage(disk.GetContent(listSegments(disk)[0])[wal.PageSize:][:wal.PageSize])
+	log, _, err = openOnDisk(disk)
+	return err != nil || log.IsCopy()
+}
+
+func TestFlippedBitInPlainBatchWithoutBoundsIsDoubt(t *testing.T) {
+	for _, offset := range []int{0, 26} {
+		testutil.RequireValue(t, "whether the flip is detected", isPlainDamageDetected(t, func(page []byte) { page[offset] ^= 1 }), true)
+	}
+}
+
+func TestDestroyedPlainBatchWithoutBoundsIsDoubt(t *testing.T) {
+	var violation error
+	if !isPlainDamageDetected(t, func(page []byte) { clear(page) }) {
+		violation = errors.New("the synced batch is discarded without a doubt")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestDamagedTagIsNoTornWrite(t *testing.T) {
