@@ -57,7 +57,7 @@ func (c PageClient) SaveCPUProfile(ctx context.Context, address string, duration
 }
 
 // FetchCounters returns the Prometheus counters of the server with the HTTP address, summed over their labels.
-// It adds the gauges with gaugeNames.
+// It adds the sums and counts of histograms, and the gauges with gaugeNames.
 func (c PageClient) FetchCounters(ctx context.Context, address string, gaugeNames ...string) (map[string]float64, error) {
 	page, err := c.FetchPage(ctx, address, "/metrics")
 	if err != nil {
@@ -70,6 +70,9 @@ func (c PageClient) FetchCounters(ctx context.Context, address string, gaugeName
 		for _, metric := range family.GetMetric() {
 			if counter := metric.GetCounter(); counter != nil {
 				counters[name] += counter.GetValue()
+			} else if histogram := metric.GetHistogram(); histogram != nil {
+				counters[name+"_sum"] += histogram.GetSampleSum()
+				counters[name+"_count"] += float64(histogram.GetSampleCount())
 			} else if slices.Contains(gaugeNames, name) {
 				counters[name] += metric.GetGauge().GetValue()
 			}

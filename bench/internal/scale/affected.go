@@ -43,9 +43,10 @@ func (c *AffectedCalls) mergeCalls(other AffectedCalls) {
 
 func (c *AffectedCalls) formatSummary() string {
 	timelyCount := c.Latency.GetCount() - c.Latency.CountAbove(affectedDeadline)
-	return fmt.Sprintf("%d affected calls: %.3f%% succeeded within %v; %d errors; p50 %v, p99.9 %v, max %v",
+	return fmt.Sprintf("%d affected calls: %.3f%% succeeded within %v; %d errors; p50 %v, p90 %v, p99.9 %v, max %v",
 		c.getCount(), 100*float64(timelyCount)/float64(c.getCount()), affectedDeadline, c.ErrorCount,
-		c.Latency.GetQuantile(0.5, c.ErrorCount), c.Latency.GetQuantile(0.999, c.ErrorCount), c.Latency.GetQuantile(1, c.ErrorCount))
+		c.Latency.GetQuantile(0.5, c.ErrorCount), c.Latency.GetQuantile(0.9, c.ErrorCount),
+		c.Latency.GetQuantile(0.999, c.ErrorCount), c.Latency.GetQuantile(1, c.ErrorCount))
 }
 
 // affectedRecorder selects and records the affected calls of one generator.

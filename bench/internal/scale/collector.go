@@ -96,11 +96,8 @@ func (c *collector) collectRun(ctx context.Context, output io.Writer) error {
 	defer m.client.Close()
 	m.runSamplers(ctx)
 	duration := min(c.duration, time.Since(c.start).Truncate(time.Second)+time.Second)
-	select {
-	case <-merger.complete:
-	case <-time.After(c.uploadTimeout):
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := merger.waitForRecords(ctx, c.uploadTimeout); err != nil {
+		return err
 	}
 	merger.mutex.Lock()
 	defer merger.mutex.Unlock()

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	"github.com/dilworth-freight/keelson/internal/tools/verify"
@@ -32,8 +31,12 @@ type generator struct {
 	historyRate      int
 	finalTimeout     time.Duration
 	logPatterns      []string
-	// host and dataDirectory, if set, add a MachineLoad to the record.
-	host, dataDirectory string
+	// client, if not nil, is the only client, and stays open. The caller has checked the preload.
+	client *client.Client
+	// workload, if not nil, replaces that of the plan.
+	workload loadgen.Workload
+	// usage, if not nil, adds a MachineLoad to the record.
+	usage *usageSampler
 	// extendRecord, if not nil, runs beside the load and sets Record.Billing.
 	extendRecord func(context.Context, *Record) error
 }
@@ -83,6 +86,9 @@ func (g *generator) runAndUpload(ctx context.Context) error {
 
 func (g *generator) runLoad(ctx context.Context, record *Record) error {
 	defer loadgen.ReduceGarbageCollection()()
+	if g.client != nil {
+		return g.runOnTargets(ctx, g.client, []loadgen.Target{loadgen.NewNativeTarget(g.client)}, record)
+	}
 	native, err := g.cluster.NewClient()
 	if err != nil {
 		return err
@@ -102,6 +108,10 @@ func (g *generator) runLoad(ctx context.Context, record *Record) error {
 		return err
 	}
 	defer func() { _ = loadgen.CloseTargets(targets) }() // Every operation has ended, so a failure affects no result.
+	return g.runOnTargets(ctx, native, targets, record)
+}
+
+func (g *generator) runOnTargets(ctx context.Context, native *client.Client, targets []loadgen.Target, record *Record) error {
 	observed, recorder, err := g.observeTargets(ctx, native, targets)
 	if err != nil {
 		return err
@@ -116,9 +126,11 @@ func (g *generator) runLoad(ctx context.Context, record *Record) error {
 			verify.Options{KeyCount: g.historyKeyCount, Rate: g.historyRate, ValueBytes: 24, Seed: rand.Uint64()})
 		defer history.Stop()
 	}
-	workload, err := loadgen.NewWorkload(g.plan.Parameters)
-	if err != nil {
-		return err
+	workload := g.workload
+	if workload == nil {
+		if workload, err = loadgen.NewWorkload(g.plan.Parameters); err != nil {
+			return err
+		}
 	}
 	if err := g.measureWorkloads(ctx, workload, observed, record); err != nil {
 		return err
@@ -172,22 +184,16 @@ func areAllVoters(layout client.Layout, names []string) bool {
 }
 
 // measureWorkloads sets record.Result and record.Machines.
-func (g *generator) measureWorkloads(ctx context.Context, workload loadgen.Workload, targets []loadgen.Target, record *Record) (err error) {
-	var begin machineCounters
-	var sampler errgroup.Group
-	sampler.Go(func() (err error) {
-		if g.host != "" && wait.SleepUntil(ctx, g.plan.Start) {
-			begin, err = readMachineCounters(g.host)
-		}
-		return err
-	})
-	if record.Result, err = g.runWorkloads(ctx, workload, targets); err != nil || g.host == "" {
+func (g *generator) measureWorkloads(ctx context.Context, workload loadgen.Workload, targets []loadgen.Target, record *Record) error {
+	run := func() (err error) {
+		record.Result, err = g.runWorkloads(ctx, workload, targets)
 		return err
 	}
-	if err := sampler.Wait(); err != nil {
-		return err
+	if g.usage == nil {
+		return run()
 	}
-	load, err := measureMachineLoad(g.host, g.dataDirectory, begin)
+	load, err := g.usage.measureDuring(ctx, g.plan.Start, run)
+	load.setCalls(record.Result)
 	record.Machines = []MachineLoad{load}
 	return err
 }

@@ -26,6 +26,7 @@ const (
 	managerPortOffset   = 0
 	nodePortOffset      = 2
 	collectorPortOffset = 4
+	echoPortOffset      = 5
 )
 
 const (
@@ -43,7 +44,7 @@ type machine struct {
 	basePort, rackCount, splitWorkflowCount           int
 	// These counts are for each node.
 	partitionCount, shipmentCount, workflowCount, rate int
-	rampRates                                          []int
+	rampRates, echoRates                               []int
 	warmup, steadyDuration, phaseTimeout               time.Duration
 
 	output io.Writer
@@ -83,16 +84,17 @@ func newMachineCommand() *cobra.Command {
 	}
 	flags.StringVar(&m.upgradeBinary, "upgrade-keelson", "", "executable of the nodes after the phase upgrade (default: --keelson)")
 	flags.StringVarP(&m.outputDirectory, "output-dir", "o", "results", "directory for the servers' logs and the reports")
-	flags.StringSliceVar(&m.phaseNames, "phases", []string{"ramp", "steady", "rack-loss", "leader-loss", "upgrade", "split", "repair"},
+	flags.StringSliceVar(&m.phaseNames, "phases", []string{"echo", "ramp", "steady", "rack-loss", "leader-loss", "upgrade", "split", "repair"},
 		"phases that follow the preload, in their order")
 	flags.StringArrayVar(&m.nodeFlags, "node-flag", nil, "further argument of each node (repeatable)")
-	flags.IntVar(&m.basePort, "base-port", 7400, "first of five ports")
+	flags.IntVar(&m.basePort, "base-port", 7400, "first of six ports")
 	flags.IntVar(&m.rackCount, "racks", 25, "racks")
 	flags.IntVar(&m.partitionCount, "partitions-per-node", 100, "60% of the partitions have 3 replicas and the load, 20% have 4, and 20% have 5")
 	flags.IntVar(&m.shipmentCount, "shipments-per-node", 160_000, "preloaded shipments; 75,000 occupy 1 GB")
 	flags.IntVar(&m.workflowCount, "workflows-per-node", 5000, "preloaded workflows")
-	flags.IntVar(&m.rate, "rate-per-node", 1400, "operations/s; workflow steps add 1%")
+	flags.IntVar(&m.rate, "rate-per-node", 1400, "operations/s, unless the phase ramp holds only a lower rate; workflow steps add 1%")
 	flags.IntSliceVar(&m.rampRates, "ramp-rates", []int{400, 700, 1000, 1400, 1750, 2200}, "operations/s for each node in the phase ramp")
+	flags.IntSliceVar(&m.echoRates, "echo-rates", []int{1400, 2800}, "calls/s for each node in the phase echo")
 	flags.IntVar(&m.splitWorkflowCount, "split-workflows", 30_000, "workflows that both sides start during the phase split")
 	flags.DurationVar(&m.warmup, "warmup", 10*time.Second, "load before each phase")
 	flags.DurationVar(&m.steadyDuration, "steady-duration", 5*time.Minute, "length of the phase steady")
@@ -113,7 +115,7 @@ func (m *machine) validateFlags() error {
 		return fmt.Errorf("--host %q is in none of --nodes, --managers and --collector", m.host)
 	case m.rackCount < max(minRackCount, len(m.managerHosts)+1) || m.rackCount > len(m.nodeHosts):
 		return fmt.Errorf("--racks %d must exceed the number of --managers, and be from %d to the number of --nodes", m.rackCount, minRackCount)
-	case min(m.partitionCount, m.shipmentCount, m.workflowCount, m.rate, m.splitWorkflowCount, len(m.rampRates)) < 1:
+	case min(m.partitionCount, m.shipmentCount, m.workflowCount, m.rate, m.splitWorkflowCount, len(m.rampRates), len(m.echoRates)) < 1:
 		return errors.New("the counts and rates must be positive")
 	}
 	return nil
@@ -153,6 +155,12 @@ func (m *machine) newServer(role string, portOffset int, flags ...string) *devcl
 	}, flags...)}
 }
 
+func (m *machine) newUsageSampler() *usageSampler {
+	return &usageSampler{
+		host: m.host, node: m.node, metricsAddress: m.formatAddresses(nodePortOffset+1, m.host)[0], dataDirectory: filepath.Join(m.directory, "node"),
+	}
+}
+
 func (m *machine) configureServers() (servers []*devcluster.Process) {
 	if slices.Contains(m.managerHosts, m.host) {
 		m.manager = m.newServer("manager", managerPortOffset, "--partitions", "0")
@@ -182,6 +190,12 @@ func (m *machine) runPhases(ctx context.Context) (err error) {
 		}
 		defer server.Kill()
 	}
+	listener, err := net.Listen("tcp", m.formatAddresses(echoPortOffset, m.host)[0])
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	go serveEcho(listener)
 	if m.client, err = client.New(m.listEndpoints()); err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ const (
 // release is the item that the collector stores when the machines may pass a barrier.
 type release struct {
 	Start time.Time
+	// Rate is the load of a node, in operations/s.
+	Rate int
 	// Leader is the host of the manager leader.
 	Leader string
 	// FurtherVictim is the node that fails during a repair. If it shares a quorum with the lost rack, it returns.

@@ -11,7 +11,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
-	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 // Times since the start of a phase.
@@ -137,13 +136,7 @@ func (m *machine) repairVictims(ctx context.Context, r release) error {
 	wait.SleepUntil(ctx, r.Start.Add(furtherLossTime+2*removalDelay))
 	// The monitor must also sample the end of the repair.
 	defer wait.Sleep(ctx, time.Second)
-	return retryUntilSuccess(ctx, m.phaseTimeout, func(ctx context.Context) error {
-		status, err := m.client.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
-		if count := status.GetPartitionsUnderReplicated(); count > 0 {
-			return fmt.Errorf("%d partitions are under-replicated", count)
-		}
-		return err
-	})
+	return retryUntilSuccess(ctx, m.phaseTimeout, m.checkRedundancy)
 }
 
 func (m *machine) evaluateRepair(report *Report) error {

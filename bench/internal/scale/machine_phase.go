@@ -16,8 +16,14 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// phaseGapTimeout bounds the wait for the uploads after a phase, and that for a stable cluster before the next.
-const phaseGapTimeout = 3 * time.Minute
+const (
+	// uploadTimeout bounds the wait for the generators' records after a phase.
+	uploadTimeout     = 3 * time.Minute
+	redundancyTimeout = 20 * time.Second
+	rampWindow        = 15 * time.Second
+	// maxHeldP99 is the highest p99 of a rate that the machines carry.
+	maxHeldP99 = loadgen.Milliseconds(1000)
+)
 
 // machinePhase is a load on all machines. Each function may be nil, and gets a release whose Start is that of the
 // measurement.
@@ -25,6 +31,8 @@ type machinePhase struct {
 	duration, window time.Duration
 	// rates, if set, replace --rate-per-node for one window each.
 	rates []int
+	// isEcho replaces the calls to the cluster by those of an echoClient.
+	isEcho bool
 	// prepare runs on the collector before the release.
 	prepare func(context.Context, *release) error
 	// listFaults returns values of --fault.
@@ -40,9 +48,9 @@ type machinePhase struct {
 
 var machinePhases = map[string]func(*machine) machinePhase{
 	"ramp": func(m *machine) machinePhase {
-		const window = 15 * time.Second
-		return machinePhase{duration: time.Duration(len(m.rampRates)) * window, window: window, rates: m.rampRates}
+		return machinePhase{duration: time.Duration(len(m.rampRates)) * rampWindow, window: rampWindow, rates: m.rampRates, evaluate: m.limitRate}
 	},
+	"echo": (*machine).planEcho,
 	"steady": func(m *machine) machinePhase {
 		return machinePhase{duration: m.steadyDuration, window: min(m.steadyDuration, 30*time.Second), evaluate: requireNoErrors}
 	},
@@ -51,6 +59,34 @@ var machinePhases = map[string]func(*machine) machinePhase{
 	"upgrade":     (*machine).planUpgrade,
 	"split":       (*machine).planSplit,
 	"repair":      (*machine).planRepair,
+}
+
+// limitRate lowers the rate of the later phases to the highest of the ramp that the machines have carried, or to its first.
+func (m *machine) limitRate(report *Report) error {
+	heldRate := m.rampRates[0]
+	for index, rate := range m.rampRates {
+		if begin := time.Duration(index) * rampWindow; report.Result.SummarizeRange(begin, begin+rampWindow).P99 <= maxHeldP99 {
+			heldRate = max(heldRate, rate)
+		}
+	}
+	m.rate = min(m.rate, heldRate)
+	return nil
+}
+
+// waitForRedundancy continues after redundancyTimeout. It does not wait for load balancing, which always moves some
+// primaries among many unequal machines.
+func (m *machine) waitForRedundancy(ctx context.Context) {
+	if err := retryUntilSuccess(ctx, redundancyTimeout, m.checkRedundancy); err != nil {
+		logProgress("continuing although %v", err)
+	}
+}
+
+func (m *machine) checkRedundancy(ctx context.Context) error {
+	status, err := m.client.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+	if status.GetPartitionsUnderReplicated() > 0 || status.GetPartitionsWithoutPrimary() > 0 {
+		return fmt.Errorf("%d partitions are under-replicated, and %d have no primary", status.PartitionsUnderReplicated, status.PartitionsWithoutPrimary)
+	}
+	return err
 }
 
 func requireNoErrors(report *Report) error {
@@ -62,11 +98,8 @@ func requireNoErrors(report *Report) error {
 
 func (m *machine) runPhase(ctx context.Context, name string, phase machinePhase) error {
 	released, err := m.passBarrier(ctx, name, time.Minute, func(ctx context.Context, r *release) error {
-		bounded, cancel := context.WithTimeout(ctx, phaseGapTimeout)
-		defer cancel()
-		if err := waitUntilStable(bounded, m.client.GetAdmin()); err != nil {
-			logProgress("continuing although %v", err)
-		}
+		m.waitForRedundancy(ctx)
+		r.Rate = m.rate
 		return retryUntilSuccess(ctx, readyTimeout, func(ctx context.Context) error {
 			address, err := findLeaderAddress(ctx, m.client.GetAdmin())
 			r.Leader, _, _ = net.SplitHostPort(address) // The manager has validated the address.
@@ -79,7 +112,7 @@ func (m *machine) runPhase(ctx context.Context, name string, phase machinePhase)
 	if err != nil {
 		return err
 	}
-	released.Start = released.Start.Add(m.warmup)
+	m.rate, released.Start = released.Rate, released.Start.Add(m.warmup)
 	if m.epoch.IsZero() {
 		m.epoch = released.Start
 	}
@@ -101,6 +134,11 @@ func (m *machine) runPhase(ctx context.Context, name string, phase machinePhase)
 	}
 	if m.node != nil {
 		g := m.newGenerator(phase, released, faults)
+		if phase.isEcho {
+			echo := newEchoClient(m.formatAddresses(echoPortOffset, m.nodeHosts...))
+			defer echo.closeConnections()
+			g.workload, g.stepRate, g.historyRate, g.verifiesWrites = echo.newWorkload(), 0, 0, false
+		}
 		context.AfterFunc(running, func() { g.plan.Stop.Store(true) })
 		group.Go(func() error { return g.runAndUpload(ctx) })
 	}
@@ -124,7 +162,7 @@ func (m *machine) newGenerator(phase machinePhase, released release, faults []st
 	g := &generator{
 		dataSet: m.newDataSet(), faultTexts: faults, collectorAddress: m.formatAddresses(collectorPortOffset, m.collectorHost)[0],
 		stepRate: float64(m.rate) / 100, historyKeyCount: 2, historyRate: 10, verifiesWrites: true, finalTimeout: time.Minute,
-		host: m.host, dataDirectory: filepath.Join(m.directory, "node"),
+		client: m.client, usage: m.newUsageSampler(),
 	}
 	g.plan.Epoch = m.epoch
 	g.plan.Options = loadgen.Options{Rate: float64(m.rate), Start: released.Start, Warmup: m.warmup, Duration: phase.duration, Stop: &atomic.Bool{}}
@@ -141,9 +179,9 @@ func (m *machine) newGenerator(phase machinePhase, released release, faults []st
 func (m *machine) collectPhase(ctx context.Context, phase machinePhase, c *collector) error {
 	c.cluster, c.generatorCount = loadgen.Cluster{Endpoints: m.listEndpoints()}, len(m.nodeHosts)-len(m.lostHosts)
 	c.listenAddress, c.outputDirectory = m.formatAddresses(collectorPortOffset, m.host)[0], filepath.Join(m.outputDirectory, c.title)
-	c.duration, c.reportWindow, c.uploadTimeout = phase.duration, phase.window, phaseGapTimeout
+	c.duration, c.reportWindow, c.uploadTimeout = phase.duration, phase.window, uploadTimeout
 	c.managerAddresses = m.formatAddresses(managerPortOffset+1, m.managerHosts...)
-	fmt.Fprintf(m.output, "\n== %s, from %s\n", c.title, c.start.Format(time.RFC3339Nano))
+	fmt.Fprintf(m.output, "\n== %s, --rate-per-node %d, from %s\n", c.title, m.rate, c.start.Format(time.RFC3339Nano))
 	err := c.collectRun(ctx, m.output)
 	if phase.evaluate != nil && c.report != nil && c.report.Result != nil {
 		err = errors.Join(err, phase.evaluate(c.report))

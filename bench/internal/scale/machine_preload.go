@@ -2,13 +2,17 @@ package scale
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -45,7 +49,8 @@ func (m *machine) prepareData(ctx context.Context) error {
 			return fmt.Errorf("create the cluster: %w", err)
 		}
 	}
-	if _, err := m.passBarrier(ctx, "preload", readyTimeout, m.assignPartitions); err != nil {
+	released, err := m.passBarrier(ctx, "preload", readyTimeout, m.assignPartitions)
+	if err != nil {
 		return err
 	}
 	data := m.newDataSet()
@@ -54,14 +59,44 @@ func (m *machine) prepareData(ctx context.Context) error {
 		go func() { logProgress("the ledger worker has ended: %v", m.ledger.runWorker(ctx, m.listEndpoints())) }()
 	}
 	if m.node != nil && data.checkPreload(ctx, m.client) != nil {
-		if err := m.preloadPartitions(ctx, data); err != nil {
+		if err := m.measurePreload(ctx, data, released.Start); err != nil {
 			logProgress("the preload has failed: %v", err)
 		}
 	}
-	if _, err := m.passBarrier(ctx, "preloaded", m.phaseTimeout, nil); err != nil {
-		return err
+	_, err = m.passBarrier(ctx, "preloaded", m.phaseTimeout, func(ctx context.Context, _ *release) error {
+		return errors.Join(data.checkPreload(ctx, m.client), m.reportPreload(ctx))
+	})
+	return err
+}
+
+// measurePreload preloads from start on, and stores this machine's MachineLoad. It repeats a failed preload once.
+func (m *machine) measurePreload(ctx context.Context, data dataSet, start time.Time) error {
+	wait.SleepUntil(ctx, start)
+	load, err := m.newUsageSampler().measureDuring(ctx, start, func() error {
+		if err := m.preloadPartitions(ctx, data); err != nil {
+			logProgress("repeating the preload after: %v", err)
+			return m.preloadPartitions(ctx, data)
+		}
+		return nil
+	})
+	load.FinishSeconds = time.Since(start).Seconds()
+	return errors.Join(err, m.storeValue(ctx, "preload/loads", m.host, load))
+}
+
+func (m *machine) reportPreload(ctx context.Context) error {
+	var loads []MachineLoad
+	for item, err := range m.client.ScanAll(ctx, m.formatRunKey("preload/loads"), client.ScanOptions{}) {
+		var load MachineLoad
+		if err == nil {
+			err = json.Unmarshal(item.Value, &load)
+		}
+		if err != nil {
+			return fmt.Errorf("read the measurements of the preload: %w", err)
+		}
+		loads = append(loads, load)
 	}
-	return data.checkPreload(ctx, m.client)
+	fmt.Fprintln(m.output, "\n== preload")
+	return writeMachineLoads(m.output, loads)
 }
 
 func (m *machine) createTables(ctx context.Context) error {
@@ -84,9 +119,7 @@ func (m *machine) createTables(ctx context.Context) error {
 // assignPartitions stores for each node the indexes of its primaries. One view of the layout keeps the shares disjoint
 // and complete, even if a primary moves.
 func (m *machine) assignPartitions(ctx context.Context, _ *release) error {
-	if err := waitUntilStable(ctx, m.client.GetAdmin()); err != nil {
-		return err
-	}
+	m.waitForRedundancy(ctx)
 	var layout client.Layout
 	err := retryUntilSuccess(ctx, readyTimeout, func(ctx context.Context) (err error) {
 		layout, err = m.client.GetLayout(ctx)
@@ -99,10 +132,15 @@ func (m *machine) assignPartitions(ctx context.Context, _ *release) error {
 	for index, route := range layout.Routes {
 		indexes[route.Primary] = append(indexes[route.Primary], index)
 	}
-	for index := 0; index < len(m.nodeHosts) && err == nil; index++ {
-		err = m.storeValue(ctx, "partitions/"+m.nodeHosts[index], "", indexes[m.nodeHosts[index]])
+	if err != nil {
+		return err
 	}
-	return err
+	var group errgroup.Group
+	group.SetLimit(machinePreloadConcurrency)
+	for _, host := range m.nodeHosts {
+		group.Go(func() error { return m.storeValue(ctx, "partitions/"+host, "", indexes[host]) })
+	}
+	return group.Wait()
 }
 
 // preloadPartitions writes the keys whose primary is on this machine, so that only their replication uses the network.

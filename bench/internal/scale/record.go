@@ -67,6 +67,8 @@ type recordMerger struct {
 	expectedCount int
 	// complete is closed when expectedCount records have arrived.
 	complete chan struct{}
+	// lateSignal gets an element for each record that is among the last 2%.
+	lateSignal chan struct{}
 
 	mutex            sync.Mutex
 	result           *loadgen.Result
@@ -81,7 +83,8 @@ type recordMerger struct {
 }
 
 func newRecordMerger(expectedCount, faultCount int) *recordMerger {
-	m := &recordMerger{expectedCount: expectedCount, complete: make(chan struct{}), affected: make([]AffectedCalls, faultCount)}
+	m := &recordMerger{expectedCount: expectedCount, affected: make([]AffectedCalls, faultCount)}
+	m.complete, m.lateSignal = make(chan struct{}), make(chan struct{}, expectedCount)
 	if expectedCount == 0 {
 		close(m.complete)
 	}
@@ -138,6 +141,26 @@ func (m *recordMerger) mergeRecord(body []byte) error {
 	}
 	if m.recordCount++; m.recordCount == m.expectedCount {
 		close(m.complete)
+	} else if m.recordCount < m.expectedCount && 100*m.recordCount >= 98*m.expectedCount {
+		m.lateSignal <- struct{}{}
 	}
 	return nil
+}
+
+// waitForRecords returns when all records have arrived, after timeout, or when the last few seem to be of lost machines.
+func (m *recordMerger) waitForRecords(ctx context.Context, timeout time.Duration) error {
+	const lateRecordTimeout = 30 * time.Second
+	var lateTimeout <-chan time.Time
+	for expired := time.After(timeout); ; {
+		select {
+		case <-m.lateSignal:
+			lateTimeout = time.After(lateRecordTimeout)
+			continue
+		case <-m.complete:
+		case <-lateTimeout:
+		case <-expired:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
 }

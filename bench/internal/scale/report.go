@@ -148,7 +148,6 @@ func (r *Report) writeText(output io.Writer, window time.Duration) error {
 		for _, class := range r.Result.ListClasses() {
 			fmt.Fprintln(table, formatLatency(r.Result, class, 0, r.Duration, window))
 		}
-		writeMachineLoads(table, r.Machines, summary.SuccessCount)
 		for _, message := range r.Result.Errors[:min(len(r.Result.Errors), 3)] {
 			fmt.Fprintf(table, "error: %q\n", message)
 		}
@@ -164,7 +163,7 @@ func (r *Report) writeText(output io.Writer, window time.Duration) error {
 		}
 	}
 	fmt.Fprintln(table, r.Check)
-	return table.Flush()
+	return errors.Join(table.Flush(), writeMachineLoads(output, r.Machines))
 }
 
 // writeWindow writes one row. Its counts are the highest in the window, and its CPU is that of the busiest manager.
