@@ -91,7 +91,7 @@ func (c *echoClient) callRandomServer(ctx context.Context) (err error) {
 func (c *echoClient) closeConnections() {
 	for _, connections := range c.idleConnections {
 		for len(connections) > 0 {
-			(<-connections).Close()
+			_ = (<-connections).Close() // The connection has no data in transit.
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +11,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
+
+const drainPollInterval = 500 * time.Millisecond
 
 // planUpgrade runs "keelson node upgrade" with a restart command that does nothing. Each machine restarts its node when
 // that is drained, so the run needs no remote shell.
@@ -41,7 +42,7 @@ func (m *machine) restartWhenDrained(ctx context.Context, _ release) error {
 		return nil
 	}
 	for !m.isDrained(ctx) {
-		if !wait.Sleep(ctx, markerPollInterval) {
+		if !wait.Sleep(ctx, drainPollInterval) {
 			return fmt.Errorf("the upgrade has not drained %s", m.host)
 		}
 	}
@@ -60,6 +61,6 @@ func (m *machine) isDrained(ctx context.Context) bool {
 	if !bytes.Contains(page, []byte("\nkeelson_primaries 0\n")) {
 		return false
 	}
-	response, _ := m.client.GetAdmin().ListNodes(ctx, &keelsonv1.ListNodesRequest{})
-	return slices.ContainsFunc(response.GetNodes(), func(node *keelsonv1.NodeInfo) bool { return node.Name == m.host && node.Draining })
+	response, _ := m.client.GetAdmin().DrainNode(ctx, &keelsonv1.DrainNodeRequest{Node: m.host, KeepReplicas: true, PollOnly: true})
+	return response.GetComplete()
 }
