@@ -13,6 +13,7 @@ type thread struct {
 	resume  func() (delay time.Duration, isSuspended bool)
 	suspend func(delay time.Duration) (isResumed bool)
 	stop    func()
+	body    func()
 	onEnd   func()
 	// isInMaintenance is true while the thread runs the engine's maintenance, so that its writes to runs are a merge's.
 	isInMaintenance bool
@@ -23,44 +24,65 @@ type threadSet struct {
 	threads []*thread
 	// runningThread is nil outside a thread.
 	runningThread *thread
+	// idleThread, which may be nil, has ended. Its reuse saves the growth of a new stack.
+	idleThread *thread
 }
 
 // threadStop is the panic value that unwinds a suspended thread.
 type threadStop struct{}
 
+// hasEnded is the delay with which a coroutine reports the end of its body.
+const hasEnded time.Duration = -1
+
 // startThread runs body until it ends or calls suspendThread. onEnd follows its end, outside the thread.
 func (n *node) startThread(body, onEnd func()) {
-	started := &thread{onEnd: onEnd}
-	started.resume, started.stop = iter.Pull(func(suspend func(time.Duration) bool) {
-		defer func() {
-			switch cause := recover().(type) {
-			case nil, threadStop:
-			case violation, processExit:
-				panic(cause)
-			default:
-				panic(fmt.Sprintf("%v\n%s", cause, debug.Stack()))
-			}
-		}()
-		started.suspend = suspend
-		body()
-	})
+	started := n.idleThread
+	if n.idleThread = nil; started == nil {
+		started = &thread{}
+		started.resume, started.stop = iter.Pull(started.runBodies)
+	}
+	started.body, started.onEnd = body, onEnd
 	n.threads = append(n.threads, started)
 	n.resumeThread(started)
+}
+
+func (t *thread) runBodies(suspend func(time.Duration) bool) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil, threadStop:
+		case violation, processExit:
+			panic(cause)
+		default:
+			panic(fmt.Sprintf("%v\n%s", cause, debug.Stack()))
+		}
+	}()
+	t.suspend = suspend
+	for t.body(); suspend(hasEnded); {
+		t.body()
+	}
 }
 
 func (n *node) resumeThread(resumed *thread) {
 	n.runningThread = resumed
 	n.data.files.Full = n.device.drawAllocationFailure()
-	delay, isSuspended := resumed.resume()
+	delay, _ := resumed.resume()
 	n.data.files.Full = false
 	n.data.isLossOutdated = true
 	n.runningThread = nil
-	if isSuspended {
+	if delay != hasEnded {
 		n.device.runAfterIO(delay/2+1, func() { n.resumeThread(resumed) })
 		return
 	}
 	n.threads = slices.DeleteFunc(n.threads, func(listed *thread) bool { return listed == resumed })
+	n.stopIdleThread()
+	n.idleThread = resumed
 	resumed.onEnd()
+}
+
+func (s *threadSet) stopIdleThread() {
+	if s.idleThread != nil {
+		s.idleThread.stop()
+	}
 }
 
 // suspendThread lets other events run for up to delay. Outside a thread it returns at once.
@@ -77,5 +99,6 @@ func (s *threadSet) stopThreads() {
 			stopped.stop()
 		}
 	}
+	s.stopIdleThread()
 	*s = threadSet{}
 }

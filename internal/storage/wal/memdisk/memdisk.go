@@ -184,12 +184,13 @@ type file struct {
 	data        []byte
 	durableSize int
 	// unsyncedWrites is an undo log. undoData holds the bytes that its writes replaced, in the same order.
-	unsyncedWrites    []byteRange
+	unsyncedWrites    []unsyncedWrite
 	undoData          []byte
 	unreadableSectors []int
 }
 
-type byteRange struct{ offset, length int }
+// unsyncedWrite has replaced savedLength bytes. The rest of it has extended the file.
+type unsyncedWrite struct{ offset, length, savedLength int }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	if f.disk.failingReadCount > 0 {
@@ -212,18 +213,21 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	if err := f.disk.beginOperation(); err != nil {
 		return 0, err
 	}
-	if err := f.Allocate(offset + int64(len(data))); err != nil {
-		return 0, err
+	if f.disk.Full && int(offset)+len(data) > len(f.data) {
+		return 0, syscall.ENOSPC
 	}
+	f.growTo(int(offset))
 	f.saveUndo(int(offset), len(data))
+	f.growTo(int(offset) + len(data))
 	return copy(f.data[offset:], data), nil
 }
 
 func (f *file) WriteCached(data []byte, offset int64) (int, error) { return f.WriteAt(data, offset) }
 
 func (f *file) saveUndo(offset, length int) {
-	f.unsyncedWrites = append(f.unsyncedWrites, byteRange{offset, length})
-	f.undoData = append(f.undoData, f.data[offset:offset+length]...)
+	saved := f.data[offset:min(offset+length, len(f.data))]
+	f.unsyncedWrites = append(f.unsyncedWrites, unsyncedWrite{offset, length, len(saved)})
+	f.undoData = append(f.undoData, saved...)
 }
 
 func (f *file) Allocate(size int64) error {
@@ -269,15 +273,15 @@ func (f *file) losePower(random *rand.Rand) {
 	lossPercent := [...]int{0, 10, 50, 100}[random.IntN(4)]
 	undoData := f.undoData
 	for _, write := range slices.Backward(f.unsyncedWrites) {
-		previous := undoData[len(undoData)-write.length:]
-		undoData = undoData[:len(undoData)-write.length]
+		previous := undoData[len(undoData)-write.savedLength:]
+		undoData = undoData[:len(undoData)-write.savedLength]
 		f.growTo(write.offset + write.length)
 		for offset := 0; offset < write.length; offset += sectorSize {
 			if random.IntN(100) >= lossPercent {
 				continue
 			}
 			sector := f.data[write.offset+offset : write.offset+min(offset+sectorSize, write.length)]
-			copy(sector, previous[offset:])
+			clear(sector[copy(sector, previous[min(offset, len(previous)):]):])
 			if random.IntN(16) == 0 && !f.disk.HasAtomicSectors {
 				for index := range sector {
 					sector[index] = byte(random.Uint32())

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/testing/sim"
 )
 
@@ -23,6 +24,7 @@ type options struct {
 	firstSeed, seedCount                  uint64
 	selection                             sim.Selection
 	maxViolations                         int
+	maxDuration                           time.Duration
 	printsTrace, printsPaths, checkReplay bool
 }
 
@@ -31,6 +33,7 @@ func main() {
 	flag.Uint64Var(&o.firstSeed, "seed", 0, "first seed")
 	flag.Uint64Var(&o.seedCount, "count", 1000, "number of seeds")
 	flag.IntVar(&o.maxViolations, "max-violations", 10, "stop after this many violations")
+	flag.DurationVar(&o.maxDuration, "duration", 0, "start no seed after this time, unless it is 0")
 	flag.BoolVar(&o.printsTrace, "trace", false, "run only the first seed and print each of its events")
 	flag.BoolVar(&o.printsPaths, "paths", false, "print the count of each fault and protocol path")
 	flag.BoolVar(&o.checkReplay, "check-replay", false, "run each seed twice and compare all messages")
@@ -48,17 +51,26 @@ func main() {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}
-	// The live heap is small, so the default setting would collect continuously.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+2) << 27)
+	ballast := configureHeap()
 	run := runSeeds
 	if o.printsTrace {
 		run = traceSeed
 	}
-	if err := run(o); err != nil {
+	err := run(o)
+	runtime.KeepAlive(ballast)
+	if err != nil {
 		fmt.Println(err)
 		os.Exit(1)
 	}
+}
+
+// configureHeap gives the heap huge pages, and returns a ballast. The live heap is small, so the collector would otherwise
+// run continuously, and a tight memory limit would return pages to the kernel after each cycle.
+func configureHeap() (ballast []byte) {
+	ballastBytes := int64(runtime.GOMAXPROCS(0)) * 96 << 20
+	tuning.ConfigureHeap(tuning.MemoryBudget{TotalBytes: 8 * ballastBytes})
+	debug.SetGCPercent(100)
+	return make([]byte, ballastBytes)
 }
 
 func traceSeed(o options) error {
@@ -103,7 +115,7 @@ func runSeeds(o options) error {
 				}
 				mutex.Lock()
 				total.addResult(result)
-				if total.violationCount >= o.maxViolations {
+				if total.violationCount >= o.maxViolations || o.maxDuration > 0 && time.Since(start) > o.maxDuration {
 					nextOffset.Store(o.seedCount)
 				}
 				mutex.Unlock()
