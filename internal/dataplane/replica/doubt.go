@@ -244,6 +244,8 @@ func (f *follower) answerDoubt(request *wire.PeerMessage) {
 		f.doubtToken = request.DoubtToken
 		f.doubtIndex = log.GetLastIndex()
 		f.isInDoubt = true
+		// The acknowledgement that ends the doubt can be lost, and an idle primary has no other reason to probe.
+		p.replica.scheduleMaintenance()
 	}
 	f.next = max(f.next, log.GetBaseIndex()+1)
 	answer := f.makeAppend()
