@@ -379,3 +379,27 @@ func TestFailoverSkipsTwoLogsThatCannotBeFetched(t *testing.T) {
 	c.runUntil(25*time.Second, "the partition has a primary", func() bool { return c.getStatus().PartitionsWithoutPrimary == 0 })
 	c.requireWrite(0)
 }
+
+func TestProblemNamesDoubtedVoterWhoseStoreWasReplaced(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	voters := c.listVoters(0)
+	holder, doubted := voters[0], voters[1]
+	c.rebootWithLeader(holder, doubted)
+	c.runFor(4 * time.Second)
+	c.killNodes(doubted)
+	c.wipeNode(doubted)
+	c.startNodes(doubted)
+	c.runFor(time.Second)
+	// The holder restores the quorum, but has not answered the SEAL yet.
+	c.startNodes(holder)
+	for !holder.heartbeat.Active {
+		c.runStep()
+	}
+	c.sendHeartbeat(holder)
+	holder.isMuted = true
+	described := &keelsonv1.DescribePartitionResponse{}
+	c.invokeMethod("DescribePartition", &keelsonv1.DescribePartitionRequest{}, described)
+	if !strings.Contains(described.Problem, "directory of "+doubted.heartbeat.Name) {
+		t.Errorf("the problem is %q, expected the name %s", described.Problem, doubted.heartbeat.Name)
+	}
+}

@@ -121,7 +121,8 @@ func (se *Selector) ExplainDoubt(p *view.Partition) (problem, remedy string) {
 	a := p.Task.Attempt
 	var doubted []state.Member
 	for _, answer := range a.Answers {
-		if answer.Response.GetSuspected() || answer.Response.GetInDoubt() && !a.IsWaitUnbounded {
+		isReplaced := !se.nodes.GetNode(answer.Node).HoldsStore(answer.Store)
+		if answer.Response.GetSuspected() || answer.Response.GetInDoubt() && (!a.IsWaitUnbounded || isReplaced) {
 			doubted = append(doubted, answer.Member)
 		}
 	}
