@@ -58,6 +58,7 @@ type expectedChange struct {
 	subscribedKey
 	subscriptionID uint64
 	entryID
+	commitTime time.Duration
 	// content is a result of describeMutation for each mutation, or purgeContent.
 	content               string
 	isDelivered, isPurged bool
@@ -151,7 +152,7 @@ func (o *feedOracle) observeCommit(event commitEvent) {
 		for _, earlier := range o.changesByKey[key] {
 			earlier.isPurged = earlier.isPurged || content == purgeContent
 		}
-		added := &expectedChange{subscribedKey: key, subscriptionID: subscription.Id, entryID: event.entryID, content: content}
+		added := &expectedChange{subscribedKey: key, subscriptionID: subscription.Id, entryID: event.entryID, commitTime: w.now, content: content}
 		o.changes, o.changesByKey[key] = append(o.changes, added), append(o.changesByKey[key], added)
 	}
 }
@@ -191,7 +192,9 @@ func (o *feedOracle) checkChange(key subscribedKey, change *keelsonv1.Change) {
 	delivered := entryID{id.ConfigurationNumber(change.ConfigurationNumber), id.Index(change.Version & (1<<partition.VersionIndexBits - 1))}
 	index := slices.IndexFunc(changes, func(expected *expectedChange) bool { return expected.entryID == delivered })
 	if index < 0 || changes[index].content != describeChange(change) {
-		o.reportUnlessForked(key, "feed: %+v received the change {%v}, which no committed entry has", key, change)
+		// The oracle sees no commit of a primary that a fork has abandoned.
+		isAbandoned := o.hasFork(key, func(forks *forkHistory) bool { return delivered.number < forks.firstNumber || w.now <= forks.staleTime })
+		o.reportUnlessWaived(isAbandoned, "feed: %+v received the change {%v}, which no committed entry has", key, change)
 		return
 	}
 	found := changes[index]
@@ -203,24 +206,30 @@ func (o *feedOracle) checkChange(key subscribedKey, change *keelsonv1.Change) {
 	found.isDelivered = true
 	for _, earlier := range changes[:index] {
 		if earlier.subscriptionID == found.subscriptionID && !earlier.isDelivered && !earlier.isPurged {
-			o.reportUnlessForked(key, "feed: %+v received the change %v before the change %v", key, delivered, earlier.entryID)
+			o.reportUnlessWaived(o.mayBeLost(earlier), "feed: %+v received the change %v before the change %v", key, delivered, earlier.entryID)
 		}
 	}
 }
 
-// isForked reports whether the key's partition has had two histories, through a forced recovery or an undetectable rollback.
-func (o *feedOracle) isForked(key subscribedKey) bool {
+// hasFork reports whether the key's partition has had two histories, through a forced recovery or an undetectable rollback,
+// that satisfy isMatch.
+func (o *feedOracle) hasFork(key subscribedKey, isMatch func(*forkHistory) bool) bool {
 	return slices.ContainsFunc(o.world.oracle.allPartitions, func(record *partitionRecord) bool {
-		return record.forks.firstNumber != 0 && o.holdsKey(record, key)
+		return record.forks.firstNumber != 0 && isMatch(&record.forks) && o.holdsKey(record, key)
 	})
+}
+
+// mayBeLost reports whether change was committed before the end of an abandoned history.
+func (o *feedOracle) mayBeLost(change *expectedChange) bool {
+	return o.hasFork(change.subscribedKey, func(forks *forkHistory) bool { return change.commitTime <= forks.staleTime })
 }
 
 func (o *feedOracle) holdsKey(record *partitionRecord, key subscribedKey) bool {
 	return o.world.findKeyRange(record.id).Contains(keys.AppendKeyPrefix(nil, record.id.GetTable(), key.partitionKey, keys.KindItem))
 }
 
-func (o *feedOracle) reportUnlessForked(key subscribedKey, format string, arguments ...any) {
-	if o.isForked(key) {
+func (o *feedOracle) reportUnlessWaived(isWaived bool, format string, arguments ...any) {
+	if isWaived {
 		o.world.counters["path: feed check waived after a fork"]++
 	} else {
 		o.world.reportViolation(format, arguments...)
@@ -230,7 +239,7 @@ func (o *feedOracle) reportUnlessForked(key subscribedKey, format string, argume
 // isSettled reports whether the consumer has received change, or need not.
 func (o *feedOracle) isSettled(change *expectedChange) bool {
 	w := o.world
-	if change.isDelivered || change.isPurged || o.isForked(change.subscribedKey) || w.historyOracle.isKeyUnrecoverable(change.partitionKey) {
+	if change.isDelivered || change.isPurged || o.mayBeLost(change) || w.historyOracle.isKeyUnrecoverable(change.partitionKey) {
 		return true
 	}
 	record := w.oracle.getPartition(w.findPartition(change.partitionKey))

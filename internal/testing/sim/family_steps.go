@@ -7,6 +7,9 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/workflowcore"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -16,14 +19,49 @@ import (
 // fault shortens the retention, so that records expire during the run.
 var _ = registerFamily(family{name: "steps", setUp: setUpSteps, faults: []fault{{"history retention shortened", 1, shortenHistory}}})
 
-const shortHistoryRetention = time.Second
+const (
+	shortHistoryRetention   = time.Second
+	defaultHistoryRetention = 7 * 24 * time.Hour
+)
 
 type stepOracle struct {
 	// shorteningTime is the true time of the first attempt to shorten the retention, or the zero value.
 	shorteningTime time.Time
+	// committed holds the encoded records of each workflow ID, in commit order.
+	committed map[string][][]byte
 }
 
-func setUpSteps(w *world) { w.hooks.onFinalCheck.subscribe(getState[stepOracle](w).checkHistories) }
+func setUpSteps(w *world) {
+	o := getState[stepOracle](w)
+	o.committed = map[string][][]byte{}
+	w.hooks.onCommit.subscribe(o.observeCommit)
+	w.hooks.onFinalCheck.subscribe(o.checkHistories)
+}
+
+func (o *stepOracle) observeCommit(event commitEvent) {
+	for mutation := range event.batch.IterateMutations() {
+		if mutation.Operation == partition.OperationPut && findKind(mutation.Key) == keys.KindHistory {
+			workflowID, _ := keys.FindPartitionKey(mutation.Key)
+			_, value := partition.DecodeItem(mutation.Value)
+			o.committed[workflowID] = append(o.committed[workflowID], slices.Clone(value))
+		}
+	}
+}
+
+// restoreExpiredSteps returns steps with the committed records before them that long outages have made expire.
+func (o *stepOracle) restoreExpiredSteps(w *world, workflowID string, steps []*keelsonv1.HistoryStep) []*keelsonv1.HistoryStep {
+	var expired []*keelsonv1.HistoryStep
+	for _, encoded := range o.committed[workflowID] {
+		step := &keelsonv1.HistoryStep{}
+		record.DecodeRecord(encoded, step)
+		age := time.UnixMicro(int64(w.getTrueTime())).Sub(step.Time.AsTime())
+		if age+expiryTolerance >= defaultHistoryRetention && (len(steps) == 0 || step.StepNumber < steps[0].StepNumber) {
+			w.counters["path: history expired in long outages"]++
+			expired = append(expired, step)
+		}
+	}
+	return append(expired, steps...)
+}
 
 func shortenHistory(i *injector) bool {
 	w, o := i.world, getState[stepOracle](i.world)
@@ -79,7 +117,7 @@ func (o *stepOracle) checkHistories(w *world) {
 		o.checkRecords(w, key.name, steps)
 		// A table of an earlier cluster version gets its retention later, if at all.
 		if isRecording && w.creationVersion == 0 && !getState[clockFaults](w).hasWrongClock {
-			o.checkCompleteness(w, key.name, state, steps)
+			o.checkCompleteness(w, key.name, state, o.restoreExpiredSteps(w, key.name, steps))
 		}
 	}
 }

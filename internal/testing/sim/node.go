@@ -31,6 +31,8 @@ type node struct {
 	recordedGeneration id.Generation
 	// provenGeneration is recordedGeneration at the crash that has set provenFiles.
 	provenGeneration id.Generation
+	// provenPartitions lists the replicas that the node had at that crash.
+	provenPartitions []id.Partition
 	nodeProcess
 }
 

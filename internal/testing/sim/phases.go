@@ -280,7 +280,8 @@ func (r *phaseRunner) waitForRepair() {
 		}
 		return operator.statusTime > start && r.isRepaired(status) && !w.hooks.delaysFinalReads.isAnyTrue(w)
 	}) {
-		w.reportViolation("liveness: the healed cluster is not fully replicated after %v; its status at %v was {%v}", repairTimeout, operator.statusTime, operator.status)
+		w.reportViolation("liveness: the healed cluster is not fully replicated after %v; delaysFinalReads is %v, and its status at %v was {%v}",
+			repairTimeout, w.hooks.delaysFinalReads.isAnyTrue(w), operator.statusTime, operator.status)
 	}
 }
 

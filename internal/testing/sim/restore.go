@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -89,11 +90,23 @@ func (n *node) recordProof(losesPower bool) {
 		n.provenFiles = nil
 		if log := n.device.log; n.countDoubts() == 0 && log.GetDurable() == log.GetEnd() && n.evidence.GetDoubtLevel() == 0 {
 			n.provenFiles, n.provenGeneration = n.device.files, n.recordedGeneration
+			n.provenPartitions = n.listHeldPartitions()
 		}
 	}
 	if losesPower {
 		n.provenFiles = nil
 	}
+}
+
+// listHeldPartitions returns the partitions of which n's store has a replica.
+func (n *node) listHeldPartitions() (partitions []id.Partition) {
+	for _, record := range n.world.oracle.allPartitions {
+		held := getState[deletionOracle](n.world).copies[copyKey{n.storeID, record.id}]
+		if held != nil && !held.isTombstone && !held.isRolledBack {
+			partitions = append(partitions, record.id)
+		}
+	}
+	return partitions
 }
 
 // checkDoubts requires that a crash of the process alone makes no failover wait, unless a rebuild has lost the
@@ -104,10 +117,11 @@ func (n *node) checkDoubts(responses []*wire.ReplicaResponse) {
 		return
 	}
 	for _, response := range responses {
-		// The lost manager may have created the child of its split, and the rebuilt one cannot list that replica.
+		// The lost manager may have created the child of its split, and the rebuilt one cannot list that replica. It
+		// is therefore created in doubt, but a later crash must not renew that.
 		origin := n.world.oracle.getPartition(id.Partition(response.Partition)).origin
 		isChildOfLostManager := origin != nil && id.ConfigurationNumber(origin.Number).GetGeneration() != n.generation &&
-			id.Replica(response.ReplicaId).IsInitial()
+			id.Replica(response.ReplicaId).IsInitial() && !slices.Contains(n.provenPartitions, id.Partition(response.Partition))
 		if response.InDoubt && !isChildOfLostManager {
 			n.world.reportViolation("needless doubt: the replica of partition %v on %s is in doubt after a crash of its process",
 				id.Partition(response.Partition), n.name)
