@@ -13,10 +13,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-const (
-	maxBlockerCount     = 10
-	defaultBatchPercent = 5
-)
+const maxBlockerCount = 10
 
 // NodeHandler answers the calls that list, drain, remove and upgrade nodes.
 type NodeHandler struct {
@@ -178,59 +175,6 @@ func (nh *NodeHandler) handleRemoveNode(call *Call, request *keelsonv1.RemoveNod
 	n.Record.Removed = true
 	nh.nodes.WriteNode(n)
 	call.respondWithResult(&keelsonv1.RemoveNodeResponse{})
-}
-
-// handlePlanUpgrade fills batches first-fit in rack order. Nodes of one rack rarely share a partition, so most batches
-// are a part of one rack.
-func (nh *NodeHandler) handlePlanUpgrade(call *Call, request *keelsonv1.PlanUpgradeRequest) {
-	if request.BatchPercent > 100 {
-		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "batch_percent is %d; it must be at most 100",
-			request.BatchPercent)
-		return
-	}
-	nodes := slices.DeleteFunc(slices.Clone(nh.nodes.All), func(n *view.Node) bool { return !n.IsRegistered() })
-	// One node outside the batch takes the replicas of tables with one replica.
-	sizeLimit := max(1, min(len(nodes)*int(cmp.Or(request.BatchPercent, defaultBatchPercent))/100,
-		nh.nodes.CountEligibleNodes()-1))
-	slices.SortFunc(nodes, func(a, b *view.Node) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.GetName(), b.GetName()))
-	})
-	response := &keelsonv1.PlanUpgradeResponse{}
-	batchIndexes := map[*view.Node]int{}
-	for _, n := range nodes {
-		if request.TargetVersion != "" && n.SoftwareVersion == request.TargetVersion {
-			continue
-		}
-		findBroken := func(batchIndex int) int {
-			return slices.IndexFunc(n.Partitions, func(p *view.Partition) bool {
-				if p.Table.Info.ReplicaCount == 1 {
-					return n.Condition.IsReachable && !slices.ContainsFunc(nodes,
-						func(other *view.Node) bool { return other != n && other.Eligible })
-				}
-				return n.Condition.IsReachable && !p.HasQuorum(func(m state.Member) bool {
-					index, isPlanned := batchIndexes[nh.nodes.GetNode(m.Node)]
-					return m.Node != n.ID && nh.nodes.IsComplete(p, m) && (!isPlanned || index != batchIndex)
-				})
-			})
-		}
-		if broken := findBroken(-1); broken >= 0 {
-			p := n.Partitions[broken]
-			response.Blockers = append(response.Blockers, fmt.Sprintf("partition %s needs %s for its quorum: %s.%s",
-				p.GetName(), n.GetName(), nh.nodes.DescribeVoters(p), nh.describeDrainedNodes()))
-			continue
-		}
-		index := 0
-		for index < len(response.Batches) &&
-			(len(response.Batches[index].Nodes) >= sizeLimit || findBroken(index) >= 0) {
-			index++
-		}
-		if index == len(response.Batches) {
-			response.Batches = append(response.Batches, &keelsonv1.UpgradeBatch{})
-		}
-		response.Batches[index].Nodes = append(response.Batches[index].Nodes, n.GetName())
-		batchIndexes[n] = index
-	}
-	call.respondWithResult(response)
 }
 
 // describeDrainedNodes returns a sentence, after a space, that names the nodes that only a drain keeps from taking

@@ -1,9 +1,11 @@
 package leader
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -29,7 +31,7 @@ func TestRollingRestartKeepsPrimariesNearMean(t *testing.T) {
 			c.runUntil(10*time.Second, "the drain is complete", func() bool { return c.drainNode(n, true).Complete })
 			c.restartGracefully(n)
 			c.invokeMethod("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: n.heartbeat.Name}, &keelsonv1.UndrainNodeResponse{})
-			c.runUntil(10*time.Second, "the primaries have returned", func() bool {
+			c.runUntil(time.Second, "the primaries have returned", func() bool {
 				return !c.leader.nodes.GetNode(n.getID()).AwaitsPrimaries(c.now)
 			})
 		},
@@ -47,6 +49,53 @@ func TestRollingRestartKeepsPrimariesNearMean(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNextBatchAvoidsPeersOfNodeWithoutPrimaries(t *testing.T) {
+	c := startCluster(t, 40, 10, 400, view.Options{})
+	// The crash keeps the node without primaries for BalanceDelay.
+	c.killNodes(c.nodes[0])
+	c.runUntilAvailable()
+	c.startNodes(c.nodes[0])
+	c.runFor(time.Second)
+	var peerNames, allNames []string
+	for peer := range c.leader.nodes.GetNode(c.nodes[0].getID()).IteratePeers() {
+		peerNames = append(peerNames, c.leader.nodes.GetNode(peer.ID).GetName())
+	}
+	for _, n := range c.nodes {
+		allNames = append(allNames, n.heartbeat.Name)
+	}
+	planBatch := func(pendingNames []string) *keelsonv1.UpgradeBatch {
+		var plan keelsonv1.PlanUpgradeResponse
+		c.invokeMethod("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{PendingNodes: pendingNames}, &plan)
+		testutil.RequireValue(t, "the batch count", len(plan.Batches), 1)
+		return plan.Batches[0]
+	}
+	isNear := func(name string) bool { return name == "node-0" || slices.Contains(peerNames, name) }
+	if batch := planBatch(allNames); len(batch.Nodes) != 2 || len(batch.UnsettledNodes) > 0 || slices.ContainsFunc(batch.Nodes, isNear) {
+		t.Errorf("the batch is {%v}, expected 2 settled nodes other than node-0 and %v", batch, peerNames)
+	}
+	if batch := planBatch(peerNames); !slices.Equal(batch.UnsettledNodes, batch.Nodes) {
+		t.Errorf("the batch is {%v}, expected only unsettled nodes", batch)
+	}
+}
+
+func TestFrequentFailuresDoNotStopBalancing(t *testing.T) {
+	c := startCluster(t, 80, 10, 800, view.Options{})
+	n, viewed := c.nodes[0], c.leader.nodes.GetNode(c.nodes[0].getID())
+	c.runUntil(10*time.Second, "the drain is complete", func() bool { return c.drainNode(n, true).Complete })
+	distantNodes := slices.DeleteFunc(c.listOthers(n), func(other *fakeNode) bool {
+		return slices.ContainsFunc(viewed.Partitions, func(p *view.Partition) bool { return state.ContainsNode(p.Voters, other.getID()) })
+	})
+	for index, victim := range distantNodes[:8] {
+		c.killNodes(victim)
+		c.runFor(time.Second)
+		if c.startNodes(victim); index == 0 {
+			c.invokeMethod("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: n.heartbeat.Name}, &keelsonv1.UndrainNodeResponse{})
+		}
+		c.runFor(time.Second)
+	}
+	testutil.RequireValue(t, "whether the primaries have returned", viewed.PrimaryCount >= 9, true)
 }
 
 func TestReadinessAwaitsNoDistantBalancing(t *testing.T) {

@@ -71,6 +71,8 @@ type balancer struct {
 	getLoad   func(*Node) load
 	scanCount int
 	moveLimit int
+	// isLocal is true if a node can gain only from its peers.
+	isLocal bool
 }
 
 // BalanceReplicas starts up to moveLimit moves that make the replica counts of nodes follow their weights, with at most
@@ -99,10 +101,27 @@ func (n *Node) canReceive(copyLimit int) bool {
 // none of which is 0. It returns their number. A node that is receiving replicas is not a target,
 // because its share of primaries arrives with them.
 func BalancePrimaries(nodes []*Node, mover Mover, moveLimit int, random *rand.Rand) int {
-	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).getPrimaryLoad, moveLimit: moveLimit}
+	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).getPrimaryLoad, moveLimit: moveLimit, isLocal: true}
 	return b.runPasses(random, maxPrimaryMoveCount, func(target *Node, limits bounds) bool {
-		return target.CountActiveCopies() == 0 && !target.PrimaryWeight.IsSuspected() && b.movePrimaryTo(target, limits)
+		return target.CountActiveCopies() == 0 && !target.PrimaryWeight.IsSuspected() &&
+			slices.ContainsFunc(target.peers, func(other peer) bool { return b.maySparePrimary(other.node, target, limits) }) &&
+			b.movePrimaryTo(target, limits)
 	})
+}
+
+// maySparePrimary rules out most pairs without a search. In a large cluster, the searches for nodes that are below a
+// distant one would otherwise use up maxScanCount.
+func (b *balancer) maySparePrimary(source, target *Node, limits bounds) bool {
+	if !limits.permitsMove(source.getPrimaryLoad(), target.getPrimaryLoad()) {
+		return false
+	}
+	for table := range source.tablePrimaryCounts {
+		zone := b.mover.GetPrimaryZone(id.MakePartition(table, 0))
+		if orderZoneFirst(zone, target, source) <= 0 || source.PrimaryWeight.GetValue() < 1 {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) getPrimaryLoad() load { return load{n.PrimaryCount, n.PrimaryWeight.GetValue()} }
@@ -125,22 +144,24 @@ func (b *balancer) findHighestLoad(matches func(*Node) bool) load {
 
 // runPasses first allows only moves from above the mean to below it, none of which a later move has to undo. Racks
 // of unequal size can put the mean out of reach, so when no such move exists and no copy is in progress, it allows any
-// move that reduces a difference.
-func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Node, bounds) bool) int {
+// move that reduces a difference. With isLocal, only the moves and copies of a node and its peers count against it.
+func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Node, bounds) bool) (moveCount int) {
 	if len(b.nodes) < 2 {
 		return 0
 	}
 	var total load
 	highest := b.findHighestLoad(func(*Node) bool { return true })
-	copyCount := 0
+	isReceiving := map[*Node]bool{}
 	for _, n := range b.nodes {
 		current := b.getLoad(n)
 		total = load{total.count + current.count, total.weight + current.weight}
-		copyCount += n.CountActiveCopies()
+		if n.CountActiveCopies() > 0 {
+			isReceiving[n] = true
+		}
 	}
-	runPass := func(limits bounds) (moveCount int) {
+	runPass := func(limits bounds, isExcluded func(*Node) bool) {
 		targets := slices.DeleteFunc(slices.Clone(b.nodes), func(n *Node) bool {
-			return !limits.permitsMove(highest, b.getLoad(n))
+			return !limits.permitsMove(highest, b.getLoad(n)) || isExcluded(n)
 		})
 		random.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
 		b.scanCount = 0
@@ -149,15 +170,17 @@ func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Nod
 				if moveCount >= b.moveLimit || b.scanCount > maxScanCount || !moveTo(n, limits) {
 					return true
 				}
+				isReceiving[n] = true
 				moveCount++
 				return false
 			})
 		}
-		return moveCount
 	}
-	moveCount := runPass(bounds{total.getLevel(), true})
-	if moveCount == 0 && copyCount == 0 {
-		moveCount = runPass(bounds{total.getLevel(), false})
+	runPass(bounds{total.getLevel(), true}, func(*Node) bool { return false })
+	if b.isLocal || len(isReceiving) == 0 {
+		runPass(bounds{total.getLevel(), false}, func(n *Node) bool {
+			return isReceiving[n] || slices.ContainsFunc(n.peers, func(other peer) bool { return isReceiving[other.node] })
+		})
 	}
 	return moveCount
 }

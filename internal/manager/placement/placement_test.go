@@ -36,7 +36,7 @@ func (l *layout) placeTable(partitionCount, replicaCount int) {
 	l.partitions = PlaceTable(l.nodes, testTable, partitionCount, replicaCount, l.random)
 	for index, replicas := range l.partitions {
 		AddPartition(testTable, replicas)
-		replicas[0].PrimaryCount++
+		replicas[0].AddPrimaries(testTable, 1)
 		for _, n := range replicas {
 			l.indexes[n] = append(l.indexes[n], index)
 		}
@@ -61,9 +61,9 @@ func (l *layout) MoveReplica(partition id.Partition, from, to *Node) {
 	index := int(partition.GetIndex())
 	replicas := l.partitions[index]
 	RemovePartition(testTable, replicas)
-	replicas[0].PrimaryCount--
+	replicas[0].AddPrimaries(testTable, -1)
 	replicas[slices.Index(replicas, from)] = to
-	replicas[0].PrimaryCount++
+	replicas[0].AddPrimaries(testTable, 1)
 	AddPartition(testTable, replicas)
 	l.indexes[from] = slices.DeleteFunc(l.indexes[from], func(other int) bool { return other == index })
 	l.indexes[to] = append(l.indexes[to], index)
@@ -73,9 +73,9 @@ func (l *layout) MoveReplica(partition id.Partition, from, to *Node) {
 
 func (l *layout) MovePrimary(partition id.Partition, to *Node) {
 	replicas := l.partitions[partition.GetIndex()]
-	replicas[0].PrimaryCount--
+	replicas[0].AddPrimaries(testTable, -1)
 	replicas[slices.Index(replicas, to)], replicas[0] = replicas[0], to
-	to.PrimaryCount++
+	to.AddPrimaries(testTable, 1)
 }
 
 // balanceTable runs the balancer until it has found nothing to do several times, since each call samples.
@@ -283,5 +283,27 @@ func TestPlacementWithMissingNodesIsSpread(t *testing.T) {
 		l.nodes = slices.DeleteFunc(l.nodes, func(*Node) bool { return l.random.IntN(5) == 0 })
 		l.placeTable(300, 3+l.random.IntN(3))
 		l.requireSpread(t)
+	}
+}
+
+// Nodes that are left out of balancing raise the mean beyond the reach of every other cell.
+func TestEmptyNodeGetsPrimariesBesideUnevenCells(t *testing.T) {
+	l := newLayout(1)
+	l.addNodes(1000, func(index int) int { return index % 25 })
+	l.placeTable(100_000, 3)
+	for _, n := range l.nodes[:101] {
+		for _, index := range l.indexes[n] {
+			if replicas := l.partitions[index]; replicas[0] == n {
+				l.MovePrimary(id.MakePartition(testTable, uint32(index)), slices.MaxFunc(replicas[1:], func(a, b *Node) int {
+					return slices.Index(l.nodes, a) - slices.Index(l.nodes, b)
+				}))
+			}
+		}
+	}
+	for range 20 {
+		BalancePrimaries(l.nodes[100:], l, 1000, l.random)
+	}
+	if count := l.nodes[100].PrimaryCount; count < 90 {
+		t.Errorf("the empty node has %d primaries after 20 passes, expected at least 90", count)
 	}
 }

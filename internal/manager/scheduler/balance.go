@@ -27,6 +27,9 @@ type Balancer struct {
 	repairQueue  *RepairQueue
 	reconfigurer *reconfigure.Reconfigurer
 	repairer     *Repairer
+
+	// idleEnd is idleBalanceInterval after the latest pass that found nothing to do.
+	idleEnd time.Duration
 }
 
 func NewBalancer(
@@ -45,6 +48,10 @@ func (bl *Balancer) BalanceCluster() {
 	// Repairs take each credit at once, so credit accumulates only while none waits for it.
 	if bl.term.Now < bl.work.BalanceTime || bl.term.IsRebuildStarting() ||
 		bl.repairQueue.rateController.credit < bl.repairQueue.rateController.getBurstCredit()/2 {
+		return
+	}
+	// An idle interval would delay each batch of a rolling restart.
+	if bl.term.Now < bl.idleEnd && !slices.ContainsFunc(bl.nodes.All, bl.isReturning) {
 		return
 	}
 	bl.repairer.UpdateTopology()
@@ -71,7 +78,7 @@ func (bl *Balancer) BalanceCluster() {
 	moveCount += bl.movePrimariesToZones()
 	moveCount += bl.balancePrimaries(nodes)
 	if moveCount == 0 && !isCopying {
-		bl.work.BalanceTime = bl.term.Now + idleBalanceInterval
+		bl.idleEnd = bl.term.Now + idleBalanceInterval
 	}
 }
 
@@ -119,7 +126,7 @@ func (m mover) MoveReplica(partition id.Partition, from, to *placement.Node) {
 }
 
 func (m mover) MovePrimary(partition id.Partition, to *placement.Node) {
-	m.balancer.repairQueue.rateController.spendCredit(m.balancer.term.Now, 1.0/primaryMovesPerCredit)
+	m.balancer.repairQueue.rateController.spendCredit(m.balancer.term.Now, computePrimaryMoveCost(len(m.balancer.nodes.All)))
 	m.balancer.RequestPrimaryMove(m.balancer.tables.FindPartition(partition), to.ID)
 }
 

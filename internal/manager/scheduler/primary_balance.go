@@ -18,31 +18,42 @@ const (
 	hotFactor, minHotShare, hotMargin = 2, 0.1, 1.25
 	// hotMoveInterval lets the reports of both nodes show the move of a hot partition before either takes part in another.
 	hotMoveInterval = 6 * time.Second
+	// A node below returnedShare of the mean primaries awaits more for at least minReturnDuration. Just after its start,
+	// its partitions may not be movable yet.
+	returnedShare, minReturnDuration = 0.75, 3 * time.Second
 )
 
 // balancePrimaries returns the number of moves that it has started.
 func (bl *Balancer) balancePrimaries(nodes []*placement.Node) int {
-	moveCount, hotCost := 0, bl.computeHotCost()
+	moveCount, totalCount, hotCost := 0, 0, bl.computeHotCost()
 	var returning []*view.Node
 	var previousCounts []int
 	for _, load := range nodes {
 		n := bl.nodes.GetNode(load.ID)
+		totalCount += n.PrimaryCount
 		if n.PrimaryWeight.HasSurplus {
 			moveCount += bl.separateHotPartitions(n, hotMargin*hotCost)
 		}
-		if n.AwaitsPrimaries(bl.term.Now) {
+		if bl.isReturning(n) {
 			returning, previousCounts = append(returning, n), append(previousCounts, n.PrimaryCount)
 		}
 	}
-	moveLimit := int(bl.repairQueue.rateController.credit * primaryMovesPerCredit)
+	moveLimit := int(bl.repairQueue.rateController.credit / computePrimaryMoveCost(len(bl.nodes.All)))
 	balancedCount := placement.BalancePrimaries(nodes, coldMover{mover{bl}, hotCost}, moveLimit, bl.term.Random)
 	for index, n := range returning {
+		hasShare := n.PrimaryCount >= int(returnedShare*n.PrimaryWeight.GetValue()*float64(totalCount/len(nodes)))
 		// The pass has had credit but no primary for n, and the earlier moves are complete.
-		if balancedCount < moveLimit && n.PrimaryCount == previousCounts[index] && bl.nodes.CountPrimaries(n) == n.PrimaryCount {
+		if balancedCount < moveLimit && n.PrimaryCount == previousCounts[index] && bl.nodes.CountPrimaries(n) == n.PrimaryCount &&
+			(hasShare || bl.term.Now >= n.PrimaryReturnTime+minReturnDuration) {
 			n.PrimaryReturnDeadline = 0
 		}
 	}
 	return moveCount + balancedCount
+}
+
+// isReturning reports whether n awaits primaries and may get them now.
+func (bl *Balancer) isReturning(n *view.Node) bool {
+	return n.AwaitsPrimaries(bl.term.Now) && !n.IsInFlapBackoff(bl.term.Now)
 }
 
 // computeHotCost returns the cost from which a partition is hot.

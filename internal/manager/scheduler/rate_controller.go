@@ -14,8 +14,9 @@ const (
 	// The credit accumulates for burstDuration, or up to MinBurstCredit.
 	burstDuration  = 100 * time.Millisecond
 	MinBurstCredit = 32
-	// A copy costs one credit, and primaryMovesPerCredit moves of a primary do.
-	primaryMovesPerCredit = 4
+	// A copy costs one credit. The move of a primary costs at most maxPrimaryMoveCost, and so little that the lowest rate
+	// pays for minPrimaryMovesPerNode a second. A batch of an upgrade returns 5 primaries for each node of the cluster.
+	maxPrimaryMoveCost, minPrimaryMovesPerNode = 0.25, 2
 	// A planned reconfiguration is slow if it takes slowFactor times as long as the mean of the fastest period, plus
 	// slowMargin.
 	slowFactor = 3
@@ -48,8 +49,16 @@ type changeRateController struct {
 	wasExhausted           bool
 }
 
+func computeMinRate(nodeCount int) float64 {
+	return float64(max(MinChangeRate, nodeCount/nodesPerMinRate))
+}
+
+func computePrimaryMoveCost(nodeCount int) float64 {
+	return min(maxPrimaryMoveCost, computeMinRate(nodeCount)/float64(minPrimaryMovesPerNode*max(nodeCount, 1)))
+}
+
 func (c *changeRateController) refillCredit(now time.Duration, nodeCount int) {
-	minRate := float64(max(MinChangeRate, nodeCount/nodesPerMinRate))
+	minRate := computeMinRate(nodeCount)
 	if c.rate == 0 || now >= c.spendTime+rateResetDelay {
 		*c = changeRateController{rate: 2 * minRate, refillTime: now, spendTime: view.Never}
 		c.credit = c.getBurstCredit()

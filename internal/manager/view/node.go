@@ -53,8 +53,10 @@ type Node struct {
 	Signals                                  weight.Signals
 	SplitCandidates                          []*wire.SplitCandidate
 	CostliestPartitions                      []*wire.PartitionCost
-	// PrimaryReturnDeadline bounds AwaitsPrimaries. HotMoveTime is that of the latest move of a hot partition from or to it.
-	PrimaryReturnDeadline, HotMoveTime time.Duration
+	// Balancing returns the node's primaries from PrimaryReturnTime on. PrimaryReturnDeadline bounds AwaitsPrimaries.
+	PrimaryReturnTime, PrimaryReturnDeadline time.Duration
+	// HotMoveTime is that of the latest move of a hot partition from or to the node.
+	HotMoveTime time.Duration
 	// HasLeftAsPlanned is true if the node's latest absence began with a drain or SIGTERM.
 	HasLeftAsPlanned bool
 	// Claims are the processes that contradict the record; see decideClaim.
@@ -134,13 +136,13 @@ func (n *Node) HoldsStore(store id.Store) bool {
 
 func (n *Node) CanLead() bool { return n.Condition.IsReachable && !n.Condition.IsLeaving }
 
-// IsInFlapBackoff reports whether the node is slow, or has recently returned or failed as a primary. Balancing leaves
-// it out.
+// IsInFlapBackoff reports whether the node is slow, or has recently returned from a failure or failed as a primary.
+// Balancing leaves it out.
 func (n *Node) IsInFlapBackoff(now time.Duration) bool {
 	return n.PrimaryWeight.IsZero() || now < max(n.Flaps.end, n.stalls.end)
 }
 
-// IsUnreliable is IsInFlapBackoff, except after a single restart. Such a node gets a primary only if no other can take
+// IsUnreliable is IsInFlapBackoff, except after a single crash. Such a node gets a primary only if no other can take
 // it.
 func (n *Node) IsUnreliable(now time.Duration) bool {
 	return n.PrimaryWeight.IsZero() || n.Flaps.exponent > 0 && now < n.Flaps.end || now < n.stalls.end

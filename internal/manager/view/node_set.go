@@ -64,7 +64,7 @@ func (ns *NodeSet) PenalizeNode(n *Node) {
 }
 
 // PenalizeLateTarget records that n has missed the short wait of a planned move. One pause of its process explains that,
-// so it counts like a restart, and not like a failure as a primary.
+// so it counts like a crash, and not like a failure as a primary.
 func (ns *NodeSet) PenalizeLateTarget(n *Node) {
 	if ns.term.Now >= n.Flaps.end {
 		n.Flaps.addPenalty(ns.term.Now, ns.term.Options.BalanceDelay)
@@ -93,16 +93,16 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 	previous := n.Condition
 	switch {
 	case next.IsReachable && (!previous.IsReachable || next.Incarnation != previous.Incarnation):
-		if n.ReachableSince != 0 {
+		isPlanned := previous.IsLeaving || !previous.IsReachable && n.HasLeftAsPlanned
+		if n.ReachableSince != 0 && !isPlanned {
 			n.Flaps.addPenalty(ns.term.Now, ns.term.Options.BalanceDelay)
 		}
 		n.ReachableSince = max(ns.term.Now, 1)
 		n.Inventory = Inventory{}
 	case !next.IsReachable && previous.IsReachable:
 		n.UnreachableSince = ns.term.Now
-		if !n.IsInFlapBackoff(ns.term.Now) {
-			// It may be restarting. A damped node does not count, so flapping cannot postpone balancing forever.
-			ns.work.BalanceTime = ns.term.Now + ns.term.Options.BalanceDelay
+		if !previous.IsLeaving && !n.IsInFlapBackoff(ns.term.Now) {
+			ns.work.postponeBalancing()
 		}
 	}
 	if previous.IsFull && !next.IsFull {
@@ -131,6 +131,8 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 // trackPrimaryReturn follows a change of the condition of n.
 func (ns *NodeSet) trackPrimaryReturn(n *Node, previous Condition) {
 	switch {
+	case n.CanLead() && n.Condition.IsSlow:
+		n.PrimaryReturnDeadline = 0
 	case !n.CanLead():
 		n.HasLeftAsPlanned = n.Condition.IsLeaving || n.HasLeftAsPlanned && (!previous.IsReachable || previous.IsLeaving)
 		n.PrimaryReturnDeadline = 0
@@ -143,7 +145,7 @@ func (ns *NodeSet) expectPrimaryReturn(n *Node) {
 	n.PrimaryReturnDeadline = 0
 	if startTime := max(ns.term.Now, n.Flaps.end, n.stalls.end, ns.work.BalanceTime); n.CanLead() &&
 		!n.PrimaryWeight.IsZero() && startTime <= ns.term.Now+maxPrimaryReturnDelay {
-		n.PrimaryReturnDeadline = startTime + primaryReturnTimeout
+		n.PrimaryReturnTime, n.PrimaryReturnDeadline = startTime, startTime+primaryReturnTimeout
 	}
 }
 

@@ -31,8 +31,7 @@ type Options struct {
 	MaxOutage time.Duration
 	// Boot describes the member's machine.
 	Boot clustertime.Boot
-	// BalanceDelay is how long the set of nodes is unchanged before replicas and primaries move for balance. The
-	// default is 5 seconds.
+	// BalanceDelay is how long balancing pauses after a node joins or fails. The default is 5 seconds.
 	BalanceDelay time.Duration
 	// CopiesPerNode limits the learners on one node. The default is 4.
 	CopiesPerNode int

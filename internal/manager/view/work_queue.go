@@ -9,9 +9,9 @@ import (
 type WorkQueue struct {
 	term *Term
 
-	// BalanceTime is the earliest time of the next pass.
-	BalanceTime time.Duration
-	Dirty       []*Partition
+	// BalanceTime is the earliest time of the next pass, and postponeTime that of the next effect of postponeBalancing.
+	BalanceTime, postponeTime time.Duration
+	Dirty                     []*Partition
 	// Active lists the partitions that have a task.
 	Active []*Partition
 	Timers TimerHeap
@@ -21,6 +21,14 @@ type WorkQueue struct {
 
 func NewWorkQueue(term *Term) *WorkQueue {
 	return &WorkQueue{term: term}
+}
+
+// postponeBalancing follows the failure of a node, which may be restarting. It stops balancing for at most half of the
+// time, because a large cluster can have a failure every few seconds.
+func (wq *WorkQueue) postponeBalancing() {
+	if now, delay := wq.term.Now, wq.term.Options.BalanceDelay; now >= wq.postponeTime {
+		wq.BalanceTime, wq.postponeTime = now+delay, now+2*delay
+	}
 }
 
 // WakeAt makes Flush reconcile p again no later than at deadline.

@@ -209,7 +209,7 @@ func newManagerServerCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().DurationVar(&config.MaxOutage, "max-outage", 24*time.Hour,
 		"longest outage that the cluster's time follows without --clock-step-delay")
 	command.Flags().DurationVar(&config.ReplaceDelay, "replace-delay", 5*time.Minute, "time for which a node is down before its replicas are replaced")
-	command.Flags().DurationVar(&config.BalanceDelay, "balance-delay", 5*time.Second, "time for which the set of nodes is unchanged before rebalancing")
+	command.Flags().DurationVar(&config.BalanceDelay, "balance-delay", 5*time.Second, "pause of balancing after a node joins or fails")
 	command.Flags().IntVar(&config.CopiesPerNode, "copies-per-node", 4, "maximum number of concurrent copies to one node")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.Logger, config.Security, err = flags.prepareServer(command, connection)

@@ -26,8 +26,9 @@ const restartOutputTimeout = 100 * time.Millisecond
 // skipDelay is the time for which a node must be down before an upgrade in progress skips it.
 const skipDelay = 30 * time.Second
 
-// primaryReturnTimeout keeps a node that fails repeatedly from stopping an upgrade.
-const primaryReturnTimeout = 45 * time.Second
+// A batch waits for its unsettled nodes for fullBatchTimeout, and then starts without them. If it has no others, it waits
+// for primaryReturnTimeout, which keeps a node that fails repeatedly from stopping an upgrade.
+const fullBatchTimeout, primaryReturnTimeout = 3 * time.Second, 45 * time.Second
 
 // rollingUpgrade restarts every node once, in batches that the manager considers safe.
 type rollingUpgrade struct {
@@ -44,8 +45,8 @@ func newNodeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 		Long: `Restart all nodes in batches that keep every quorum. Without --restart-command, only print the batches.
 
 For each batch it moves the primaries away, runs the restart command with "sh -c" for each node, waits until each node is
-up in a new process, and undrains it. Before each batch it waits up to 45 s until the nodes have their primaries back, and
-plans again. It stops at the first failure, and skips nodes that are down or removed.
+up in a new process, and undrains it. A node waits up to 45 s until those with which it shares partitions have their
+primaries back. The upgrade stops at the first failure, and skips nodes that are down or removed.
 The restart command gets the variables NODE_NAME, NODE_ZONE, NODE_RACK and NODE_ADDRESS.`,
 		Example: `  keelson node upgrade
   keelson node upgrade --target-version v1.1.0 --restart-command 'ssh "$NODE_NAME" sudo systemctl restart keelson-node'`,
@@ -116,9 +117,6 @@ func (s *commandSession) getNodesByName() (map[string]*keelsonv1.NodeInfo, error
 func (u rollingUpgrade) restartNodes(nodes map[string]*keelsonv1.NodeInfo) (*keelsonv1.PlanUpgradeResponse, error) {
 	executed := &keelsonv1.PlanUpgradeResponse{}
 	for pending := maps.Clone(nodes); len(pending) > 0; {
-		if err := u.waitUntilPrimariesReturn(); err != nil {
-			return nil, err
-		}
 		batch, err := u.waitForSafeBatch(pending)
 		if err != nil {
 			return nil, err
@@ -146,8 +144,10 @@ func (u rollingUpgrade) restartNodes(nodes map[string]*keelsonv1.NodeInfo) (*kee
 // safe. The result is empty if every pending node is removed, or has been down for skipDelay.
 func (u rollingUpgrade) waitForSafeBatch(pending map[string]*keelsonv1.NodeInfo) ([]string, error) {
 	var largest []string
+	startTime := time.Now()
+	request := &keelsonv1.PlanUpgradeRequest{BatchPercent: u.request.BatchPercent, PendingNodes: slices.Sorted(maps.Keys(pending))}
 	err := u.waitUntil(func() (waitState, error) {
-		plan, err := invokeMethod(u.commandSession, u.admin.PlanUpgrade, &keelsonv1.PlanUpgradeRequest{BatchPercent: u.request.BatchPercent})
+		plan, err := invokeMethod(u.commandSession, u.admin.PlanUpgrade, request)
 		if err != nil {
 			return waitState{}, err
 		}
@@ -155,20 +155,34 @@ func (u rollingUpgrade) waitForSafeBatch(pending map[string]*keelsonv1.NodeInfo)
 		if err != nil {
 			return waitState{}, err
 		}
-		hasRemainingNode := slices.ContainsFunc(slices.Collect(maps.Keys(pending)), func(name string) bool {
+		hasRemainingNode := slices.ContainsFunc(request.PendingNodes, func(name string) bool {
 			node := nodes[name]
 			return node != nil && node.State != "removed" && (node.State != "down" || node.DownSeconds < skipDelay.Seconds())
 		})
+		// A manager of release 0.4.0 ignores PendingNodes, and plans all batches.
 		for _, batch := range plan.Batches {
-			names := slices.DeleteFunc(batch.Nodes, func(name string) bool { return pending[name] == nil || nodes[name].GetState() == "down" })
+			names := slices.DeleteFunc(selectSettledNodes(batch, time.Since(startTime)),
+				func(name string) bool { return pending[name] == nil || nodes[name].GetState() == "down" })
 			if len(names) > len(largest) {
 				largest = names
 			}
 		}
-		description := "Waiting until one of " + strings.Join(slices.Sorted(maps.Keys(pending))[:min(len(pending), 5)], ", ") + " can restart"
+		description := "Waiting until one of " + strings.Join(request.PendingNodes[:min(len(pending), 5)], ", ") + " can restart"
 		return waitState{done: len(largest) > 0 || !hasRemainingNode, description: description, totalCount: len(pending), blockers: plan.Blockers}, nil
 	})
 	return largest, err
+}
+
+// selectSettledNodes returns the nodes of batch that may restart after the upgrade has waited for waitDuration.
+func selectSettledNodes(batch *keelsonv1.UpgradeBatch, waitDuration time.Duration) []string {
+	switch {
+	case len(batch.UnsettledNodes) == 0 || waitDuration >= primaryReturnTimeout:
+		return batch.Nodes
+	case waitDuration >= fullBatchTimeout:
+		return slices.DeleteFunc(batch.Nodes, func(name string) bool { return slices.Contains(batch.UnsettledNodes, name) })
+	default:
+		return nil
+	}
 }
 
 func (u rollingUpgrade) restartBatch(names []string) error {
@@ -178,45 +192,37 @@ func (u rollingUpgrade) restartBatch(names []string) error {
 	}
 	// A node that an operator is draining keeps that drain.
 	undrained := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return before[name].GetDraining() })
-	for _, wait := range []bool{false, true} {
-		for _, name := range undrained {
-			if _, err := u.drainNode(&keelsonv1.DrainNodeRequest{Node: name, KeepReplicas: true, PollOnly: wait}, wait); err != nil {
-				return err
-			}
+	if err := runConcurrently(undrained, func(name string) error {
+		_, err := invokeMethod(u.commandSession, u.admin.DrainNode, &keelsonv1.DrainNodeRequest{Node: name, KeepReplicas: true})
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, name := range undrained {
+		if _, err := u.drainNode(&keelsonv1.DrainNodeRequest{Node: name, KeepReplicas: true, PollOnly: true}, true); err != nil {
+			return err
 		}
 	}
-	errs := make([]error, len(names))
-	var group sync.WaitGroup
-	for index, name := range names {
-		group.Go(func() { errs[index] = u.runRestartCommand(before[name]) })
-	}
-	group.Wait()
-	if err := errors.Join(errs...); err != nil {
+	if err := runConcurrently(names, func(name string) error { return u.runRestartCommand(before[name]) }); err != nil {
 		return err
 	}
 	if err := u.waitUntilRestarted(names, before); err != nil {
 		return err
 	}
-	for _, name := range undrained {
-		if _, err := invokeMethod(u.commandSession, u.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: name}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return runConcurrently(undrained, func(name string) error {
+		_, err := invokeMethod(u.commandSession, u.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: name})
+		return err
+	})
 }
 
-// waitUntilPrimariesReturn includes the nodes that have failed by themselves, whose peers have extra primaries too.
-func (u rollingUpgrade) waitUntilPrimariesReturn() error {
-	deadline := time.Now().Add(primaryReturnTimeout)
-	return u.waitUntil(func() (waitState, error) {
-		nodes, err := u.getNodesByName()
-		totalCount := len(nodes)
-		maps.DeleteFunc(nodes, func(_ string, node *keelsonv1.NodeInfo) bool { return node.AwaitsPrimaries })
-		return waitState{
-			done: len(nodes) == totalCount || time.Now().After(deadline), description: "Nodes that have their primaries",
-			doneCount: len(nodes), totalCount: totalCount,
-		}, err
-	})
+func runConcurrently(names []string, action func(name string) error) error {
+	errs := make([]error, len(names))
+	var group sync.WaitGroup
+	for index, name := range names {
+		group.Go(func() { errs[index] = action(name) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
 }
 
 func (u rollingUpgrade) runRestartCommand(node *keelsonv1.NodeInfo) error {

@@ -4,10 +4,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/testing/fakecluster"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -48,13 +50,17 @@ func TestUpgradeSkipsNodesThatFailAfterItsStart(t *testing.T) {
 }
 
 func TestUpgradeDrainsNextBatchAfterPrimariesReturn(t *testing.T) {
-	// pendingCount is the number of further listings in which the nodes await their primaries.
+	// pendingCount is the number of further plans in which "a" awaits its primaries.
 	var listingCount, pendingCount atomic.Int64
 	cluster := fakecluster.Start(t, func(_ int, request *wire.Request) *wire.Response {
 		var response proto.Message = &keelsonv1.UndrainNodeResponse{}
 		switch request.Admin.GetMethod() {
 		case "PlanUpgrade":
-			response = &keelsonv1.PlanUpgradeResponse{Batches: []*keelsonv1.UpgradeBatch{{Nodes: []string{"a"}}, {Nodes: []string{"b"}}}}
+			batches := []*keelsonv1.UpgradeBatch{{Nodes: []string{"a"}}, {Nodes: []string{"b"}}}
+			if pendingCount.Add(-1) > 0 {
+				batches[1].UnsettledNodes = []string{"b"}
+			}
+			response = &keelsonv1.PlanUpgradeResponse{Batches: batches}
 		case "UndrainNode":
 			pendingCount.Store(4)
 		case "DrainNode":
@@ -63,10 +69,10 @@ func TestUpgradeDrainsNextBatchAfterPrimariesReturn(t *testing.T) {
 			}
 			response = &keelsonv1.DrainNodeResponse{Complete: true}
 		case "ListNodes":
-			incarnation, awaitsPrimaries := strings.Repeat("1", int(listingCount.Add(1))), pendingCount.Add(-1) > 0
+			incarnation := strings.Repeat("1", int(listingCount.Add(1)))
 			response = &keelsonv1.ListNodesResponse{Nodes: []*keelsonv1.NodeInfo{
-				{Name: "a", State: nodeStateUp, Incarnation: incarnation, AwaitsPrimaries: awaitsPrimaries},
-				{Name: "b", State: nodeStateUp, Incarnation: incarnation, AwaitsPrimaries: awaitsPrimaries},
+				{Name: "a", State: nodeStateUp, Incarnation: incarnation},
+				{Name: "b", State: nodeStateUp, Incarnation: incarnation},
 			}}
 		}
 		body, err := proto.Marshal(response)
@@ -79,5 +85,12 @@ func TestUpgradeDrainsNextBatchAfterPrimariesReturn(t *testing.T) {
 		"--endpoints", strings.Join(cluster.ListEndpoints(), ","), "--timeout", "5m")
 	if exitCode != 0 || !strings.Contains(stdout, "Restarted 2 nodes") {
 		t.Fatalf("exit code %d, stdout %q, stderr %q; expected two restarted nodes", exitCode, stdout, stderr)
+	}
+}
+
+func TestBatchOmitsUnsettledNodesBetweenTimeouts(t *testing.T) {
+	for waitDuration, expected := range map[time.Duration]string{0: "", fullBatchTimeout: "a", primaryReturnTimeout: "ab"} {
+		batch := &keelsonv1.UpgradeBatch{Nodes: []string{"a", "b"}, UnsettledNodes: []string{"b"}}
+		testutil.RequireValue(t, "the nodes after "+waitDuration.String(), strings.Join(selectSettledNodes(batch, waitDuration), ""), expected)
 	}
 }

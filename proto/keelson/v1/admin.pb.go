@@ -2561,6 +2561,8 @@ type PlanUpgradeRequest struct {
 	BatchPercent uint32 `protobuf:"varint,1,opt,name=batch_percent,json=batchPercent,proto3" json:"batch_percent,omitempty"`
 	// If set, nodes that run this software version are left out.
 	TargetVersion string `protobuf:"bytes,2,opt,name=target_version,json=targetVersion,proto3" json:"target_version,omitempty"`
+	// If set, the plan has only the next batch, which consists of these nodes.
+	PendingNodes  []string `protobuf:"bytes,3,rep,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2609,11 +2611,21 @@ func (x *PlanUpgradeRequest) GetTargetVersion() string {
 	return ""
 }
 
+func (x *PlanUpgradeRequest) GetPendingNodes() []string {
+	if x != nil {
+		return x.PendingNodes
+	}
+	return nil
+}
+
 type UpgradeBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Those of nodes that await primaries, or share a partition with a node that does. Their restart would add to the
+	// primaries of nodes that have extra ones already. They are planned last.
+	UnsettledNodes []string `protobuf:"bytes,2,rep,name=unsettled_nodes,json=unsettledNodes,proto3" json:"unsettled_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpgradeBatch) Reset() {
@@ -2649,6 +2661,13 @@ func (*UpgradeBatch) Descriptor() ([]byte, []int) {
 func (x *UpgradeBatch) GetNodes() []string {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *UpgradeBatch) GetUnsettledNodes() []string {
+	if x != nil {
+		return x.UnsettledNodes
 	}
 	return nil
 }
@@ -5261,12 +5280,14 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\fstep_seconds\x18\x01 \x01(\x01R\vstepSeconds\"\x18\n" +
 	"\x16FinalizeUpgradeRequest\"B\n" +
 	"\x17FinalizeUpgradeResponse\x12'\n" +
-	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"`\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"\x85\x01\n" +
 	"\x12PlanUpgradeRequest\x12#\n" +
 	"\rbatch_percent\x18\x01 \x01(\rR\fbatchPercent\x12%\n" +
-	"\x0etarget_version\x18\x02 \x01(\tR\rtargetVersion\"$\n" +
+	"\x0etarget_version\x18\x02 \x01(\tR\rtargetVersion\x12#\n" +
+	"\rpending_nodes\x18\x03 \x03(\tR\fpendingNodes\"M\n" +
 	"\fUpgradeBatch\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"e\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12'\n" +
+	"\x0funsettled_nodes\x18\x02 \x03(\tR\x0eunsettledNodes\"e\n" +
 	"\x13PlanUpgradeResponse\x122\n" +
 	"\abatches\x18\x01 \x03(\v2\x18.keelson.v1.UpgradeBatchR\abatches\x12\x1a\n" +
 	"\bblockers\x18\x02 \x03(\tR\bblockers\"s\n" +
