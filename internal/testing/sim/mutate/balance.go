@@ -42,13 +42,13 @@ var _ = registerMutants([]mutant{
 		{"manager/placement/node.go", " * n.PrimaryWeight.GetReplicaShare()", ""},
 	}},
 	{name: "restart-awaits-no-primaries", test: "TestRollingRestartKeepsPrimariesNearMean", testPackage: "manager/leader", edits: []edit{
-		{"manager/view/node_set.go", "n.PrimaryReturnDeadline = startTime + primaryReturnTimeout", ""},
+		{"manager/view/node_set.go", "n.PrimaryReturnDeadline = startTime, startTime+primaryReturnTimeout", "n.PrimaryReturnDeadline = startTime, 0"},
 	}},
 	{name: "successor-ignores-weight", test: "TestFailoverAndDrainFollowWeights", testPackage: "manager/leader", edits: []edit{
 		{"manager/placement/balance.go", "a.getPrimaryLoad().compareTo(b.getPrimaryLoad())", "a.PrimaryCount - b.PrimaryCount"},
 	}},
 	{name: "upgrade-awaits-no-primaries", test: "TestUpgradeDrainsNextBatchAfterPrimariesReturn", testPackage: "tools/cli", edits: []edit{
-		{"tools/cli/upgrade.go", "err := u.waitUntilPrimariesReturn();", "err := error(nil);"},
+		{"tools/cli/upgrade.go", "len(batch.UnsettledNodes) == 0 ||", "true ||"},
 	}},
 	{name: "primary-zone-outranks-weight", test: "TestPrimariesLeavePrimaryZoneByWeight", testPackage: "manager/leader", edits: []edit{
 		{"manager/placement/spread.go", " && n.PrimaryWeight.IncludesIndex(partition.GetIndex())", ""},
