@@ -60,11 +60,25 @@ A failover's only new work is one multiplication in the comparison of candidates
 | Waiting only for the batch's own primaries | At most 113 and 131 primaries. Other nodes lacked their primaries too, after a wrong verdict or a penalty |
 | 30 s of penalty for a target that misses the 100 ms wait of a move | With the wait for all nodes, nearly every batch waited for one: 500 s, and still 127 and 122 primaries. It now counts like a restart |
 
+## Stolen time that moves
+
+At first, any fall within 20 minutes of a rise was a relapse. Stolen time hits each machine again and again, so the weights only went down. A model on the real
+leader showed it: 96 nodes that are 50% busy, of which a changing 12% lose 60% of their time. The table has the last 6 of 30 minutes, from one deterministic run each.
+
+| Mean time between changes of a node's state | Relapse within | Reduced weights | Most primaries, times the mean | Node-seconds in saturation | Moves in 30 minutes |
+|---|---|---|---|---|---|
+| 90 s | 20 minutes | 56 | 1.96 | 2.6% | 10,896 |
+| 90 s | **30 s** | 17 | 1.33 | 0.8% | 9,850 |
+| 20 s | 20 minutes | 95 | 1.54 | 8.5% | 14,654 |
+| 20 s | **30 s** | 41 | 1.54 | 5.2% | 26,436 |
+
+A node under a CPU quota still backs off, because it saturates during the rise. Disks and links keep the 20 minutes: their signals do not depend on the weight, so each fall is a new fault.
+[Alternating sync stalls](bugs/alternating-stalls-mark-all-disks-slow.md) had a similar effect.
+
 ## Limits
 
 - A new leader forgets the weights. A node that lacks CPU time only with its primaries gets them back, and loses them again after about 10 s.
 - A weight rises by trial. Where one more primary is too much, the trial repeats after 2, 8 and then every 32 minutes, unless the node is 70% busy.
-- [Alternating sync stalls](bugs/alternating-stalls-mark-all-disks-slow.md) give every node the weight 0.
 - The busy share is the mean of the loop's threads, so one saturated shard of a node with many cores moves nothing.
 - Only a node's own retransmissions count, so loss in the inbound direction alone goes unnoticed.
 - The cost of a workflow's timers and messages belongs to no partition.

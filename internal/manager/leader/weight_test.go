@@ -7,7 +7,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/manager/weight"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -65,11 +64,11 @@ func TestAlternatingSyncStallsMarkFewDisksSlow(t *testing.T) {
 		c.reportSyncDuration(20*time.Millisecond, n)
 		c.runFor(time.Second)
 	}
-	var violation error
-	if count := len(c.getStatus().Outliers); count >= len(c.nodes)/2 {
-		violation = fmt.Errorf("%d of %d equal nodes are outliers, expected fewer than half", count, len(c.nodes))
-	}
-	knownbug.ExpectFailure(t, violation)
+	testutil.RequireValue(t, "the outlier count", len(c.getStatus().Outliers), 1)
+
+	c.reportSyncDuration(200*time.Millisecond, c.nodes[1])
+	lasting := c.leader.nodes.GetNode(c.nodes[1].getID())
+	c.runUntil(weight.VerdictDelay+time.Second, "a lasting stall has a verdict", func() bool { return lasting.PrimaryWeight.IsZero() })
 }
 
 func TestPrimariesLeavePrimaryZoneByWeight(t *testing.T) {

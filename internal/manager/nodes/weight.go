@@ -19,7 +19,8 @@ func decodeSignals(heartbeat *wire.Heartbeat, previous weight.Signals) weight.Si
 	load := heartbeat.Load
 	return weight.Signals{
 		SyncDuration: time.Duration(heartbeat.SyncDuration), PreviousSyncDuration: previous.SyncDuration,
-		HasLoad: load != nil, QueueDelay: time.Duration(load.GetQueueDelay()), BusyShare: float64(load.GetBusyShare()),
+		HasEndedStall: previous.HasEndedStall,
+		HasLoad:       load != nil, QueueDelay: time.Duration(load.GetQueueDelay()), BusyShare: float64(load.GetBusyShare()),
 		RetransmissionShare: float64(load.GetRetransmissionShare()), Cost: float64(load.GetCost()),
 	}
 }
@@ -54,6 +55,7 @@ func (rg *Registry) updateWeight(n *view.Node, elapsed time.Duration) {
 	}
 	previous := n.PrimaryWeight
 	n.PrimaryWeight = weight.Update(n.PrimaryWeight, rg.term.Now, elapsed, n.Signals, rg.peers)
+	n.Signals.HasEndedStall = n.PrimaryWeight.HasEndedStall(rg.term.Now)
 	if w := n.PrimaryWeight; w.GetValue() != previous.GetValue() || w.GetReplicaShare() != previous.GetReplicaShare() {
 		rg.term.Options.Logger.Info("primary weight changed", "node", n.GetName(), "weight", w.GetValue(),
 			"replica_share", w.GetReplicaShare(), "reason", w.Reason,

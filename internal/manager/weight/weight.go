@@ -2,7 +2,10 @@
 // journal/load-balancing.md has the measurements behind the constants.
 package weight
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Reason is the resource that makes a node an outlier.
 type Reason string
@@ -38,13 +41,17 @@ const (
 	// SevereVerdictDelay applies from severeSyncDuration on. It lets the peers report first if the same load has slowed
 	// their disks too.
 	SevereVerdictDelay, severeSyncDuration = 300 * time.Millisecond, 150 * time.Millisecond
+	// stallMemory is the time after the end of a peer's severe stall in which VerdictDelay applies instead. Where stalls pass
+	// from host to host, every node would otherwise get a verdict in its turn.
+	stallMemory = time.Minute
 	// stepInterval is the further time as an outlier before the next reduction. Two rises are twice as far apart.
 	stepInterval = 4 * time.Second
 	// RecoveryDelay is the calm time before a weight rises. It quadruples, up to maxRelapseCount times, if the weight falls
-	// again within relapseMemory of a rise.
-	RecoveryDelay   = 30 * time.Second
-	maxRelapseCount = 3
-	relapseMemory   = 20 * time.Minute
+	// again within relapseMemory of a rise. A lack of CPU time counts only within cpuRelapseMemory, when the rise has caused
+	// it: stolen time moves between machines, and would leave ever fewer of them with all primaries.
+	RecoveryDelay                   = 30 * time.Second
+	maxRelapseCount                 = 3
+	relapseMemory, cpuRelapseMemory = 20 * time.Minute, 30 * time.Second
 
 	// SharedLossDelay is the time after a loss of packets on most peers in which a node's loss is no evidence. After an
 	// overload of the links, one node's average is the last to decay, and moving its primaries would congest them again.
@@ -61,6 +68,8 @@ const (
 type Signals struct {
 	// SyncDuration is 0 if the node has not synced recently. PreviousSyncDuration is that of the heartbeat before.
 	SyncDuration, PreviousSyncDuration time.Duration
+	// HasEndedStall is the result of the node's Weight.HasEndedStall after its latest update.
+	HasEndedStall bool
 	// HasLoad is true if the remaining fields are known. They are as in wire.LoadReport.
 	HasLoad                              bool
 	QueueDelay                           time.Duration
@@ -87,6 +96,8 @@ type Weight struct {
 	riseTime time.Duration
 	// sharedLossEnd is SharedLossDelay after most peers have last lost packets.
 	sharedLossEnd time.Duration
+	// stallMemoryEnd is stallMemory after the node has last been in a severe stall.
+	stallMemoryEnd time.Duration
 }
 
 // GetValue returns 1, 0.75, 0.5, 0.25 or 0.
@@ -103,6 +114,11 @@ func (w Weight) IncludesIndex(index uint32) bool { return int(index%levelCount) 
 
 // IsSuspected reports whether the node has recently been an outlier. It should get no further primary.
 func (w Weight) IsSuspected() bool { return w.evidence > 0 }
+
+// HasEndedStall reports whether the node has recently had a severe stall of its syncs, and has none now.
+func (w Weight) HasEndedStall(now time.Duration) bool {
+	return w.severeDuration == 0 && now < w.stallMemoryEnd
+}
 
 // NeedsPeers reports whether the result of Update can depend on its peers.
 func NeedsPeers(own Signals) bool {
@@ -127,6 +143,10 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 		w.evidence = max(w.evidence-2*elapsed, 0)
 	}
 	w.severeDuration = extendDuration(w.severeDuration, elapsed, reason == Disk && own.SyncDuration >= severeSyncDuration)
+	isSevere := w.severeDuration > SevereVerdictDelay
+	if isSevere {
+		w.stallMemoryEnd = now + stallMemory
+	}
 	wouldRelapse := w.Reason == CPU && w.relapseCount > 0 && own.BusyShare >= maxRetryBusyShare
 	w.calmDuration = extendDuration(w.calmDuration, elapsed,
 		w.reduction > 0 && w.evidence == 0 && !wouldRelapse && isCalm(own, peers))
@@ -138,7 +158,7 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 		w.lowerLevel(levelCount-min(w.reduction+1, maxReduction), CPU, now)
 	case w.evidence == VerdictDelay && reason == CPU:
 		w.applyCPUVerdict(now, own, peers)
-	case w.evidence == VerdictDelay || w.severeDuration > SevereVerdictDelay:
+	case w.evidence == VerdictDelay || isSevere && !slices.ContainsFunc(peers, func(p Signals) bool { return p.HasEndedStall }):
 		w.lowerLevel(0, reason, now)
 	case w.calmDuration < RecoveryDelay<<(2*w.relapseCount):
 	case w.reduction <= levelCount:
@@ -187,7 +207,11 @@ func (w *Weight) lowerLevel(level int, reason Reason, now time.Duration) {
 	if levelCount-level <= w.reduction {
 		return
 	}
-	if w.riseTime != 0 && now < w.riseTime+relapseMemory {
+	memory := relapseMemory
+	if reason == CPU {
+		memory = cpuRelapseMemory
+	}
+	if w.riseTime != 0 && now < w.riseTime+memory {
 		w.relapseCount = min(w.relapseCount+1, maxRelapseCount)
 	} else if w.riseTime != 0 {
 		w.relapseCount = 0

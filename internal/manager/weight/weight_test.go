@@ -116,3 +116,13 @@ func TestBusyNodeRepeatsNoFailedRise(t *testing.T) {
 	w.runFor(4*RecoveryDelay+4*stepInterval, healthy, healthy)
 	testutil.RequireValue(t, "the weight after the load has fallen", w.GetValue(), 1)
 }
+
+func TestRecurringStolenTimeIsNoRelapse(t *testing.T) {
+	var w trackedWeight
+	for range 4 {
+		w.runFor(VerdictDelay+2*stepInterval, busy, healthy)
+		testutil.RequireValue(t, "the weight with stolen time", w.GetValue(), 0)
+		w.runFor(2*time.Minute, healthy, healthy)
+		testutil.RequireValue(t, "the weight 2 minutes later", w.GetValue(), 1)
+	}
+}
