@@ -5,15 +5,36 @@ last batch was flipped. With the other one silent, the partition served the old 
 
 An invalid bounds record required nothing, because a power loss during its write can leave one. Without it, recovery knew neither the end nor the stamped range, and took the batch for torn.
 
-| Option | Verdict |
+Two fixes suspected the restart only if the bounds were invalid *and* the segment showed a trace of a batch. Each had holes, which second readers found:
+
+| Case | Result |
 |---|---|
-| Every restart without valid bounds is suspected | Rejected: a full disk removes that file, and a crash would then make failovers wait |
-| The log is corrupt if all sectors of the batch are new | Misses a destroyed sector, and segments without stamps |
-| **Suspected, if the bounds are invalid and an invalid batch may have been written** | Chosen. The bounds are written between batches, so a power loss alone hardly causes both |
+| A zeroed first page without stamps, which looks like the stale content of a reused file | Loss |
+| A truncated or deleted newest segment, or the log's first batch | Loss |
+| One flipped bit in the record of the stamped range, beside a valid first record | Loss |
+| A full copy-on-write file system refuses the write of the bounds, and the batch is acknowledged | Loss, after damage to the batch alone |
+| Before finalization, nothing cleared the recorded doubt | Every later crash was suspected |
 
-The first fix looked for a valid header, or a new stamp in the first page. A second reader lost the batch again with a zeroed page, and without stamps with one flipped bit of the header.
-With stamps, only an intact old sector or the end of the file now shows that nothing was written. A file that is cut there equals a rollback below the file system, and has its [assumption](../../docs/guarantees.md#assumptions).
+All but the first row come from reading the code.
 
-**Still open:** without stamps, a destroyed first page looks like the stale content of a reused file. Stamps for the manager's WAL would close that for finalized clusters.
+**The root cause** was that an intact disk could lack valid bounds, so their absence proved nothing. Now it cannot, and **a log without valid bounds is always suspected**, at every cluster version.
 
-`TestDamageToLastBatchAndBoundsIsDoubt` covers the rule.
+| An intact disk lacked them | Now |
+|---|---|
+| Until the first batch was synced | They precede the first segment: one more sync in the life of a log |
+| After a power loss destroyed their sector | All eight sectors of the page, which was written whole anyway, have the records |
+| After a full disk had removed the file, to release segments | The release and the acknowledgement wait for the write. Only a copy-on-write file system refuses an overwrite |
+| After a failed `open` or a transient read error | `Open` fails, as for a segment |
+| In a log of 0.3.0 or earlier | `keelson-migrate` writes them |
+
+Release 0.4.0 reads the first sector and zeroes the others, so a rollback leaves no stale copy.
+
+| Rejected | Why |
+|---|---|
+| Stamps for the manager's WAL | They need finalization, and miss a truncation |
+| A terminator page after each batch | 4 KiB more for each commit, and it misses a deleted segment |
+| Two pages, written alternately | 0.4.0 would leave the second one stale |
+
+**The cost.** A disk with sectors of 4 KiB that destroys one in a power loss can destroy all copies. That restart is suspected, like one with a [destroyed sector in its last batch](../one-sync.md#the-cost-in-availability).
+
+`TestDestroyedPlainBatchWithoutBoundsIsDoubt` and `TestDestroyedSectorOfBoundsCostsNoRecordAndNoProof` cover the rule, and `TestManagerMemberWithoutBoundsAndLastBatchesLosesNoTable` runs it on real processes.

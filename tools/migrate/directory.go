@@ -16,6 +16,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/medium"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
 
 // The entries of a store that belong to its migration.
@@ -47,8 +48,9 @@ func migrateDirectory(path string, output io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
+	stores = slices.Insert(stores, 0, directory.GetIdentity().StoreID)
 	var storePaths []string
-	for _, store := range slices.Insert(stores, 0, directory.GetIdentity().StoreID) {
+	for _, store := range stores {
 		storePath := directory.GetPathOfStore(store)
 		if directory.CheckStoreFormat(store) != nil {
 			storePaths = append(storePaths, storePath)
@@ -61,6 +63,9 @@ func migrateDirectory(path string, output io.Writer) (err error) {
 		if err := checkSpace(storePath); err != nil {
 			return err
 		}
+	}
+	if err := createBounds(directory, stores, output); err != nil {
+		return err
 	}
 	if directory.GetIdentity().StoreID == 0 {
 		fmt.Fprintf(output, "%s: both identity files are damaged, so the server will quarantine every store\n", path)
@@ -80,6 +85,21 @@ func migrateDirectory(path string, output io.Writer) (err error) {
 		fmt.Fprintf(output, "%s: ready for the server\n", path)
 	}
 	return err
+}
+
+// createBounds precedes the rise of the format version, after which a WAL without bounds is damaged.
+func createBounds(directory *datadir.Directory, stores []id.Store, output io.Writer) error {
+	if directory.GetIdentity().FormatVersion >= id.ClusterVersion4 {
+		return nil
+	}
+	for _, store := range stores {
+		if err := ignoreAbsence(wal.CreateBounds(directory.GetWALPathOf(store))); medium.IsFull(err) {
+			return err
+		} else if err != nil {
+			fmt.Fprintf(output, "%s: the server will treat the WAL as damaged: %v\n", directory.GetPathOfStore(store), err)
+		}
+	}
+	return nil
 }
 
 // checkOwner keeps another user, usually root, from creating files that the server cannot open.

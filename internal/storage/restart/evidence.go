@@ -81,9 +81,12 @@ func (e *Evidence) RaiseDoubtLevel(level wire.DoubtLevel) error {
 // repeat the call at a higher cluster version.
 func (e *Evidence) ClearDoubt() (isFinal bool, err error) {
 	if isFinal = e.canRecordIdentity(); isFinal {
-		if err := e.log.MarkAsOriginal(); err != nil {
-			return false, err
-		}
+		err = e.log.MarkAsOriginal()
+	} else if e.log.IsCopy() {
+		err = e.log.ClearIdentity() // wal.Open records its own doubt at every version.
+	}
+	if err != nil {
+		return false, err
 	}
 	e.mark.unsavedLevel.Store(uint64(wire.DoubtLevel_DOUBT_LEVEL_NONE))
 	return isFinal, nil

@@ -64,11 +64,15 @@ func (m *testMachine) copyFiles()       { m.disk.CopyCount++ }
 func (m *testMachine) rollBackInPlace() { m.disk = m.snapshot }
 func (m *testMachine) assumeRollback()  { m.assumesRollback = true }
 
+func (m *testMachine) deleteBounds() {
+	testutil.RequireNoError(m.t, m.disk.Remove("wal/synced-bounds"))
+}
+
 func TestJudgeLog(t *testing.T) {
 	type step = func(*testMachine)
 	start, write, clearDoubt := (*testMachine).startProcess, (*testMachine).syncRecord, (*testMachine).clearDoubt
 	reboot, copyFiles, rollBack := (*testMachine).rebootMachine, (*testMachine).copyFiles, (*testMachine).rollBackInPlace
-	assume := (*testMachine).assumeRollback
+	assume, deleteBounds := (*testMachine).assumeRollback, (*testMachine).deleteBounds
 	for name, test := range map[string]struct {
 		steps                  []step
 		atVersion4, atVersion5 wire.DoubtLevel
@@ -87,6 +91,9 @@ func TestJudgeLog(t *testing.T) {
 		"rollback with a reboot":          {[]step{rollBack, reboot}, unproven, unproven, 1},
 		"reboot with an assumed rollback": {[]step{assume, reboot}, suspected, suspected, 1},
 		"crash with an assumed rollback":  {[]step{assume}, exact, exact, 2},
+		"reboot without bounds":           {[]step{deleteBounds, reboot}, suspected, suspected, 1},
+		"two reboots without bounds":      {[]step{deleteBounds, reboot, start, write, reboot}, suspected, suspected, 1},
+		"crash after a cleared doubt":     {[]step{deleteBounds, reboot, start, clearDoubt}, exact, exact, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for version, expected := range map[id.ClusterVersion]wire.DoubtLevel{

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// boundsName is a file whose first page starts with a record at boundsPosition: the first and the end of logBounds.
+	// boundsName is a file whose first page has equal sectors, so that a power loss which destroys one costs no record. Each
+	// starts with a record at boundsPosition: the first and the end of logBounds. Release 0.4.0 uses only the first sector.
 	boundsName     = "synced-bounds"
 	boundsPosition = math.MaxUint64
 	boundsSize     = 16
@@ -32,7 +33,7 @@ const (
 type logBounds struct {
 	first, end id.Position
 	stamped    stampedRange
-	// isLost is true if Open has found no valid record.
+	// isLost is true if Open has found no valid record. One is durable before the first segment exists, so that is damage.
 	isLost bool
 }
 
@@ -45,13 +46,13 @@ func (r stampedRange) containsBatch(source *segment, end id.Position) bool {
 }
 
 // boundsFile stores the logBounds. An end is written only once its batch is durable. A power loss during that write leaves
-// the previous end or an invalid record, which require less.
+// that end or the previous one in each sector.
 type boundsFile struct {
 	hasFirst atomic.Bool
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	logBounds
-	// file is nil until it could be opened.
+	// file is nil until it could be opened, and page until its name is durable.
 	file      File
 	page      []byte
 	cachedEnd [pairRecordSize]byte
@@ -63,38 +64,61 @@ type boundsFile struct {
 // EnableStartCheck makes a later Open detect the loss of the oldest segment.
 func (l *Log) EnableStartCheck() { l.segments.bounds.hasFirst.Store(true) }
 
-// readBoundsPage takes the names in the directory. The checksums in the page decide whether the read has succeeded.
-func (s *segmentSet) readBoundsPage(names []string) []byte {
-	page := make([]byte, cachedEndOffset+pairRecordSize)
-	if slices.Contains(names, boundsName) {
-		if file, _, err := s.fs.OpenFile(s.getPath(boundsName)); err == nil {
-			_, _ = file.ReadAt(page[:cachedEndOffset], 0)
-			_, _ = file.ReadAt(page[cachedEndOffset:], cachedEndOffset)
-			_ = file.Close()
-		}
+// CreateBounds prepares a log of release 0.3.0 or earlier for Open, which would take its lack of bounds for damage.
+func CreateBounds(directory string) error {
+	s := &segmentSet{fs: systemFS{}, directory: directory}
+	names, err := s.fs.ListDirectory(directory)
+	index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) })
+	if err != nil || index < 0 {
+		return err
 	}
-	return page
+	if _, s.identity, _, err = parseSegmentName(names[index]); err != nil {
+		return err
+	}
+	page, err := s.readBoundsPage(names)
+	if err != nil {
+		return err
+	}
+	// A valid record is written again, because an interrupted call may not have synced it.
+	s.bounds.logBounds = s.decodeBounds(page)
+	s.bounds.hasFirst.Store(s.bounds.first != unknownFirst)
+	return errors.Join(s.saveBoundsLocked(), s.closeSegments())
+}
+
+// readBoundsPage takes the names in the directory. What is missing or unreadable reads as zeroes.
+func (s *segmentSet) readBoundsPage(names []string) ([]byte, error) {
+	page := make([]byte, cachedEndOffset+pairRecordSize)
+	if !slices.Contains(names, boundsName) {
+		return page, nil
+	}
+	source, err := s.openSegment(0, boundsName, formatPlain)
+	if err != nil {
+		return nil, err
+	}
+	_, _, err = source.readFile(page, 0)
+	return page, errors.Join(err, source.file.Close())
 }
 
 // decodeBounds returns bounds that require nothing of what an invalid record holds.
 func (s *segmentSet) decodeBounds(page []byte) (bounds logBounds) {
 	var isValid bool
-	if bounds.first, bounds.end, isValid = s.identity.decodePair(page, boundsPosition); !isValid {
+	if bounds.first, bounds.end, isValid = s.identity.findPair(page[:PageSize], boundsPosition); !isValid {
 		bounds.first, bounds.isLost = unknownFirst, true
 	}
-	bounds.stamped.segmentStart, bounds.stamped.end, _ = s.identity.decodePair(page[stampedOffset:], stampedPosition)
-	_, cachedEnd, _ := s.identity.decodePair(page[cachedEndOffset:], cachedEndPosition)
+	bounds.stamped.segmentStart, bounds.stamped.end, _ = s.identity.findPair(page[stampedOffset:PageSize], stampedPosition)
+	_, cachedEnd, _ := s.identity.findPair(page[cachedEndOffset:], cachedEndPosition)
 	bounds.end = max(bounds.end, cachedEnd)
 	return bounds
 }
 
-// decodePair returns zeroes for an invalid record.
-func (i identity) decodePair(data []byte, position id.Position) (first, second id.Position, isValid bool) {
-	payload, isValid := i.decodeRecord(data, position)
-	if !isValid || len(payload) != boundsSize {
-		return 0, 0, false
+// findPair decodes the first valid record at a multiple of sectorSize in data. Without one it returns zeroes.
+func (i identity) findPair(data []byte, position id.Position) (first, second id.Position, isValid bool) {
+	for sector := range slices.Chunk(data, sectorSize) {
+		if payload, isValid := i.decodeRecord(sector, position); isValid && len(payload) == boundsSize {
+			return id.Position(binary.LittleEndian.Uint64(payload)), id.Position(binary.LittleEndian.Uint64(payload[8:])), true
+		}
 	}
-	return id.Position(binary.LittleEndian.Uint64(payload)), id.Position(binary.LittleEndian.Uint64(payload[8:])), true
+	return 0, 0, false
 }
 
 func (i identity) encodePair(data []byte, position, first, second id.Position) {
@@ -115,45 +139,53 @@ func (b logBounds) checkRange(first, end id.Position) error {
 	}
 }
 
-// saveBoundsLocked writes and syncs the record.
+// saveBoundsLocked writes and syncs the records. After ErrDiskFull the file has those or the previous ones.
 func (s *segmentSet) saveBoundsLocked() error {
+	err := classifyAllocationError(s.writeBoundsLocked())
+	if err != nil {
+		s.bounds.stamped = stampedRange{}
+	}
+	return err
+}
+
+func (s *segmentSet) writeBoundsLocked() (err error) {
 	b := &s.bounds
 	if b.file == nil {
-		file, _, err := s.fs.OpenFile(s.getPath(boundsName))
-		if err != nil {
+		if b.file, _, err = s.fs.OpenFile(s.getPath(boundsName)); err != nil {
 			return err
 		}
-		b.fileIdentity, err = s.fs.IdentifyFile(s.getPath(boundsName))
-		if err == nil {
-			err = s.fs.SyncDirectory(s.directory)
+	}
+	if b.page == nil {
+		if b.fileIdentity, err = s.fs.IdentifyFile(s.getPath(boundsName)); err != nil {
+			return err
 		}
-		if err != nil {
-			return errors.Join(err, file.Close())
+		if err := s.fs.SyncDirectory(s.directory); err != nil {
+			return err
 		}
-		b.file, b.page = file, AllocateAligned(PageSize)
+		b.page = AllocateAligned(PageSize)
 	}
 	first := id.Position(unknownFirst)
 	if b.hasFirst.Load() {
 		first = b.first
 	}
-	clear(b.page)
+	clear(b.page[:sectorSize])
 	s.identity.encodePair(b.page, boundsPosition, first, b.end)
 	if b.stamped.end != 0 {
 		s.identity.encodePair(b.page[stampedOffset:], stampedPosition, b.stamped.segmentStart, b.stamped.end)
 	}
 	b.encodeOriginLocked()
+	for sector := range slices.Chunk(b.page[sectorSize:], sectorSize) {
+		copy(sector, b.page)
+	}
 	if _, err := b.file.WriteAt(b.page, 0); err != nil {
 		return err
 	}
 	return b.file.Sync()
 }
 
-// trySaveBoundsLocked is saveBoundsLocked, except that a disk that has no space for the file does not stop the log. An older
-// record stays true.
-func (s *segmentSet) trySaveBoundsLocked() error {
-	err := classifyAllocationError(s.saveBoundsLocked())
+// ignoreDiskFull is for a write of the bounds that neither an acknowledgement nor a release depends on.
+func ignoreDiskFull(err error) error {
 	if errors.Is(err, ErrDiskFull) {
-		s.bounds.stamped = stampedRange{}
 		return nil
 	}
 	return err
@@ -187,7 +219,7 @@ func (s *segmentSet) syncEndLocked() error {
 		size := active.getStampedSize() / PageSize * int64(active.format.getPageSize())
 		s.bounds.stamped = stampedRange{active.start, active.start + id.Position(size)}
 	}
-	return s.trySaveBoundsLocked()
+	return s.saveBoundsLocked()
 }
 
 // limitStampedRange precedes the truncation of the active segment at end, whose missing sectors the next Open would take for
@@ -196,33 +228,20 @@ func (s *segmentSet) limitStampedRange(end id.Position) error {
 	b := &s.bounds
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.isLost && b.origin == originCopy {
-		b.stamped = stampedRange{}
-		return s.trySaveBoundsLocked()
-	}
 	if !b.stamped.containsBatch(s.active, end+1) {
 		return nil
 	}
 	b.stamped.end = end
-	return s.trySaveBoundsLocked()
+	return ignoreDiskFull(s.saveBoundsLocked())
 }
 
-// recordFirst precedes the release of the segments before first. It removes the file if it lacks the space or a
-// descriptor to write it.
+// recordFirst precedes the release of the segments before first, and the creation of the first segment.
 func (s *segmentSet) recordFirst(first id.Position) error {
 	b := &s.bounds
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.first = max(b.first, first)
-	if err := classifyAllocationError(s.saveBoundsLocked()); !errors.Is(err, ErrDiskFull) {
-		return err
-	}
-	b.stamped = stampedRange{}
-	_ = b.closeFileLocked() // Its content is not needed.
-	if err := s.fs.Remove(s.getPath(boundsName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return s.syncDirectory()
+	return s.saveBoundsLocked()
 }
 
 func (b *boundsFile) closeFileLocked() (err error) {

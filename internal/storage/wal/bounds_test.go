@@ -51,6 +51,54 @@ func TestEarlierReleaseMayReleaseSegmentsWithoutStartCheck(t *testing.T) {
 	testutil.RequireNoError(t, err)
 }
 
+// copyOnWriteDisk refuses to overwrite the bounds while isFull is true.
+type copyOnWriteDisk struct {
+	*memdisk.Disk
+	isFull bool
+}
+
+type copyOnWriteFile struct {
+	wal.File
+	disk *copyOnWriteDisk
+}
+
+func (d *copyOnWriteDisk) OpenFile(path string) (wal.File, int64, error) {
+	file, size, err := d.Disk.OpenFile(path)
+	if err == nil && path == boundsPath {
+		file = copyOnWriteFile{file, d}
+	}
+	return file, size, err
+}
+
+func (f copyOnWriteFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.disk.isFull {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func TestUnwritableBoundsDelayAcknowledgementAndRelease(t *testing.T) {
+	original, _, records := writeSyncedRecords(t, 20)
+	disk := &copyOnWriteDisk{Disk: original, isFull: true}
+	log, _, err := openLog("wal", wal.Options{FS: disk, SegmentSize: testSegmentSize})
+	testutil.RequireNoError(t, err)
+	model := crashModel{records: append(records, appendPayload(log, []byte("delayed"))), durable: log.GetDurable()}
+	if durable, err := log.Sync(); !errors.Is(err, wal.ErrDiskFull) || durable != model.durable {
+		t.Fatalf("Sync returned %d and %v, expected %d and ErrDiskFull", durable, err, model.durable)
+	}
+	testutil.RequireNoError(t, log.Release(model.durable))
+	for _, isFull := range []bool{true, false} {
+		if disk.isFull = isFull; !isFull {
+			model.durable, err = log.Sync()
+			testutil.RequireNoError(t, err)
+		}
+		reopened, replayed, err := openOnDisk(disk.Clone())
+		testutil.RequireNoError(t, err)
+		testutil.RequireValue(t, "whether the log is in doubt", reopened.IsCopy(), false)
+		model.checkReplay(t, reopened, replayed)
+	}
+}
+
 // descriptorDisk fails every failurePeriod-th operation that needs a new descriptor.
 type descriptorDisk struct {
 	*memdisk.Disk

@@ -1,6 +1,6 @@
 package wal
 
-import "encoding/binary"
+import "github.com/dilworth-freight/keelson/internal/base/id"
 
 // The bounds file changes with every sync, so every tool that restores the log writes it. Unless the tool overwrites it in
 // place, the result has another identity than the one that the file records.
@@ -8,7 +8,6 @@ import "encoding/binary"
 const (
 	// originOffset is the offset of the record with the identity in the page. Release 0.4.0 ignores and clears it.
 	originOffset = 64
-	originSize   = 16
 	// originChecksumSeed replaces the log's identity, which a log without segments lacks.
 	originChecksumSeed identity = 0
 )
@@ -41,7 +40,7 @@ const (
 	originCopy
 )
 
-// IsCopy reports whether the log was copied, or MarkAsCopy was called, since the last MarkAsOriginal.
+// IsCopy reports whether the log was copied, or MarkAsCopy was called, since the last MarkAsOriginal or ClearIdentity.
 func (l *Log) IsCopy() bool {
 	b := &l.segments.bounds
 	b.mutex.Lock()
@@ -55,6 +54,9 @@ func (l *Log) MarkAsOriginal() error { return l.segments.recordOrigin(originOrig
 // MarkAsCopy records an identity that no file has.
 func (l *Log) MarkAsCopy() error { return l.segments.recordOrigin(originCopy) }
 
+// ClearIdentity records no identity, as release 0.4.0 does.
+func (l *Log) ClearIdentity() error { return l.segments.recordOrigin(originUnknown) }
+
 func (s *segmentSet) recordOrigin(origin fileOrigin) error {
 	b := &s.bounds
 	b.mutex.Lock()
@@ -63,16 +65,16 @@ func (s *segmentSet) recordOrigin(origin fileOrigin) error {
 		return nil
 	}
 	b.origin = origin
-	return s.trySaveBoundsLocked()
+	return ignoreDiskFull(s.saveBoundsLocked())
 }
 
 func (s *segmentSet) findOrigin(page []byte) (fileOrigin, error) {
-	payload, isValid := originChecksumSeed.decodeRecord(page[originOffset:], boundsPosition)
-	if !isValid || len(payload) != originSize {
+	birthTime, inode, isValid := originChecksumSeed.findPair(page[originOffset:PageSize], boundsPosition)
+	if !isValid {
 		return originUnknown, nil
 	}
 	fileIdentity, err := s.fs.IdentifyFile(s.getPath(boundsName))
-	if fileIdentity.isCopyOf(FileIdentity{binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:])}) {
+	if fileIdentity.isCopyOf(FileIdentity{uint64(birthTime), uint64(inode)}) {
 		return originCopy, err
 	}
 	return originOriginal, err
@@ -83,10 +85,7 @@ func (b *boundsFile) encodeOriginLocked() {
 	if b.origin == originCopy {
 		recorded = foreignIdentity
 	}
-	frame := b.page[originOffset:][:recordHeaderSize+originSize]
 	if b.origin != originUnknown && recorded.BirthTime != 0 {
-		binary.LittleEndian.PutUint64(frame[recordHeaderSize:], recorded.BirthTime)
-		binary.LittleEndian.PutUint64(frame[recordHeaderSize+8:], recorded.Inode)
-		originChecksumSeed.encodeRecordHeader(frame, boundsPosition)
+		originChecksumSeed.encodePair(b.page[originOffset:], boundsPosition, id.Position(recorded.BirthTime), id.Position(recorded.Inode))
 	}
 }

@@ -81,7 +81,10 @@ func (s *segmentSet) openFiles() error {
 		s.identity = identity
 		s.live = append(s.live, opened)
 	}
-	page := s.readBoundsPage(names)
+	page, err := s.readBoundsPage(names)
+	if err != nil {
+		return err
+	}
 	if len(s.live) > 0 {
 		s.bounds.logBounds = s.decodeBounds(page)
 	}
@@ -151,7 +154,7 @@ func (s *segmentSet) prepareTail(reader *segmentReader, end id.Position) error {
 			return err
 		}
 	}
-	return s.syncEnd(end)
+	return ignoreDiskFull(s.syncEnd(end))
 }
 
 // segmentReader reads a segment sequentially through a window.

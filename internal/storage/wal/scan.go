@@ -30,8 +30,12 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (
 			return 0, err
 		}
 		if !scanner.hasStarted {
+			page, err := segments.readBoundsPage(names)
+			if err != nil {
+				return 0, err
+			}
 			segments.identity = identity
-			scanner.bounds = segments.decodeBounds(segments.readBoundsPage(names))
+			scanner.bounds = segments.decodeBounds(page)
 			scanner.hasStarted, scanner.end = true, min(start, scanner.bounds.first)
 		}
 		if identity != segments.identity {

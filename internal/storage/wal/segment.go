@@ -166,6 +166,11 @@ func (s *segmentSet) writeBatch(written batch) error {
 
 // addSegment makes a spare or a new file the active segment.
 func (s *segmentSet) addSegment(start id.Position, format segmentFormat) error {
+	if s.active == nil {
+		if err := s.recordFirst(start); err != nil {
+			return err
+		}
+	}
 	name := formatSegmentName(start, s.identity, format)
 	spare, found := s.takeSpare()
 	if found {
@@ -339,7 +344,7 @@ func (s *segment) readFile(buffer []byte, offset int64) (data []byte, unreadable
 		}
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, 0, fmt.Errorf("read the WAL segment %s at offset %d: %w", s.name, offset, err)
+		return nil, 0, fmt.Errorf("read the WAL file %s at offset %d: %w", s.name, offset, err)
 	}
 	return buffer[:count], unreadableCount, nil
 }

@@ -119,24 +119,12 @@ func classifySector(sector []byte, tag uint32) sectorState {
 	return sectorUnknown
 }
 
-// mayHaveBatch reports whether the write of a batch at start may have begun. Without stamps it needs the batch's header or
-// its first record, because the stale content of a reused file looks like a destroyed page.
-func (r *segmentReader) mayHaveBatch(start id.Position, hasValidHeader bool) (bool, error) {
-	if hasValidHeader {
-		return true, nil
-	}
-	if r.segment.format == formatPlain {
-		data, err := r.readRange(start+batchHeaderSize, replayReadSize)
-		_, isValid := r.identity.decodeRecord(data, start+batchHeaderSize)
-		return isValid, err
-	}
-	sector, _, err := r.segment.readFile(make([]byte, sectorSize), r.segment.locatePage(start))
-	return len(sector) == sectorSize && classifySector(sector, computeTag(r.segment.start)) != sectorOld, err
-}
-
 // judgeLastBatch takes the position of the first invalid batch in the newest segment. It returns ErrCorrupt if that was written
-// completely, and isInDoubt if its sectors do not show whether it was.
+// completely, and isInDoubt if neither bounds nor its sectors show whether it was.
 func (r *segmentReader) judgeLastBatch(start id.Position, bounds logBounds) (isInDoubt bool, err error) {
+	if bounds.isLost {
+		return true, nil // Whatever follows start, a synced batch may have been destroyed, truncated or deleted with its segment.
+	}
 	header, err := r.readRange(start, batchHeaderSize)
 	if err != nil {
 		return false, err
@@ -146,10 +134,6 @@ func (r *segmentReader) judgeLastBatch(start id.Position, bounds logBounds) (isI
 		size = batchHeaderSize
 	}
 	size = r.segment.format.alignUp(size)
-	if bounds.isLost && start > 0 {
-		// The bounds are written between two batches, so one power loss hardly destroys them and tears a batch too.
-		return r.mayHaveBatch(start, isValid)
-	}
 	if !bounds.stamped.containsBatch(r.segment, start+id.Position(size)) {
 		return false, nil // An acknowledgement would have followed the sync of logBounds.end.
 	}

@@ -66,6 +66,9 @@ func TestOnlyFirstCommitOfSegmentNeedsSecondSync(t *testing.T) {
 			if len(listSegments(files)) > segmentCount {
 				expectedCount = 2
 			}
+			if segmentCount == 0 {
+				expectedCount++ // The bounds precede the first segment.
+			}
 			if isRecycled || payloadSize == 100 {
 				testutil.RequireValue(t, fmt.Sprint("the number of syncs at position ", durable), disk.syncCount, expectedCount)
 			}
@@ -204,9 +207,6 @@ func TestFlippedBitInLastStampedBatchAfterPowerLossIsCorruption(t *testing.T) {
 func TestDamageToLastBatchAndBoundsIsDoubt(t *testing.T) {
 	forEachStampedLog(t, func(original *memdisk.Disk, path string, start, _ int) {
 		testutil.RequireNoError(t, original.Remove(boundsPath))
-		if log, _, err := openStamped(original.Clone()); err != nil || log.IsCopy() {
-			t.Fatalf("without damage to the batch: error %v, expected a log without a doubt", err)
-		}
 		// The first offset is in the batch's header, and the last stands for a zeroed page.
 		for _, offset := range []int{start, start + 100, start + wal.PageSize - 1} {
 			disk := original.Clone()
@@ -229,34 +229,43 @@ func TestDamageToLastBatchAndBoundsIsDoubt(t *testing.T) {
 	})
 }
 
-// isPlainDamageDetected damages the last batch of a log without stamps, and removes its bounds.
-func isPlainDamageDetected(t *testing.T, damage func(page []byte)) bool {
-	disk := memdisk.New()
-	log, _, err := openOnDisk(disk)
-	testutil.RequireNoError(t, err)
-	for range 2 {
-		appendPayload(log, []byte("record"))
-		_, err = log.Sync()
-		testutil.RequireNoError(t, err)
-	}
-	testutil.RequireNoError(t, disk.Remove(boundsPath))
-	damage(disk.GetContent(listSegments(disk)[0])[wal.PageSize:][:wal.PageSize])
-	log, _, err = openOnDisk(disk)
-	return err != nil || log.IsCopy()
-}
-
-func TestFlippedBitInPlainBatchWithoutBoundsIsDoubt(t *testing.T) {
-	for _, offset := range []int{0, 26} {
-		testutil.RequireValue(t, "whether the flip is detected", isPlainDamageDetected(t, func(page []byte) { page[offset] ^= 1 }), true)
-	}
-}
-
 func TestDestroyedPlainBatchWithoutBoundsIsDoubt(t *testing.T) {
-	var violation error
-	if !isPlainDamageDetected(t, func(page []byte) { clear(page) }) {
-		violation = errors.New("the synced batch is discarded without a doubt")
+	const batchesPerSegment = testSegmentSize / wal.PageSize
+	for name, inject := range map[string]func(disk *memdisk.Disk, path string, offset int){
+		"flipped header": func(disk *memdisk.Disk, path string, offset int) { disk.GetContent(path)[offset] ^= 1 },
+		"flipped record": func(disk *memdisk.Disk, path string, offset int) { disk.GetContent(path)[offset+26] ^= 1 },
+		"zeroed page":    func(disk *memdisk.Disk, path string, offset int) { clear(disk.GetContent(path)[offset:]) },
+		"truncation": func(disk *memdisk.Disk, path string, offset int) {
+			file, _, err := disk.OpenFile(path)
+			testutil.RequireNoError(t, errors.Join(err, file.Truncate(int64(offset))))
+		},
+	} {
+		for _, batchCount := range []int{1, 2, batchesPerSegment + 1} {
+			disk, _, _ := writeSyncedRecords(t, batchCount)
+			testutil.RequireNoError(t, disk.Remove(boundsPath))
+			inject(disk, slices.Max(listSegments(disk)), (batchCount-1)%batchesPerSegment*wal.PageSize)
+			if log, replayed, err := openOnDisk(disk); err != nil || !log.IsCopy() || len(replayed) != batchCount-1 {
+				t.Errorf("%s in batch %d: %d records and the error %v, expected a log in doubt", name, batchCount, len(replayed), err)
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, violation)
+}
+
+// The stamped range is the only proof for the last batch, so its record needs copies too.
+func TestDestroyedSectorOfBoundsCostsNoRecordAndNoProof(t *testing.T) {
+	forEachStampedLog(t, func(original *memdisk.Disk, path string, start, _ int) {
+		for offset := 0; offset < wal.PageSize; offset += 64 {
+			disk := original.Clone()
+			clear(disk.GetContent(boundsPath)[offset : offset/sectorSize*sectorSize+sectorSize])
+			if log, _, err := openStamped(disk.Clone()); err != nil || log.IsCopy() {
+				t.Fatalf("offset %d: error %v, expected a log without a doubt", offset, err)
+			}
+			disk.GetContent(path)[start+100] ^= 1
+			if _, _, err := openStamped(disk); !errors.Is(err, wal.ErrCorrupt) {
+				t.Fatalf("offset %d with a damaged batch: error %v, expected ErrCorrupt", offset, err)
+			}
+		}
+	})
 }
 
 func TestDamagedTagIsNoTornWrite(t *testing.T) {
@@ -362,7 +371,7 @@ func TestUpgradeAfterEmptySegmentKeepsRecords(t *testing.T) {
 	log, _, err := openOnDisk(disk)
 	testutil.RequireNoError(t, err)
 	appendPayload(log, []byte("lost"))
-	disk.FailOperation(3) // The creation of the segment and the sync of its name succeed.
+	disk.FailOperation(7) // The creation of the bounds and of the segment, and the syncs of their names, succeed.
 	if _, err := log.Sync(); err == nil || len(listSegments(disk)) != 1 {
 		t.Fatalf("Sync returned %v with the segments %v, expected a failed write", err, listSegments(disk))
 	}

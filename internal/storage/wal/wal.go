@@ -76,10 +76,12 @@ type Log struct {
 	canStamp   func() bool
 	durable    atomic.Uint64
 
-	// syncMutex serializes Sync and guards failure and mark.
+	// syncMutex serializes Sync and guards the next three fields.
 	syncMutex sync.Mutex
 	failure   error
 	mark      *atomic.Uint64
+	// writtenEnd exceeds durable while a synced batch waits for the write of the bounds.
+	writtenEnd id.Position
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
@@ -171,12 +173,16 @@ func (l *Log) syncThrough(target id.Position) (id.Position, error) {
 		oldest := l.batches[0]
 		l.mutex.Unlock()
 
-		err := l.segments.writeBatch(oldest)
-		if errors.Is(err, ErrDiskFull) {
-			return l.GetDurable(), err
+		var err error
+		if l.writtenEnd < oldest.getEnd() {
+			err = l.segments.writeBatch(oldest)
 		}
 		if err == nil {
-			err = l.segments.recordEnd(oldest.getEnd())
+			l.writtenEnd = oldest.getEnd()
+			err = l.segments.recordEnd(l.writtenEnd)
+		}
+		if errors.Is(err, ErrDiskFull) {
+			return l.GetDurable(), err
 		}
 		if err != nil {
 			l.failure = fmt.Errorf("sync WAL at position %d: %w", oldest.start, err)
@@ -251,7 +257,7 @@ func (l *Log) GetDurable() id.Position { return id.Position(l.durable.Load()) }
 func (l *Log) CountWrittenBytes() uint64 { return l.segments.writtenBytes.Load() }
 
 // Release recycles the segments that end at or below before, except the newest one. It waits for I/O. It does not block
-// Append, and blocks Sync for one write of the bounds. Without a free file descriptor it leaves segments to the next call.
+// Append, and blocks Sync for one write of the bounds. After ErrDiskFull it leaves segments to the next call, without an error.
 func (l *Log) Release(before id.Position) error { return l.segments.releaseSegments(before) }
 
 // RemoveSpares frees the released segments that wait for their reuse, except for one.

@@ -127,6 +127,7 @@ func TestRecoveryMatchesModelAfterCrashes(t *testing.T) {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			if err == nil {
+				testutil.RequireValue(t, fmt.Sprint("whether the log is in doubt with seed ", seed), log.IsCopy(), false)
 				model.checkReplay(t, log, replayed)
 				log.EnableStartCheck()
 				model.runUntilFailure(t, log, disk, random)
@@ -149,12 +150,12 @@ func TestDamageIsCorruptionUnlessInLastBatchWithoutBounds(t *testing.T) {
 				t.Fatalf("damage at position %d within the bounds: error %v, expected ErrCorrupt", position, err)
 			}
 			testutil.RequireNoError(t, disk.Remove(boundsPath))
-			_, replayed, err := openOnDisk(disk)
+			log, replayed, err := openOnDisk(disk)
 			if index < recordCount-1 && !errors.Is(err, wal.ErrCorrupt) {
 				t.Fatalf("damage at position %d: error %v, expected ErrCorrupt", position, err)
 			}
-			if index == recordCount-1 && (err != nil || len(replayed) != index) {
-				t.Fatalf("damage at position %d: %d records and error %v, expected a torn tail", position, len(replayed), err)
+			if index == recordCount-1 && (err != nil || len(replayed) != index || !log.IsCopy()) {
+				t.Fatalf("damage at position %d: %d records and error %v, expected a log in doubt", position, len(replayed), err)
 			}
 		}
 	}

@@ -128,6 +128,11 @@ func (c directoryContent) countPartitions() (count int) {
 // requireSafeForServers requires that a server of any release either refuses a store, or finds all its data.
 func (c directoryContent) requireSafeForServers(t *testing.T, original, migrated directoryContent) {
 	t.Helper()
+	// A release that writes no bounds for its WAL reads none either.
+	maps.DeleteFunc(c.fileHashes, func(path string, _ uint64) bool {
+		_, isOriginal := original.fileHashes[path]
+		return !isOriginal && filepath.Base(path) == "synced-bounds"
+	})
 	if c.identity.FormatVersion < id.ClusterVersion4 && !maps.Equal(c.fileHashes, original.fileHashes) {
 		t.Fatalf("an earlier release would open %s, expected %s", c.summarize(), original.summarize())
 	}

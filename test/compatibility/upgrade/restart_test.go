@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -50,6 +51,10 @@ func TestRestartEvidenceDuringUpgrade(t *testing.T) {
 	restartNode("UNPROVEN")
 	restartNode("UNPROVEN") // The earlier release's manager cannot confirm the mark.
 	f.rollBinary(load, f.newBinary, f.ListManagers()...)
+	restartNode("NONE")
+	f.Reboot(node)
+	testutil.RequireNoError(t, os.Remove(node.ListStoreFiles("synced-bounds")[0]))
+	restartNode("SUSPECTED")
 	restartNode("NONE")
 	f.Kill(node)
 	node.InstallBinary(f.oldBinary)

@@ -51,6 +51,8 @@ func TestRestoredDirectoryCostsNoWrite(t *testing.T) {
 		"mv":        {`mv "$2" "$2.old"; cp -a "$1" "$2.new"; mv "$2.new" "$2"`, true},
 		"tar":       {`tar -C "$1" -cf "$2.tar" .; rm -r "$2"; mkdir "$2"; tar -C "$2" -xf "$2.tar"`, true},
 		"overwrite": {`cp -a "$1/." "$2"`, false},
+		// That equals a WAL whose last batches are destroyed.
+		"no bounds": {`cp -a "$1/." "$2"; rm "$2"/store-*/wal/synced-bounds`, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, harness.Options{})

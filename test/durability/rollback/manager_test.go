@@ -1,18 +1,33 @@
 package rollback
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-// Every process restarts, so no node holds a high-water mark, and the only member with the table answers late.
 func TestRollbackOfManagerMemberLosesNoTable(t *testing.T) {
-	const pauseDuration = 1500 * time.Millisecond
 	f := startFixture(t, harness.Options{})
+	f.requireTableAfterDamage(1500*time.Millisecond, func(member *harness.Process, snapshot string) { f.RollBackBlocks(member, snapshot) })
+}
+
+// Without its bounds, the rolled-back WAL equals one whose last batches are destroyed. The pause exceeds the wait after a reboot.
+func TestManagerMemberWithoutBoundsAndLastBatchesLosesNoTable(t *testing.T) {
+	f := startFixture(t, harness.Options{})
+	f.requireTableAfterDamage(15*time.Second, func(member *harness.Process, snapshot string) {
+		f.RollBackBlocks(member, snapshot)
+		testutil.RequireNoError(t, os.Remove(member.ListStoreFiles("synced-bounds")[0]))
+	})
+}
+
+// requireTableAfterDamage reboots every process, so no node holds a high-water mark. The only member with the table answers late.
+func (f *fixture) requireTableAfterDamage(pauseDuration time.Duration, damageMember func(member *harness.Process, snapshot string)) {
+	t := f.t
 	members := f.ListManagers()
 	holder, rolledBack, lagging := members[0], members[1], members[2]
 	f.Kill(rolledBack, lagging)
@@ -22,7 +37,7 @@ func TestRollbackOfManagerMemberLosesNoTable(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.Reboot(f.ListProcesses()...)
-	f.RollBackBlocks(rolledBack, snapshot)
+	damageMember(rolledBack, snapshot)
 
 	f.StartProcesses(holder)
 	f.WaitUntil(stepTimeout, "the holder runs", func() error {
