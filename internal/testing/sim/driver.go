@@ -132,6 +132,9 @@ func (d nodeDriver) SendToNode(to id.Node, message *wire.ControlMessage) {
 func (d nodeDriver) SendToManager(address string, message *wire.ControlMessage) {
 	receiver := d.world.managersByAddress[address]
 	d.hasPassedPeerCheck = d.hasPassedPeerCheck || message.Heartbeat.GetAwaitsActivation()
+	if heartbeat := message.Heartbeat; heartbeat != nil && !heartbeat.Active {
+		getState[processBoots](d.world).recordProcess(d.node, heartbeat.Incarnation)
+	}
 	sendMessage(d.machine, receiver.machine, deliverUnreliably, message, func(message *wire.ControlMessage) {
 		getState[forkOracle](d.world).observeHeartbeat(receiver, message.Heartbeat)
 		receiver.member.HandleControl(receiver.process.getTime(), message)

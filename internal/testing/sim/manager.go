@@ -200,6 +200,7 @@ func (n managerNetwork) SendToNode(to id.Node, _ string, message *wire.ControlMe
 	if w.interceptCloneMessage(message) {
 		return
 	}
+	getState[processBoots](w).observeResponse(receiver, message.HeartbeatResponse)
 	for _, command := range message.ReplicaCommands.GetReplicaCommands() {
 		w.counters[commandCounterNames[int32(command.Type)]]++
 		getState[forkOracle](w).observeCommand(n.managerMachine, command)

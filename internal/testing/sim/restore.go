@@ -98,6 +98,28 @@ func (n *node) recordProof(losesPower bool) {
 	}
 }
 
+// processBoots holds the powerLossCount of the machine of each incarnation.
+type processBoots struct{ powerLossCounts map[uint64]uint64 }
+
+func (b *processBoots) recordProcess(n *node, incarnation uint64) {
+	if b.powerLossCounts == nil {
+		b.powerLossCounts = map[uint64]uint64{}
+	}
+	b.powerLossCounts[incarnation] = n.powerLossCount
+}
+
+// observeResponse voids n's proof if a delayed heartbeat from before a reboot is admitted. The memory mark does not list that
+// process, so the manager must take it for a copy that may have run.
+func (b *processBoots) observeResponse(n *node, response *wire.HeartbeatResponse) {
+	if response.GetReplicaAdmission() == nil {
+		return
+	}
+	if count, isKnown := b.powerLossCounts[response.Incarnation]; isKnown && count != n.powerLossCount {
+		n.world.counters["path: process admitted after its machine's reboot"]++
+		n.recordedGeneration, n.provenFiles = 0, nil
+	}
+}
+
 // listHeldPartitions returns the partitions of which n's store has a replica.
 func (n *node) listHeldPartitions() (partitions []id.Partition) {
 	for _, record := range n.world.oracle.allPartitions {
