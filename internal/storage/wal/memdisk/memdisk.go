@@ -24,6 +24,8 @@ type Disk struct {
 	CopyCount uint64
 	// HasAtomicSectors keeps LosePower from filling a sector with random bytes.
 	HasAtomicSectors bool
+	// DestroyedSectorCount counts the sectors that LosePower has filled with random bytes. Clone does not keep it.
+	DestroyedSectorCount int
 
 	files        map[string]*file
 	durableFiles map[string]*file
@@ -283,6 +285,7 @@ func (f *file) losePower(random *rand.Rand) {
 			sector := f.data[write.offset+offset : write.offset+min(offset+sectorSize, write.length)]
 			clear(sector[copy(sector, previous[min(offset, len(previous)):]):])
 			if random.IntN(16) == 0 && !f.disk.HasAtomicSectors {
+				f.disk.DestroyedSectorCount++
 				for index := range sector {
 					sector[index] = byte(random.Uint32())
 				}
