@@ -31,10 +31,11 @@ stop other tables until their first claim. The alternative was the open bug.
 
 ## Wrong guesses
 
-- The code was expected to shrink, and grew: `internal/backup` has 5,462 lines without tests, against 5,012. The claims take about 450 lines, where the inference took 310, because a chain
+- The code was expected to shrink, and grew: `internal/backup` had 5,462 lines without tests, against 5,012. The claims take about 450 lines, where the inference took 310, because a chain
   without claims needs rules of its own while 0.4.0 is supported. `backup delete` (about 140), the queue, and retention without listings are new.
   A second reading found three redundancies, of about 20 lines: a read of the parent's summary, a listing to delete old claims, and a second version check. The next candidates
   each fix a reproduced bug or meet a goal: the runner that outlasts its term, progress objects, retention without listings, reserve slots, and the retried deletion of a pin.
+  With splits it has 5,676 (4,742 against 4,183 without comments and blank lines). A third search found no repeated run of six lines beyond imports, and no function without a caller. **The goal is missed.**
 - The random model first expected every job with the newest claim to succeed. A copy from between the commit of a token and its claim shares that token, and
   the check of the preceding backup is what separates the two.
 - `backup delete` first deleted the manifests together with the partitions. After one refused deletion, its repetition found no trace of the table and failed.

@@ -67,6 +67,7 @@ the step. From version 5 on, the same record also holds the sum of the steps.
 | Lines in the manager and the backup | 283 | 216 |
 | Lines in `timestep.go`, and in the clock and expiry files of `replica` and `kv` | 770 | 661 |
 
+With all later fixes, the files of clocks, timers and the expiry's clock have 2,247 lines against 2,446, and `clustertime` has 917 of them.
 The estimate for `clustertime` was 400 lines. It omitted the synchronization rule, the status, the stored anchors and the readers of release 0.4.0.
 `timestep.go` did not shrink: it gained the wait for the time, and the second trigger of the sweep.
 

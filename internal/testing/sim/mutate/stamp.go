@@ -21,7 +21,7 @@ var _ = registerMutants([]mutant{
 		boundsPath, "b.stamped.end = end\n", "b.stamped.end, b.origin = end, originOriginal\n"),
 	makeStampMutant("lost-bounds-hide-damage", "TestDamageToLastBatchAndBoundsIsDoubt", stampPath, "if bounds.isLost {", "if false {"),
 	makeStampMutant("one-copy-of-bounds", "TestDestroyedSectorOfBoundsCostsNoRecordAndNoProof", boundsPath, "copy(sector, b.page)", "clear(sector)"),
-	makeStampMutant("segment-precedes-bounds", stampModelTest, "storage/wal/segment.go", "if s.active == nil {", "if false {"),
+	makeStampMutant("segment-precedes-bounds", "TestRecoveryMatchesModelAfterCrashes", "storage/wal/segment.go", "if s.active == nil {", "if false {"),
 	makeStampMutant("truncation-inside-stamped-range", stampModelTest, boundsPath, "if !b.stamped.containsBatch(s.active, end+1) {", "if true {"),
 	makeStampMutant("stamped-range-of-other-segment", stampModelTest, boundsPath, " && source.start == r.segmentStart", ""),
 	makeStampMutant("one-sync-beyond-stamped-range", "TestBatchBeyondStampsNeedsSecondSync",
