@@ -43,11 +43,11 @@ func runSteps(ctx context.Context, start time.Time, steps ...localStep) error {
 	return nil
 }
 
-// listRackWithoutManager returns the last such rack.
+// listRackWithoutManager prefers the rack of the last node, which is among the largest.
 func (m *machine) listRackWithoutManager() []string {
-	rack := m.rackCount - 1
+	rack := (len(m.nodeHosts) - 1) % m.rackCount
 	for slices.ContainsFunc(m.managerHosts, func(host string) bool { return m.findRack(host) == rack }) {
-		rack--
+		rack = (rack + m.rackCount - 1) % m.rackCount
 	}
 	return m.listRack(rack)
 }
