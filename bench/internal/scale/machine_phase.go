@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -153,7 +154,14 @@ func (m *machine) waitForOperation(ctx context.Context, name string, phase machi
 	bounded, cancel := context.WithDeadline(ctx, released.Start.Add(phase.duration))
 	defer cancel()
 	if !m.isCollector() {
-		return m.waitForValue(bounded, name+"/finished", phase.duration+readyTimeout, new(bool))
+		// The polls of all machines go to one node, beside its load.
+		const maxPollRate = 200
+		for {
+			err := m.waitForValue(bounded, name+"/finished", 0, new(bool))
+			if err == nil || !wait.Sleep(bounded, max(markerPollInterval, time.Second*time.Duration(len(m.nodeHosts))/maxPollRate)) {
+				return err
+			}
+		}
 	}
 	return errors.Join(phase.operate(bounded, released), m.storeValue(ctx, name+"/finished", "", true))
 }
