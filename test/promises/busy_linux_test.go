@@ -92,6 +92,7 @@ func checkBusyNodes(t *testing.T, variant harness.Options, faults []scenario) {
 			current.run(f)
 		}})
 	}
+	f.splitsUnderFaults = !variant.TLS
 	f.runRounds(scenarios, scenarios, *busyDuration)
 	t.Logf("%.0f batch cycles, %.0f bytes read from disk", batchCycles.sumValues(), diskReadBytes.sumValues())
 	if batchCycles.sumValues() == 0 || diskReadBytes.sumValues() == 0 && !variant.DiskFaults {

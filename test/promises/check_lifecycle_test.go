@@ -129,7 +129,7 @@ func (v violations) checkRestore(source *roundRecord, backup *backupRecord) {
 	}
 	for index, key := range history.Keys {
 		restored := backup.Restored.Keys[index]
-		key.Table, key.FinalItems, key.VoterDigests = restored.Table, restored.FinalItems, nil
+		key.Table, key.FinalItems, key.History, key.VoterDigests = restored.Table, restored.FinalItems, restored.History, nil
 		highest := findHighestNumbers(truncated.Keys[index], maxTime)
 		for _, added := range restored.Operations {
 			if repeatedIndex := slices.IndexFunc(key.Operations, func(o *operation) bool { return o.ID == added.ID }); repeatedIndex >= 0 {
@@ -153,7 +153,10 @@ func (v violations) checkRestore(source *roundRecord, backup *backupRecord) {
 			history.WorkerEvents = append(history.WorkerEvents, event)
 		}
 	}
-	history.WorkerEvents = append(history.WorkerEvents, backup.Restored.WorkerEvents...)
+	for _, event := range backup.Restored.WorkerEvents {
+		event.MinStartTime = max(event.MinStartTime, backup.ResumeStart)
+		history.WorkerEvents = append(history.WorkerEvents, event)
+	}
 	v.checkIdempotencyKeys(slices.Concat(source.WorkerEvents, backup.Restored.WorkerEvents))
 	found, _ := checkRecord(&history)
 	for violated, descriptions := range found {

@@ -16,7 +16,10 @@ func (v violations) checkIdempotencyKeys(events []workerEvent) {
 			continue
 		}
 		key, charge := &keyHistory{Key: event.WorkflowID}, [2]string{event.WorkflowID, event.Charge}
-		event.Time, event.Table = 0, ""
+		if event.Time, event.MinStartTime, event.Table = 0, 0, ""; event.AttemptNonce != "" {
+			// The request of a step is another effect than its delivery to sinkName.
+			event.sinkAttempt = sinkAttempt{AttemptNonce: "any"}
+		}
 		if earlier, exists := effectsByKey[event.IdempotencyKey]; exists && earlier != event {
 			v.addViolation(promiseIdempotencyKey, key, "one key names both %+v and %+v", earlier, event)
 		}

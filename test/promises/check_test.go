@@ -45,6 +45,16 @@ const (
 	promisePause           promise = "paused workflows"
 	promiseExpiry          promise = "expiry and purge"
 	promiseRestoredNumbers promise = "numbers rise across a restore"
+
+	promiseReplyOnce       promise = "exactly one reply"
+	promiseReplyStatus     promise = "status and result of a reply"
+	promiseRequestAttempts promise = "attempts of a request"
+	promiseHistory         promise = "history"
+	promiseFeedContent     promise = "feed has only committed changes"
+	promiseFeedOrder       promise = "feed is in order"
+	promiseFeedComplete    promise = "feed has no silent gap"
+	promiseFeedPurge       promise = "feed omits purged changes"
+	promiseSplit           promise = "split is permanent"
 )
 
 // violations holds the descriptions of the violations of each promise.
@@ -59,6 +69,8 @@ func checkRecord(recorded *roundRecord) (found violations, maxRecoveryTime time.
 	found = violations{}
 	found.checkIdempotencyKeys(recorded.WorkerEvents)
 	found.checkTables(recorded.Tables)
+	found.checkFeeds(recorded)
+	found.checkSplits(recorded)
 	if recorded.Rollback != nil {
 		found.checkRisingNumbers(recorded)
 		if recorded.Rollback.Suffixes != nil {
@@ -78,6 +90,9 @@ func checkRecord(recorded *roundRecord) (found violations, maxRecoveryTime time.
 	}
 	for _, key := range recorded.ExpiringKeys {
 		found.checkExpiringKey(recorded, key)
+	}
+	for _, read := range recorded.HistoryReads {
+		found.checkHistoryRetention(read)
 	}
 	found.checkPauses(recorded)
 	for _, key := range recorded.Keys {

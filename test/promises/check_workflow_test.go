@@ -30,18 +30,18 @@ func (v violations) checkWorkflows(recorded *roundRecord) {
 	sent, received := map[[2]string][]string{}, map[[2]string][]string{}
 	events, noncesByKey := map[string][]workerEvent{}, map[string]string{}
 	for _, event := range recorded.WorkerEvents {
-		if event.Charge == "" {
+		if event.Charge == "" && event.AttemptNonce == "" {
 			events[event.WorkflowID] = append(events[event.WorkflowID], event)
 		}
 	}
+	stepsByKey := map[*keyHistory][]committedStep{}
 	for _, key := range recorded.Keys {
 		if key.WorkflowType == "" {
 			continue
 		}
-		var steps []committedStep
-		for _, stored := range listByVersion(key, stepPrefix) {
-			step := decodeStep(stored)
-			steps = append(steps, step)
+		steps := listSteps(key)
+		stepsByKey[key] = steps
+		for _, step := range steps {
 			if pair := [2]string{key.Key, step.Command.Receiver}; pair[1] != "" {
 				sent[pair] = append(sent[pair], step.Nonce)
 			}
@@ -54,6 +54,8 @@ func (v violations) checkWorkflows(recorded *roundRecord) {
 		v.checkTimers(key, steps)
 		v.checkWorkerEvents(key, steps, events[key.Key], noncesByKey)
 	}
+	v.checkRequests(recorded, stepsByKey)
+	v.checkHistories(recorded, stepsByKey)
 	pairs := maps.Clone(sent)
 	maps.Copy(pairs, received)
 	if recorded.Rollback != nil {

@@ -25,6 +25,10 @@ type adminClient = keelsonv1connect.AdminServiceClient
 
 func (f *fixture) startCombinedLoad(started *load) {
 	started.usesBusinessKeys = f.GetStatus().ClusterVersion >= 2
+	if f.combined.undoesCommits {
+		// A rollback can lose a request to a workflow, and the round waits for its timeout.
+		started.maxRequestTimeout = recoveryLimit
+	}
 	// A restore logs only the larger objects as extents.
 	if f.combined.damagedNodeCount > 0 || f.combined.lifecycle == restoresUnderFaults && !f.combined.exceedsMemory {
 		started.startColdClients(f.Random.Uint64(), &damageLoad)
@@ -177,7 +181,8 @@ func (l *load) useTable(table *tableHistory) {
 func (f *fixture) readEveryVoter() {
 	layout, err := f.client.GetLayout(f.t.Context())
 	f.requireNoError(err)
-	for index := range partitionCount {
+	for _, route := range layout.Routes {
+		index := int(route.Index)
 		for _, voter := range f.ListVoters(index) {
 			if !f.movePrimaryToVoter(index, voter) {
 				continue

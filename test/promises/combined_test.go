@@ -29,7 +29,10 @@ type combinedRun struct {
 	// Only the first damagedNodeCount nodes get damaged files, and every key range keeps an intact replica.
 	damagedNodeCount int
 	dropsTables      bool
-	lifecycle        lifecycleMode
+	hasZones         bool
+	// undoesCommits marks the recoveryScenarios. Their operator follows no split, so the splits precede them.
+	undoesCommits bool
+	lifecycle     lifecycleMode
 	// exceedsMemory gives each node several times as much data as memory. storageCounters then has the storageMetrics.
 	exceedsMemory   bool
 	storageCounters map[string]counterByProcess
@@ -48,14 +51,15 @@ var combinedRuns = []combinedRun{
 	{name: "DamageOn5Nodes", nodeCount: 5, scenarios: damageScenarios, scenariosPerRound: 3, damagedNodeCount: 2, dropsTables: true},
 	{name: "DamageOnEveryNode", nodeCount: 3, scenarios: blockDamageScenarios, scenariosPerRound: 3, damagedNodeCount: 3},
 	{name: "Clocks", nodeCount: 5, scenarios: clockScenarios, scenariosPerRound: 3, dropsTables: true},
-	{name: "RecoveriesOn3Nodes", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1},
-	{name: "RecoveriesOn5Nodes", nodeCount: 5, scenarios: recoveryScenarios, scenariosPerRound: 1},
+	{name: "Zones", nodeCount: 6, scenarios: zoneScenarios, scenariosPerRound: 4, hasZones: true, dropsTables: true},
+	{name: "RecoveriesOn3Nodes", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1, undoesCommits: true},
+	{name: "RecoveriesOn5Nodes", nodeCount: 5, scenarios: recoveryScenarios, scenariosPerRound: 1, undoesCommits: true},
 	{name: "LifecycleWithDailyFaults", nodeCount: 5, scenarios: lifecycleScenarios, scenariosPerRound: 4, lifecycle: restoresUnderFaults},
 	{name: "LifecycleWithOutages", nodeCount: 3, scenarios: outageScenarios, scenariosPerRound: 5, lifecycle: restoresUnderFaults},
 	{name: "LifecycleWithStorage", nodeCount: 3, scenarios: storageScenarios, scenariosPerRound: 7, exceedsMemory: true, lifecycle: restoresUnderFaults},
 	{name: "LifecycleWithVolumes", nodeCount: 5, scenarios: volumeScenarios, scenariosPerRound: 3, lifecycle: restoresAfterFaults},
 	{name: "LifecycleWithDamage", nodeCount: 3, scenarios: damageScenarios, scenariosPerRound: 3, damagedNodeCount: 2, lifecycle: restoresAfterFaults},
-	{name: "LifecycleWithRecoveries", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1, lifecycle: restoresAfterFaults},
+	{name: "LifecycleWithRecoveries", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1, undoesCommits: true, lifecycle: restoresAfterFaults},
 }
 
 // TestPromisesHoldUnderCombinedFaults interrupts the recovery from each fault of a directory, a file or the clocks
@@ -71,6 +75,9 @@ func TestPromisesHoldUnderCombinedFaults(t *testing.T) {
 		for _, current := range run.scenarios {
 			if pattern.MatchString(current.name) {
 				scenarios = append(scenarios, scenario{current.name, func(f *fixture) {
+					if run.undoesCommits {
+						f.splitKeyPartition(f.load, f.Random, nil)
+					}
 					f.waitUnderLoad()
 					current.run(f)
 					if run.exceedsMemory {
@@ -109,11 +116,15 @@ func (run *combinedRun) checkScenarios(t *testing.T, scenarios []scenario) {
 		// The faults then also interrupt the erasures that follow purges, and scrubs compare what has expired.
 		nodeFlags = append(nodeFlags, "--erasure-delay", "5s", "--scrub-rate", "1MiB")
 	}
+	shape := devcluster.Shape{NodeCount: run.nodeCount, PartitionCount: partitionCount}
+	if run.hasZones {
+		shape.ZoneCount = zoneCount
+	}
 	f := startFixture(t, harness.Options{
-		Shape: devcluster.Shape{NodeCount: run.nodeCount, PartitionCount: partitionCount}, NetworkFaults: true, DiskFaults: true,
+		Shape: shape, NetworkFaults: true, DiskFaults: true,
 		Seed: runSeed, NodeFlags: append(nodeFlags, "--log-retention", fmt.Sprint(logRetentionBytes)),
 	}, 2)
-	f.combined = run
+	f.combined, f.splitsUnderFaults = run, !run.undoesCommits
 	f.Random.Shuffle(len(scenarios), func(a, b int) { scenarios[a], scenarios[b] = scenarios[b], scenarios[a] })
 	f.runRounds(scenarios, scenarios, *duration)
 	t.Logf("the nodes have found %d damaged files", f.countDamagedFiles())

@@ -51,8 +51,12 @@ var allScenarios = append(slices.Clone(basicScenarios), []scenario{
 	{"overlapping faults", (*fixture).overlapFaults},
 }...)
 
+// chooseKey returns one of the load's keys in the initial partitions of the default table.
+func (f *fixture) chooseKey() string { return f.load.record.Keys[f.Random.IntN(partitionCount)].Key }
+
 func (f *fixture) chooseVoters() []*harness.Process {
-	return f.ListVoters(f.Random.IntN(partitionCount))
+	voters, _ := f.listKeyVoters(f.chooseKey())
+	return voters
 }
 
 // chooseMinority returns a primary, the manager leader and a worker. Everything keeps a quorum without them.
@@ -254,7 +258,11 @@ func (f *fixture) changeReplicaCount() {
 
 func (f *fixture) movePrimaries() {
 	for range 2 * partitionCount {
-		f.faults.MoveRandomPrimary()
+		voters, index := f.listKeyVoters(f.chooseKey())
+		request := &keelsonv1.MovePrimaryRequest{Partition: index, Node: f.faults.ChooseProcess(voters).Name}
+		// Rebalancing may have removed the voter in the meantime, or a split the partition.
+		_, err := harness.TryAdmin(f.Cluster, adminClient.MovePrimary, request)
+		f.Logf("move a primary {%v}: %v", request, err)
 		f.faults.SleepRandomly(100 * time.Millisecond)
 	}
 }

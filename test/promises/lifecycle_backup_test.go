@@ -74,7 +74,7 @@ func (f *fixture) createBackup(l *load, random *rand.Rand, table string) *backup
 func (f *fixture) restoreBackup(round, source *load, random *rand.Rand, backup *backupRecord) {
 	table := fmt.Sprint(round.prefix, "restored-", round.operationID.Add(1))
 	l := newLoad(table+"-", source.transports)
-	l.accountIDs, l.usesBusinessKeys = source.accountIDs, true
+	l.accountIDs, l.usesBusinessKeys, l.maxRequestTimeout = source.accountIDs, true, source.maxRequestTimeout
 	for _, key := range listBackedUpKeys(&source.record) {
 		l.record.Keys = append(l.record.Keys, &keyHistory{Table: table, Key: key.Key, WorkflowType: key.WorkflowType, IsBulk: key.IsBulk})
 	}
@@ -89,6 +89,9 @@ func (f *fixture) restoreBackup(round, source *load, random *rand.Rand, backup *
 	backup.ResumeStart = readMonotonicClock()
 	f.retryCommand("table", "resume-workflows", table)
 	sleepRandomly(random, 500*time.Millisecond)
+	if random.IntN(3) == 0 {
+		f.splitKeyPartition(l, random, &round.isStopping)
+	}
 	if source == round && random.IntN(2) == 0 {
 		f.createBackup(l, random, table)
 	}
@@ -98,6 +101,7 @@ func (f *fixture) restoreBackup(round, source *load, random *rand.Rand, backup *
 		!f.retryUntilSuccess("table "+table+" has no pending work", func(context.Context) error { return f.readRestoredTable(round, l, random) }) {
 		return
 	}
+	f.readFinalIndexes(&l.record)
 	backup.Restored = &l.record
 	if !f.combined.exceedsMemory && random.IntN(4) == 0 {
 		f.checkExport(round, random, &l.record)

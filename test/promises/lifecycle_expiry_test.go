@@ -16,6 +16,9 @@ import (
 // monotonicEpoch is the wall time at which the monotonic clock was 0.
 var monotonicEpoch = time.Now().Add(-readMonotonicClock()).Truncate(time.Microsecond)
 
+// purgeKind is the expiringOperation.Kind of a purge.
+const purgeKind = "purges"
+
 // expiringItem is an item with its expiry time on the monotonic clock, or maxTime.
 type expiringItem struct {
 	item
@@ -48,6 +51,8 @@ type expiringOperation struct {
 	// ReadKeys are the sort keys that the result has shown.
 	ReadKeys []string
 	State    expiringState
+	// Put is the item that the operation has stored, or nil.
+	Put *expiringItem `json:",omitempty"`
 	// Error describes a result that no state explains.
 	Error string `json:",omitempty"`
 }
@@ -61,6 +66,8 @@ type expiringClient struct {
 	current   *expiringOperation
 	requestID string
 	stepCount int
+	// hasOpenRequest is set if the last operation has sent a request, whose reply step would change the step count.
+	hasOpenRequest bool
 	// requests has every request that has had a result.
 	requests []func(context.Context) error
 }
@@ -72,11 +79,12 @@ func (f *fixture) useExpiringKey(l *load, random *rand.Rand) {
 	c, state := &expiringClient{fixture: f, key: key.Key, random: random}, expiringState{}
 	actions := []func(){
 		c.putItem, c.putItem, c.putItem, c.putItem, c.incrementItem, c.incrementItem, c.scanKey, c.scanKey, c.callWorkflow, c.repeatRequest,
+		c.callWorkflow, c.readHistory,
 	}
 	for index := 0; index < operationCount && !l.isStopping.Load(); index++ {
 		c.current = &expiringOperation{interval: interval{Start: readMonotonicClock()}, Observed: maps.Clone(state), State: maps.Clone(state)}
 		c.requestID = fmt.Sprint(key.Key, "-", index)
-		if random.IntN(operationCount/2) == 0 {
+		if c.hasOpenRequest || random.IntN(operationCount/2) == 0 {
 			c.purgeKey()
 		} else {
 			actions[random.IntN(len(actions))]()
@@ -152,7 +160,11 @@ func (c *expiringClient) putItem() {
 	}
 	c.recordError(err)
 	stored.Version = written.Version
-	c.current.State[sortKey] = convertExpiringItem(stored)
+	c.storeItem(convertExpiringItem(stored))
+}
+
+func (c *expiringClient) storeItem(stored expiringItem) {
+	c.current.State[stored.SortKey], c.current.Put = stored, &stored
 }
 
 func (c *expiringClient) incrementItem() {
@@ -171,7 +183,7 @@ func (c *expiringClient) incrementItem() {
 		c.recordError(fmt.Errorf("an increment of %d returned %d", previous, written.Counters[0]))
 	}
 	counter.item = item{sortKey, strconv.AppendInt(nil, written.Counters[0], 10), written.Version}
-	c.current.State[sortKey] = counter
+	c.storeItem(counter)
 }
 
 func (c *expiringClient) scanKey() {
@@ -187,9 +199,14 @@ func (c *expiringClient) scanKey() {
 	c.current.Observed, c.current.State, c.current.ReadKeys = state, state, registerKeys
 }
 
+// callWorkflow sometimes sends a request. The next operation is then a purge, after which no reply step may run.
 func (c *expiringClient) callWorkflow() {
 	var called client.CallResult
-	message := client.Message{Type: accountType, ID: c.key, Method: applyMethod, Input: encodeJSON(command{ID: c.requestID}), RequestID: c.requestID}
+	input := command{ID: c.requestID}
+	if c.hasOpenRequest = c.random.IntN(8) == 0; c.hasOpenRequest {
+		input.Request = &requestPlan{ReplyMethod: countReplyMethod, Timeout: 400 * time.Millisecond, Sleep: 200 * time.Millisecond << c.random.IntN(3)}
+	}
+	message := client.Message{Type: accountType, ID: c.key, Method: applyMethod, Input: encodeJSON(input), RequestID: c.requestID}
 	c.recordError(c.sendRequest("calls", func(ctx context.Context) (err error) {
 		called, err = c.client.Call(ctx, message)
 		return err
@@ -198,16 +215,29 @@ func (c *expiringClient) callWorkflow() {
 	if c.stepCount++; state.StepCount != c.stepCount && c.current.Error == "" {
 		c.recordError(fmt.Errorf("a call returned step %d, expected %d", state.StepCount, c.stepCount))
 	}
-	c.current.State[stepPrefix+state.Nonce] = expiringItem{ExpireTime: maxTime}
+	c.storeItem(expiringItem{item{SortKey: stepPrefix + state.Nonce}, maxTime})
+}
+
+// readHistory requires one record for each step since the last purge.
+func (c *expiringClient) readHistory() {
+	const pageLimit = 2
+	var entries []historyEntry
+	c.recordError(c.sendRequest("history reads", func(ctx context.Context) (err error) {
+		entries, err = c.fixture.readHistory(ctx, &keyHistory{Key: c.key, WorkflowType: accountType}, pageLimit)
+		return err
+	}))
+	if len(entries) != c.stepCount || len(entries) > 0 && entries[len(entries)-1].Number != c.stepCount {
+		c.recordError(fmt.Errorf("the history is %+v after %d steps", entries, c.stepCount))
+	}
 }
 
 func (c *expiringClient) purgeKey() {
 	request := &keelsonv1.PurgeRequest{PartitionKey: c.key, RequestId: c.requestID}
-	c.recordError(c.sendRequest("purges", func(ctx context.Context) error {
+	c.recordError(c.sendRequest(purgeKind, func(ctx context.Context) error {
 		_, err := c.client.Purge(ctx, request)
 		return err
 	}))
-	c.current.State, c.stepCount = expiringState{}, 0
+	c.current.State, c.stepCount, c.hasOpenRequest = expiringState{}, 0, false
 }
 
 // repeatRequest changes no state, also after a purge.

@@ -81,7 +81,7 @@ func (f *fixture) startLifecycleLoad(l *load) {
 	f.backupURL = "file://" + directory
 	loops := slices.Repeat([]func(*load, *rand.Rand){f.useExpiringKey}, expiringClientCount)
 	if f.combined.lifecycle == restoresUnderFaults {
-		f.runCommand("table", "set", resizedTable, "--workflow-retention", workflowRetention.String())
+		f.runCommand("table", "set", resizedTable, "--workflow-retention", workflowRetention.String(), "--history-retention", historyRetention.String())
 		loops = append(loops, f.checkRetention)
 	}
 	for _, runIteration := range append(loops, f.cycleBackup, f.cycleSettings, f.scanDefaultTable) {
@@ -139,6 +139,7 @@ func (f *fixture) cycleSettings(l *load, random *rand.Rand) {
 		"--default-ttl=400d", "--default-ttl=never", "--workflow-retention=30d", "--workflow-retention=never",
 		"--node-operations-per-second=5000", "--node-operations-per-second=0",
 	}
+	f.settingsMutex.Lock()
 	f.retryCommand("table", "set", "default", flags[random.IntN(len(flags))])
 	sleepRandomly(random, 3*time.Second)
 	f.retryCommand("table", "pause-workflows", "default")
@@ -147,6 +148,7 @@ func (f *fixture) cycleSettings(l *load, random *rand.Rand) {
 	pause.End = readMonotonicClock()
 	l.record.Pauses = append(l.record.Pauses, pause)
 	f.retryCommand("table", "resume-workflows", "default")
+	f.settingsMutex.Unlock()
 	sleepRandomly(random, 3*time.Second)
 }
 
@@ -218,5 +220,6 @@ func countLifecycleEvents(recorded *roundRecord, counts map[string]int, depth in
 		}
 	}
 	counts["table scans"] += len(recorded.TableScans)
+	counts["splits"] += len(recorded.Splits)
 	counts["pauses"] += len(recorded.Pauses)
 }

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -26,9 +27,13 @@ type load struct {
 	accountIDs []string
 	// usesBusinessKeys makes each call and message of a client emit a charge with a business key.
 	usesBusinessKeys bool
-	operationID      atomic.Uint64
-	isStopping       atomic.Bool
-	goroutines       sync.WaitGroup
+	// maxRequestTimeout is the timeout of the requests that are meant to get a result.
+	maxRequestTimeout time.Duration
+	laggingFeed       *feedCollector
+	stopLaggingFeed   func()
+	operationID       atomic.Uint64
+	isStopping        atomic.Bool
+	goroutines        sync.WaitGroup
 	// scannedValues lets the table scans share equal values. Its keys are their hashes.
 	scannedValues sync.Map
 	// These count the checks that need no record.
@@ -43,7 +48,10 @@ type load struct {
 }
 
 func newLoad(prefix string, transports []transport) *load {
-	return &load{prefix: prefix, transports: transports, progressTimes: map[*keyHistory]time.Duration{}, versions: map[[2]string]uint64{}}
+	return &load{
+		prefix: prefix, transports: transports, maxRequestTimeout: time.Hour,
+		progressTimes: map[*keyHistory]time.Duration{}, versions: map[[2]string]uint64{},
+	}
 }
 
 // startClients runs goroutinesPerKey closed loops on each key but the bulk keys.
@@ -170,6 +178,9 @@ func (l *load) makeWorkflowOperation(random *rand.Rand, key *keyHistory) *operat
 	if isAccount && random.IntN(4) == 0 {
 		input.Timer, input.TimerDelay = fmt.Sprint("timer-", random.IntN(3)), time.Duration(random.IntN(5))*200*time.Millisecond
 	}
+	if isAccount && random.IntN(8) == 0 {
+		input.Request = l.makeRequestPlan(random)
+	}
 	switch choice := random.IntN(12); {
 	case choice < 2:
 		body.Method, body.RequestID = queryMethod, ""
@@ -182,6 +193,23 @@ func (l *load) makeWorkflowOperation(random *rand.Rand, key *keyHistory) *operat
 	}
 	body.Input = encodeJSON(input)
 	return created
+}
+
+// makeRequestPlan lets the result race with the timeout in half of the requests.
+func (l *load) makeRequestPlan(random *rand.Rand) *requestPlan {
+	plan := &requestPlan{ReplyMethod: replyMethod, Timeout: l.maxRequestTimeout, Fails: random.IntN(5) == 0}
+	if random.IntN(2) == 0 {
+		plan.Timeout = time.Millisecond << random.IntN(12)
+	}
+	if random.IntN(2) == 0 {
+		plan.Receiver, plan.Sleep = l.accountIDs[random.IntN(len(l.accountIDs))], time.Duration(random.IntN(2)*random.IntN(10))*time.Millisecond
+		return plan
+	}
+	plan.Sleep, plan.TransientFailureCount = time.Duration(random.IntN(2)*random.IntN(300))*time.Millisecond, random.IntN(2)*random.IntN(3)
+	if plan.Timeout < l.maxRequestTimeout && random.IntN(4) == 0 {
+		plan.TransientFailureCount = math.MaxInt32
+	}
+	return plan
 }
 
 // runOperation repeats an operation with a request ID after an unknown outcome, and sometimes concurrently or later.

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,12 +36,13 @@ var (
 )
 
 const (
-	workerArgument     = "promises-worker"
-	resizedTable       = "resized"
-	minorityClientName = "native-minority"
-	partitionCount     = 4
-	goroutinesPerKey   = 4
-	scenariosPerRound  = 8
+	workerArgument        = "promises-worker"
+	resizedTable          = "resized"
+	minorityClientName    = "native-minority"
+	partitionCount        = 4
+	resizedPartitionCount = 2
+	goroutinesPerKey      = 4
+	scenariosPerRound     = 8
 	// drainTimeout bounds the wait for timers, messages and effects. It exceeds the longest backoff of a message.
 	drainTimeout = 90 * time.Second
 )
@@ -73,6 +75,11 @@ type fixture struct {
 	backupURL string
 	// hasCutPower is set when interruptRecovery reboots machines.
 	hasCutPower bool
+	// splitsUnderFaults adds splits to each round. feedOffset is the length of the feed events that have been read.
+	splitsUnderFaults bool
+	feedOffset        int64
+	// settingsMutex keeps cycleSettings from aborting every attempt of a split.
+	settingsMutex sync.Mutex
 }
 
 func startFixture(t *testing.T, options harness.Options, workerCount int) *fixture {
@@ -124,13 +131,19 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		Shape: devcluster.Shape{RackCount: maxNodeCount, PartitionCount: partitionCount}, NetworkFaults: true, DiskFaults: true, Seed: runSeed,
 		NodeFlags: []string{"--log-retention", "16MiB", "--memory", "512MiB"},
 	}, 2)
+	f.splitsUnderFaults = *duration > 0
 	f.runRounds(basicScenarios, allScenarios, *duration)
 }
 
 // runRounds runs all firstScenarios, and then permutations of laterScenarios until minDuration has passed.
 func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDuration time.Duration) {
 	f.faults = injector.New(f.t, f.Cluster, resizedTable)
-	harness.CreateTable(f.Cluster, &keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 2, ReplicaCount: uint32(min(4, len(f.ListNodes())))})
+	replicaCount := min(4, len(f.ListNodes()))
+	if f.combined != nil && f.combined.hasZones {
+		replicaCount = 5 // One of three zones would hold half of 4 replicas.
+	}
+	harness.CreateTable(f.Cluster, &keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: resizedPartitionCount, ReplicaCount: uint32(replicaCount)})
+	f.createSubscriptions()
 	transports := []transport{
 		newNativeTransport("native-0", f.NewClient()), newNativeTransport("native-1", f.NewClient()),
 		newNativeTransport(minorityClientName, f.NewClient(client.WithDialer(f.faults.ClientHost.Dial))),
@@ -168,19 +181,22 @@ func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDurati
 	}
 }
 
-// startLoad uses one partition key in each partition of both tables, an account in each partition of the default
+// startLoad uses one partition key in each initial partition of both tables, an account in each one of the default
 // table, and one resident workflow.
 func (f *fixture) startLoad(prefix string, transports []transport) {
 	started := newLoad(prefix, transports)
+	if f.combined != nil {
+		f.startLaggingFeed(started)
+	}
 	for _, template := range []keyHistory{{Table: "default"}, {Table: resizedTable}, {Table: "default", WorkflowType: accountType}} {
 		var layout client.Layout
 		f.WaitUntil(recoveryLimit, "table "+template.Table+" has a layout", func() (err error) {
 			layout, err = f.client.SelectTable(template.Table).GetLayout(f.t.Context())
 			return err
 		})
-		for suffix, index := 0, 0; index < len(layout.Routes); suffix++ {
+		for suffix, index := 0, 0; index < int(layout.InitialPartitionCount); suffix++ {
 			key := template
-			if key.Key = fmt.Sprint(prefix, cmp.Or(key.WorkflowType, key.Table), "-", suffix); layout.FindPartitionIndex(key.Key) == index {
+			if key.Key = fmt.Sprint(prefix, cmp.Or(key.WorkflowType, key.Table), "-", suffix); findInitialIndex(layout, key.Key) == index {
 				started.record.Keys, index = append(started.record.Keys, &key), index+1
 				if key.WorkflowType != "" {
 					started.accountIDs = append(started.accountIDs, key.Key)
@@ -202,6 +218,9 @@ func (f *fixture) startLoad(prefix string, transports []transport) {
 		f.startLifecycleLoad(started)
 	}
 	started.startClients(f.Random.Uint64(), goroutinesPerKey, *meanPause)
+	if f.splitsUnderFaults {
+		f.startSplits(started)
+	}
 	f.t.Cleanup(started.stopClients)
 	f.load = started
 }
@@ -232,6 +251,8 @@ func (f *fixture) finishRound() {
 	}
 	f.requireNoError(f.load.makeResidentStop()())
 	f.WaitUntil(drainTimeout, "no workflow has pending work", f.readFinalState)
+	f.drainFeeds()
+	f.readFinalIndexes(recorded)
 	if f.combined != nil {
 		f.readEveryVoter()
 	}
@@ -244,7 +265,12 @@ func (f *fixture) finishRound() {
 		"deleted workflows": int(f.load.deletedWorkflowCount.Load()), "imports": int(f.load.importCount.Load()),
 	}
 	for _, key := range recorded.Keys {
-		counts["steps"] += len(listByVersion(key, stepPrefix))
+		counts["history records"] += len(key.History)
+		for _, step := range listSteps(key) {
+			if counts["steps"]++; step.Command.Reply != nil {
+				counts[step.Command.Reply.Status.String()]++
+			}
+		}
 		for _, current := range key.Operations {
 			counts["operations"]++
 			for _, tried := range current.Attempts {
@@ -253,6 +279,7 @@ func (f *fixture) finishRound() {
 		}
 	}
 	countLifecycleEvents(recorded, counts, 1)
+	countFeedEvents(recorded, counts)
 	maps.DeleteFunc(counts, func(_ string, count int) bool { return count == 0 })
 	f.Logf("round checked: longest recovery %v; %v", maxRecoveryTime.Round(time.Millisecond), counts)
 	if f.CheckProcesses(); f.t.Failed() {
@@ -281,7 +308,7 @@ func (f *fixture) readWhileIdle(recorded *roundRecord, readState func() error) e
 	if err != nil {
 		return err
 	}
-	if err := readState(); err != nil {
+	if err := errors.Join(readState(), f.readHistories(recorded)); err != nil {
 		return err
 	}
 	if laterCount, err := f.countIdleSteps(recorded); err != nil || laterCount != stepCount {
@@ -306,7 +333,7 @@ func (f *fixture) countIdleSteps(recorded *roundRecord) (stepCount uint64, _ err
 			continue
 		}
 		description, err := f.client.DescribeWorkflow(f.t.Context(), &keelsonv1.DescribeRequest{Table: key.Table, Type: key.WorkflowType, Id: key.Key})
-		if err != nil || description.InboxCount+description.TimerCount+description.UndeliveredEffectCount > 0 {
+		if err != nil || description.InboxCount+description.TimerCount+description.RequestCount+description.UndeliveredEffectCount > 0 {
 			return 0, errors.Join(err, fmt.Errorf("workflow %s is {%v}", key.Key, description))
 		}
 		stepCount += description.StepCount

@@ -136,10 +136,10 @@ var recordMutations = []recordMutation{
 	{"lost effect", promiseEffectDelivery, func(e *example) { e.WorkerEvents = e.WorkerEvents[:len(e.WorkerEvents)-1] }},
 	{"reordered effects", promiseEffectDelivery, func(e *example) { slices.Reverse(e.WorkerEvents) }},
 	{"effect of a fenced step", promiseEffectDelivery, func(e *example) {
-		e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "fenced", "key", "", "default"})
+		e.WorkerEvents = append(e.WorkerEvents, workerEvent{WorkflowID: "account", Nonce: "fenced", IdempotencyKey: "key"})
 	}},
 	{"second key", promiseIdempotencyKey, func(e *example) {
-		e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "nonce-1", "key", "", "default"})
+		e.WorkerEvents = append(e.WorkerEvents, workerEvent{WorkflowID: "account", Nonce: "nonce-1", IdempotencyKey: "key"})
 	}},
 	{"reused key", promiseIdempotencyKey, func(e *example) { e.WorkerEvents[1].IdempotencyKey = e.WorkerEvents[0].IdempotencyKey }},
 }

@@ -159,14 +159,22 @@ func (p partitionName) listRecoveryArguments(flags ...string) []string {
 	return append([]string{"partition", "force-recover", strconv.Itoa(p.index), "--table", p.table}, flags...)
 }
 
-func (f *fixture) describePartitions() map[partitionName]*keelsonv1.DescribePartitionResponse {
-	descriptions := map[partitionName]*keelsonv1.DescribePartitionResponse{}
-	for table, count := range map[string]int{"default": partitionCount, resizedTable: 2} {
-		for index := range count {
-			request := &keelsonv1.DescribePartitionRequest{Table: table, Partition: uint32(index)}
-			descriptions[partitionName{table, index}] = harness.CallAdmin(f.Cluster, adminClient.DescribePartition, request)
+// describePartitions starts again if a partition splits meanwhile.
+func (f *fixture) describePartitions() (descriptions map[partitionName]*keelsonv1.DescribePartitionResponse) {
+	f.WaitUntil(recoveryLimit, "all partitions are described", func() error {
+		descriptions = map[partitionName]*keelsonv1.DescribePartitionResponse{}
+		for _, table := range []string{"default", resizedTable} {
+			indexes, err := f.listPartitionIndexes(table)
+			for ; err == nil && len(indexes) > 0; indexes = indexes[1:] {
+				request := &keelsonv1.DescribePartitionRequest{Table: table, Partition: indexes[0]}
+				descriptions[partitionName{table, int(indexes[0])}], err = harness.TryAdmin(f.Cluster, adminClient.DescribePartition, request)
+			}
+			if err != nil {
+				return err
+			}
 		}
-	}
+		return nil
+	})
 	return descriptions
 }
 

@@ -132,6 +132,8 @@ type keyHistory struct {
 	IsBulk     bool
 	Operations []*operation
 	FinalItems []item
+	// History is nil unless it has been read.
+	History []historyEntry `json:",omitempty"`
 	// VoterDigests holds the digest of the items that each voter returned as the primary, after the load.
 	VoterDigests map[string]uint64 `json:",omitempty"`
 }
@@ -143,6 +145,7 @@ type workerEvent struct {
 	// Charge is the payload of a delivery to chargeSinkName, which has no Nonce.
 	Charge string `json:",omitempty"`
 	Table  string
+	sinkAttempt
 }
 
 // isolation is an interval in which Clients reach one node, and that node reaches no other process.
@@ -161,10 +164,13 @@ type roundRecord struct {
 	// Rollback is set if an operator has undone a part of this round's history.
 	Rollback *rollback `json:",omitempty"`
 	Tables   []*tableHistory
+	Feeds    []feedRecord
+	Splits   []*splitRecord
 
 	Backups      []*backupRecord
 	TableScans   []*tableScan
 	ExpiringKeys []*expiringKey
+	HistoryReads []*historyRead
 	// Pauses last from the end of a command that pauses the workflows until the start of the next that resumes them.
 	Pauses []interval
 }

@@ -25,6 +25,8 @@ const (
 	chargeSinkName = "charges"
 	// stepPrefix starts the sort key of the item that each step stores.
 	stepPrefix = "step/"
+	// requestedFailureText starts the error of a command with Fails.
+	requestedFailureText = "requested failure of execution "
 )
 
 // command is the input of applyMethod.
@@ -46,6 +48,11 @@ type command struct {
 	ReadsCounter, Fails, Stops bool `json:",omitempty"`
 	// HasBusinessKey emits a charge with ID as its business key.
 	HasBusinessKey bool `json:",omitempty"`
+	// Request makes the step send a request, whose receiving step has the sending step's nonce as RequestNonce. Reply is
+	// set in a reply step. Neither of those has an ID.
+	Request      *requestPlan `json:",omitempty"`
+	RequestNonce string       `json:",omitempty"`
+	Reply        *reply       `json:",omitempty"`
 }
 
 // accountState is the state of both workflow types, and the output of their methods.
@@ -97,16 +104,16 @@ func applyCommand(step *workflow.Step[accountState], input command) (accountStat
 	step.State = accountState{StepCount: entry.Number, Nonce: entry.Nonce, IsStopped: step.State.IsStopped || input.Stops}
 	step.PutItem(stepPrefix+entry.Nonce, encodeJSON(entry))
 	step.Emit(sinkName, []byte(entry.Nonce))
-	switch {
-	case input.FiredTimer != "":
-		step.Emit(chargeSinkName, []byte("timer of "+input.ID))
-	case input.Sender != "":
-		step.Emit(chargeSinkName, []byte("message of "+input.ID))
-	case input.HasBusinessKey:
-		step.EmitWithKey(chargeSinkName, input.ID, []byte("operation "+input.ID))
+	if charge := describeCharge(input); input.HasBusinessKey {
+		step.EmitWithKey(chargeSinkName, input.ID, []byte(charge))
+	} else if charge != "" {
+		step.Emit(chargeSinkName, []byte(charge))
 	}
 	if input.Receiver != "" {
 		step.Send(input.Receiver, applyToAccount.With(command{ID: entry.Nonce, Sender: step.GetWorkflowID(), SendTime: entry.Time}))
+	}
+	if input.Request != nil {
+		sendRequest(step, *input.Request, entry.Nonce)
 	}
 	if input.TimerDelay > 0 {
 		step.SetTimer(input.Timer, input.TimerDelay, applyToAccount.With(command{ID: entry.Nonce, FiredTimer: input.Timer}))
@@ -114,9 +121,22 @@ func applyCommand(step *workflow.Step[accountState], input command) (accountStat
 		step.CancelTimer(input.Timer)
 	}
 	if input.Fails {
-		return step.State, errors.New("requested failure of execution " + entry.Nonce)
+		return step.State, errors.New(requestedFailureText + entry.Nonce)
 	}
 	return step.State, nil
+}
+
+// describeCharge returns the payload for chargeSinkName, or "" if the step of input emits none.
+func describeCharge(input command) string {
+	switch {
+	case input.FiredTimer != "":
+		return "timer of " + input.ID
+	case input.Sender != "":
+		return "message of " + input.ID
+	case input.HasBusinessKey:
+		return "operation " + input.ID
+	}
+	return ""
 }
 
 func newAccountType(name string) *workflow.Type[accountState] {
@@ -126,6 +146,7 @@ func newAccountType(name string) *workflow.Type[accountState] {
 	workflow.Handle(definition, workflow.NewMethod[command, accountState](name, applyMethod), applyCommand)
 	workflow.HandleQuery(definition, workflow.NewMethod[command, accountState](name, queryMethod),
 		func(state accountState, _ command) (accountState, error) { return state, nil })
+	registerReplyHandlers(definition)
 	return definition
 }
 
@@ -158,6 +179,11 @@ func runWorker(name, endpoints, eventPath string) error {
 		return err
 	}
 	defer eventFile.Close()
+	feedFile, err := os.OpenFile(eventPath+feedFileSuffix, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer feedFile.Close()
 	appendEvent := func(event workerEvent) error {
 		event.Time = readMonotonicClock()
 		// The leading newline separates this event from one that SIGKILL truncated.
@@ -179,6 +205,8 @@ func runWorker(name, endpoints, eventPath string) error {
 	worker.RegisterSink(chargeSinkName, func(_ context.Context, effect workflow.Effect) error {
 		return appendEvent(workerEvent{Table: effect.Table, WorkflowID: effect.WorkflowID, Charge: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
 	})
+	registerReplySink(worker, appendEvent)
+	worker.RegisterSubscription(liveSubscription, newFeedRecorder(func(events []feedEvent) error { return appendFeedEvents(feedFile, events) }))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	return worker.Run(ctx)
