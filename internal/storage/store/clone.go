@@ -34,6 +34,7 @@ func (s *Shard) PinRows(partitionID id.Partition, progress *wire.Progress) parti
 func (s *Shard) InstallClone(
 	partitionID id.Partition, keyRange keys.Range, source partition.PinnedRows, cloned keys.RangeSet, progress *wire.Progress,
 ) {
+	s.withdrawRepair()
 	s.submitChunk(partitionID, &layer{deleted: keys.RangeSet{keyRange}, source: source.(*rowPin), cloned: cloned}, progress)
 }
 

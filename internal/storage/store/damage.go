@@ -36,6 +36,14 @@ func (s *Shard) AcknowledgeDamage(sequence uint64, isRepaired bool) {
 	db.engine.ReleaseDamage(common.sequence, common.isRepaired)
 }
 
+// withdrawRepair lasts until the shard's next acknowledgement. A clone can bring damage from another shard without a new
+// sequence, and the repair of its source alone must not release the quarantined files.
+func (s *Shard) withdrawRepair() {
+	s.db.mutex.Lock()
+	defer s.db.mutex.Unlock()
+	s.acknowledgement.isRepaired = false
+}
+
 // CountDamagedFiles returns the number of damaged or missing files that this process has found.
 func (db *DB) CountDamagedFiles() uint64 { return db.damage.CountFiles() }
 
