@@ -359,6 +359,11 @@ func TestLearnerCopiesNothingFromConflictingVoter(t *testing.T) {
 			})
 		s.startNodes(holder)
 		s.drainUntil(lagging, "the holder sends a chunk", chunk.isCaptured)
+		s.runFor(time.Second)
+		// A later check would restart such a copy, unless the chunk is of the applied index.
+		if copiedBytes := s.spares[0].data.partitions[s.oracle.partitions[0].id].progress.GetCopiedBytes(); copiedBytes != 0 {
+			s.reportViolation("conflicting chunk: the learner has installed %d bytes, expected 0", copiedBytes)
+		}
 		s.network.filter = nil
 		for range 30 {
 			s.commitWrite()
