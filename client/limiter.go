@@ -55,23 +55,22 @@ const (
 	resultShed
 )
 
-// acquirePermit reports whether it took a permit, which the caller must pass to finishCall. remaining is the time from now
-// to the operation's deadline.
-func (l *callLimiter) acquirePermit(ctx context.Context, now time.Time, remaining time.Duration) bool {
+// acquirePermit reports whether it took a permit, which the caller must pass to finishCall.
+func (l *callLimiter) acquirePermit(ctx context.Context, request permitRequest) bool {
 	l.mutex.Lock()
 	if l.queue.isEmpty() && l.hasFreePermitLocked() {
 		l.permitCount++
 		l.mutex.Unlock()
 		return true
 	}
-	if l.queue.rejectOperation(now, remaining) {
+	if l.queue.rejectOperation(request) {
 		l.mutex.Unlock()
 		return false
 	}
-	waiter := l.queue.addWaiter(now, remaining)
+	waiter := l.queue.addWaiter(request)
 	l.mutex.Unlock()
 
-	timer := time.NewTimer(retry.GetMaxWait(remaining))
+	timer := time.NewTimer(retry.GetMaxWait(request.remaining))
 	defer timer.Stop()
 	select {
 	case <-waiter.granted:
@@ -141,6 +140,6 @@ func (l *callLimiter) hasFreePermitLocked() bool {
 func (l *callLimiter) grantPermitsLocked() {
 	for !l.queue.isEmpty() && l.hasFreePermitLocked() {
 		l.permitCount++
-		l.queue.grantOldest()
+		l.queue.grantNext()
 	}
 }

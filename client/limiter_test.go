@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,7 +20,7 @@ func makeFullLimiter(t *testing.T) *callLimiter {
 	l := &callLimiter{}
 	l.finishCall(false, resultShed)
 	for index := range minCallLimit {
-		if !l.acquirePermit(t.Context(), time.Now(), time.Second) {
+		if !l.acquirePermit(t.Context(), permitRequest{startTime: time.Now(), remaining: time.Second}) {
 			t.Fatalf("permit %d was refused", index)
 		}
 	}
@@ -27,7 +30,7 @@ func makeFullLimiter(t *testing.T) *callLimiter {
 // startWaiter returns the channel that receives the result of acquirePermit.
 func startWaiter(ctx context.Context, l *callLimiter, remaining time.Duration) <-chan bool {
 	results := make(chan bool, 1)
-	go func() { results <- l.acquirePermit(ctx, time.Now(), remaining) }()
+	go func() { results <- l.acquirePermit(ctx, permitRequest{startTime: time.Now(), remaining: remaining}) }()
 	synctest.Wait()
 	return results
 }
@@ -60,8 +63,8 @@ func TestLimiterRejectsByRemainingTime(t *testing.T) {
 		checkWaiter(t, second, "waiting")
 		cancel()
 		checkWaiter(t, second, "refused")
-		if l.queue.waiters.Len() != 0 || l.permitCount != minCallLimit {
-			t.Fatalf("%d waiters and %d permits remain, expected 0 and %d", l.queue.waiters.Len(), l.permitCount, minCallLimit)
+		if l.queue.countWaiters() != 0 || l.permitCount != minCallLimit {
+			t.Fatalf("%d waiters and %d permits remain, expected 0 and %d", l.queue.countWaiters(), l.permitCount, minCallLimit)
 		}
 	})
 }
@@ -70,7 +73,7 @@ func TestLimiterBoundsWaitersAndReleasesThemOnSilence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := makeFullLimiter(t)
 		for range maxWaitingCount - 1 {
-			go l.acquirePermit(t.Context(), time.Now(), time.Minute)
+			go l.acquirePermit(t.Context(), permitRequest{startTime: time.Now(), remaining: time.Minute})
 		}
 		synctest.Wait()
 		last := startWaiter(t.Context(), l, time.Minute)
@@ -111,7 +114,7 @@ func TestLimitReturnsToHalfAfterShedding(t *testing.T) {
 		{resultAccepted, 160, limitBefore/2 + 160*limitIncrement},
 	} {
 		for range step.callCount {
-			l.finishCall(l.acquirePermit(t.Context(), time.Now(), time.Second), step.result)
+			l.finishCall(l.acquirePermit(t.Context(), permitRequest{startTime: time.Now(), remaining: time.Second}), step.result)
 		}
 		if l.limit != step.expectedLimit {
 			t.Fatalf("limit = %v after %d calls with result %d, expected %v", l.limit, step.callCount, step.result, step.expectedLimit)
@@ -140,6 +143,38 @@ func TestShedCallLimitsOnlyItsTableAndSize(t *testing.T) {
 		limiters.advanceTick(true)
 		if limiters.findLimiter(large) != nil {
 			t.Fatal("an inactive limiter remains")
+		}
+	})
+}
+
+// The node serves 1,600 calls a second and gets 1,000. The calls of one timeout have waited for its return.
+func TestCallsThatResumeAfterOutageFailNoNewCall(t *testing.T) {
+	const timeout, serviceDuration, arrivalInterval = 5 * time.Second, 10 * time.Millisecond, time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(clockOrigin))
+		l := &callLimiter{}
+		l.finishCall(false, resultShed)
+		var failureCount atomic.Int64
+		var callers sync.WaitGroup
+		startCall := func(remaining time.Duration, isResumed bool) {
+			callers.Go(func() {
+				if l.acquirePermit(t.Context(), permitRequest{time.Now(), remaining, isResumed}) {
+					time.Sleep(serviceDuration)
+					l.finishCall(true, resultUnanswered)
+				} else if !isResumed {
+					failureCount.Add(1)
+				}
+			})
+		}
+		for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(int(timeout / arrivalInterval)) {
+			startCall(time.Duration(index)*arrivalInterval, true)
+		}
+		for range timeout / arrivalInterval {
+			time.Sleep(arrivalInterval)
+			startCall(timeout, false)
+		}
+		if callers.Wait(); failureCount.Load() != 0 {
+			t.Errorf("%d new calls failed, expected 0", failureCount.Load())
 		}
 	})
 }

@@ -49,6 +49,8 @@ type operation struct {
 	// partition is 0 before the table is resolved, and for an operation that any node can serve.
 	partition id.Partition
 	search    *search
+	// hasSearched is true once search has been set.
+	hasSearched bool
 	// fallbackCount rotates the target among replicas or servers when there is no known primary.
 	fallbackCount int
 	resend        resendState
@@ -147,7 +149,7 @@ func (o *operation) isLimited() bool {
 
 // sendWithPermit is sendAttempt for a node that sheds load.
 func (o *operation) sendWithPermit(target *peer, connected *connection, now time.Time, limiter *callLimiter) (finished bool, _ error) {
-	hasPermit := limiter.acquirePermit(o.ctx, now, o.deadline.Sub(now))
+	hasPermit := limiter.acquirePermit(o.ctx, o.makePermitRequest(now))
 	now = time.Now()
 	if o.isInterrupted(now) {
 		limiter.finishCall(hasPermit, resultUnanswered)

@@ -7,48 +7,88 @@ import (
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 )
 
-// maxWaitingCount bounds the operations in one permitQueue, and the shed ones that wait to be resent.
+// maxWaitingCount bounds the new operations in one permitQueue, and the shed ones that wait to be resent.
 const maxWaitingCount = 8192
 
-// permitQueue holds the operations that wait for a limit on calls in flight, oldest first. The mutex of its owner guards it.
+// permitQueue holds the operations that wait for a limit on calls in flight. The mutex of its owner guards it.
+//
+// After an outage, all operations that have waited for a primary arrive at once, with little time left. Neither their number
+// nor their failure shows a lasting overload, so they make no new operation fail.
 type permitQueue struct {
-	waiters list.List
-	policy  retry.WaitPolicy
+	// Both lists have the oldest waiter first.
+	newWaiters, resumedWaiters list.List
+	policy                     retry.WaitPolicy
 }
 
-type permitWaiter struct {
+// permitRequest describes an operation that needs a permit.
+type permitRequest struct {
 	startTime time.Time
 	// remaining is the time from startTime to the operation's deadline.
 	remaining time.Duration
-	element   *list.Element
+	// isResumed is true if the operation has waited for a primary.
+	isResumed bool
+}
+
+func (o *operation) makePermitRequest(now time.Time) permitRequest {
+	return permitRequest{startTime: now, remaining: o.deadline.Sub(now), isResumed: o.hasSearched}
+}
+
+type permitWaiter struct {
+	permitRequest
+	element *list.Element
 	// granted is closed when the waiter has a permit.
 	granted chan struct{}
 }
 
-func (q *permitQueue) isEmpty() bool { return q.waiters.Len() == 0 }
+func (q *permitQueue) countWaiters() int { return q.newWaiters.Len() + q.resumedWaiters.Len() }
+
+func (q *permitQueue) isEmpty() bool { return q.countWaiters() == 0 }
+
+func (q *permitQueue) getList(waiter *permitWaiter) *list.List {
+	if waiter.isResumed {
+		return &q.resumedWaiters
+	}
+	return &q.newWaiters
+}
+
+// getNextWaiter returns the oldest waiter, or a new one that has used half of its wait. q must not be empty.
+func (q *permitQueue) getNextWaiter() *permitWaiter {
+	if q.newWaiters.Len() == 0 {
+		return q.resumedWaiters.Front().Value.(*permitWaiter)
+	}
+	next := q.newWaiters.Front().Value.(*permitWaiter)
+	if front := q.resumedWaiters.Front(); front != nil && time.Since(next.startTime) < retry.GetMaxWait(next.remaining)/2 {
+		if resumed := front.Value.(*permitWaiter); resumed.startTime.Before(next.startTime) {
+			return resumed
+		}
+	}
+	return next
+}
 
 func (q *permitQueue) describeWaiters() retry.WaitingCalls {
 	if q.isEmpty() {
 		return retry.WaitingCalls{}
 	}
-	oldest := q.waiters.Front().Value.(*permitWaiter)
-	return retry.WaitingCalls{Count: q.waiters.Len(), OldestAge: time.Since(oldest.startTime), OldestTimeout: oldest.remaining}
+	next := q.getNextWaiter()
+	return retry.WaitingCalls{Count: q.countWaiters(), OldestAge: time.Since(next.startTime), OldestTimeout: next.remaining}
 }
 
-// rejectOperation reports whether an operation with the remaining time to its deadline fails at once.
-func (q *permitQueue) rejectOperation(now time.Time, remaining time.Duration) bool {
-	waiting := q.describeWaiters()
-	return waiting.Count >= maxWaitingCount || waiting.Count > 0 && q.policy.RejectCall(now.Sub(clockOrigin), waiting.OldestAge, remaining)
+// rejectOperation reports whether the operation of request fails at once.
+func (q *permitQueue) rejectOperation(request permitRequest) bool {
+	return q.newWaiters.Len() >= maxWaitingCount ||
+		!q.isEmpty() && q.policy.RejectCall(request.startTime.Sub(clockOrigin), q.describeWaiters().OldestAge, request.remaining)
 }
 
-func (q *permitQueue) addWaiter(now time.Time, remaining time.Duration) *permitWaiter {
-	waiter := &permitWaiter{startTime: now, remaining: remaining, granted: make(chan struct{})}
-	waiter.element = q.waiters.PushBack(waiter)
+func (q *permitQueue) addWaiter(request permitRequest) *permitWaiter {
+	waiter := &permitWaiter{permitRequest: request, granted: make(chan struct{})}
+	waiter.element = q.getList(waiter).PushBack(waiter)
 	return waiter
 }
 
-func (q *permitQueue) grantOldest() {
-	close(q.waiters.Remove(q.waiters.Front()).(*permitWaiter).granted)
+func (q *permitQueue) grantNext() {
+	next := q.getNextWaiter()
+	q.getList(next).Remove(next.element)
+	close(next.granted)
 }
 
 // removeWaiter ends a wait, and reports whether the waiter has a permit.
@@ -57,8 +97,8 @@ func (q *permitQueue) removeWaiter(waiter *permitWaiter) (isGranted bool) {
 	case <-waiter.granted:
 		return true
 	default:
-		q.waiters.Remove(waiter.element)
-		if time.Since(waiter.startTime) >= retry.GetMaxWait(waiter.remaining) {
+		q.getList(waiter).Remove(waiter.element)
+		if !waiter.isResumed && time.Since(waiter.startTime) >= retry.GetMaxWait(waiter.remaining) {
 			q.policy.RecordFailure(time.Since(clockOrigin), waiter.remaining)
 		}
 		return false

@@ -49,7 +49,7 @@ func (o *operation) watchPrimary(target *peer, waited time.Duration) (changed <-
 	moved = primary != nil && primary != target || o.cluster.router.IsSplit(o.partition)
 	if !moved {
 		if o.search == nil {
-			o.search = o.cluster.joinSearchLocked(o.partition, target, waited)
+			o.search, o.hasSearched = o.cluster.joinSearchLocked(o.partition, target, waited), true
 		}
 		changed = o.search.changed
 	}

@@ -42,7 +42,7 @@ func (w *callWindow) tryAcquirePermit(now time.Duration) bool {
 func (w *callWindow) grantPermits() {
 	for !w.queue.isEmpty() && w.control.HasRoom(time.Since(clockOrigin), w.permitCount, w.queue.describeWaiters()) {
 		w.permitCount++
-		w.queue.grantOldest()
+		w.queue.grantNext()
 	}
 }
 
@@ -111,13 +111,13 @@ func readDelays(payload []byte) (reported reportedDelays) {
 }
 
 // joinWindowQueue returns nil if mayReject is set and the wait would be too long.
-func (c *connection) joinWindowQueue(now time.Time, remaining time.Duration, mayReject bool) *permitWaiter {
+func (c *connection) joinWindowQueue(request permitRequest, mayReject bool) *permitWaiter {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if mayReject && !c.window.isSilent && c.window.queue.rejectOperation(now, remaining) {
+	if mayReject && !c.window.isSilent && c.window.queue.rejectOperation(request) {
 		return nil
 	}
-	waiter := c.window.queue.addWaiter(now, remaining)
+	waiter := c.window.queue.addWaiter(request)
 	c.window.grantPermits()
 	c.startMonitoringLocked()
 	return waiter
@@ -144,12 +144,12 @@ func (c *connection) leaveWindowQueue(waiter *permitWaiter) {
 // Without one it either fails with isRejected, or selects its target again.
 func (o *operation) waitForWindow(target *peer, connected *connection, now time.Time) (hasPermit, isRejected bool) {
 	// An operation that may have been applied gains nothing from an early failure.
-	mayReject, remaining := !o.retry.IsUncertain(), o.deadline.Sub(now)
-	waiter := connected.joinWindowQueue(now, remaining, mayReject)
+	mayReject, request := !o.retry.IsUncertain(), o.makePermitRequest(now)
+	waiter := connected.joinWindowQueue(request, mayReject)
 	if waiter == nil {
 		return false, true
 	}
-	timer := time.NewTimer(retry.GetMaxWait(remaining))
+	timer := time.NewTimer(retry.GetMaxWait(request.remaining))
 	defer timer.Stop()
 	_, silent := connected.getSilence()
 	var changed <-chan struct{}
