@@ -40,3 +40,17 @@ node pings once a second, and after 200 ms of silence only while the worker has 
 700 ms after an unanswered ping. Both ends count ticks instead of reading a clock, so a process that was itself paused
 suspects nobody, and time spent waiting for a shard's lock is not held against the worker. A false suspicion costs a new
 activation and never a wrong answer. Measured from SIGSTOP to the replacement's commit: 918 and 979 ms.
+
+## A TypeScript handler that blocks the event loop
+
+A test of the SDK once timed out on a busy machine. Beside four busy loops on one core it failed again: its handler blocked the event loop beyond
+the ping timeout, lost its stream, and ran again with the same result. Any synchronous handler of a second could never commit, although its timeout is 30 s.
+
+| Option | Verdict |
+|---|---|
+| A fixed ping timeout of 10 s, as in Python | Every silent failure of a TypeScript worker would cost 10 s instead of 1 s |
+| The node waits for the handler's timeout once a task was lost twice | Each such call would still end all streams twice, and a dead worker of any SDK could cost 30 s |
+| The streams on a worker thread | A further hop for every task, and a hung main thread would look alive |
+| **After a stall has ended a stream, the worker registers four times that stall, up to 20 s** | Chosen. It costs one lost attempt for each process, and nothing for a worker that never stalls |
+
+The worker's own timeout of 3 s was a timer, which fires after a stall before the input is read. It now counts checks, as in the other SDKs.

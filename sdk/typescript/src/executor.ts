@@ -85,16 +85,16 @@ export class Executor {
   async #answerTask(task: Task, signal: AbortSignal): Promise<void> {
     try {
       const result = await this.#executeTask(task, signal);
-      // Encoding here also turns a value that protobuf refuses into a failure of this task alone.
-      const byteCount = toBinary(TaskResultSchema, result).length;
-      if (byteCount > MAX_RESULT_BYTES)
-        throw new RangeError(`the step's result has ${byteCount} bytes; the limit is ${MAX_RESULT_BYTES} bytes`);
       const { mutations, conditions, timers, effects } = result;
       const changeCount = mutations.length + conditions.length + timers.length + effects.length;
       if (changeCount > MAX_RESULT_CHANGE_COUNT)
         throw new RangeError(
           `the step has ${changeCount} mutations, conditions, timers and effects; the limit is 1000 of each`,
         );
+      // Encoding here also turns a value that protobuf refuses into a failure of this task alone.
+      const byteCount = toBinary(TaskResultSchema, result).length;
+      if (byteCount > MAX_RESULT_BYTES)
+        throw new RangeError(`the step's result has ${byteCount} bytes; the limit is ${MAX_RESULT_BYTES} bytes`);
       this.stream.send({ results: [result] });
     } catch (error) {
       this.stream.send({ results: [{ id: task.id, error: formatError(error) }] });

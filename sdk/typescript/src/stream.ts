@@ -9,13 +9,14 @@ import {
   WorkerService,
 } from "./gen/keelson/v1/worker_pb.js";
 
-/** The node pings more often than this, so a longer silence means that the stream is broken. */
+/**
+ * The node pings more often than this, so a longer silence means that the stream is broken. It is counted in checks, so a
+ * stall of the event loop closes nothing.
+ */
 const RECEIVE_TIMEOUT_MS = 3000;
 /** While input arrives, a batch is sent at least this often, because the node's ping can be far behind that input. */
 const KEEP_ALIVE_INTERVAL_MS = 200;
-/** This much time between two checks is a stall of the event loop, for which the node may end the stream. */
-const MIN_STALL_MS = 600;
-const STALL_CHECK_INTERVAL_MS = 200;
+const CHECK_INTERVAL_MS = 200;
 /**
  * A batch holds what became ready in one turn of the event loop up to this size, or one larger message. A field has at
  * least 2 bytes, so this also keeps it within the node's limit of 131,072 fields.
@@ -34,8 +35,8 @@ export class Stream {
   #outgoing: WorkerBatch[] = [];
   #wakeSender: (() => void) | undefined;
   #sendTime = 0;
-  /** It is valid once receiveBatches has ended. */
-  hasStalled = false;
+  /** The longest time between two checks of the event loop. It is valid once receiveBatches has ended. */
+  longestStallMs = 0;
 
   constructor(
     private readonly address: string,
@@ -59,20 +60,21 @@ export class Stream {
 
   /** Opens the stream and yields the node's batches. The stream closes when the iteration ends. */
   async *receiveBatches(): AsyncGenerator<NodeBatch> {
+    let silentCheckCount = 0;
     const connection = new Connection(this.address, this.options, () => {
-      watchdog.refresh();
+      silentCheckCount = 0;
       if (performance.now() - this.#sendTime >= KEEP_ALIVE_INTERVAL_MS) this.send({});
     });
-    const watchdog = setTimeout(
-      () => this.close(new Error(`${this.address} sent nothing for ${RECEIVE_TIMEOUT_MS} ms`)),
-      RECEIVE_TIMEOUT_MS,
-    );
     let checkTime = performance.now();
     const detectStall = () => {
-      this.hasStalled ||= performance.now() - checkTime >= MIN_STALL_MS;
+      this.longestStallMs = Math.max(this.longestStallMs, performance.now() - checkTime);
       checkTime = performance.now();
     };
-    const stallTimer = setInterval(detectStall, STALL_CHECK_INTERVAL_MS);
+    const checkTimer = setInterval(() => {
+      detectStall();
+      if (++silentCheckCount * CHECK_INTERVAL_MS > RECEIVE_TIMEOUT_MS)
+        this.close(new Error(`${this.address} sent nothing for ${RECEIVE_TIMEOUT_MS} ms`));
+    }, CHECK_INTERVAL_MS);
     // A connection attempt does not observe the signal of the call.
     this.#closed.signal.addEventListener("abort", () => connection.close());
     try {
@@ -87,8 +89,7 @@ export class Stream {
         yield batch;
       }
     } finally {
-      clearTimeout(watchdog);
-      clearInterval(stallTimer);
+      clearInterval(checkTimer);
       detectStall();
       this.close();
     }

@@ -19,6 +19,14 @@ const RECONNECT_DELAY_MS = 250;
 /** setTimeout replaces a longer delay with 1 ms. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
 const DEFAULT_DRAIN_TIMEOUT_MS = 10_000;
+/** The node's own timeout for the answer to a ping. */
+const MIN_PING_TIMEOUT_MS = 700;
+/** The work of a worker whose machine fails waits for the ping timeout, and the cluster must recover within 30 s. */
+const MAX_PING_TIMEOUT_MS = 20_000;
+/** A stall that is at most this much shorter than the ping timeout may have ended its stream. */
+const STALL_TOLERANCE_MS = 100;
+/** After such a stall, the ping timeout is this multiple of it. */
+const PING_TIMEOUT_FACTOR = 4;
 
 /** What the next registration at a node reports about a stream. */
 type StreamEnd = Pick<Registration, "retiredTaskCount" | "followsLinkFailure">;
@@ -77,6 +85,8 @@ class Worker {
   /** Each promise resolves when the cancelled run functions of a closed stream have returned. */
   readonly #cleanups = new Set<Promise<void>>();
   readonly #lastWarnings = new Map<string, string>();
+  /** It grows after a stall has ended a stream. Otherwise a handler that blocks the event loop would never commit. */
+  #pingTimeoutMs = MIN_PING_TIMEOUT_MS;
 
   constructor(private readonly options: WorkerOptions) {
     const { workflows = [], sinks = {}, subscriptions = {} } = options;
@@ -187,7 +197,8 @@ class Worker {
   }
 
   async #serveStream(address: string, previous: StreamEnd): Promise<StreamEnd> {
-    const stream = new Stream(address, this.options, { ...this.#registration, ...previous });
+    const pingTimeoutMs = this.#pingTimeoutMs;
+    const stream = new Stream(address, this.options, { ...this.#registration, ...previous, pingTimeoutMs });
     const executor = new Executor(stream, this.#registry);
     const status = { address, isOpen: false };
     this.#streams.set(stream, status);
@@ -206,7 +217,12 @@ class Worker {
     const cleanup: Promise<void> = executor.waitForRunFunctions().finally(() => this.#cleanups.delete(cleanup));
     this.#cleanups.add(cleanup);
     const retiredTaskCount = executor.cancelAll();
-    return status.isOpen ? { retiredTaskCount, followsLinkFailure: !stream.hasStalled } : previous;
+    const hasStalled = stream.longestStallMs >= pingTimeoutMs - STALL_TOLERANCE_MS;
+    if (hasStalled) {
+      const neededMs = Math.min(Math.ceil(PING_TIMEOUT_FACTOR * stream.longestStallMs), MAX_PING_TIMEOUT_MS);
+      this.#pingTimeoutMs = Math.max(this.#pingTimeoutMs, neededMs);
+    }
+    return status.isOpen ? { retiredTaskCount, followsLinkFailure: !hasStalled } : previous;
   }
 
   #handleFailure(address: string, error: unknown): void {

@@ -150,6 +150,28 @@ test("a large result commits, and an oversized result or an odd error fails only
   }
 });
 
+test("a handler that blocks the event loop for longer than the timeouts of its stream commits", async () => {
+  const workflow = defineWorkflow({
+    name: "blocking",
+    createState: () => ({ count: 0 }),
+    methods: {
+      compute(step) {
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 3200);
+        return ++step.state.count;
+      },
+    },
+  });
+  const shutdown = new AbortController();
+  const options = { endpoints: cluster.endpoints, signal: shutdown.signal, onWarning: () => {} };
+  const worker = runWorker({ ...options, workflows: [workflow] });
+  try {
+    assert.equal(await client.call(workflow, "id", "compute", undefined), 1);
+  } finally {
+    shutdown.abort();
+    await worker;
+  }
+});
+
 test("a scan crosses pages", async () => {
   const sortKeys = Array.from({ length: 1200 }, (_, index) => String(index).padStart(4, "0"));
   for (const half of [sortKeys.slice(0, 600), sortKeys.slice(600)])

@@ -40,5 +40,5 @@ test("a stream detects a stall of the event loop just before its end", async (co
   Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 700);
   stream.close();
   await closed;
-  assert.equal(stream.hasStalled, true);
+  assert.ok(stream.longestStallMs >= 600, `${stream.longestStallMs} ms`);
 });
