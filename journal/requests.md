@@ -41,9 +41,20 @@ a workflow stays in the ordinary outbox, because the receiver's deduplication ne
 - The first version stored a receipt for every message of a call, because it read the step's call after the answer had released it. An existing test of receipts found it.
 - The oracle's first violations, in 3 of 300 seeds, were its own: it read a responder before the last request had arrived. It now reads all states twice.
 - The mutant that ignores the reply's key survived a test that put the wrong reply and the right one into one transfer. The later write hid the earlier one.
-- The timeout bounds when a node sends an attempt, and not when the sink begins. With a timeout of 1 s and a worker stopped for 2.5 s, the sink began 1.5 s late
-  with a live context, in 5 of 5 runs; a stopped node did the same once in about 63,000 attempts. The simulator checks only the sending. An absolute deadline would
-  trust the worker's clock, and one that is ahead would fail every request. A worker could instead learn the node's clock from its pings. That is not built, and the guide states the limit.
+- The timeout first bounded when a node sent an attempt, and not when the sink began. With a timeout of 1 s and a worker stopped for 2.5 s, the sink began 1.5 s late
+  with a live context, in 5 of 5 runs; a stopped node did the same once in about 63,000 attempts. The simulator checks only the sending.
+
+## The deadline on the worker's clock
+
+| Option | Verdict |
+|---|---|
+| A date | Trusts the worker's wall clock. One that is ahead fails every request, and one that is behind gives no bound |
+| The worker learns the node's clock from pings | The wrong direction: a delayed ping makes the node's clock look earlier, and so the deadline later |
+| The worker asks the node before each attempt | A round trip for each attempt, and the answer can be held in transit too |
+| **The worker sends readings of its monotonic clock, and the node converts the deadline with the latest** | Chosen. A delayed reading makes the deadline early, and nothing makes it late |
+
+An early deadline fails at most one attempt, because that failure carries a new reading. Keeping the best reading instead of the latest would need a bound on the drift.
+The conformance suite stops workers and nodes while an attempt is in a socket. With the node's deadline left out, all four worker programs called the sink.
 
 ## Cost
 

@@ -15,7 +15,7 @@ import (
 type Request struct {
 	// ReplyMethod names a handler of the workflow's type that HandleReply has set.
 	ReplyMethod string
-	// Timeout must be positive. It starts at StepContext.GetTime, and no node starts an attempt after it.
+	// Timeout must be positive. It starts at StepContext.GetTime, and no attempt starts after it.
 	Timeout time.Duration
 	// Name is optional. Reply.Name repeats it.
 	Name string
@@ -117,8 +117,8 @@ func HandleReply[S, O any](workflowType *Type[S], method string, handler func(st
 
 func (t *Type[S]) hasReplyHandler(method string) bool { return t.isReplyMethod[method] }
 
-// RegisterReplySink adds a sink whose result answers StepContext.RequestSink. Its context ends at the request's timeout, plus
-// the attempt's time in transit. An error is retried until the timeout, unless it is one of MarkPermanent.
+// RegisterReplySink adds a sink whose result answers StepContext.RequestSink. Its context ends at the request's timeout.
+// An error is retried until the timeout, unless it is one of MarkPermanent.
 // RegisterReplySink panics if the name is already registered, or if O has no JSON encoding.
 func RegisterReplySink[O any](worker *Worker, name string, sink func(ctx context.Context, effect Effect) (O, error)) {
 	outputCodec := codec.For[O]()
@@ -149,4 +149,22 @@ func MarkPermanent(err error) error {
 		return nil
 	}
 	return permanentError{err}
+}
+
+var errRequestTimedOut = errors.New("the request has timed out before its attempt")
+
+// clockOrigin is the origin of readClock. Only its monotonic reading is used.
+var clockOrigin = time.Now().Add(-time.Second)
+
+// readClock returns keelsonv1.WorkerBatch.ClockUs.
+func readClock() (microseconds int64) { return time.Since(clockOrigin).Microseconds() }
+
+// computeRequestDeadline returns the time from which the sink of a request that has just arrived must not be called.
+func computeRequestDeadline(delivery *keelsonv1.Delivery) time.Time {
+	now := time.Now()
+	remaining := time.Duration(delivery.RequestTimeoutMs) * time.Millisecond
+	if delivery.RequestDeadlineUs != 0 {
+		remaining = min(remaining, time.Duration(delivery.RequestDeadlineUs)*time.Microsecond-now.Sub(clockOrigin))
+	}
+	return now.Add(remaining)
 }

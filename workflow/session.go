@@ -75,7 +75,7 @@ type pendingRequest struct {
 func (s *streamSession) serveStream(ctx context.Context, registration *keelsonv1.Registration) (retiredCount int, _ error) {
 	s.executions = map[uint64]*execution{}
 	s.requests = map[uint64]*pendingRequest{}
-	s.stream.Send(&keelsonv1.WorkerBatch{Registration: registration})
+	s.stream.Send(&keelsonv1.WorkerBatch{Registration: registration, ClockUs: readClock()})
 	finished, finish := context.WithCancel(context.Background())
 	defer finish()
 	defer context.AfterFunc(ctx, func() {
@@ -132,7 +132,7 @@ func (w *Worker) hasAwaitedRun() bool {
 
 func (s *streamSession) handleBatch(batch *keelsonv1.NodeBatch) {
 	if batch.Ping {
-		s.stream.Send(&keelsonv1.WorkerBatch{})
+		s.stream.Send(&keelsonv1.WorkerBatch{ClockUs: readClock()})
 	}
 	s.mutex.Lock()
 	var buffer [16]*execution
@@ -290,8 +290,11 @@ func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveryResult *kee
 	e.cancelLocked()
 	s.mutex.Unlock()
 	if e.task == nil {
-		deliveryResult.Error = message
-		s.stream.Send(&keelsonv1.WorkerBatch{DeliveryResults: []*keelsonv1.DeliveryResult{deliveryResult}})
+		batch := &keelsonv1.WorkerBatch{DeliveryResults: []*keelsonv1.DeliveryResult{deliveryResult}}
+		if deliveryResult.Error = message; message != "" {
+			batch.ClockUs = readClock() // A delayed reading may have made the attempt's deadline early.
+		}
+		s.stream.Send(batch)
 		return
 	}
 	e.result.Id = e.task.Id

@@ -165,7 +165,7 @@ func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryR
 	}
 	if delivery.RequestTimeoutMs != 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Duration(delivery.RequestTimeoutMs)*time.Millisecond)
+		ctx, cancel = context.WithDeadline(ctx, computeRequestDeadline(delivery))
 		defer cancel()
 	}
 	sink := w.sinks[delivery.Sink]
@@ -177,13 +177,17 @@ func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryR
 	}
 	start, failureCount := time.Now(), int(delivery.FailureCount)
 	for _, effect := range delivery.Effects {
-		if deadline, hasDeadline := ctx.Deadline(); ctx.Err() != nil || hasDeadline && !start.Before(deadline) {
+		sinkContext := w.extractMetadata(ctx, effect.Metadata)
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 {
+			return errRequestTimedOut
+		}
+		if ctx.Err() != nil {
 			return ErrFenced
 		}
 		if result.DeliveredCount > 0 && time.Since(start) >= deliveryReportInterval {
 			break
 		}
-		output, err := sink(w.extractMetadata(ctx, effect.Metadata), Effect{
+		output, err := sink(sinkContext, Effect{
 			IdempotencyKey: effect.IdempotencyKey, Table: delivery.Table, Type: delivery.Type, WorkflowID: delivery.WorkflowId, Payload: effect.Payload,
 			Metadata: effect.Metadata, FailureCount: failureCount,
 		})

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/workflow"
 )
 
@@ -93,4 +97,70 @@ func checkWorkflowRequests(s suite, workflowID string) {
 	s.expectReply(workflowID, 1, "name ok 0 "+peerID, " result")
 	requestPeer(makeAppend("refused"))
 	s.expectReply(workflowID, 2, "name failed 0 "+peerID, "has completed")
+}
+
+// requestSink asks replySink with a timeout, and getReplyLog returns the log of logReply.
+var (
+	requestSink = workflow.NewMethod[time.Duration, struct{}]("conformance_requester", "request_sink")
+	getReplyLog = workflow.NewMethod[struct{}, []string]("conformance_requester", "get_log")
+)
+
+// newRequesterType returns a type that the test's own worker runs, so that it makes requests while the others are paused.
+func newRequesterType() workflow.Definition {
+	requester := workflow.NewType[state]("conformance_requester")
+	workflow.Handle(requester, requestSink, func(step *workflow.Step[state], timeout time.Duration) (struct{}, error) {
+		step.RequestSink(replySink, "result", workflow.Request{Name: "name", ReplyMethod: replyMethod, Timeout: timeout})
+		return struct{}{}, nil
+	})
+	workflow.Handle(requester, getReplyLog, func(step *workflow.Step[state], _ struct{}) ([]string, error) {
+		return step.State.Log, nil
+	})
+	workflow.HandleReply(requester, replyMethod, logReply)
+	return requester
+}
+
+// checkAttemptInTransit holds an attempt in the socket of a paused worker until after its timeout. The nodes are paused
+// too, so that the worker finds neither a cancellation nor a closed stream.
+func checkAttemptInTransit(s suite) {
+	const timeout, transitTime = 500 * time.Millisecond, 100 * time.Millisecond
+	makeRequest := func(workflowID string, timeout time.Duration) {
+		if _, err := requestSink.Call(s.Context(), s.client, workflowID, timeout); err != nil {
+			s.Fatal(err)
+		}
+	}
+	expectReply := func(workflowID, expected string) {
+		s.waitUntil("the reply step of "+workflowID+" has committed", func() error {
+			log, err := getReplyLog.Call(s.Context(), s.client, workflowID, struct{}{})
+			return errors.Join(err, compareStrings(log, expected))
+		})
+	}
+	workers := slices.DeleteFunc(s.cluster.ListWorkers(), func(worker *harness.Process) bool { return !worker.IsRunning() })
+	s.cluster.Pause(workers...)
+	for _, worker := range workers {
+		s.waitUntil("every thread of the worker has stopped", func() error { return checkThreadsStopped(worker.GetPID()) })
+	}
+	makeRequest("held", timeout)
+	time.Sleep(transitTime)
+	s.cluster.Pause(s.cluster.ListNodes()...)
+	time.Sleep(timeout)
+	s.cluster.Resume(workers...)
+	time.Sleep(transitTime)
+	s.cluster.Resume(s.cluster.ListNodes()...)
+	expectReply("held", "name timed_out 0 "+replySink+" ")
+	makeRequest("later", time.Hour)
+	expectReply("later", "name ok 0 "+replySink+" result")
+	if attempts := s.listEvents("attempted", "held"); len(attempts) > 0 {
+		s.Fatalf("the sink was called after the timeout: %v", attempts)
+	}
+}
+
+// checkThreadsStopped is needed because a process handles SIGSTOP only once it is scheduled.
+func checkThreadsStopped(processID int) error {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", processID))
+	for _, path := range paths {
+		if status, err := os.ReadFile(path); err != nil || !strings.Contains(string(status), "(stopped)") {
+			return errors.Join(err, fmt.Errorf("%s does not show the state \"stopped\"", path))
+		}
+	}
+	return err
 }

@@ -86,6 +86,7 @@ func runSuite(t *testing.T, command []string) {
 		}
 	})
 	checkResidentAndDrain(shared)
+	checkAttemptInTransit(shared)
 }
 
 func (s suite) waitUntil(description string, check func() error) {

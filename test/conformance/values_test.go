@@ -64,7 +64,8 @@ func newValuesType() *workflow.Type[valuesState] {
 
 var replaceState = workflow.NewMethod[[]byte, struct{}](valuesType, "replace_state")
 
-// startStateWriter runs a third worker, which stands for another version of the code: it stores any state.
+// startStateWriter runs a third worker, which stands for another version of the code: it stores any state. It also
+// has the type of newRequesterType.
 func (s suite) startStateWriter() {
 	raw := workflow.NewType[[]byte](valuesType)
 	workflow.Handle(raw, replaceState, func(step *workflow.Step[[]byte], state []byte) (struct{}, error) {
@@ -72,7 +73,7 @@ func (s suite) startStateWriter() {
 		return struct{}{}, nil
 	})
 	worker := workflow.NewWorker(workflow.Config{Endpoints: s.cluster.ListEndpoints(), Logger: slog.New(slog.DiscardHandler)})
-	worker.Register(raw)
+	worker.Register(raw, newRequesterType())
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := worker.Run(s.Context()); err != nil {

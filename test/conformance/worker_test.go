@@ -85,7 +85,13 @@ func runGoWorker(transport string) (err error) {
 	}
 	var group errgroup.Group
 	for address := range strings.SplitSeq(os.Getenv("KEELSON_HTTP_ENDPOINTS"), ",") {
-		group.Go(func() error { return worker.Serve(ctx, openGRPCStream(address)) })
+		group.Go(func() error {
+			for {
+				if err := worker.Serve(ctx, openGRPCStream(address)); ctx.Err() != nil {
+					return err
+				}
+			}
+		})
 	}
 	return group.Wait()
 }

@@ -28,7 +28,7 @@ func (n *node) createFrontEnds() {
 	})
 	n.hub = workerhub.New(workerhub.Config{
 		Node: n.id, RunOnShards: n.runOnWorkflowServices, Logger: n.logger, Registerer: n.registry,
-		FindTable: n.findTable, CopyLeaves: n.copyLeaves,
+		FindTable: n.findTable, CopyLeaves: n.copyLeaves, GetTime: n.coreClock.GetTime,
 		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
 		SendDiscoveryRequest: func(to id.Node, request *wire.WorkerDiscoveryRequest) {
 			n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)
@@ -74,6 +74,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) workflowc
 		ShardIndex:         uint8(runner.index),
 		Output:             n.hub.NewOutput(func(target workerhub.Flusher) { runner.output.addFlusher(target) }),
 		MeasureWorkerQueue: n.hub.MeasureWorkerQueue,
+		GetWorkerTime:      n.hub.GetWorkerTime,
 		Scheduler:          runner,
 		Entropy:            rand.Reader,
 		MaxCallBytes:       int(n.config.MemoryBytes/4) / shardCount,

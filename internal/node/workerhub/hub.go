@@ -32,6 +32,8 @@ type Flusher = interface{ Flush() }
 // Config holds the dependencies of a Hub. The hub calls none of the functions under a shard's lock.
 type Config struct {
 	Node id.Node
+	// GetTime reads the clock of workflowcore.Config.Now.
+	GetTime func() time.Duration
 	// RunOnShards runs action under the lock of each shard whose index has its bit set in mask, and then performs the
 	// resulting I/O. Bits above the shard count are ignored.
 	RunOnShards func(mask uint64, action func(*workflowcore.Service))
@@ -194,6 +196,14 @@ func (h *Hub) NewOutput(addFlusher func(Flusher)) workflowcore.Output { return &
 func (h *Hub) MeasureWorkerQueue(worker dispatch.WorkerID) int {
 	if value, found := h.sessions.Load(worker); found {
 		return value.(*workerSession).stream.GetQueuedBytes()
+	}
+	return 0
+}
+
+// GetWorkerTime is for workflowcore.Config.
+func (h *Hub) GetWorkerTime(worker dispatch.WorkerID, nodeTime time.Duration) (microseconds int64) {
+	if value, found := h.sessions.Load(worker); found && value.(*workerSession).hasClock.Load() {
+		return max(nodeTime.Microseconds()+value.(*workerSession).clockOffsetUs.Load(), 1)
 	}
 	return 0
 }

@@ -59,6 +59,10 @@ type workerSession struct {
 	hasReceived     atomic.Bool
 	// isHandling is true while a batch waits for a shard, which is not the worker's fault.
 	isHandling, isDraining atomic.Bool
+	// clockOffsetUs is the worker's latest reading of its clock minus Config.GetTime after the receipt. Any delay only
+	// lowers it, so a deadline that is converted with it is never late. It is valid once hasClock is true.
+	clockOffsetUs atomic.Int64
+	hasClock      atomic.Bool
 
 	// These fields belong to Hub.runTicks. pingAge is 0 if no ping is unanswered.
 	silentTicks, pingAge, ticksSincePing int
@@ -92,6 +96,10 @@ func (s *workerSession) handleBatch(batch *keelsonv1.WorkerBatch) error {
 	s.isHandling.Store(true)
 	defer s.isHandling.Store(false)
 	defer s.hasReceived.Store(true)
+	if batch.ClockUs != 0 {
+		s.clockOffsetUs.Store(batch.ClockUs - s.hub.config.GetTime().Microseconds())
+		s.hasClock.Store(true)
+	}
 	if batch.Registration != nil {
 		s.registerWorker(batch.Registration)
 	}

@@ -137,7 +137,10 @@ type WorkerBatch struct {
 	// Exactly one for each Delivery.
 	DeliveryResults []*DeliveryResult `protobuf:"bytes,5,rep,name=delivery_results,json=deliveryResults,proto3" json:"delivery_results,omitempty"`
 	// The node starts no more tasks, cancels the Run tasks, and sends NodeBatch.drained when the rest have finished.
-	Drain         bool `protobuf:"varint,6,opt,name=drain,proto3" json:"drain,omitempty"`
+	Drain bool `protobuf:"varint,6,opt,name=drain,proto3" json:"drain,omitempty"`
+	// A reading of the worker's monotonic clock in microseconds, from any origin, or 0. It must be taken before the batch is
+	// sent. A worker with sinks sets it at least in its first batch, in each answer to a ping, and with each failed delivery.
+	ClockUs       int64 `protobuf:"varint,7,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +215,13 @@ func (x *WorkerBatch) GetDrain() bool {
 		return x.Drain
 	}
 	return false
+}
+
+func (x *WorkerBatch) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
 }
 
 // NodeBatch goes from a node to a worker. The worker handles the fields in the order of their numbers.
@@ -1533,8 +1543,11 @@ type Delivery struct {
 	// As Task.concurrency_limit of a Run task, and counted together with the tasks.
 	ConcurrencyLimit uint32 `protobuf:"varint,7,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
 	// If not 0, the only effect is a request that times out this long after the node has sent the delivery. Once that time
-	// has passed since the receipt, the worker must not call the sink, and returns an error.
+	// has passed since the receipt, or from request_deadline_us on, the worker must not call the sink, and returns an error.
 	RequestTimeoutMs uint64 `protobuf:"varint,9,opt,name=request_timeout_ms,json=requestTimeoutMs,proto3" json:"request_timeout_ms,omitempty"`
+	// The request's timeout on the clock of WorkerBatch.clock_us, or 0 if the worker has sent no reading. It is early by the
+	// transit time of the latest reading, and no delay of this delivery makes it late.
+	RequestDeadlineUs int64 `protobuf:"varint,11,opt,name=request_deadline_us,json=requestDeadlineUs,proto3" json:"request_deadline_us,omitempty"`
 	// The number of consecutive failed attempts of the first effect.
 	FailureCount uint32 `protobuf:"varint,10,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	Subscription string `protobuf:"bytes,40,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -1629,6 +1642,13 @@ func (x *Delivery) GetConcurrencyLimit() uint32 {
 func (x *Delivery) GetRequestTimeoutMs() uint64 {
 	if x != nil {
 		return x.RequestTimeoutMs
+	}
+	return 0
+}
+
+func (x *Delivery) GetRequestDeadlineUs() int64 {
+	if x != nil {
+		return x.RequestDeadlineUs
 	}
 	return 0
 }
@@ -1897,14 +1917,15 @@ var File_keelson_v1_worker_proto protoreflect.FileDescriptor
 const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x17keelson/v1/worker.proto\x12\n" +
-	"keelson.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\"\xc4\x02\n" +
+	"keelson.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\"\xdf\x02\n" +
 	"\vWorkerBatch\x12<\n" +
 	"\fregistration\x18\x01 \x01(\v2\x18.keelson.v1.RegistrationR\fregistration\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.keelson.v1.TaskResultR\aresults\x12*\n" +
 	"\x05reads\x18\x03 \x03(\v2\x14.keelson.v1.ItemReadR\x05reads\x12<\n" +
 	"\rstep_requests\x18\x04 \x03(\v2\x17.keelson.v1.StepRequestR\fstepRequests\x12E\n" +
 	"\x10delivery_results\x18\x05 \x03(\v2\x1a.keelson.v1.DeliveryResultR\x0fdeliveryResults\x12\x14\n" +
-	"\x05drain\x18\x06 \x01(\bR\x05drain\"\xc2\x03\n" +
+	"\x05drain\x18\x06 \x01(\bR\x05drain\x12\x19\n" +
+	"\bclock_us\x18\a \x01(\x03R\aclockUs\"\xc2\x03\n" +
 	"\tNodeBatch\x12&\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x10.keelson.v1.TaskR\x05tasks\x12=\n" +
 	"\fread_results\x18\x02 \x03(\v2\x1a.keelson.v1.ItemReadResultR\vreadResults\x12<\n" +
@@ -2032,7 +2053,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\vStepOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\x95\x03\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xc5\x03\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x12\n" +
@@ -2042,7 +2063,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\aeffects\x18\x05 \x03(\v2\x16.keelson.v1.SinkEffectR\aeffects\x12\x14\n" +
 	"\x05table\x18\x06 \x01(\tR\x05table\x12+\n" +
 	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimit\x12,\n" +
-	"\x12request_timeout_ms\x18\t \x01(\x04R\x10requestTimeoutMs\x12#\n" +
+	"\x12request_timeout_ms\x18\t \x01(\x04R\x10requestTimeoutMs\x12.\n" +
+	"\x13request_deadline_us\x18\v \x01(\x03R\x11requestDeadlineUs\x12#\n" +
 	"\rfailure_count\x18\n" +
 	" \x01(\rR\ffailureCount\x12\"\n" +
 	"\fsubscription\x18( \x01(\tR\fsubscription\x12,\n" +

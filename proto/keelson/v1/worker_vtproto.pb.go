@@ -50,6 +50,11 @@ func (m *WorkerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Drain {
 		i--
 		if m.Drain {
@@ -1414,6 +1419,11 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.RequestDeadlineUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestDeadlineUs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.FailureCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureCount))
 		i--
@@ -1726,6 +1736,9 @@ func (m *WorkerBatch) SizeVT() (n int) {
 	}
 	if m.Drain {
 		n += 2
+	}
+	if m.ClockUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2282,6 +2295,9 @@ func (m *Delivery) SizeVT() (n int) {
 	if m.FailureCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailureCount))
 	}
+	if m.RequestDeadlineUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestDeadlineUs))
+	}
 	l = len(m.Subscription)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2606,6 +2622,25 @@ func (m *WorkerBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Drain = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
+			}
+			m.ClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6346,6 +6381,25 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestDeadlineUs", wireType)
+			}
+			m.RequestDeadlineUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestDeadlineUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Subscription", wireType)
@@ -7291,6 +7345,25 @@ func (m *WorkerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Drain = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
+			}
+			m.ClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11146,6 +11219,25 @@ func (m *Delivery) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FailureCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestDeadlineUs", wireType)
+			}
+			m.RequestDeadlineUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestDeadlineUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -24,6 +24,8 @@ const MAX_RESULT_BYTES = (8 << 20) - 1024;
 const MAX_RESULT_CHANGE_COUNT = 100_000;
 /** After this time a delivery starts no further effect. The node stores the progress and sends the rest again. */
 const DELIVERY_REPORT_INTERVAL_MS = 1000;
+/** The node cancels an attempt after this time. */
+const MAX_ATTEMPT_MS = 30_000;
 /** The time for which a run function or a delivery counts against the limit that it shares with steps. */
 const EARLY_LOSS_WINDOW_MS = 2000;
 
@@ -210,7 +212,14 @@ export class Executor {
   async #answerDelivery(delivery: Delivery, signal: AbortSignal): Promise<void> {
     const result = create(DeliveryResultSchema, { id: delivery.id });
     const timeoutMs = Number(delivery.requestTimeoutMs);
-    const deadline = timeoutMs > 0 ? performance.now() + timeoutMs : Number.POSITIVE_INFINITY;
+    const deadline = Math.min(
+      timeoutMs > 0 ? performance.now() + timeoutMs : Number.POSITIVE_INFINITY,
+      Number(delivery.requestDeadlineUs) / 1000 || Number.POSITIVE_INFINITY,
+    );
+    // A paused node would not cancel the attempt at the timeout.
+    const abortAttempt = () => this.#running.get(delivery.id)?.abort(new FencedError("the request has timed out"));
+    const timer =
+      timeoutMs > 0 && timeoutMs <= MAX_ATTEMPT_MS ? setTimeout(abortAttempt, deadline - performance.now()) : undefined;
     try {
       const sink = this.registry.sinks.get(delivery.sink);
       if (!sink) throw new Error(`sink "${delivery.sink}" is not registered`);
@@ -219,19 +228,17 @@ export class Executor {
       for (const { idempotencyKey, payload, metadata } of delivery.effects) {
         signal.throwIfAborted();
         if (result.deliveredCount > 0 && performance.now() - start >= DELIVERY_REPORT_INTERVAL_MS) break;
-        if (performance.now() >= deadline) throw new Error("the request has timed out");
-        const output = await sink(
-          {
-            idempotencyKey,
-            workflowType: delivery.type,
-            workflowId: delivery.workflowId,
-            table: delivery.table,
-            metadata,
-            failureCount: result.deliveredCount === 0 ? delivery.failureCount : 0,
-            payload: decodeJson<never>("payload", payload),
-          },
-          signal,
-        );
+        const effect = {
+          idempotencyKey,
+          workflowType: delivery.type,
+          workflowId: delivery.workflowId,
+          table: delivery.table,
+          metadata,
+          failureCount: result.deliveredCount === 0 ? delivery.failureCount : 0,
+          payload: decodeJson<never>("payload", payload),
+        };
+        if (performance.now() >= deadline) throw new Error("the request has timed out before its attempt");
+        const output = await sink(effect, signal);
         if (timeoutMs > 0) result.output = encodeOutput(output);
         result.deliveredCount++;
       }
@@ -239,6 +246,7 @@ export class Executor {
       result.error = formatError(error);
       result.isPermanent = error instanceof PermanentError;
     }
+    clearTimeout(timer);
     this.stream.send({ deliveryResults: [result] });
   }
 }

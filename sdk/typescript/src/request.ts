@@ -16,7 +16,7 @@ export class PermanentError extends Error {
 export interface ReplyOptions {
   /** A key of the workflow's `replies`. */
   replyMethod: string;
-  /** It starts at `step.time`, and no node starts an attempt after it. */
+  /** It starts at `step.time`, and no attempt starts after it. */
   timeoutMs: number;
   /** `Reply.name` repeats it. */
   name?: string;

@@ -103,7 +103,10 @@ export class Stream {
         });
         await new Promise(setImmediate);
       }
-      yield* mergeBatches(this.#outgoing.splice(0));
+      for (const batch of mergeBatches(this.#outgoing.splice(0))) {
+        batch.clockUs = BigInt(Math.floor(performance.now() * 1000));
+        yield batch;
+      }
     }
   }
 }

@@ -3,8 +3,8 @@ import { once } from "node:events";
 import { createServer, type ServerHttp2Stream } from "node:http2";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
-import { create } from "@bufbuild/protobuf";
-import { RegistrationSchema } from "../src/gen/keelson/v1/worker_pb.js";
+import { create, fromBinary } from "@bufbuild/protobuf";
+import { RegistrationSchema, WorkerBatchSchema } from "../src/gen/keelson/v1/worker_pb.js";
 import { Stream } from "../src/stream.js";
 
 test("a stream sends an empty batch while it receives an incomplete one", async (context) => {
@@ -26,7 +26,9 @@ test("a stream sends an empty batch while it receives an incomplete one", async 
     await closed;
   });
   const [data] = await once(remote, "data", { signal: AbortSignal.timeout(10_000) });
-  assert.deepEqual([...data.subarray(0, 5)], [0, 0, 0, 0, 0]);
+  const batch = fromBinary(WorkerBatchSchema, data.subarray(5, 5 + data.readUInt32BE(1)));
+  assert.ok(batch.clockUs > 0);
+  assert.deepEqual(batch, create(WorkerBatchSchema, { clockUs: batch.clockUs }));
 });
 
 test("a stream detects a stall of the event loop just before its end", async (context) => {

@@ -34,6 +34,7 @@ type Config struct {
 	Output             Output
 	Now                func() time.Duration
 	MeasureWorkerQueue func(worker WorkerID) int
+	GetWorkerTime      func(worker WorkerID, nodeTime time.Duration) (microseconds int64)
 	DiscoverHandler    func(table, workflowType, method string) (isPending bool)
 	Scheduler          Scheduler
 	MaxCallBytes       int

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
@@ -35,6 +36,15 @@ func (w *Worker) SendBatch(batch *keelsonv1.NodeBatch) {
 	if !w.isRemoved {
 		w.dispatcher.config.Output.SendToWorker(w.id, batch)
 	}
+}
+
+// ComputeDeadline returns keelsonv1.Delivery.RequestDeadlineUs for a timeout that starts at Config.Now.
+func (w *Worker) ComputeDeadline(timeout time.Duration) (microseconds int64) {
+	config := &w.dispatcher.config
+	if config.GetWorkerTime == nil {
+		return 0
+	}
+	return config.GetWorkerTime(w.id, config.Now()+timeout)
 }
 
 // SendReadResult answers an item read, and releases its reservation if it has one.

@@ -93,8 +93,10 @@ func (d *delivery) sendToSink(effects []*wire.StoredMessage) {
 	records, key := d.outbox.sender.records, d.outbox.key
 	d.Timeout = SinkTimeout
 	var requestTimeout time.Duration
+	var workerDeadline int64
 	if key.IsSinkRequest() {
-		requestTimeout = max(d.outbox.measureRemainingTime(), time.Millisecond)
+		remaining := d.outbox.measureRemainingTime()
+		requestTimeout, workerDeadline = max(remaining, time.Millisecond), d.member.Worker.ComputeDeadline(remaining)
 		d.Timeout = min(SinkTimeout, requestTimeout)
 	}
 	d.SetWorker(d.member.Worker, d.outbox.losses.Early)
@@ -102,7 +104,8 @@ func (d *delivery) sendToSink(effects []*wire.StoredMessage) {
 	message := &keelsonv1.Delivery{
 		Id: d.ID, Sink: key.Destination.Name, Table: records.GetTable().GetName(),
 		Type: key.Sender.Type, WorkflowId: key.Sender.ID, ConcurrencyLimit: d.ConcurrencyLimit,
-		RequestTimeoutMs: uint64(requestTimeout.Milliseconds()), FailureCount: d.outbox.failureCount,
+		RequestTimeoutMs: uint64(requestTimeout.Milliseconds()), RequestDeadlineUs: workerDeadline,
+		FailureCount: d.outbox.failureCount,
 	}
 	for _, effect := range effects {
 		idempotencyKey := record.FormatIdempotencyKey(records.GetOriginalID(), effect)

@@ -51,6 +51,8 @@ type Config struct {
 	Entropy io.Reader
 	// MeasureWorkerQueue returns the bytes that wait for a worker's connection. It is nil if sending never waits.
 	MeasureWorkerQueue func(worker dispatch.WorkerID) int
+	// GetWorkerTime returns a lower bound of a worker's clock at a time of Now, or 0 if there is none. It may be nil.
+	GetWorkerTime func(worker dispatch.WorkerID, nodeTime time.Duration) (microseconds int64)
 	// ReportStuckPartition receives each change of whether a started primary has a cause. It may be nil, and must not call
 	// the Service.
 	ReportStuckPartition stuck.Reporter
@@ -92,8 +94,8 @@ func NewService(config Config) *Service {
 	}
 	s.dispatcher = dispatch.New(dispatch.Config{
 		ShardIndex: config.ShardIndex, Output: config.Output, Now: config.Now,
-		MeasureWorkerQueue: config.MeasureWorkerQueue,
-		DiscoverHandler:    config.DiscoverHandler, Scheduler: config.Scheduler, MaxCallBytes: cmp.Or(config.MaxCallBytes,
+		MeasureWorkerQueue: config.MeasureWorkerQueue, GetWorkerTime: config.GetWorkerTime,
+		DiscoverHandler: config.DiscoverHandler, Scheduler: config.Scheduler, MaxCallBytes: cmp.Or(config.MaxCallBytes,
 			defaultMaxCallBytes),
 	})
 	s.feeds = feed.NewEngine(s.dispatcher, config.ReportSubscription)

@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import itertools
+import math
 import queue
 import threading
 import time
@@ -57,6 +58,13 @@ def _report_error(subject: str, error: BaseException) -> str:
     return message[:_MAX_ERROR_LENGTH].encode(errors="replace").decode()
 
 
+def _compute_deadline(delivery: Delivery) -> float | None:
+    """Returns Effect.deadline for a delivery that has just arrived."""
+    if not delivery.request_timeout_ms:
+        return None
+    return min(time.monotonic() + delivery.request_timeout_ms / 1000, delivery.request_deadline_us / 1e6 or math.inf)
+
+
 class Executor:
     def __init__(self, send_batch: Callable[[WorkerBatch], None], registry: Registry) -> None:
         self._send_batch = send_batch
@@ -75,7 +83,7 @@ class Executor:
                 if waiter := self._answers.get(answer.id):
                     waiter.put(answer)
         for delivery in batch.deliveries:
-            deadline = time.monotonic() + delivery.request_timeout_ms / 1000 if delivery.request_timeout_ms else None
+            deadline = _compute_deadline(delivery)
             self._start_work(delivery.id, functools.partial(self._answer_delivery, delivery, deadline))
         for work_id in batch.cancelled_ids:
             if cancellation := self._running.get(work_id):

@@ -19,6 +19,10 @@ _KEEP_ALIVE_INTERVAL_SECONDS = 0.2
 _MAX_BATCH_BYTES = 256 << 10
 
 
+def _encode_clock() -> bytes:
+    return worker_pb2.WorkerBatch(clock_us=time.monotonic_ns() // 1000).SerializeToString()
+
+
 class Stream:
     """It has a connection of its own, so that a new stream never inherits a dead one."""
 
@@ -46,15 +50,15 @@ class Stream:
 
     def _generate_batches(self, first_batch: bytes) -> Iterator[bytes]:
         """Joins the queued batches: the concatenation of protobuf messages appends their lists."""
-        yield first_batch
+        yield first_batch + _encode_clock()
         pending = bytearray()
         while (encoded := self._outgoing.get()) is not None:
             if pending and len(pending) + len(encoded) > _MAX_BATCH_BYTES:
-                yield bytes(pending)
+                yield bytes(pending) + _encode_clock()
                 pending.clear()
             pending += encoded
             if self._outgoing.empty():
-                yield bytes(pending)
+                yield bytes(pending) + _encode_clock()
                 pending.clear()
 
     def receive_batches(self) -> Iterator[worker_pb2.NodeBatch]:

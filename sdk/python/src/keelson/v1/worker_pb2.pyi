@@ -37,13 +37,14 @@ class Change(_message.Message):
     def __init__(self, partition_key: _Optional[str] = ..., version: _Optional[int] = ..., configuration_number: _Optional[int] = ..., time: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[_store_pb2.Mutation, _Mapping]]] = ..., purged: bool = ...) -> None: ...
 
 class Delivery(_message.Message):
-    __slots__ = ["changes", "concurrency_limit", "effects", "failure_count", "gap", "id", "request_timeout_ms", "sink", "subscription", "table", "type", "workflow_id"]
+    __slots__ = ["changes", "concurrency_limit", "effects", "failure_count", "gap", "id", "request_deadline_us", "request_timeout_ms", "sink", "subscription", "table", "type", "workflow_id"]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     CONCURRENCY_LIMIT_FIELD_NUMBER: _ClassVar[int]
     EFFECTS_FIELD_NUMBER: _ClassVar[int]
     FAILURE_COUNT_FIELD_NUMBER: _ClassVar[int]
     GAP_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_DEADLINE_US_FIELD_NUMBER: _ClassVar[int]
     REQUEST_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     SINK_FIELD_NUMBER: _ClassVar[int]
     SUBSCRIPTION_FIELD_NUMBER: _ClassVar[int]
@@ -56,13 +57,14 @@ class Delivery(_message.Message):
     failure_count: int
     gap: str
     id: int
+    request_deadline_us: int
     request_timeout_ms: int
     sink: str
     subscription: str
     table: str
     type: str
     workflow_id: str
-    def __init__(self, id: _Optional[int] = ..., sink: _Optional[str] = ..., type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., effects: _Optional[_Iterable[_Union[SinkEffect, _Mapping]]] = ..., table: _Optional[str] = ..., concurrency_limit: _Optional[int] = ..., request_timeout_ms: _Optional[int] = ..., failure_count: _Optional[int] = ..., subscription: _Optional[str] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., gap: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., sink: _Optional[str] = ..., type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., effects: _Optional[_Iterable[_Union[SinkEffect, _Mapping]]] = ..., table: _Optional[str] = ..., concurrency_limit: _Optional[int] = ..., request_timeout_ms: _Optional[int] = ..., request_deadline_us: _Optional[int] = ..., failure_count: _Optional[int] = ..., subscription: _Optional[str] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., gap: _Optional[str] = ...) -> None: ...
 
 class DeliveryResult(_message.Message):
     __slots__ = ["delivered_count", "error", "id", "is_permanent", "output"]
@@ -324,20 +326,22 @@ class TimerChange(_message.Message):
     def __init__(self, name: _Optional[str] = ..., cancel: bool = ..., due_time: _Optional[int] = ..., method: _Optional[str] = ..., input: _Optional[bytes] = ..., relative: bool = ...) -> None: ...
 
 class WorkerBatch(_message.Message):
-    __slots__ = ["delivery_results", "drain", "reads", "registration", "results", "step_requests"]
+    __slots__ = ["clock_us", "delivery_results", "drain", "reads", "registration", "results", "step_requests"]
+    CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     DELIVERY_RESULTS_FIELD_NUMBER: _ClassVar[int]
     DRAIN_FIELD_NUMBER: _ClassVar[int]
     READS_FIELD_NUMBER: _ClassVar[int]
     REGISTRATION_FIELD_NUMBER: _ClassVar[int]
     RESULTS_FIELD_NUMBER: _ClassVar[int]
     STEP_REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    clock_us: int
     delivery_results: _containers.RepeatedCompositeFieldContainer[DeliveryResult]
     drain: bool
     reads: _containers.RepeatedCompositeFieldContainer[ItemRead]
     registration: Registration
     results: _containers.RepeatedCompositeFieldContainer[TaskResult]
     step_requests: _containers.RepeatedCompositeFieldContainer[StepRequest]
-    def __init__(self, registration: _Optional[_Union[Registration, _Mapping]] = ..., results: _Optional[_Iterable[_Union[TaskResult, _Mapping]]] = ..., reads: _Optional[_Iterable[_Union[ItemRead, _Mapping]]] = ..., step_requests: _Optional[_Iterable[_Union[StepRequest, _Mapping]]] = ..., delivery_results: _Optional[_Iterable[_Union[DeliveryResult, _Mapping]]] = ..., drain: bool = ...) -> None: ...
+    def __init__(self, registration: _Optional[_Union[Registration, _Mapping]] = ..., results: _Optional[_Iterable[_Union[TaskResult, _Mapping]]] = ..., reads: _Optional[_Iterable[_Union[ItemRead, _Mapping]]] = ..., step_requests: _Optional[_Iterable[_Union[StepRequest, _Mapping]]] = ..., delivery_results: _Optional[_Iterable[_Union[DeliveryResult, _Mapping]]] = ..., drain: bool = ..., clock_us: _Optional[int] = ...) -> None: ...
 
 class WorkflowType(_message.Message):
     __slots__ = ["handler_timeout_ms", "max_attempts", "methods", "name", "resident", "resident_ids", "resident_table"]
