@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -25,6 +26,9 @@ type Stream interface {
 	// Close ends Receive. It may be called more than once.
 	Close(reason error)
 }
+
+// maxMessageBytes bounds a result or an item read. The node checks the exact limits, but a larger one would close the stream.
+const maxMessageBytes = transport.MaxClientFrameBytes - 1024
 
 var errDrained = errors.New("the worker has drained")
 
@@ -227,6 +231,9 @@ func (e *execution) cancelLocked() {
 }
 
 func (e *execution) readItems(request *keelsonv1.ItemRead) (*keelsonv1.ItemReadResult, error) {
+	if size := request.SizeVT(); size > maxMessageBytes {
+		return nil, fmt.Errorf("the keys of the read are %d bytes; the limit is %d bytes each", size, limits.MaxKeyBytes)
+	}
 	pending := &pendingRequest{}
 	err := e.session.exchangeRequest(e, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
 		request.TaskId = e.task.Id
@@ -264,9 +271,9 @@ var errGoroutineExited = errors.New("the handler's goroutine exited")
 
 // finishTask sends the result. reply is scratch space, and deliveryResult is nil for a task.
 func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveryResult *keelsonv1.DeliveryResult, err error) {
-	const maxResultBytes, maxErrorBytes = transport.MaxClientFrameBytes - 1024, 2 << 10
-	if size := e.result.SizeVT(); err == nil && size > maxResultBytes {
-		err = fmt.Errorf("the step's result is %d bytes; the limit is %d bytes", size, maxResultBytes)
+	const maxErrorBytes = 2 << 10
+	if size := e.result.SizeVT(); err == nil && size > maxMessageBytes {
+		err = fmt.Errorf("the step's result is %d bytes; the limit is %d bytes", size, maxMessageBytes)
 	}
 	// The node checks the exact limits. Near wire.MaxWorkerBatchFields it would close the stream instead.
 	const maxChangeCount = 100_000

@@ -74,6 +74,9 @@ func checkItems(s suite, workflowID string) {
 	s.callWorkflow(workflowID, action{Op: "require", Key: "a", Number: int64(item.Version)}, action{Op: "delete", Key: "b"}, action{Op: "increment", Key: "n", Number: -7})
 	result := s.callWorkflow(workflowID, action{Op: "get", Key: "n"}, action{Op: "get", Key: "b"}, action{Op: "scan", Key: "a", Value: "d"})
 	s.expectStrings(append(result.Reads, result.Log...), "-2", "", "a=1", "c=3")
+	for _, keyBytes := range []int64{2000, 9 << 20} {
+		s.expectFailure(workflowID, client.ErrHandlerFailed, "the limit is 1024 bytes", action{Op: "get_long_key", Number: keyBytes})
+	}
 }
 
 func checkTimers(s suite, workflowID string) {

@@ -185,6 +185,8 @@ func (g *goWorker) runAction(step *workflow.Step[state], next action) (reads []s
 	case "get":
 		item, err := step.GetItem(next.Key)
 		return []string{string(item.Value)}, err
+	case "get_long_key":
+		_, err = step.GetItem(strings.Repeat("x", int(next.Number)))
 	case "scan":
 		page, err := step.ScanItems(client.ScanOptions{StartKey: next.Key, EndKey: next.Value})
 		for _, item := range page.Items {

@@ -105,6 +105,8 @@ def execute_action(step: keelson.Step[State], action: Action) -> list[str]:
         case "get":
             item = step.get_item(key)
             return [item.value.decode() if item else ""]
+        case "get_long_key":
+            step.get_item("x" * action.number)
         case "scan":
             return [f"{item.sort_key}={item.value.decode()}" for item in step.scan_items(start_key=key, end_key=value)]
         case "call":

@@ -4,6 +4,7 @@ import {
   type Delivery,
   DeliveryResultSchema,
   type ItemReadResult,
+  ItemReadSchema,
   type NodeBatch,
   type StepOutcome,
   type Task,
@@ -19,7 +20,7 @@ import type { Stream } from "./stream.js";
 import { convertChange, type Subscription } from "./subscription.js";
 import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
 
-/** The node checks the exact limits of a step. A result above these would instead close the whole stream. */
+/** The node checks the exact limits of a step. A result or a read above these would instead close the whole stream. */
 const MAX_RESULT_BYTES = (8 << 20) - 1024;
 const MAX_RESULT_CHANGE_COUNT = 100_000;
 /** After this time a delivery starts no further effect. The node stores the progress and sends the rest again. */
@@ -116,8 +117,12 @@ export class Executor {
       signal.throwIfAborted();
       return create(TaskResultSchema, { id: task.id });
     }
-    const readItems: ItemReader = (read) =>
-      this.#sendRequest(signal, (id) => this.stream.send({ reads: [{ ...read, id, taskId: task.id }] }));
+    const readItems: ItemReader = async (read) => {
+      const byteCount = toBinary(ItemReadSchema, create(ItemReadSchema, read)).length;
+      if (byteCount > MAX_RESULT_BYTES)
+        throw new RangeError(`the keys of the read have ${byteCount} bytes; the limit is 1024 bytes each`);
+      return this.#sendRequest(signal, (id) => this.stream.send({ reads: [{ ...read, id, taskId: task.id }] }));
+    };
     const result = await Step.execute(task, workflow.createState, readItems, signal, this.#findHandler(workflow, task));
     for (const { replyTarget } of result.effects) if (replyTarget) getReplyHandler(workflow, replyTarget.method);
     return result;

@@ -95,6 +95,8 @@ async function executeAction(
       return step.requireVersion(key, BigInt(number));
     case "get":
       return reads.push(decoder.decode((await step.getItem(key))?.value));
+    case "get_long_key":
+      return step.getItem("x".repeat(number));
     case "scan":
       for await (const item of step.scanItems({ startKey: key, endKey: value }))
         reads.push(`${item.sortKey}=${decoder.decode(item.value)}`);

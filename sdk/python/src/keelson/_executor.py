@@ -21,7 +21,7 @@ from keelson.v1 import worker_pb2
 from keelson.v1.worker_pb2 import Delivery, DeliveryResult, Task, TaskResult, WorkerBatch
 from keelson.workflow import Result, WorkflowType
 
-# The node checks the exact limits of a step. A result above these would instead close the whole stream.
+# The node checks the exact limits of a step. A result or a read above these would instead close the whole stream.
 _MAX_RESULT_BYTES = (8 << 20) - 1024
 _MAX_RESULT_CHANGE_COUNT = 100_000
 _MAX_OUTPUT_BYTES = 1 << 20
@@ -137,6 +137,8 @@ class Executor:
             raise FencedError(f"step request {task.step_request_id} was cancelled")
 
         def read_items(read: worker_pb2.ItemRead) -> worker_pb2.ItemReadResult:
+            if (byte_count := read.ByteSize()) > _MAX_RESULT_BYTES:
+                raise ValueError(f"the keys of the read have {byte_count} bytes; the limit is 1024 bytes each")
             read.id, read.task_id = next(self._request_ids), task.id
             result: worker_pb2.ItemReadResult = self._exchange(read.id, WorkerBatch(reads=[read]), cancellation)
             return result
