@@ -312,6 +312,27 @@ func TestScheduledWorkWaitsForTheNextCycle(t *testing.T) {
 	requireBetween(t, "the task count of the second cycle", startTasks(1), 1, 4)
 }
 
+func TestScheduledWorkUnderPressureWaitsForItsQuantum(t *testing.T) {
+	s := newLoadSimulation()
+	s.startPrimary(&wire.Table{Id: 1})
+	runner := s.node.shards[0]
+	refusalCount, taskCount := 0, 0
+	s.beginCycle(s.now, 0)
+	for end := s.now + pressureUpdateInterval/2; s.now < end; {
+		s.cyclePressure.Store(fullPressure)
+		s.beginCycle(s.now, 0)
+		delay, isAdmitted := runner.AdmitWork(1, false)
+		for ; isAdmitted; delay, isAdmitted = runner.AdmitWork(1, false) {
+			runner.ChargeWork(1, dispatch.Usage{TaskCount: 1})
+			taskCount++
+		}
+		refusalCount++
+		s.now += max(delay, time.Microsecond)
+	}
+	requireBetween(t, "the task count", taskCount, 70, 80)
+	requireBetween(t, "the number of cycles", refusalCount, 1, taskCount)
+}
+
 func TestDebtEndsWithItsQuota(t *testing.T) {
 	s := newLoadSimulation()
 	runner := s.node.shards[0]

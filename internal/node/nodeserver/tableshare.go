@@ -227,7 +227,8 @@ func (r *shardRunner) AdmitWork(table id.Table, isCall bool) (delay time.Duratio
 	}
 	if l.getScheduledLimit().isReached(&state.debt) {
 		l.isCutOff.Store(true)
-		return 0, false
+		// Under pressure only time earns a quantum, and an earlier attempt would make the loop spin.
+		return quantumPerCore * time.Duration(l.cyclePressure.Load()) / time.Duration(fullPressure), false
 	}
 	return 0, true
 }
