@@ -218,7 +218,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 		return
 	}
 	p.addUnappliedBytes(-len(entry.Payload) - entrylog.OverheadBytes)
-	p.overlay.removeEntry(entry)
+	p.overlay.removeEntry(index)
 	switch {
 	case entry.Kind == wire.EntryKind_ENTRY_KIND_SPLIT, index == p.changeIndex && p.configuration.Split != nil:
 		p.state = primarySplit

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // primaryReader reads the rows of a term: those of its unapplied entries, and below them the applied data.
@@ -18,71 +16,13 @@ type primaryReader struct {
 	overlay overlay
 }
 
-// overlay indexes the latest put or delete of each key in a primary's unapplied entries. It is filled when a service
-// reads, so that blind writes do not pay for it.
-type overlay struct {
-	rows map[string]overlayRow
-	// ranges holds the range deletions, which hide applied rows, in the order of their entries.
-	ranges []overlayRow
-	// lastIndex is the last entry that has been added.
-	lastIndex id.Index
-}
-
-type overlayRow struct {
-	partition.Mutation
-	index id.Index
-}
-
 func (p *primaryReader) updateOverlay() {
 	o := &p.overlay
 	r := p.replica
 	for o.lastIndex = max(o.lastIndex, r.getApplied()); o.lastIndex < r.log.GetLastIndex(); {
 		o.lastIndex++
-		batch := entrylog.GetBatch(r.log.GetCachedEntry(o.lastIndex))
-		if batch == nil {
-			continue
-		}
-		if o.rows == nil {
-			o.rows = map[string]overlayRow{}
-		}
-		for mutation := range batch.IterateMutations() {
-			if mutation.Operation != partition.OperationDeleteRange {
-				o.rows[string(mutation.Key)] = overlayRow{mutation, o.lastIndex}
-			} else {
-				o.addRange(mutation)
-			}
-		}
-	}
-}
-
-func (o *overlay) addRange(deletion partition.Mutation) {
-	o.ranges = append(o.ranges, overlayRow{deletion, o.lastIndex})
-	for key, row := range o.rows {
-		if deletion.GetRange().Contains(row.Key) {
-			row.Operation, row.Value = partition.OperationDelete, nil
-			o.rows[key] = row
-		}
-	}
-}
-
-func (o *overlay) hidesAppliedRow(key []byte) bool {
-	return slices.ContainsFunc(o.ranges, func(deletion overlayRow) bool { return deletion.GetRange().Contains(key) })
-}
-
-// removeEntry forgets the rows of an entry that has been applied.
-func (o *overlay) removeEntry(entry *wire.Entry) {
-	index := id.Index(entry.Index)
-	if len(o.ranges) > 0 {
-		o.ranges = slices.DeleteFunc(o.ranges, func(deletion overlayRow) bool { return deletion.index <= index })
-	}
-	switch {
-	case index == o.lastIndex:
-		clear(o.rows)
-	case index < o.lastIndex:
-		for mutation := range entrylog.GetBatch(entry).IterateMutations() {
-			if o.rows[string(mutation.Key)].index == index {
-				delete(o.rows, string(mutation.Key))
-			}
+		for mutation := range entrylog.GetBatch(r.log.GetCachedEntry(o.lastIndex)).IterateMutations() {
+			o.addMutation(mutation)
 		}
 	}
 }
@@ -97,7 +37,7 @@ func (p *primaryReader) Get(key []byte) (value []byte, found bool) {
 // TryGet implements partition.Reader over applied and unapplied entries.
 func (p *primaryReader) TryGet(key []byte, summarize partition.Summarizer) (value []byte, found, isLoaded bool) {
 	p.updateOverlay()
-	if row, found := p.overlay.rows[string(key)]; found {
+	if row := p.overlay.findRow(key); row != nil {
 		return row.Value, row.Operation == partition.OperationPut, true
 	}
 	value, found, isLoaded = p.loader.TryGet(key, summarize)
@@ -115,7 +55,7 @@ func (p *primaryReader) TryScan(query partition.Query, visit func(key, value []b
 		compare = func(a, b []byte) int { return bytes.Compare(b, a) }
 	}
 	var rows []partition.Mutation
-	for _, row := range p.overlay.rows {
+	for row := range p.overlay.iterateRows {
 		if query.Contains(row.Key) {
 			rows = append(rows, row.Mutation)
 		}
