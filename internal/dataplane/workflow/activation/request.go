@@ -140,7 +140,7 @@ func (t *LiveTable) FindRequestDeadline(requester record.Key, name string) (dead
 
 // TryReadRequester implements outbox.Requesters.
 func (t *LiveTable) TryReadRequester(requester record.Key, name string) (isLoaded bool) {
-	_, isLoaded = t.records.ReadRequestRecord(requester, name)
+	isLoaded = t.records.TryReadRequestRecord(requester, name)
 	return t.TryReadInstance(requester) && isLoaded
 }
 

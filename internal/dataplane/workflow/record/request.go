@@ -127,6 +127,11 @@ func HasEarlierReply(messages []*wire.StoredMessage, index int) bool {
 	})
 }
 
+// TryReadRequestRecord names the row of ReadRequestRecord.
+func (p *Partition) TryReadRequestRecord(requester Key, name string) (isLoaded bool) {
+	return p.TryReadRow(append(p.MakeKey(requester, KindTimer), name...), nil)
+}
+
 // ReadRequestRecord returns nil if there is no such request record.
 func (p *Partition) ReadRequestRecord(requester Key, name string) (request *wire.StoredMessage, isLoaded bool) {
 	return p.ReadMessage(append(p.MakeKey(requester, KindTimer), name...), nil)
