@@ -165,6 +165,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking histories](history-checker.md)
 - [An independent check of the promises](promise-check.md)
 - [An independent check of backups, expiry, purges and table scans](promise-check-lifecycle.md)
+- [An independent check of requests, history, the feed, splits, zones and the assumptions](promise-check-features.md)
 - [A second reading of four changes to tests](review-of-changed-tests.md)
 - [A second reading of the changed tests](second-reading-of-changed-tests.md)
 

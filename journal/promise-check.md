@@ -49,6 +49,8 @@ plain HTTP.
 | A step of most clocks moves no timer and expires no request ID | Record: time follows no clock step; timer is not early; request ID, with repeats at the end of the round |
 | A drop or a creation has taken effect everywhere when it returns | Record: table drop and creation |
 
+[Backups, expiry and purges](promise-check-lifecycle.md) and [requests, history, the feed, splits and zones](promise-check-features.md) have their own lists.
+
 Not checked here, and so resting on the authors' tests: the 24-hour and 2-minute retentions, failed syncs, `discard-lost`, an
 accepted step of the clocks, dead letters, mixed releases, readiness, the absence of errors during planned changes, parking and cancellation, the
 restart time of a Run function, the limits of inboxes, timers and connections, binary gRPC, the TypeScript SDK and authorization.
