@@ -199,6 +199,12 @@ func TestLongerPathIsNoQueue(t *testing.T) {
 		if after := m.runPhase(0.01, 3*basePeriod); after.failureRate != 0 {
 			t.Errorf("%+v: %+v", test, after)
 		}
+		// The window yields before a call fails, so a limit that stays low only shows as a delay.
+		for _, c := range m.clients {
+			if c.window.limit <= float64(c.inFlightCount) {
+				t.Errorf("%+v: the limit is %v with %d calls in flight and %d waiting", test, c.window.limit, c.inFlightCount, len(c.waiting))
+			}
+		}
 	}
 }
 
