@@ -379,6 +379,7 @@ func (s *shardStore) InstallClone(
 	d, pinned := s.database, source.(pinnedRows)
 	s.Shard.InstallClone(partitionID, keyRange, pinned.PinnedRows, cloned, progress)
 	d.node.world.counters["path: child cloned"]++
+	d.node.world.damage.inheritDamage(d.node.world.oracle.getPartition(partitionID))
 	d.recordCall(partitionID, progress, makeRangeDeletion(keyRange), pinned.rows.ListPuts(cloned))
 	lost, _ := d.damage.GetRanges(pinned.damageSequence)
 	d.data.markGarbled(partitionID, addRanges(pinned.garbled, lost).Intersect(cloned)...)

@@ -71,6 +71,16 @@ func setUpDamage(w *world) {
 	})
 }
 
+// inheritDamage follows a split and each clone, because a parent can be damaged between them.
+func (f *damageFaults) inheritDamage(child *partitionRecord) {
+	if child.parent == nil {
+		return
+	}
+	if hasExceeded, wasDamaged := f.exceeded[child.parent.id]; wasDamaged {
+		f.exceeded[child.id] = f.exceeded[child.id] || hasExceeded
+	}
+}
+
 // mayHaveLostRange reports whether the faults so far can have destroyed the last copy of a key.
 func (f *damageFaults) mayHaveLostRange(partitionID id.Partition) bool {
 	w := f.world

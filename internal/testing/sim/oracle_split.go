@@ -241,9 +241,7 @@ func (o *splitOracle) splitPartition(parent *partitionRecord, origin *wire.Split
 		child.entries, child.lastIndex = map[id.Index]committedEntry{entry.index: first}, entry.index
 		child.configurations, child.current, child.isFinalized = []*wire.Configuration{{Number: origin.Number, NewVoters: initial.NewVoters}}, initial, false
 		child.forks.recoveryCount = origin.RecoveryCount
-		if hasExceeded, wasDamaged := w.damage.exceeded[parent.id]; wasDamaged {
-			w.damage.exceeded[childID] = hasExceeded
-		}
+		w.damage.inheritDamage(child)
 		parent.children, w.oracle.partitions = append(parent.children, child), append(w.oracle.partitions, child)
 		w.hooks.onChild.notify(child)
 	}
