@@ -38,3 +38,5 @@ Release 0.4.0 reads the first sector and zeroes the others, so a rollback leaves
 **The cost.** A disk with sectors of 4 KiB that destroys one in a power loss can destroy all copies. That restart is suspected, like one with a [destroyed sector in its last batch](../one-sync.md#the-cost-in-availability).
 
 `TestDestroyedPlainBatchWithoutBoundsIsDoubt` and `TestDestroyedSectorOfBoundsCostsNoRecordAndNoProof` cover the rule, and `TestManagerMemberWithoutBoundsAndLastBatchesLosesNoTable` runs it on real processes.
+The original case also ran on a cluster that was upgraded from 0.4.0 and not finalized, with the batch zeroed and the holder silent for 30 s. Before the fix a get returned the old value. Now it waits for the holder,
+returns the new one, and does so after a rollback to 0.4.0 too.
