@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,17 +36,19 @@ const (
 
 // benchmark holds the flags and the cluster.
 type benchmark struct {
-	binary, directory                 string
-	sizeMiB, memoryMiB, nodeCoreCount int
-	replicaCount                      int
-	writeRate, otherRate              float64
-	baseline, outage                  time.Duration
-	isIsolated                        bool
+	binary, directory, sourceDirectory string
+	sizeMiB, memoryMiB, nodeCoreCount  int
+	replicaCount                       int
+	writeRate, otherRate               float64
+	baseline, outage                   time.Duration
+	isIsolated                         bool
 
 	output  io.Writer
 	cluster *devcluster.Cluster
 	admin   client.Admin
 	targets []loadgen.Target
+	// removed is the voter that the copy replaces.
+	removed *devcluster.Process
 }
 
 // NewCommand returns the benchmark's command.
@@ -60,7 +64,9 @@ func NewCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&b.binary, "keelson", "keelson", "the keelson executable")
-	flags.StringVar(&b.directory, "directory", "", "the parent of the temporary directory, with space for --replicas + 1 replicas")
+	flags.StringVar(&b.directory, "directory", "", "the parent of the temporary directory, with space for --replicas replicas")
+	flags.StringVar(&b.sourceDirectory, "source-directory", "",
+		"the same for the remaining voters, so that the new replica has its disk to itself (default: --directory)")
 	flags.IntVar(&b.sizeMiB, "size-mib", 20<<10, "size of the replica")
 	flags.IntVar(&b.replicaCount, "replicas", 3, "replicas of the large partition: 3, with which the second failure takes its quorum, or 5")
 	flags.IntVar(&b.memoryMiB, "memory-mib", 1024, "--memory of each node")
@@ -90,6 +96,12 @@ func (b *benchmark) runBenchmark(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	if b.sourceDirectory != "" {
+		if b.sourceDirectory, err = os.MkdirTemp(b.sourceDirectory, "rebuild"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(b.sourceDirectory)) }()
+	}
 	diskRate, err := measureDiskRate(directory)
 	if err != nil {
 		return err
@@ -151,6 +163,9 @@ func (b *benchmark) prepareTables(ctx context.Context) (err error) {
 	if _, err := b.admin.CreateTable(ready, request); err != nil {
 		return err
 	}
+	if err := b.selectVoters(ready); err != nil {
+		return err
+	}
 	system := loadgen.Cluster{Protocol: loadgen.ProtocolNative, Endpoints: b.cluster.ListEndpoints()}
 	b.targets, err = loadgen.OpenTargets(2*clientCount, func(index int) (loadgen.Target, error) { return system.OpenTarget(ctx, index) })
 	if err != nil {
@@ -163,4 +178,34 @@ func (b *benchmark) prepareTables(ctx context.Context) (err error) {
 		return err
 	}
 	return loadgen.Preload(ctx, bulk, b.targets, loadgen.KeyPassOptions{})
+}
+
+// selectVoters sets b.removed to a secondary, and moves the data of the other voters to b.sourceDirectory.
+func (b *benchmark) selectVoters(ctx context.Context) error {
+	described, err := b.waitForPartition(ctx, isHealthy)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(described.Replicas, func(replica *keelsonv1.ReplicaInfo) bool { return replica.Node != described.Primary })
+	b.removed = b.cluster.FindProcess(described.Replicas[index].Node)
+	if b.sourceDirectory == "" {
+		return nil
+	}
+	for _, replica := range slices.Delete(described.Replicas, index, index+1) {
+		if err := moveData(ctx, b.cluster.FindProcess(replica.Node), filepath.Join(b.sourceDirectory, replica.Node)); err != nil {
+			return fmt.Errorf("move the data of %s: %w", replica.Node, err)
+		}
+	}
+	_, err = b.waitForPartition(ctx, isHealthy)
+	return err
+}
+
+func moveData(ctx context.Context, node *devcluster.Process, directory string) error {
+	if err := node.Stop(ctx); err != nil {
+		return err
+	}
+	if err := os.CopyFS(directory, os.DirFS(node.DataDirectory)); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(node.DataDirectory), os.Symlink(directory, node.DataDirectory), node.Start())
 }

@@ -2,7 +2,9 @@ package rebuild
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -81,20 +82,19 @@ func (b *benchmark) measureRebuild(ctx context.Context) (*measurement, error) {
 	return &m, nil
 }
 
-// injectFaults removes one secondary, and kills another, the copy's source, in the middle of the repair.
+// injectFaults removes one voter, and kills a secondary, the copy's source, in the middle of the repair.
 func (b *benchmark) injectFaults(ctx context.Context, start time.Time, m *measurement) error {
-	described, err := b.waitForPartition(ctx, func(*keelsonv1.DescribePartitionResponse) bool { return true })
-	if err != nil {
+	removed := b.removed
+	removed.Kill()
+	described, err := b.waitForPartition(ctx, func(current *keelsonv1.DescribePartitionResponse) bool {
+		return current.Primary != "" && current.Primary != removed.Name
+	})
+	if err = errors.Join(err, os.RemoveAll(removed.DataDirectory)); err != nil {
 		return err
 	}
-	var secondaries []*devcluster.Process
-	for _, replica := range described.Replicas {
-		if replica.Node != described.Primary {
-			secondaries = append(secondaries, b.cluster.FindProcess(replica.Node))
-		}
-	}
-	removed, interrupted := secondaries[0], secondaries[1]
-	removed.Kill()
+	interrupted := b.cluster.FindProcess(described.Replicas[slices.IndexFunc(described.Replicas, func(replica *keelsonv1.ReplicaInfo) bool {
+		return replica.Node != described.Primary && replica.Node != removed.Name
+	})].Node)
 	for _, err := b.admin.RemoveNode(ctx, &keelsonv1.RemoveNodeRequest{Node: removed.Name}); err != nil; {
 		if !wait.Sleep(ctx, pollInterval) || time.Since(start) > b.baseline+readyTimeout {
 			return fmt.Errorf("remove %s: %w", removed.Name, err)
@@ -124,13 +124,17 @@ func (b *benchmark) injectFaults(ctx context.Context, start time.Time, m *measur
 		if m.faultTime != 0 && now > m.restartTime && m.quorumTime == 0 && isServing {
 			m.quorumTime = now
 		}
-		return m.quorumTime != 0 && m.copyEnd != 0 && current.Health == keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY
+		return m.quorumTime != 0 && m.copyEnd != 0 && isHealthy(current)
 	})
 	if err != nil {
 		return err
 	}
 	<-restarted
 	return restartErr
+}
+
+func isHealthy(described *keelsonv1.DescribePartitionResponse) bool {
+	return described.Health == keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY
 }
 
 // waitForPartition ignores failed calls, which can meet a killed node.
