@@ -1,6 +1,7 @@
 package runengine
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -39,9 +40,18 @@ func (e *Engine) recordErasureLocked(p *partitionState, deleted keys.RangeSet) {
 		return
 	}
 	e.erasure.deletionCount++
+	for file := range p.current.iterateFiles {
+		if file.hasDeadExtent() && !file.isHeld {
+			e.erasure.files[file.number] = file
+		}
+	}
+	span := getSpan(erased)
 	for member := range p.current.iterateSegments {
-		file := member.extent.file
-		if file.hasDeadExtent() && !file.isHeld || len(erased.ListOverlapping(member.extent.index.Range)) > 0 {
+		file, extentRange := member.extent.file, member.extent.index.Range
+		if bytes.Compare(extentRange.End, span.Start) <= 0 || bytes.Compare(extentRange.Start, span.End) >= 0 {
+			continue
+		}
+		if len(erased.ListOverlapping(extentRange)) > 0 {
 			e.erasure.files[file.number] = file
 		}
 		file.erasedBytes += member.measureBlocksIn(erased)

@@ -194,10 +194,13 @@ func measureBaseMerge(input *version, keyRange keys.Range) (plan mergePlan, debt
 	runs := input.runs
 	var putCount, deleteCount, largeBytes float64
 	for index := range runs {
-		for _, member := range runs[index].findSegments(keyRange) {
-			clipped, _ := member.clipTo(keyRange)
+		segments := runs[index].findSegments(keyRange)
+		for segmentIndex, clipped := range segments {
+			if segmentIndex == 0 || segmentIndex == len(segments)-1 {
+				clipped, _ = clipped.clipTo(keyRange)
+			}
 			debt.expiry.addSegment(clipped, input.horizon)
-			source := member.extent
+			source := clipped.extent
 			fraction := float64(clipped.sizeBytes) / float64(source.GetSize())
 			debt.extraReadCount += fraction * float64(source.extraReadCount.Load())
 			putCount += fraction * float64(source.index.RowCount-source.index.DeleteCount)

@@ -121,9 +121,7 @@ func (r *sortedRun) measureRange(keyRange keys.Range) (sizeBytes int64) {
 
 // findSegments returns the segments that overlap keyRange. A nil End means the single key Start.
 func (r *sortedRun) findSegments(keyRange keys.Range) []segment {
-	rest := r.segments[sort.Search(len(r.segments), func(index int) bool {
-		return bytes.Compare(r.segments[index].End, keyRange.Start) > 0
-	}):]
+	rest := r.segments[countSegmentsBefore(r.segments, keyRange.Start):]
 	if keyRange.End == nil {
 		if len(rest) == 0 || bytes.Compare(rest[0].Start, keyRange.Start) > 0 {
 			return nil
@@ -131,6 +129,11 @@ func (r *sortedRun) findSegments(keyRange keys.Range) []segment {
 		return rest[:1]
 	}
 	return rest[:sort.Search(len(rest), func(index int) bool { return bytes.Compare(rest[index].Start, keyRange.End) >= 0 })]
+}
+
+// countSegmentsBefore returns the number of segments whose keys are all below key.
+func countSegmentsBefore(segments []segment, key []byte) int {
+	return sort.Search(len(segments), func(index int) bool { return bytes.Compare(segments[index].End, key) > 0 })
 }
 
 // findCandidates is findSegments, unless the run's filter rejects lookup, which is that of keyRange.
@@ -183,25 +186,37 @@ func removeRanges(runs []sortedRun, removed keys.RangeSet, isSelected func(seque
 		return slices.Clone(runs)
 	}
 	result := make([]sortedRun, 0, len(runs)+1)
+	span := getSpan(removed)
 	for _, original := range runs {
-		segments := make([]segment, 0, len(original.segments))
-		for index, member := range original.segments {
-			if isSelected(original.sequence, &original.segments[index]) {
+		affected := original.findSegments(span)
+		if len(affected) == 0 {
+			result = append(result, original)
+			continue
+		}
+		first := countSegmentsBefore(original.segments, span.Start)
+		segments := append(make([]segment, 0, len(original.segments)), original.segments[:first]...)
+		for index, member := range affected {
+			if isSelected(original.sequence, &affected[index]) {
 				segments = member.appendRemainder(segments, removed)
 			} else {
 				segments = append(segments, member)
 			}
 		}
-		if len(segments) > 0 {
+		if segments = append(segments, original.segments[first+len(affected):]...); len(segments) > 0 {
 			result = append(result, makeRun(original.sequence, segments))
 		}
 	}
 	return result
 }
 
+// getSpan returns the smallest range that contains ranges, which is not empty.
+func getSpan(ranges keys.RangeSet) keys.Range {
+	return keys.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}
+}
+
 func selectAll(uint64, *segment) bool { return true }
 
-// insertSegments adds segments to the run with sequence, which has nothing in their ranges. It modifies runs.
+// insertSegments adds segments in key order to the run with sequence, which has nothing in their ranges. It modifies runs.
 func insertSegments(runs []sortedRun, sequence uint64, added []segment) []sortedRun {
 	if len(added) == 0 {
 		return runs
@@ -210,9 +225,13 @@ func insertSegments(runs []sortedRun, sequence uint64, added []segment) []sorted
 	if position == len(runs) || runs[position].sequence != sequence {
 		return slices.Insert(runs, position, makeRun(sequence, added))
 	}
-	segments := slices.Concat(runs[position].segments, added)
-	slices.SortFunc(segments, func(a, b segment) int { return bytes.Compare(a.Start, b.Start) })
-	runs[position] = makeRun(sequence, segments)
+	rest := runs[position].segments
+	segments := make([]segment, 0, len(rest)+len(added))
+	for _, member := range added {
+		count := countSegmentsBefore(rest, member.Start)
+		segments, rest = append(append(segments, rest[:count]...), member), rest[count:]
+	}
+	runs[position] = makeRun(sequence, append(segments, rest...))
 	return runs
 }
 
@@ -220,6 +239,18 @@ func (v *version) iterateSegments(yield func(*segment) bool) {
 	for _, stored := range v.runs {
 		for index := range stored.segments {
 			if !yield(&stored.segments[index]) {
+				return
+			}
+		}
+	}
+}
+
+// iterateFiles yields each file at least once.
+func (v *version) iterateFiles(yield func(*dataFile) bool) {
+	var file *dataFile
+	for member := range v.iterateSegments {
+		if file != member.extent.file {
+			if file = member.extent.file; !yield(file) {
 				return
 			}
 		}
@@ -240,8 +271,8 @@ func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []b
 	for removed := range previous.iterateSegments {
 		e.accountLocked(removed, -1)
 	}
-	for removed := range previous.iterateSegments {
-		e.reviewFileLocked(removed.extent.file)
+	for file := range previous.iterateFiles {
+		e.reviewFileLocked(file)
 	}
 	p.current = next
 	if next.isRetired && !previous.isRetired {
