@@ -164,7 +164,7 @@ func (b *backfill) requestEntries() {
 			b.isLoading = false
 			b.applyEntries(entries, r.log.GetFirstCachedIndex()-1)
 		}
-		r.logSource.loadEntries(r.getApplied()+1, maxBackfillEntries, partition.LoadBackground, applyLoaded)
+		r.logSource.loadEntries(r.getApplied()+1, maxBackfillEntries, maxAppendBytes, partition.LoadBackground, applyLoaded)
 	case now < b.deadline:
 		r.scheduleTick(b.deadline)
 	default:

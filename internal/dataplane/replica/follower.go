@@ -18,8 +18,10 @@ const (
 	// maxInflightBytes is the size of unacknowledged entries after which a follower gets no further APPEND. It is two
 	// batches of the WAL, because an entry waits for the running sync and then for its own.
 	maxInflightBytes = 16 << 20
-	// maxCatchUpInflightBytes replaces maxInflightBytes for entries that are read from the WAL.
-	maxCatchUpInflightBytes = 2 * maxAppendBytes
+	// For entries that are read from the WAL, a window between these sizes replaces maxInflightBytes. It grows while they are
+	// acknowledged within maxCatchUpDelay, because the follower's other replicas wait for the same link and the same disk.
+	minCatchUpWindowBytes, maxCatchUpWindowBytes = 2 * maxAppendBytes, 16 * maxAppendBytes
+	maxCatchUpDelay                              = 50 * time.Millisecond
 	// appendTimeout is the time without an acknowledgement after which the primary probes a follower.
 	appendTimeout = 300 * time.Millisecond
 	// The interval between two probes doubles from maintenanceInterval to maxProbeInterval.
@@ -65,6 +67,8 @@ type follower struct {
 
 	inflight      []inflightAppend
 	inflightBytes int
+	// catchUpBytes is the part of that window beyond minCatchUpWindowBytes.
+	catchUpBytes int
 	// isLoading is true while entries for the follower are read from the WAL.
 	isLoading bool
 	// credit is the size of the new entries that the follower allows while it lags by more than Config.MaxLagBytes.
@@ -103,6 +107,7 @@ type follower struct {
 type inflightAppend struct {
 	lastIndex id.Index
 	byteCount int
+	sendTime  time.Duration
 }
 
 func (f *follower) isReplicating() bool { return f.state == followerReplicating }
@@ -113,7 +118,7 @@ func (f *follower) stopReplicating() {
 		f.state = followerProbing
 	}
 	f.inflight = nil
-	f.inflightBytes = 0
+	f.inflightBytes, f.catchUpBytes = 0, 0
 }
 
 // recordPresence follows an answer that only an existing replica sends.
@@ -172,6 +177,7 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 	for ; count < len(f.inflight) && f.inflight[count].lastIndex <= f.match; count++ {
 		f.inflightBytes -= f.inflight[count].byteCount
 		f.credit = min(f.credit+f.inflight[count].byteCount/2, maxInflightBytes)
+		f.resizeCatchUpWindow(f.inflight[count])
 	}
 	f.inflight = fifo.DropPrefix(f.inflight, count)
 	f.waitStart = 0

@@ -19,7 +19,8 @@ const (
 	maxServiceLoads, minShedLoads = 1024, 16
 	maxLoadDelay                  = 50 * time.Millisecond
 	// maxLoadedEntries bounds the WAL reads for one message, so that a slow disk still shows progress before a timeout.
-	maxLoadedEntries = 64
+	// Entries that are adjacent in the WAL share their reads, so a catch-up takes up to maxAdjacentEntries of those.
+	maxLoadedEntries, maxAdjacentEntries = 64, 1024
 )
 
 var errTooManyLoads = &partition.LoadError{Code: wire.Code_CODE_OVERLOADED, Message: "too many requests wait for the disk"}

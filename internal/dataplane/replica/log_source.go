@@ -38,7 +38,7 @@ func (s *logSource) handleFetch(from partition.Address, request *wire.PeerMessag
 	s.isLoading = true
 	replicaID := r.id
 	number := r.promised
-	s.loadEntries(previous+1, maxLoadedEntries, partition.LoadForeground, func(entries []*wire.Entry, byteCount int) {
+	s.loadEntries(previous+1, maxLoadedEntries, maxAppendBytes, partition.LoadForeground, func(entries []*wire.Entry, byteCount int) {
 		s.isLoading = false
 		if len(entries) > 0 && r.canAnswerAs(replicaID) && r.promised == number {
 			s.sendFetched(from, previous, entries, byteCount)
@@ -58,11 +58,11 @@ func (s *logSource) sendFetched(from partition.Address, previous id.Index, entri
 
 // loadEntries reads at most maxCount entries from the WAL. done receives none if the log no longer has them.
 func (s *logSource) loadEntries(
-	first id.Index, maxCount int, class partition.LoadClass, done func(entries []*wire.Entry, byteCount int),
+	first id.Index, maxCount, maxBytes int, class partition.LoadClass, done func(entries []*wire.Entry, byteCount int),
 ) {
 	r := s.replica
 	count := min(int(r.log.GetFirstCachedIndex()-first), maxCount)
-	read := r.log.PrepareRead(r.host.environment, r.partition, first, count, maxAppendBytes)
+	read := r.log.PrepareRead(r.host.environment, r.partition, first, count, maxBytes)
 	r.host.environment.StartLoad(partition.FunctionLoad{Class: class, OnRead: read.Execute, OnFinish: func() {
 		r.log.AssertNotReleased(read)
 		if r.log.ContainsEntries(read.Entries) {
@@ -90,7 +90,7 @@ func (s *logSource) handleGapRequest(from partition.Address, request *wire.PeerM
 	case previous+1 >= r.log.GetFirstCachedIndex():
 		sendEntries(r.log.GetCachedEntries(previous+1, maxAppendBytes))
 	default:
-		s.loadEntries(previous+1, maxBackfillEntries, partition.LoadBackground, func(entries []*wire.Entry, byteCount int) {
+		s.loadEntries(previous+1, maxBackfillEntries, maxAppendBytes, partition.LoadBackground, func(entries []*wire.Entry, byteCount int) {
 			// A request that gets no answer is resent.
 			if len(entries) > 0 && r.canAnswerAs(replicaID) && r.log.ContainsEntry(baseNumber, baseIndex) {
 				sendEntries(entries, byteCount)

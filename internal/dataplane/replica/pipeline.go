@@ -64,13 +64,19 @@ func (f *follower) sendEntries() {
 // loadEntries reads the next message for f from the WAL, and sends it.
 func (f *follower) loadEntries() {
 	p := f.primary
-	if f.isLoading || f.inflightBytes >= maxCatchUpInflightBytes || p.host.congested[f.Node] {
+	windowBytes := minCatchUpWindowBytes + f.catchUpBytes
+	if f.isLoading || f.inflightBytes >= windowBytes || p.host.congested[f.Node] {
 		return
 	}
 	first := f.next
 	f.isLoading = true
 	class := p.members.selectLoadClass(&p.replica.log)
-	p.replica.logSource.loadEntries(first, maxLoadedEntries, class, func(entries []*wire.Entry, byteCount int) {
+	// Each load takes a few cycles of the driver, so a large window needs large messages.
+	maxBytes := max(windowBytes/4, maxAppendBytes)
+	log := &p.replica.log
+	adjacentCount := int(log.FindLastIndexBefore(log.GetPosition(first)+id.Position(maxBytes)) + 1 - first)
+	maxCount := max(min(adjacentCount, maxAdjacentEntries), maxLoadedEntries)
+	p.replica.logSource.loadEntries(first, maxCount, maxBytes, class, func(entries []*wire.Entry, byteCount int) {
 		f.isLoading = false
 		if p.state == primaryStopped || !slices.Contains(p.members.followers, f) {
 			return
@@ -80,6 +86,14 @@ func (f *follower) loadEntries() {
 		}
 		p.replica.markDirty()
 	})
+}
+
+func (f *follower) resizeCatchUpWindow(acknowledged inflightAppend) {
+	if f.primary.host.now-acknowledged.sendTime <= maxCatchUpDelay {
+		f.catchUpBytes = min(f.catchUpBytes+acknowledged.byteCount, maxCatchUpWindowBytes-minCatchUpWindowBytes)
+	} else {
+		f.catchUpBytes = max(f.catchUpBytes-acknowledged.byteCount, 0)
+	}
 }
 
 // sendAppend sends the entries from f.next on. It returns false if the follower's queue or disk is full.
@@ -104,7 +118,7 @@ func (f *follower) sendAppend(entries []*wire.Entry, byteCount int) bool {
 	}
 	f.next = lastIndex + 1
 	f.inflightBytes += byteCount
-	f.inflight = append(f.inflight, inflightAppend{lastIndex, byteCount})
+	f.inflight = append(f.inflight, inflightAppend{lastIndex, byteCount, h.now})
 	return true
 }
 
