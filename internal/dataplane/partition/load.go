@@ -101,6 +101,8 @@ type Query struct {
 
 // BaseVisitor receives a stored extent of package run. Query.VisitRow then receives only the newer puts.
 type BaseVisitor interface {
+	// SetExpectedEnd is called by BeginSnapshot if the snapshot ends at end at the latest, and probably not before.
+	SetExpectedEnd(end []byte)
 	// AllocateBase returns sizeBytes of memory. The snapshot may still do without a base.
 	AllocateBase(sizeBytes int) []byte
 	// SetBase precedes all rows. base is a verified portable extent in that memory, and inside Rows.Covered.

@@ -23,7 +23,7 @@ func makeStackResponse(baseValue string) *wire.PeerMessage {
 	}
 	stored := bytes.Clone(encoder.Finish())
 	checksum := chunkChecksum(7)
-	stack := stackEncoder{&encoder, &checksum}
+	stack := &stackEncoder{PortableEncoder: &encoder, checksum: &checksum}
 	encoder.Reset(2, 0)
 	stack.SetBase(append(stack.AllocateBase(len(stored))[:0], stored...))
 	stack.AddDelete(makeTestKey(3), 0)

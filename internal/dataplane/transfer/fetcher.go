@@ -66,6 +66,8 @@ type rangeFetcher struct {
 	// A copy sends no request before pacedUntil, and none to a source before its time in delayedUntil.
 	pacedUntil   time.Duration
 	delayedUntil map[id.Node]time.Duration
+	// nextApplyTime is the earliest at which a read-ahead attempt gets a higher firstIndex than its predecessor.
+	nextApplyTime time.Duration
 	// isFast is true if the last chunk has permitted maxChunkGrowth.
 	isFast bool
 	// hasWaited is true once a copy has asked for the delay of its first request.

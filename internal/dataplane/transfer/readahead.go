@@ -3,20 +3,24 @@ package transfer
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// This file pipelines a copy. A source announces the end key of a chunk before the transfer, and the fetcher then requests
+// This file pipelines a copy. A source announces the end key of a chunk before the transfer, if possible before the read, and the fetcher then requests
 // the following chunk in a read-ahead attempt. The source's read, the transfer and the verification therefore overlap.
 //
 // A read-ahead attempt becomes the current one when its predecessor has been installed up to its first key. It asks only
 // one source and decides nothing about damage: any failure discards it and its successors, and an ordinary attempt follows.
 
 // maxReadAheadCount bounds the attempts of a fetcher beyond the current one.
-const maxReadAheadCount = 2
+const maxReadAheadCount = 3
+
+// applyInterval is the time between two advances of the applied index. Each costs a run, because the next chunk ends the memtable.
+const applyInterval = 100 * time.Millisecond
 
 // handleAnnouncement prepares the successor of attempt.
 func (f *rangeFetcher) handleAnnouncement(attempt *fetchAttempt, announcement *wire.PeerMessage) {
@@ -24,11 +28,13 @@ func (f *rangeFetcher) handleAnnouncement(attempt *fetchAttempt, announcement *w
 	if !attempt.isCopy || !attempt.target.Contains(target.Start) {
 		return
 	}
-	// The source has applied the announced index, so it refuses no request for that, and the replica's applied index
-	// advances with each chunk.
 	attempt.successor = &fetchAttempt{
-		target: target, isCopy: true, isReadAhead: true, sources: attempt.sources[:1],
-		firstIndex: max(attempt.firstIndex, id.Index(announcement.Index)),
+		target: target, isCopy: true, isReadAhead: true, sources: attempt.sources[:1], firstIndex: attempt.firstIndex,
+	}
+	if now := f.data.host.now; now >= f.nextApplyTime {
+		// The source has applied the announced index, so it refuses no request for that.
+		attempt.successor.firstIndex = max(attempt.firstIndex, id.Index(announcement.Index))
+		f.nextApplyTime = now + applyInterval
 	}
 	f.maybeReadAhead()
 }
@@ -67,7 +73,7 @@ func (f *rangeFetcher) discardReadAhead(attempt *fetchAttempt) bool {
 
 // advanceAttempt ends the current attempt of a copy, whose chunk ends at endKey.
 func (f *rangeFetcher) advanceAttempt(endKey []byte) {
-	// An announcement can belong to a request of an earlier process, whose chunk had another end.
+	// A chunk can end before the announced key, and an announcement can belong to a request of an earlier process.
 	if len(f.readAhead) == 0 || !bytes.Equal(f.readAhead[0].target.Start, endKey) {
 		f.endAttempt(f.pacedUntil - f.data.host.now)
 		return

@@ -120,8 +120,16 @@ func (s *Source) loadChunk(to partition.Address, requestID uint64, chunk *wire.C
 			puts.Put(key, value)
 		}
 	}
+	stack := &stackEncoder{PortableEncoder: encoder, checksum: &checksum}
 	if chunk.AcceptsStack {
-		query.Base = stackEncoder{encoder, &checksum}
+		query.Base = stack
+	}
+	isAnnounced := false
+	announceEnd := func(end []byte) {
+		if !isAnnounced && chunk.AcceptsExtent && !bytes.Equal(end, partitionRange.End) {
+			isAnnounced = true
+			s.announceChunk(to, requestID, index, end)
+		}
 	}
 	completeChunk := func(rows *partition.Rows) {
 		chunk.EndKey, chunk.Data, chunk.Extent = rows.Covered.End, puts, encoder.Finish()
@@ -145,24 +153,33 @@ func (s *Source) loadChunk(to partition.Address, requestID uint64, chunk *wire.C
 			response.Index = uint64(index)
 			response.IndexNumber = uint64(number)
 			response.Chunk = chunk
-			s.announceChunk(to, response)
+			if chunk.DelayMicros == 0 {
+				announceEnd(chunk.EndKey)
+			}
 		}
 		s.sendChunk(to, response, encoder)
 	})
+	// The next request then arrives during this read. A source that is busy, or is at its rate, invites none.
+	if stack.expectedEnd != nil && h.chunkLoadCount <= maxLargeChunkLoads/2 && h.environment.ReserveCopyBandwidth(CopySent, 0) == 0 {
+		announceEnd(stack.expectedEnd)
+	}
 }
 
 // stackEncoder implements partition.BaseVisitor.
 type stackEncoder struct {
 	*run.PortableEncoder
-	checksum *chunkChecksum
+	checksum    *chunkChecksum
+	expectedEnd []byte
 }
 
-func (e stackEncoder) SetBase(base []byte) {
+func (e *stackEncoder) SetExpectedEnd(end []byte) { e.expectedEnd = end }
+
+func (e *stackEncoder) SetBase(base []byte) {
 	e.checksum.addBase(base)
 	e.PortableEncoder.SetBase(base)
 }
 
-func (e stackEncoder) AddDelete(key []byte, hiddenBytes int64) {
+func (e *stackEncoder) AddDelete(key []byte, hiddenBytes int64) {
 	e.checksum.addDelete(key)
 	e.PortableEncoder.AddDelete(key, hiddenBytes)
 }
@@ -183,13 +200,10 @@ func (s *Source) sendChunk(to partition.Address, response *wire.PeerMessage, enc
 
 func measureChunk(chunk *wire.Chunk) int { return len(chunk.Data) + len(chunk.Extent) }
 
-// announceChunk precedes the response that it describes.
-func (s *Source) announceChunk(to partition.Address, response *wire.PeerMessage) {
-	d := s.data
-	if chunk := response.Chunk; chunk.AcceptsExtent && !bytes.Equal(chunk.EndKey, d.keyRange.End) {
-		announcement := d.replica.MakeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED, to)
-		announcement.Round, announcement.Index = response.Round, response.Index
-		announcement.Chunk = &wire.Chunk{EndKey: chunk.EndKey}
-		d.host.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, announcement)
-	}
+// announceChunk precedes the response to requestID, which reflects index and probably ends at end.
+func (s *Source) announceChunk(to partition.Address, requestID uint64, index id.Index, end []byte) {
+	announcement := s.data.replica.MakeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED, to)
+	announcement.Round, announcement.Index = requestID, uint64(index)
+	announcement.Chunk = &wire.Chunk{EndKey: end}
+	s.data.host.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, announcement)
 }

@@ -91,10 +91,11 @@ func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyD
 	if p.rate == 0 || now >= p.periodStart+copyRatePeriod {
 		p.adjustRate(now)
 	}
+	var pauseEnd time.Duration
 	if shedTime := time.Duration(p.shedTime.Load()); shedTime != 0 && now < shedTime+sheddingMemory {
 		p.rate, p.floor, p.isStarting, p.decreaseTime = minCopyRate, minCopyRate, false, now
 		if now < time.Duration(p.sheddingStart.Load())+maxSheddingPause {
-			p.reservedUntil[direction] = max(p.reservedUntil[direction], now+sheddingPause)
+			pauseEnd = now + sheddingPause
 		}
 	}
 	rate := p.rate
@@ -104,6 +105,7 @@ func (p *copyPacer) reserveBandwidth(now time.Duration, direction transfer.CopyD
 	}
 	reservedUntil := &p.reservedUntil[direction]
 	*reservedUntil = max(*reservedUntil, now-copyRatePeriod) + time.Duration(float64(byteCount)/rate*float64(time.Second))
+	*reservedUntil = max(*reservedUntil, pauseEnd)
 	p.periodBytes[direction] += byteCount
 	p.hasDelayed = p.hasDelayed || *reservedUntil > now && !isCapped
 	p.hasExceededFloor = p.hasExceededFloor || p.rate > negligibleRate

@@ -19,6 +19,8 @@ import (
 const (
 	// The reads of a cursor double in size between these limits. Each has at least one block.
 	minWindowBytes, maxWindowBytes = 16 << 10, 128 << 10
+	// chunkWindowBytes replaces both for the overlay of a chunk, which waits for the reads of all runs in turn.
+	chunkWindowBytes = 512 << 10
 	// maxTransferBytes bounds the bytes that a driver's loop decodes for one read.
 	maxTransferBytes = 64 << 10
 )
@@ -96,6 +98,11 @@ func (e *Engine) AppendCursors(cursors []engine.Cursor, partitionID id.Partition
 // OpenSnapshot implements engine.Engine. It does not block.
 func (e *Engine) OpenSnapshot(partitionID id.Partition, query *partition.Query) []engine.Cursor {
 	cursors := e.appendPinnedCursors(nil, partitionID, query, readForSnapshot)
+	if query.Base != nil && e.EstimateSize(partitionID, query.Range) <= 2*uint64(query.ByteLimit) {
+		for _, cursor := range cursors {
+			cursor.(*runCursor).windowBytes = chunkWindowBytes
+		}
+	}
 	if query.VerifyFiles {
 		cursors = append(cursors, &fileVerifier{engine: e, partitionID: partitionID})
 	}
@@ -185,7 +192,7 @@ func (c *runCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error)
 		}
 		if blockNumber < c.windowFirst || blockNumber >= c.windowEnd {
 			c.planWindow(blockNumber, c.windowBytes)
-			c.windowBytes = min(2*c.windowBytes, maxWindowBytes)
+			c.windowBytes = max(min(2*c.windowBytes, maxWindowBytes), c.windowBytes)
 		}
 		if !c.isWindowRead || !c.admitBlock(blockNumber) {
 			return nil, c, nil

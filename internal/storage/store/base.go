@@ -14,6 +14,25 @@ import (
 // combined. With its overlay it may exceed that limit by 1/excessDivisor.
 const minBaseDivisor, excessDivisor = 32, 4
 
+// clipToBase runs in the shard, and ends the query with the extent that it will probably begin with, if there is one.
+func (s *snapshotRead) clipToBase() (isClipped bool) {
+	r := s.read
+	if r.query.Base == nil {
+		return false
+	}
+	s.cursors = r.db.engine.OpenSnapshot(r.partitionID, r.query)
+	base, end := s.planBase()
+	for _, cursor := range s.cursors {
+		cursor.Close()
+	}
+	if s.cursors = nil; base == nil {
+		return false
+	}
+	r.query.End = end
+	r.query.Base.SetExpectedEnd(end)
+	return true
+}
+
 // planBase returns the extent with which the snapshot begins, or nil, and the key before which the snapshot ends. Without
 // an extent, that is the start of one that the next snapshot can begin with.
 func (s *snapshotRead) planBase() (base engine.BaseExtent, end []byte) {
@@ -45,7 +64,7 @@ func (s *snapshotRead) canSend(base engine.BaseExtent, keyRange keys.Range) bool
 	if !base.IsWhole(s.read.horizon) || base.GetSize() < limit/minBaseDivisor {
 		return false
 	}
-	spareBytes := limit + limit/excessDivisor - base.GetSize() - base.MeasureNewerBytes(keyRange)
+	spareBytes := limit + limit/excessDivisor - base.GetSize() - base.MeasureNewerBytes(keyRange) - int64(len(s.read.copied))
 	for _, pending := range s.read.layers {
 		if spareBytes < 0 || len(pending.deleted.ListOverlapping(base.GetRange())) > 0 {
 			return false

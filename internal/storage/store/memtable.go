@@ -82,6 +82,7 @@ type memtable struct {
 	// reads one, so they get slots only then: the first indexedSessionCount have them.
 	sessions            []rowAddress
 	indexedSessionCount int
+	sessionBounds       sessionBounds
 	// changes holds the change records that no trim has removed. A feed trims several times a second.
 	changes []rowAddress
 	// sizeBytes is the memory in use, and dataBytes the size of the keys and values.

@@ -76,7 +76,9 @@ func (r *layeredRead) copyRows(table *memtable) (isCopied bool) {
 		// The staging of a split reads old sessions in many slices. A run for each could make the engine refuse writes.
 		return !slices.ContainsFunc(table.sessions, func(at rowAddress) bool { return r.query.Contains(table.getRecord(at).getKey()) })
 	}
-	if len(table.unordered) > maxOrderedRows || canContainSessions(r.query.Range) {
+	// Other queries of several partition keys have too many rows for a copy to be worth trying.
+	if len(table.unordered) > maxOrderedRows ||
+		canContainSessions(r.query.Range) && (r.query.Base == nil || table.overlapsSessions(r.query.Range)) {
 		return false
 	}
 	isCopied = true
@@ -227,8 +229,12 @@ type snapshotRead struct {
 
 // BeginSnapshot implements partition.Cache.
 func (p *partitionStore) BeginSnapshot(query *partition.Query) partition.Read {
-	p.shard.freezePartition(p)
 	snapshot := &snapshotRead{read: p.newRead(new(*query))}
+	// A copy takes hundreds of snapshots a second, and each frozen memtable becomes a run.
+	if !snapshot.clipToBase() || p.active != nil && !snapshot.read.copyRows(p.active) {
+		snapshot.read.copied = nil
+		p.shard.freezePartition(p)
+	}
 	snapshot.read.layers = p.appendLayers(nil, true)
 	p.shard.db.pushJob(&commitJob{snapshot: snapshot, change: engine.Change{Partition: p.id}})
 	return snapshot

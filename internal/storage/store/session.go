@@ -42,3 +42,26 @@ func canContainSessions(keyRange keys.Range) bool {
 	}
 	return start[scopeOffset] == 0 && start[kindOffset] <= byte(keys.KindSession) && end[kindOffset] >= byte(keys.KindSession)
 }
+
+// sessionBounds names the records with the lowest and the highest key among the first count sessions of a memtable.
+type sessionBounds struct {
+	lowest, highest rowAddress
+	count           int
+}
+
+// overlapsSessions is false only if the memtable has no session record in keyRange.
+func (m *memtable) overlapsSessions(keyRange keys.Range) bool {
+	getKey := func(at rowAddress) []byte { return m.getRecord(at).getKey() }
+	bounds := &m.sessionBounds
+	for ; bounds.count < len(m.sessions); bounds.count++ {
+		at := m.sessions[bounds.count]
+		if bounds.count == 0 || bytes.Compare(getKey(at), getKey(bounds.lowest)) < 0 {
+			bounds.lowest = at
+		}
+		if bounds.count == 0 || bytes.Compare(getKey(at), getKey(bounds.highest)) > 0 {
+			bounds.highest = at
+		}
+	}
+	return bounds.count > 0 &&
+		bytes.Compare(getKey(bounds.lowest), keyRange.End) < 0 && bytes.Compare(getKey(bounds.highest), keyRange.Start) >= 0
+}

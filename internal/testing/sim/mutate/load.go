@@ -30,7 +30,7 @@ var _ = registerMutants([]mutant{
 		"storage/store/read.go", "read.layers = p.appendLayers(nil, query.End != nil)", "",
 	}}},
 	{name: "snapshot-without-write-back", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
-		"storage/store/read.go", "p.shard.freezePartition(p)\n\tsnapshot :=", "snapshot :=",
+		"storage/store/read.go", "!snapshot.clipToBase() || p.active != nil", "snapshot.clipToBase() && p.active != nil",
 	}}},
 	{name: "unbounded-store-backlog", test: "TestWritesDoNotWaitWhileEngineIsStalled", testPackage: "storage/store", edits: []edit{{
 		"storage/store/writebuffer.go", "> max(s.db.shardBudget.Load(), minOverloadBytes)", "< 0",

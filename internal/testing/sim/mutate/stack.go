@@ -19,6 +19,12 @@ var _ = registerMutants([]mutant{
 	{name: "overlay-lacks-deletes", focus: "placement,store", edits: []edit{{
 		"storage/store/base.go", "base.ReviewDelete(row.Key); isNeeded {", "base.ReviewDelete(row.Key); isNeeded && false {",
 	}}},
+	{name: "overlay-lacks-active-memtable", focus: "placement,store", edits: []edit{{
+		"storage/store/read.go", "p.active != nil && !snapshot.read.copyRows(p.active)", "false",
+	}}},
+	{name: "overlay-lacks-sessions", testPackage: "storage/store", test: "TestSnapshotOfExtentFreezesOnlyForSessions", edits: []edit{{
+		"storage/store/read.go", "table.overlapsSessions(r.query.Range)", "false",
+	}}},
 	{name: "overlay-shares-run-with-later-commit", focus: "placement,store", edits: []edit{{
 		"storage/runengine/stack.go", "p.lastSequence = max(p.lastSequence, overlaySequence)", "",
 	}}},
