@@ -77,11 +77,15 @@ func (s *mergeScheduler) requestRangeMerge(partitionID id.Partition, keyRange ke
 
 // runMerges performs one merge, or a batch of small ones.
 func (s *mergeScheduler) runMerges() (hasWorked bool, err error) {
-	e := s.engine
 	jobs, writer := s.selectMerges()
 	if len(jobs) == 0 {
 		return false, nil
 	}
+	return true, s.executeMerges(jobs, writer)
+}
+
+func (s *mergeScheduler) executeMerges(jobs []*mergeJob, writer *extentWriter) (err error) {
+	e := s.engine
 	start := e.options.GetTime()
 	writer.onWrite = func(byteCount int) { start = s.paceMerge(start, byteCount) }
 	for _, job := range jobs {
@@ -100,9 +104,9 @@ func (s *mergeScheduler) runMerges() (hasWorked bool, err error) {
 	e.statistics.mergedBytes.Add(writer.releaseBatchLocked())
 	s.idleWriters = append(s.idleWriters, writer)
 	if errors.Is(err, engine.ErrStale) {
-		return true, nil
+		return nil
 	}
-	return true, err
+	return err
 }
 
 func (s *mergeScheduler) selectMerges() (jobs []*mergeJob, writer *extentWriter) {
@@ -166,7 +170,7 @@ func (s *mergeScheduler) startMergeLocked(p *partitionState) *mergeJob {
 		s.isLargeRunning = true
 	}
 	if plan.lowSequence == baseSequence {
-		p.policy.deletedRange = keys.Range{}
+		p.policy.deletedRange, p.policy.needsRewriteForSpace = keys.Range{}, false
 	}
 	job := &mergeJob{mergePlan: plan, partition: p, input: p.current, remaining: keys.RangeSet{plan.keyRange}}
 	job.hasItemFilter = p.policy.needsItemFilter()
@@ -234,7 +238,7 @@ func (s *mergeScheduler) finishMerge(job *mergeJob, err error) {
 		s.blocked = nil
 	}
 	if errors.Is(err, engine.ErrDiskFull) {
-		p.policy.lacksSpace = true
+		p.policy.lacksSpace, p.policy.needsRewriteForSpace = true, true
 		s.postponed = append(s.postponed, p)
 		s.retryTime = e.options.GetTime() + mergeRetryDelay
 		return

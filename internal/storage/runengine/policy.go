@@ -46,6 +46,8 @@ type policyState struct {
 	isCopying bool
 	// lacksSpace lets a small merge precede the large one that has not fitted on the disk.
 	lacksSpace bool
+	// needsRewriteForSpace is true from a lack of space until the next merge into the base run, which may free some.
+	needsRewriteForSpace bool
 	// deletedRange, unless its End is nil, holds deletes that slow scans down.
 	deletedRange keys.Range
 }
@@ -100,9 +102,11 @@ func (s *mergeScheduler) planMerge(p *partitionState, maxInputBytes int64) (plan
 		count++
 	}
 	tier, hasTier := planTierMerge(runs[:count])
-	// A merge into the base run removes no run before its last slice.
-	tier.isUrgent = hasTier && len(runs) >= behindRunCount && tier.inputBytes <= maxMergeWidth*s.engine.options.Tuning.LargeMergeBytes
-	if len(p.merges) == 0 && !p.policy.isCopying && !tier.isUrgent {
+	// A merge into the base run removes no run before its last slice, which in a large partition is minutes away.
+	isBehind := hasTier && len(runs) >= behindRunCount
+	tier.isUrgent = isBehind && tier.inputBytes <= maxMergeWidth*s.engine.options.Tuning.LargeMergeBytes
+	isTierFirst := tier.isUrgent || isBehind && !p.policy.needsRewriteForSpace
+	if len(p.merges) == 0 && !p.policy.isCopying && !isTierFirst {
 		if plan, isNeeded = s.planRewrite(p); isNeeded && plan.inputBytes <= maxInputBytes {
 			return plan, true
 		}
