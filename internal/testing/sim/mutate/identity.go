@@ -80,7 +80,7 @@ var _ = registerMutants([]mutant{
 	newManagerMutant("stop-trusts-earlier-status", "TestStoppingNodeNoticesCutJustBeforeItsStop",
 		edit{"manager/scheduler/readiness.go", " || getStatusTime(p) <= n.StoppingSince", ""}),
 	{name: "abandoned-store-deleted", test: "TestQuarantinedStoreOutlivesForcedRecovery", testPackage: "manager/leader", edits: []edit{
-		{quarantinedStorePath, "case slices.ContainsFunc(leaves, isOfOtherHistory):", "case false:"},
+		{quarantinedStorePath, "case slices.ContainsFunc(leaves, isOfOtherHistory):", "case false && slices.ContainsFunc(leaves, isOfOtherHistory):"},
 	}},
 	{name: "store-deleted-after-rebuild", test: "TestQuarantinedStoreOutlivesManagerRebuild", testPackage: "manager/leader", edits: []edit{
 		{quarantinedStorePath, "promised.GetGeneration() != co.term.GetGeneration()", "false"},

@@ -36,7 +36,7 @@ SupersededRecord state.PartitionRecord`},
 	{name: "promote-twice", test: "TestRestartedPrimaryRefusesRepeatedPromotion", edits: []edit{{
 		"dataplane/replica/commands.go", "if number != r.promotable ||", "if number != r.promised ||",
 	}}},
-	{name: "tombstone-votes", test: "TestTombstoneAndStaleReplicaAreNoQuorum", edits: []edit{{
+	{name: "tombstone-votes", test: "TestTombstoneCountsInNoQuorum", testPackage: "dataplane/replica", edits: []edit{{
 		"dataplane/replica/commands.go", "case r.role == roleTombstone || r.id != replicaID:",
 		`case r.role == roleTombstone && r.id == replicaID && command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
 			r.handleSeal(id.ConfigurationNumber(command.Number))
