@@ -1,8 +1,35 @@
 # The comparison with the peers on the run engine
 
-## Data in memory
+## Release 0.4.0 and format 5
 
-cf62a2b alternated with 0.2.0 and the peers on an otherwise idle 32-core VM; docs/performance.md has the command. The virtual CPUs waited for the host for
+0ee16620 alternated with 88f09be (0.4.0) on a dedicated 32-core VM, each with its own client; docs/performance.md has the command. dragonboat ran beside 0ee16620, and etcd and Restate beside 88f09be.
+**The host was noisy.** The virtual CPUs waited for 80, 26 and 66 s beside 88f09be, and for 71, 137 and 68 s beside 0ee16620, of about 1,450 s of CPU time. The peaks of one build differ by up to a factor of 1.9.
+
+| Figure | 0ee16620 | 88f09be | Peer |
+|---|---|---|---|
+| `kv`, thousand ops/s | 651, 483, 681 | 497, 619, 423 | dragonboat: 139, 144, 238 |
+| The same with p99 ≤ 20 ms | 538, none, 643 | 497, 545, none | none |
+| Its CPU time, µs | 15.2, 19.2, 14.6 | 15.9, 15.1, 20.7 | dragonboat: 69, 61, 41 |
+| `kv-write`, thousand ops/s | 312, 208, 400 | 272, 382, 342 | dragonboat: 115, 110, 89 |
+| Its CPU time, µs | 29, 39, 24 | 32, 24, 26 | dragonboat: 80, 73, 88 |
+| `kv`, 128 callers, thousand ops/s | 107, 89, 114 | 66, 87, 74 | |
+| The same over gRPC | 41, 37, 50 | 38, 44, 44 | |
+| One client's read, ms | 0.32, 0.33, 0.26 | 0.29, 0.29, 0.30 | etcd: 0.90, 0.82, 0.82; dragonboat: 0.66, 0.80, 0.58 |
+| One client's write, ms | 0.74, 0.80, 0.60 | 0.95, 0.94, 0.99 | etcd: 1.66, 1.39, 1.45; dragonboat: 1.30, 1.58, 1.18 |
+| 1 MiB values, ops/s | **498, 526, 644** | 688, 686, 675 | |
+| `workflow`, thousand steps/s | **220, 252, 221** | 376, 346, 356 | Restate: 6.3, 7.2, 7.8 |
+| Its CPU time, µs | **43, 39, 43** | 24, 26, 25 | Restate: 1,502, 1,391, 1,164 |
+| The same over HTTP, thousand steps/s | 52, 34, 58 | 59, 62, 51 | |
+| One caller's step, ms | 1.13, 0.84, 0.88 | 1.18, 0.99, 1.24 | Restate: 6.3, 5.9, 5.2 |
+| Messages, thousand a second | 55, 35, 58 | 52, 50, 46 | |
+| Stall after SIGKILL, ms | 35, 30, 48 | 53, 61, 43 | dragonboat: 1,942, 5,276, 2,867 |
+| Stall after SIGSTOP, ms | 309, 348, 309 | 348, 336, 313 | dragonboat: 1,589, 2,327, 2,933 |
+| Idle, % of a core | 0.59, 0.60, 0.61 | 0.43, 0.33, 0.65 | dragonboat: 21, 22, 17 |
+| Idle, MiB | **52, 53, 53** | 48, 48, 48 | dragonboat: 1,686, 1,653, 1,646 |
+
+## Release 0.2.0 and the run engine
+
+cf62a2b alternated with 0.2.0 and the peers on an otherwise idle 32-core VM, with a warmup of 1.5 s. The virtual CPUs waited for the host for
 13 to 24 s in each round of 3,350 s of CPU time. etcd ran only the one-client scenario, just before each round.
 
 | Figure | cf62a2b | 0.2.0 | Peer |
@@ -17,6 +44,8 @@ cf62a2b alternated with 0.2.0 and the peers on an otherwise idle 32-core VM; doc
 | One client's write, ms | 0.74, 0.70, 0.67 | 0.69, 0.72, 0.65 | etcd: 1.18, 1.22, 1.07 |
 | Stall after SIGKILL, ms | 44, 46, 51 | 65, 42, 51 | |
 | Stall after SIGSTOP, ms | 344, 303, 375 | 301, 313, 354 | |
+| 1 MiB values, ops/s, median (worst) | 881 (812) | 797 (768) | |
+| 2,000 idle replicas, % of a core; MiB, medians | 0.38; 46 | 0.30; 42 | dragonboat: 15.6; 1,670 |
 
 - **The ratio of `kv-write` rose from 2.8 to 3.3 only because dragonboat was slower** than its earlier 157,000. Keelson's peaks are within the range of 0.2.0's.
 - **`workflow` is 10% slower than in 0.2.0**, and was 11% faster at 063cb36. It has no profile yet. The warmup was also longer than then.
@@ -34,7 +63,21 @@ that wakes a caller 18%, and mutexes 11%. On the comparison's rig the generator 
 
 ## MongoDB
 
-docs/performance.md has the series of beb7110, with `--memory 480MiB` and 8 events in each write of the preload. In its first round the virtual CPUs waited for
+beb7110 alternated with MongoDB 7.0 in `scale tracking-large`, on 3 nodes of 4 cores with 128 clients and 900,000 shipments, for 15 s at each rate. A node's data, ballast included, was 6 to 8 times its cgroup of 640 MiB
+in Keelson, and 12 to 14 times in MongoDB.
+
+| System | Offered ops/s | Write p99, ms | CPU an operation, µs |
+|---|---|---|---|
+| MongoDB | 2,000 | 18; 96; 330 | 1,830; 2,260; 2,330 |
+| | 4,000 | 19.8; 3,000; 37 | 1,480; 1,550; 1,640 |
+| | 5,000 | 25; 750; 2,900 | 1,290; 1,250; 1,350 |
+| Keelson | 2,000 | 2.2; 2.2; 2.5 | 368; 379; 427 |
+| | 4,000 | 2.3; 2.5; 9.8 | 313; 326; 357 |
+| | 60,000 | 6.4; 8.0; 9.5 | 67; 75; 79 |
+| | 90,000 | 9.5; errors; errors | 56; 101; 128 |
+| | 120,000 | 18; errors; errors | 53; 101; 108 |
+
+Keelson had `--memory 480MiB` and 8 events in each write of the preload. In the first round the virtual CPUs waited for
 under 1 s, and Keelson held 120,000 ops/s against 4,000. In the other rounds they waited for 300 to 710 s in each system's run. Keelson then held 60,000 and failed calls
 at 90,000, and MongoDB missed the p99 even at 2,000. Those rounds also reused the data after an overload at 150,000 ops/s, so merge debt cannot be excluded
 as a second cause.

@@ -48,6 +48,8 @@ calls are then sent alone.
 | Connect's transport | 643 / 1,338 / 744 | 584 / 807 / 741 | 618 / 1,062 / 1,074 |
 | Now | 345 / 356 / 335 | 261 / 315 / 280 | 306 / 372 / 281 |
 
+In the same runs, the medians of Python's put, get and call were 266, 197 and 233 µs with 16 threads, and 489, 507 and 496 µs with one. The nodes took 455 and 1,181 µs.
+
 The goal is met by a factor of three under concurrency, which is when the CPU time limits a process. **One caller misses it**, since no system call or wakeup is then shared.
 The node figures weight the operations by their counts, and the faster client makes relatively more gets, which flatters the last row somewhat.
 
