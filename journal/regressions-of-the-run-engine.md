@@ -2,7 +2,7 @@
 
 ## Problem
 
-Both were built for data beyond memory. No load in memory was to become worse than in 0.2.0. docs/performance.md has the
+Both were built for data beyond memory. No load in memory was to become worse than in 0.2.0. peer-comparison.md has the
 figures; this entry has the search.
 
 ## Method
