@@ -29,10 +29,10 @@ type goal struct {
 }
 
 var goals = []goal{
+	{getPeakFigure("kv"), getPeakFigure("kv"), systemDragonboat, 5},
 	// The latency bound applies only to Keelson.
-	{getBoundedPeakFigure("kv"), getPeakFigure("kv"), systemDragonboat, 4},
 	{getBoundedPeakFigure("kv"), getPeakFigure("kv"), systemEtcd, 8},
-	{getPeakFigure("kv-write"), getPeakFigure("kv-write"), systemDragonboat, 4},
+	{getPeakFigure("kv-write"), getPeakFigure("kv-write"), systemDragonboat, 5},
 	{figureReadLatency, figureReadLatency, systemDragonboat, 2},
 	{figureReadLatency, figureReadLatency, systemEtcd, 2},
 	{figureWriteLatency, figureWriteLatency, systemDragonboat, 2},
