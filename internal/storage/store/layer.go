@@ -51,6 +51,7 @@ func (l *layer) sortRows() (rowCount int) {
 // getRow takes an index in key order.
 func (l *layer) getRow(index int) partition.Mutation {
 	if l.table != nil {
+		l.table.prefetchRecord(l.addresses, index+prefetchDistance)
 		return l.table.getRecord(l.addresses[index]).getMutation()
 	}
 	return l.rows[index]

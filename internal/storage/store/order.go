@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/google/btree"
 
@@ -133,54 +132,4 @@ func (m *memtable) tryVisitPartitionKey(keyRange keys.Range, reverse bool, visit
 		}
 	}
 	return true
-}
-
-// sortScratch is the memory of sortRows.
-type sortScratch struct{ sessions, others []orderedRow }
-
-var sortScratchPool = sync.Pool{New: func() any { return &sortScratch{} }}
-
-// sortRows returns the puts and deletes of a memtable that no longer changes, in key order.
-func (m *memtable) sortRows() []rowAddress {
-	scratch := sortScratchPool.Get().(*sortScratch)
-	defer sortScratchPool.Put(scratch)
-	scratch.others = slices.Grow(scratch.others[:0], m.recordCount-len(m.sessions))
-	scratch.sessions = slices.Grow(scratch.sessions[:0], len(m.sessions))
-	others := scratch.others
-	for at, record := range m.iterateRecords {
-		if key := record.getKey(); !isSessionKey(key) {
-			others = append(others, makeOrderedRow(key, at))
-		}
-	}
-	slices.SortFunc(others, m.compareRows)
-	rows := make([]rowAddress, 0, len(others)+len(m.sessions))
-	for _, session := range m.sortSessions(scratch.sessions) {
-		record := m.getRecord(session.at)
-		for ; len(others) > 0 && m.compareRows(others[0], session) < 0; others = others[1:] {
-			rows = append(rows, others[0].at)
-		}
-		if record.getState() != rowRemoved {
-			rows = append(rows, session.at)
-		}
-	}
-	for _, row := range others {
-		rows = append(rows, row.at)
-	}
-	return rows
-}
-
-// sortSessions returns the last record of each session key in the memory of ordered, in key order. The keys begin with a
-// time, so the order of the writes is nearly that, and a stable sort has little to do.
-func (m *memtable) sortSessions(ordered []orderedRow) []orderedRow {
-	for _, at := range m.sessions {
-		ordered = append(ordered, makeOrderedRow(m.getRecord(at).getKey(), at))
-	}
-	slices.SortStableFunc(ordered, m.compareRows)
-	latest := ordered[:0]
-	for index, row := range ordered {
-		if index+1 == len(ordered) || m.compareRows(row, ordered[index+1]) != 0 {
-			latest = append(latest, row)
-		}
-	}
-	return latest
 }
