@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -70,13 +71,14 @@ func (nh *NodeHandler) handlePlanUpgrade(call *Call, request *keelsonv1.PlanUpgr
 	call.respondWithResult(response)
 }
 
-// findUnsettledNodes returns the set of nodes that await primaries or share a partition with one that does.
+// findUnsettledNodes returns the set of nodes that await primaries or are in the cell of one that does. A distant
+// peer takes too few of them to count.
 func (nh *NodeHandler) findUnsettledNodes() map[id.Node]bool {
 	isUnsettled := map[id.Node]bool{}
 	for _, n := range nh.nodes.All {
 		if n.AwaitsPrimaries(nh.term.Now) {
 			isUnsettled[n.ID] = true
-			for peer := range n.IteratePeers() {
+			for _, peer := range placement.ListCell(&n.Node) {
 				isUnsettled[peer.ID] = true
 			}
 		}

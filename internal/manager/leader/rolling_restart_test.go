@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -59,7 +60,7 @@ func TestNextBatchAvoidsPeersOfNodeWithoutPrimaries(t *testing.T) {
 	c.startNodes(c.nodes[0])
 	c.runFor(time.Second)
 	var peerNames, allNames []string
-	for peer := range c.leader.nodes.GetNode(c.nodes[0].getID()).IteratePeers() {
+	for _, peer := range placement.ListCell(&c.leader.nodes.GetNode(c.nodes[0].getID()).Node) {
 		peerNames = append(peerNames, c.leader.nodes.GetNode(peer.ID).GetName())
 	}
 	for _, n := range c.nodes {

@@ -7,7 +7,6 @@ package placement
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"slices"
 
@@ -76,17 +75,6 @@ func (n *Node) CountActiveCopies() int { return n.CopyCount - n.StalledCopyCount
 
 // CountPeers returns the number of nodes that share a partition with n.
 func (n *Node) CountPeers() int { return len(n.peers) }
-
-// IteratePeers yields the nodes that share a partition with n.
-func (n *Node) IteratePeers() iter.Seq[*Node] {
-	return func(yield func(*Node) bool) {
-		for _, other := range n.peers {
-			if !yield(other.node) {
-				return
-			}
-		}
-	}
-}
 
 // AddPartition records a partition of table with a replica on each of nodes.
 func AddPartition(table id.Table, nodes []*Node) { adjustLoads(table, nodes, 1) }

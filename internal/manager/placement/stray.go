@@ -71,8 +71,8 @@ func (a *adopter) isBelowTolerance(n *Node) bool {
 	return n.getReplicaLoad().getLevel() < a.meanLevel-max(1, a.meanLevel/toleranceDivisor)
 }
 
-// listCell returns the peers of n that are not distant.
-func listCell(n *Node) (nodes []*Node) {
+// ListCell returns the peers of n that are not distant.
+func ListCell(n *Node) (nodes []*Node) {
 	for _, other := range n.peers {
 		if !isDistantPeer(n, other) {
 			nodes = append(nodes, other.node)
@@ -83,7 +83,7 @@ func listCell(n *Node) (nodes []*Node) {
 
 // listAnchors returns nodes of the cell that target belongs to. An empty node joins the cell with the largest vacancy.
 func (a *adopter) listAnchors(target *Node) []*Node {
-	anchors := listCell(target)
+	anchors := ListCell(target)
 	if len(target.peers) == 0 {
 		vacancies := a.measureVacancies(target)
 		anchors = slices.DeleteFunc(slices.Clone(a.nodes), func(n *Node) bool { return vacancies[n] <= 0 })
@@ -118,8 +118,8 @@ func (a *adopter) measureVacancies(target *Node) map[*Node]float64 {
 		}
 		// A node with few replicas is not yet a peer of its whole cell.
 		cell := map[*Node]bool{}
-		for _, near := range listCell(n) {
-			for _, member := range append(listCell(near), near) {
+		for _, near := range ListCell(n) {
+			for _, member := range append(ListCell(near), near) {
 				if !cell[member] {
 					cell[member] = true
 					vacancies[member] -= (a.meanLevel*n.getWeight() - float64(n.replicaCount)) * cellShare

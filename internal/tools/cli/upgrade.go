@@ -45,8 +45,8 @@ func newNodeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 		Long: `Restart all nodes in batches that keep every quorum. Without --restart-command, only print the batches.
 
 For each batch it moves the primaries away, runs the restart command with "sh -c" for each node, waits until each node is
-up in a new process, and undrains it. A node waits up to 45 s until those with which it shares partitions have their
-primaries back. The upgrade stops at the first failure, and skips nodes that are down or removed.
+up in a new process, and undrains it. A node waits up to 45 s until those with which it shares many partitions have
+their primaries back. The upgrade stops at the first failure, and skips nodes that are down or removed.
 The restart command gets the variables NODE_NAME, NODE_ZONE, NODE_RACK and NODE_ADDRESS.`,
 		Example: `  keelson node upgrade
   keelson node upgrade --target-version v1.1.0 --restart-command 'ssh "$NODE_NAME" sudo systemctl restart keelson-node'`,

@@ -2621,7 +2621,7 @@ func (x *PlanUpgradeRequest) GetPendingNodes() []string {
 type UpgradeBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// Those of nodes that await primaries, or share a partition with a node that does. Their restart would add to the
+	// Those of nodes that await primaries, or share many partitions with one that does. Their restart would add to the
 	// primaries of nodes that have extra ones already. They are planned last.
 	UnsettledNodes []string `protobuf:"bytes,2,rep,name=unsettled_nodes,json=unsettledNodes,proto3" json:"unsettled_nodes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
