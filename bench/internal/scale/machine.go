@@ -84,7 +84,7 @@ func newMachineCommand() *cobra.Command {
 	}
 	flags.StringVar(&m.upgradeBinary, "upgrade-keelson", "", "executable of the nodes after the phase upgrade (default: --keelson)")
 	flags.StringVarP(&m.outputDirectory, "output-dir", "o", "results", "directory for the servers' logs and the reports")
-	flags.StringSliceVar(&m.phaseNames, "phases", []string{"echo", "ramp", "steady", "rack-loss", "leader-loss", "upgrade", "split", "repair"},
+	flags.StringSliceVar(&m.phaseNames, "phases", []string{"echo", "ramp", "steady", "rack-loss", "leader-loss", "upgrade", "split", "repair", "overload"},
 		"phases that follow the preload, in their order")
 	flags.StringArrayVar(&m.nodeFlags, "node-flag", nil, "further argument of each node (repeatable)")
 	flags.IntVar(&m.basePort, "base-port", 7400, "first of six ports")
@@ -106,8 +106,8 @@ func (m *machine) validateFlags() error {
 	for index, name := range m.phaseNames {
 		if machinePhases[name] == nil {
 			return fmt.Errorf("--phases has the unknown phase %q", name)
-		} else if name == "repair" && index != len(m.phaseNames)-1 {
-			return errors.New("repair must be the last of --phases, because it removes nodes")
+		} else if name != "overload" && slices.Contains(m.phaseNames[:index], "repair") {
+			return errors.New("only overload can follow repair in --phases, because repair removes nodes")
 		}
 	}
 	switch {

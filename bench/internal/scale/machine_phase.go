@@ -52,6 +52,10 @@ var machinePhases = map[string]func(*machine) machinePhase{
 		return machinePhase{duration: time.Duration(len(m.rampRates)) * rampWindow, window: rampWindow, rates: m.rampRates, evaluate: m.limitRate}
 	},
 	"echo": (*machine).planEcho,
+	"overload": func(m *machine) machinePhase {
+		rates := []int{m.rate * 5 / 4, m.rate * 3 / 2, m.rate * 2, m.rate, m.rate}
+		return machinePhase{duration: time.Duration(len(rates)) * rampWindow, window: rampWindow, rates: rates}
+	},
 	"steady": func(m *machine) machinePhase {
 		return machinePhase{duration: m.steadyDuration, window: min(m.steadyDuration, 30*time.Second), evaluate: requireNoErrors}
 	},
