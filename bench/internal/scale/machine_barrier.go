@@ -75,7 +75,8 @@ func (m *machine) passBarrier(
 		return result, err
 	}
 	if !m.isCollector() {
-		err = m.waitForValue(ctx, name, timeout+m.phaseTimeout, &result)
+		// A machine without a generator arrives at the start of the previous phase.
+		err = m.waitForValue(ctx, name, timeout+max(m.phaseTimeout, m.steadyDuration)+2*uploadTimeout, &result)
 		return result, err
 	}
 	m.waitForArrivals(ctx, name, timeout)

@@ -59,8 +59,22 @@ func (m *machine) planRackLoss(includesLeader bool) machinePhase {
 		}
 		return m.listRackWithoutManager()
 	}
+	var firstLeader string
 	return machinePhase{
 		duration: rackReturnTime, window: time.Second,
+		prepare: func(_ context.Context, r *release) error {
+			firstLeader = r.Leader
+			return nil
+		},
+		evaluate: func(*Report) error {
+			ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+			defer cancel()
+			address, err := findLeaderAddress(ctx, m.client.GetAdmin())
+			if includesLeader && address == m.formatAddresses(managerPortOffset, firstLeader)[0] {
+				return fmt.Errorf("%s is still the manager leader, so its machine has not injected the fault", firstLeader)
+			}
+			return err
+		},
 		listFaults: func(r release) []string { return []string{formatFault(rackLossTime, listVictims(r)...)} },
 		inject: func(ctx context.Context, r release) error {
 			var victims []*devcluster.Process
