@@ -190,4 +190,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Faults and a 20 GB rebuild on real machines](real-machine-faults.md)
 - [One unattended run for the scale target, rehearsed on 50 and 200 machines](scale-rehearsal.md)
 - [Overload control and balancing on real machines, and how long a call waits in its client](rehearsal-with-balancing.md)
-- [Where the time goes on 1,000 machines](thousand-machines.md)
+- [Where the time goes at the target's load, on 500 machines](where-the-time-goes-at-scale.md)
