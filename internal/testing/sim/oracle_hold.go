@@ -21,7 +21,8 @@ func setUpHoldOracle(w *world) {
 		hold, isHeld := holds[key]
 		index, isHold := id.Index(record.Entry.GetIndex()), record.Entry.GetKind() == wire.EntryKind_ENTRY_KIND_HOLD
 		switch {
-		case isHold && index > hold.index:
+		// A crash can lose the entry, which then returns at an earlier position.
+		case isHold && (index > hold.index || index == hold.index && event.end < hold.start):
 			holds[key] = writtenHold{index, event.end - min(event.end, maxRecordBytes)}
 		case !isHeld:
 		case record.ClearLog && record.RewriteLastIndex == 0 || index == hold.index && !isHold || record.State.GetQuarantine() != nil:
