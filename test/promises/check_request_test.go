@@ -108,8 +108,8 @@ func (v violations) checkReceivedRequests(recorded *roundRecord, key *keyHistory
 	}
 }
 
-// checkRequestAttempts cannot use the time of a sink's call, which a pause in transit delays without a bound. A node has
-// started the attempt after the start of its worker, and after the end of a pause that contains the requesting step.
+// checkRequestAttempts cannot use the time of a sink's call, which a pause of its worker delays without a bound. It uses the
+// context's deadline, and times that precede the attempt: its worker's start, and the end of a pause with the requesting step.
 func (v violations) checkRequestAttempts(recorded *roundRecord, sent *requestHistory) {
 	for _, event := range sent.attempts {
 		minStartTime := event.MinStartTime
@@ -118,8 +118,8 @@ func (v violations) checkRequestAttempts(recorded *roundRecord, sent *requestHis
 				minStartTime = max(minStartTime, pause.End)
 			}
 		}
-		if minStartTime > sent.Time+sent.Command.Request.Timeout+timeoutTolerance {
-			v.addViolation(promiseRequestAttempts, sent.key, "attempt %+v started after the timeout of step %+v", event, sent.committedStep)
+		if max(minStartTime, event.Deadline) > sent.Time+sent.Command.Request.Timeout+timeoutTolerance {
+			v.addViolation(promiseRequestAttempts, sent.key, "attempt %+v starts or has its deadline after the timeout of step %+v", event, sent.committedStep)
 		}
 		if event.IdempotencyKey != sent.attempts[0].IdempotencyKey {
 			v.addViolation(promiseIdempotencyKey, sent.key, "attempts %+v and %+v have different keys", sent.attempts[0], event)

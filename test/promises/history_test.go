@@ -3,7 +3,9 @@ package promises
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -46,10 +48,11 @@ func convertHistoryStep(step *keelsonv1.HistoryStep) historyEntry {
 	return entry
 }
 
-// readHistory reads all pages of the history of key. Its result is not nil.
+// readHistory reads all pages of the history of key. It reads in a random direction, and returns an ascending slice that is not nil.
 func (f *fixture) readHistory(ctx context.Context, key *keyHistory, pageLimit uint32) ([]historyEntry, error) {
 	entries := []historyEntry{}
-	for request := (&keelsonv1.GetHistoryRequest{Table: key.Table, Type: key.WorkflowType, Id: key.Key, Limit: pageLimit}); ; {
+	request := &keelsonv1.GetHistoryRequest{Table: key.Table, Type: key.WorkflowType, Id: key.Key, Limit: pageLimit, Reverse: rand.IntN(2) == 0}
+	for {
 		page, err := f.client.GetWorkflowHistory(ctx, request)
 		if err != nil {
 			return nil, err
@@ -58,9 +61,13 @@ func (f *fixture) readHistory(ctx context.Context, key *keyHistory, pageLimit ui
 			entries = append(entries, convertHistoryStep(step))
 		}
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return entries, nil
+			break
 		}
 	}
+	if request.Reverse {
+		slices.Reverse(entries)
+	}
+	return entries, nil
 }
 
 func (f *fixture) readHistories(recorded *roundRecord) (err error) {

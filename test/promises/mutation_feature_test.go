@@ -140,6 +140,7 @@ var featureMutations = []struct {
 	{"attempt of a fenced step", promiseRequestAttempts, func(e *featureExample) { e.attempt.Nonce = "fenced" }},
 	{"request of a fenced step", promiseRequestAttempts, func(e *featureExample) { e.addStep("", command{RequestNonce: "fenced"}) }},
 	{"attempt after the timeout", promiseRequestAttempts, func(e *featureExample) { e.attempt.MinStartTime = 2 * time.Minute }},
+	{"deadline includes the transit", promiseRequestAttempts, func(e *featureExample) { e.attempt.Deadline = 2 * time.Minute }},
 	{"attempt after a timeout in a pause", promiseRequestAttempts, func(e *featureExample) { e.Pauses = []interval{{26 * time.Second, time.Hour}} }},
 	{"receiving step after the timeout", promiseRequestAttempts, func(e *featureExample) { e.steps[workflowRequestIndex].Command.Request.Timeout = time.Second }},
 	{"attempts with two keys", promiseIdempotencyKey, func(e *featureExample) {

@@ -40,14 +40,14 @@ type sinkAttempt struct {
 	// AttemptNonce is the output's nonce or the error's text.
 	AttemptNonce string               `json:",omitempty"`
 	Status       workflow.ReplyStatus `json:",omitempty"`
-	// MinStartTime precedes the time at which a node started the attempt.
-	MinStartTime time.Duration `json:",omitempty"`
+	// MinStartTime precedes the time at which a node started the attempt. Deadline is that of the sink's context.
+	MinStartTime, Deadline time.Duration `json:",omitempty"`
 }
 
 type reply = workflow.Reply[accountState]
 
-// workerStartTime precedes every task and delivery of this process.
-var workerStartTime = readMonotonicClock()
+// workerStartTime precedes every task and delivery of this process. workerStartInstant is the same time, or later.
+var workerStartTime, workerStartInstant = readMonotonicClock(), time.Now()
 
 // sendRequest names the request by the nonce of its step.
 func sendRequest(step *workflow.Step[accountState], plan requestPlan, nonce string) {
@@ -71,9 +71,12 @@ func registerReplyHandlers(definition *workflow.Type[accountState]) {
 }
 
 // answerRequest records the attempt before it returns its result.
-func answerRequest(effect workflow.Effect, appendEvent func(workerEvent) error) (output accountState, result error) {
+func answerRequest(ctx context.Context, effect workflow.Effect, appendEvent func(workerEvent) error) (output accountState, result error) {
 	payload := decodeJSON[requestPayload](effect.Payload)
-	tried := sinkAttempt{AttemptNonce: rand.Text(), MinStartTime: workerStartTime}
+	tried := sinkAttempt{AttemptNonce: rand.Text(), MinStartTime: workerStartTime, Deadline: maxTime}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		tried.Deadline = workerStartTime + deadline.Sub(workerStartInstant)
+	}
 	switch {
 	case effect.FailureCount < payload.TransientFailureCount:
 		result = errors.New(tried.AttemptNonce)
@@ -91,7 +94,7 @@ func answerRequest(effect workflow.Effect, appendEvent func(workerEvent) error) 
 }
 
 func registerReplySink(worker *workflow.Worker, appendEvent func(workerEvent) error) {
-	workflow.RegisterReplySink(worker, replySinkName, func(_ context.Context, effect workflow.Effect) (accountState, error) {
-		return answerRequest(effect, appendEvent)
+	workflow.RegisterReplySink(worker, replySinkName, func(ctx context.Context, effect workflow.Effect) (accountState, error) {
+		return answerRequest(ctx, effect, appendEvent)
 	})
 }
