@@ -249,7 +249,12 @@ func (l *Log) EvictThrough(cache *Cache, index id.Index) {
 // AdvanceBase forgets the entries up to base.Index, which the log must contain and must not cache.
 func (l *Log) AdvanceBase(base *wire.LogBase) {
 	index := id.Index(base.Index)
-	l.positions = slices.Clone(l.positions[index-l.GetBaseIndex():])
+	// A log that is still written keeps its array, which would otherwise grow again after each checkpoint.
+	const maxCapacityFactor = 32
+	l.positions = slices.Delete(l.positions, 0, int(index-l.GetBaseIndex()))
+	if cap(l.positions) > maxCapacityFactor*len(l.positions) {
+		l.positions = append([]id.Position(nil), l.positions...)
+	}
 	l.sizes.removeBefore(index)
 	l.runs = slices.DeleteFunc(l.runs, func(run numberRun) bool { return run.first <= index })
 	l.runs = slices.Insert(l.runs, 0, numberRun{index, id.ConfigurationNumber(base.Number)})

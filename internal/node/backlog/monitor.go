@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"maps"
 	"sync/atomic"
 	"time"
 
@@ -52,9 +53,10 @@ func (m *Monitor) sampleLinks() {
 	defer m.delays.Store(nil)
 	var congestion episode
 	startTime := time.Now()
-	var meters map[*transport.Conn]linkMeter
+	meters, updated, delays := map[*transport.Conn]linkMeter{}, map[*transport.Conn]linkMeter{}, Delays{}
 	for idleCount := 0; idleCount < idleSampleCount; idleCount++ {
-		delays, updated := Delays{}, map[*transport.Conn]linkMeter{}
+		clear(updated)
+		clear(delays)
 		for node, conn := range m.mesh.ListNodeConns() {
 			meter := meters[conn]
 			if delay, isInUse := meter.addSample(time.Since(startTime), conn.ReadOutputState()); isInUse {
@@ -62,9 +64,9 @@ func (m *Monitor) sampleLinks() {
 			}
 			updated[conn] = meter
 		}
-		meters = updated
+		meters, updated = updated, meters
 		if delays.addMedian() {
-			m.delays.Store(&delays)
+			m.delays.Store(new(maps.Clone(delays)))
 		} else {
 			m.delays.Store(nil)
 		}

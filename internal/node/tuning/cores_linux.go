@@ -1,35 +1,82 @@
 package tuning
 
 import (
-	"github.com/prometheus/procfs"
+	"bytes"
+	"os"
+
 	"golang.org/x/sys/unix"
 )
 
-// coreMeter holds the seconds that the process's cores had spent at the last sample, in all and without work.
-type coreMeter struct{ totalSeconds, idleSeconds float64 }
+// maxCoreLineBytes exceeds the length of a core's line in /proc/stat.
+const maxCoreLineBytes = 192
 
-// sampleUtilization returns the busy share of those cores since the previous call, or 0 if that is unknown. It is
+// coreMeter reads /proc/stat. It allocates nothing after its first sample, because a general parser made a sixth of a busy
+// node's garbage.
+type coreMeter struct {
+	file   *os.File
+	buffer []byte
+	// previous is the last sample.
+	previous coreTicks
+}
+
+// coreTicks is the time that some cores have spent, in all and without work.
+type coreTicks struct{ totalCount, idleCount uint64 }
+
+// sampleUtilization returns the busy share of the process's cores since the previous call, or 0 if that is unknown. It is
 // also 0 if the process may run on more than coreCount cores, as in a container with a quota on a shared host.
 func (m *coreMeter) sampleUtilization(coreCount int) float64 {
 	var allowed unix.CPUSet
-	fileSystem, err := procfs.NewDefaultFS()
-	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() > coreCount {
+	if unix.SchedGetaffinity(0, &allowed) != nil || allowed.Count() > coreCount {
 		return 0
 	}
-	statistics, err := fileSystem.Stat()
-	if err != nil {
-		return 0
-	}
-	previous := *m
-	*m = coreMeter{}
-	for index, core := range statistics.CPU {
-		if allowed.IsSet(int(index)) {
-			m.idleSeconds += core.Idle + core.Iowait
-			m.totalSeconds += core.Idle + core.Iowait + core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ + core.Steal
+	if m.file == nil {
+		var err error
+		if m.file, err = os.Open("/proc/stat"); err != nil {
+			return 0
 		}
 	}
-	if m.totalSeconds <= previous.totalSeconds {
+	// The first line is the sum of all cores.
+	lineCount := 1
+	for remainingCount := allowed.Count(); remainingCount > 0; lineCount++ {
+		if allowed.IsSet(lineCount - 1) {
+			remainingCount--
+		}
+	}
+	if len(m.buffer) != lineCount*maxCoreLineBytes {
+		m.buffer = make([]byte, lineCount*maxCoreLineBytes)
+	}
+	byteCount, _ := m.file.ReadAt(m.buffer, 0) // After an error the sample has no ticks.
+	previous, current := m.previous, parseCoreTicks(m.buffer[:byteCount], &allowed)
+	if m.previous = current; current.totalCount <= previous.totalCount {
 		return 0
 	}
-	return 1 - (m.idleSeconds-previous.idleSeconds)/(m.totalSeconds-previous.totalSeconds)
+	return 1 - (float64(current.idleCount)-float64(previous.idleCount))/float64(current.totalCount-previous.totalCount)
+}
+
+// parseCoreTicks sums the lines of cores in a prefix of /proc/stat.
+func parseCoreTicks(statistics []byte, cores *unix.CPUSet) (sum coreTicks) {
+	// The core's number is field 0. The fields after stealField repeat parts of the user time.
+	const idleField, ioWaitField, stealField = 4, 5, 8
+	for line := range bytes.Lines(statistics) {
+		fields, isCore := bytes.CutPrefix(line, []byte("cpu"))
+		if !isCore || bytes.HasPrefix(fields, []byte(" ")) {
+			continue
+		}
+		var values [stealField + 1]uint64
+		index := 0
+		for _, character := range fields {
+			if character == ' ' || character == '\n' {
+				index++
+			} else if index < len(values) {
+				values[index] = 10*values[index] + uint64(character-'0')
+			}
+		}
+		if cores.IsSet(int(values[0])) {
+			sum.idleCount += values[idleField] + values[ioWaitField]
+			for _, value := range values[1:] {
+				sum.totalCount += value
+			}
+		}
+	}
+	return sum
 }

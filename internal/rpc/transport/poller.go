@@ -265,6 +265,7 @@ func (s *Source) readInput(delay time.Duration) (hasMore bool) {
 // lendReader lets the Poller read the connection, until the connection needs its own goroutine again.
 func (p *Poller) lendReader(r *reader) error {
 	socket := r.conn.socket.direct
+	r.frames = nil // Polled reads use those of readScratch.
 	source := &Source{reader: r, returned: make(chan struct{}), isUrgent: IsPeerRole(r.conn.remote.Role)}
 	source.state = connectionState{r, r.conn, r.conn.socket, socket}
 	var idleTimeout <-chan time.Time

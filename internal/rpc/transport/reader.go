@@ -29,6 +29,9 @@ func (c *Conn) ReadFrames(handle func(frames []Frame)) error {
 	isPolled := c.poller != nil && c.remote.TrafficClass == wire.TrafficClass_TRAFFIC_CLASS_DEFAULT
 	err := r.extendIdleDeadline()
 	for err == nil {
+		if r.large == nil && cap(r.frames) > maxIdleBatchCapacity {
+			r.frames = nil
+		}
 		if r.largeFrameLength != 0 {
 			err = r.readLargeFrame()
 		} else if err = r.readBatch(); err == nil && r.isDrained && isPolled {
@@ -68,13 +71,14 @@ var readScratchPool = sync.Pool{New: func() any { return &readScratch{} }}
 
 // readBatchInto is readBatch for a socket that does not block. It reads into scratch in place of the small buffer.
 func (r *reader) readBatchInto(scratch *readScratch) error {
-	if len(r.data) > 0 || r.large != nil {
-		return r.readBatch()
+	usesScratchData := len(r.data) == 0 && r.large == nil
+	if usesScratchData {
+		r.data = scratch.data[:0]
 	}
-	r.data, r.frames = scratch.data[:0], scratch.frames
+	r.frames = scratch.frames
 	err := r.readBatch()
 	scratch.frames, r.frames = r.frames, nil
-	if r.large == nil {
+	if usesScratchData && r.large == nil {
 		r.data = append(r.small, r.data...)
 	}
 	return err
@@ -170,9 +174,6 @@ func (r *reader) releaseLargeBuffer() {
 	}
 	r.large.releaseToPool()
 	r.large = nil
-	if cap(r.frames) > maxIdleBatchCapacity {
-		r.frames = nil
-	}
 	if r.conn.inputBudget != nil {
 		r.conn.inputBudget.Release(largeBufferBytes)
 	}

@@ -47,19 +47,21 @@ func measureInitialSilence(connection net.Conn) (silence time.Duration) {
 
 // readOutputState returns zero for a closed socket. Its system call is direct, because an idle node makes it too.
 func (c *directConn) readOutputState() OutputState {
-	var info unix.TCPInfo
-	readInfo := func(descriptor uintptr) {
-		length := uint32(unix.SizeofTCPInfo)
-		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
-			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
-	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if c.descriptor != noDescriptor {
-		readInfo(uintptr(c.descriptor))
-	} else {
-		_ = c.originalRaw.Control(readInfo)
+		return readSocketOutput(uintptr(c.descriptor))
 	}
+	var state OutputState
+	_ = c.originalRaw.Control(func(descriptor uintptr) { state = readSocketOutput(descriptor) })
+	return state
+}
+
+func readSocketOutput(descriptor uintptr) OutputState {
+	var info unix.TCPInfo
+	length := uint32(unix.SizeofTCPInfo)
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
 	return OutputState{
 		SentBytes: info.Bytes_sent - info.Bytes_retrans, AcknowledgedBytes: info.Bytes_acked, UnsentBytes: uint64(info.Notsent_bytes),
 		QueueDelay:   time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond,
