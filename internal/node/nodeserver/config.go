@@ -118,7 +118,7 @@ func (c *Config) getStoreBytes() int64 { return (c.MemoryBytes - baseMemoryBytes
 func (c *Config) getMemoryBudget() tuning.MemoryBudget {
 	return tuning.MemoryBudget{
 		// The rest is for the collector's overshoot, and for the mapped pages of the executable, which take 32 MiB.
-		TotalBytes: c.MemoryBytes*7/8 - min(c.getSpareBytes()/4, 32<<20),
+		TotalBytes: c.MemoryBytes*7/8 - min(c.getSpareBytes()/3, 32<<20),
 		ArenaBytes: c.getStoreBytes(),
 		// A collection starts well below the heap's limit. On a machine that is short of CPU time, large values allocate
 		// 50 MiB during one.

@@ -24,10 +24,11 @@ type MemoryBudget struct {
 	GarbageBytes int64
 }
 
-// ConfigureHeap limits the Go heap to the whole budget. It must be called before the heap grows.
+// ConfigureHeap limits the Go heap to the budget less ArenaBytes, because the replay of the WAL fills the arena before any
+// monitor runs. It must be called before the heap grows.
 func ConfigureHeap(budget MemoryBudget) {
 	adviseHugePages((budget.TotalBytes - budget.ArenaBytes) * 6 / 7)
-	debug.SetMemoryLimit(budget.TotalBytes)
+	debug.SetMemoryLimit(budget.computeHeapLimit(budget.ArenaBytes))
 	debug.SetGCPercent(maxGarbagePercent)
 }
 
@@ -42,7 +43,7 @@ func (b MemoryBudget) computeHeapLimit(residentBytes int64) int64 {
 func NewMemoryMonitor(budget MemoryBudget, arena *offheap.Arena, getArenaLimit func() int64) (checkMemory func() (delay time.Duration)) {
 	var memory idleMemoryReleaser
 	garbage := garbageLimiter{limitBytes: budget.GarbageBytes, percent: maxGarbagePercent}
-	heapLimit := budget.TotalBytes
+	heapLimit := budget.computeHeapLimit(budget.ArenaBytes)
 	return func() time.Duration {
 		if memory.releaseIfIdle(); memory.idleCheckCount >= longIdleCheckCount {
 			arena.ReleaseMemory(0)
