@@ -40,7 +40,8 @@ func (b *readBudget) finishCycle(cycleDuration time.Duration) {
 			budget = min(budget, b.usedDuration) * 7 / 8
 		}
 	case b.hasUnreadClients:
-		budget += budget / 8
+		// After a pause the budget can be a small part of what a cycle has time for.
+		budget = min(2*budget, max(budget+budget/8, b.usedDuration*targetCycleDuration/max(cycleDuration, 1)))
 	default:
 		budget, longCycleCount = maxPhaseDuration, 0
 	}
