@@ -264,6 +264,14 @@ func (t *loopThread) awaitCycle(start time.Duration, hadWork bool) (isNeeded boo
 	interval := t.updatePace()
 	t.pacer.RecordCycle(now-start, isBehind)
 	delay := t.pollTime + interval - now
+	if isBehind && len(t.groups) == 1 {
+		delay = 0
+	}
+	if t.isGated = t.node.coreCount == 1 && t.pacer.IsPaced(); !t.isGated {
+		t.gate.Open()
+	} else if slot := t.gate.GetOwedSlot(now - start); slot > 0 && !t.canPauseBackground(isBehind, now-start) {
+		delay = max(delay, slot)
+	}
 	if delay <= 0 && t.waiter.Load() != waiterSleeping && (t.hasWork() || t.countActiveThreads() > 1 || interval != 0) {
 		// The loop is behind. Threads that find work continue, and do not pay for a wake-up.
 		if t.pollSources(waiterAbsent, 0); t.hasWork() {
@@ -282,6 +290,11 @@ func (t *loopThread) awaitCycle(start time.Duration, hadWork bool) (isNeeded boo
 		t.pollSources(waiterBlocked, 0)
 	}
 	return true
+}
+
+// canPauseBackground runs under the loop's mutex, after a cycle of cycleDuration.
+func (t *loopThread) canPauseBackground(isBehind bool, cycleDuration time.Duration) bool {
+	return (isBehind || cycleDuration > targetCycleDuration) && t.pacer.HasPauseCredit()
 }
 
 // updatePace runs under the loop's mutex, and returns the interval.
@@ -314,12 +327,18 @@ func (t *loopThread) pollSources(state waiterState, timeout time.Duration) {
 		t.waitDeadline = t.findDeadline()
 		timeout, hasDeadline = t.waitDeadline-t.node.getMonotonicTime(), t.waitDeadline != noDeadline
 	}
+	isGated := t.isGated
 	t.mutex.Unlock()
 	start, isActive := t.activity.BeginWait()
+	if isGated && state == waiterSleeping {
+		t.gate.OpenSlot(timeout)
+	} else if isGated && timeout > 0 || !hasDeadline {
+		t.gate.Open()
+	}
 	var pollTimeout time.Duration
 	switch {
 	case state == waiterSleeping:
-		tuning.SleepBriefly(timeout)
+		tuning.SleepBriefly(timeout - time.Since(start))
 	case timeout <= 0:
 	case isActive:
 		timeout = min(timeout, tuning.MaxKernelWait)
@@ -335,6 +354,9 @@ func (t *loopThread) pollSources(state waiterState, timeout time.Duration) {
 	if state != waiterAbsent {
 		t.takeSlot()
 		t.waiter.Store(waiterAbsent)
+	}
+	if t.isGated && t.waiter.Load() == waiterAbsent {
+		t.gate.Close()
 	}
 	if isActive && t.waiter.Load() == waiterAbsent {
 		t.poller.LeaveScheduler()

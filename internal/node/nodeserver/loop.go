@@ -66,6 +66,7 @@ type eventLoop struct {
 	// groups has an element for each slot, except for that of the additional thread of checkProgress.
 	groups                             []sourceQueue
 	pacedCycleCount, blockedCycleCount atomic.Uint64
+	gate                               *tuning.BackgroundGate
 	dispatcher
 
 	// These change under mutex. activeSlots has a bit for each thread in a cycle.
@@ -85,6 +86,8 @@ type eventLoop struct {
 	// mutex guards the fields below. A local cycle does not take it.
 	mutex sync.Mutex
 	pacer *tuning.Pacer
+	// isGated is true while gate is open only between cycles.
+	isGated bool
 	// deferred is the output that waits for the end of a paced cycle's execution, since deferTime.
 	deferred  peerOutput
 	deferTime time.Duration
@@ -100,6 +103,7 @@ func newEventLoop(n *node) (*eventLoop, error) {
 	poller, err := transport.NewPoller(threadCount)
 	return &eventLoop{
 		node: n, poller: poller, groups: make([]sourceQueue, threadCount), pacer: tuning.NewPacer(n.coreCount), submitReads: func() {},
+		gate: tuning.NewBackgroundGate(),
 	}, err
 }
 

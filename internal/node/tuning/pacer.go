@@ -139,6 +139,12 @@ func (p *Pacer) IsWindowOver(now time.Time) bool {
 	return now.UnixNano()/int64(paceWindow) != p.window.index
 }
 
+// IsPaced reports whether the loop is paced outside of trials.
+func (p *Pacer) IsPaced() bool { return p.isPaced }
+
+// HasPauseCredit reports whether background work may be paused while the loop is behind.
+func (p *Pacer) HasPauseCredit() bool { return p.pauseCredit > 0 }
+
 // GetBusyCoreCount returns the number of whole cores that the process has recently used.
 func (p *Pacer) GetBusyCoreCount() int { return int(p.processUtilization * float64(p.coreCount)) }
 

@@ -25,6 +25,9 @@ var ErrStale = errors.New("the files of a read have changed")
 // ErrDiskFull means that a call may succeed when it is repeated.
 var ErrDiskFull = errors.New("the disk is full")
 
+// RowsPerStep is the number of rows between two calls of Options.AwaitCore. Typical rows take about 50 µs together.
+const RowsPerStep = 16
+
 // Engine holds the rows and the progress record of each partition. Its methods are safe for concurrent use, and may
 // block unless they say otherwise.
 type Engine interface {
@@ -166,7 +169,10 @@ type Options struct {
 	OnFailure func(error)
 	// GetBackgroundCores returns the number of cores that flushes and merges may use together, or 0 for no limit.
 	GetBackgroundCores func() float64
-	Logger             *slog.Logger
+	// AwaitCore, unless it is nil, follows every RowsPerStep rows of a flush or merge that is not urgent. It blocks briefly
+	// while requests need the core.
+	AwaitCore func()
+	Logger    *slog.Logger
 	// IsReadOnly opens files that will only be read. Nothing runs in the background, and only the salvage of damage
 	// changes a file. Close is then allowed after a failure.
 	IsReadOnly bool

@@ -197,7 +197,10 @@ func (s *mergeScheduler) writeMerge(job *mergeJob, writer *extentWriter) error {
 	err := writer.beginOutput(outputPlan{
 		expectedBytes: job.outputBytes, isBase: job.lowSequence == baseSequence, hasItemFilter: job.hasItemFilter,
 	})
-	for err == nil {
+	for rowCount := 1; err == nil; rowCount++ {
+		if awaitCore := s.engine.common.AwaitCore; awaitCore != nil && rowCount%engine.RowsPerStep == 0 && s.engine.behindCount.Load() == 0 {
+			awaitCore()
+		}
 		var row *partition.Mutation
 		if row, err = merger.ExecuteRow(); row == nil {
 			break

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
@@ -146,7 +148,7 @@ func (db *DB) commitJobs(jobs []*commitJob) error {
 			job.pin.pinRows(db.engine, job.change.Partition)
 		} else if pending := job.layer.Load(); pending != nil {
 			change := job.change
-			change.Deleted, change.Rows, change.Extent = pending.deleted, pending.iterateRows, pending.extent
+			change.Deleted, change.Rows, change.Extent = pending.deleted, db.iterateInSteps(pending), pending.extent
 			if pending.source != nil {
 				change.Clone = &engine.Clone{Source: pending.source.rows, Ranges: pending.cloned}
 			}
@@ -163,6 +165,28 @@ func (db *DB) commitJobs(jobs []*commitJob) error {
 		job.releaseLayer()
 	}
 	return nil
+}
+
+// iterateInSteps yields the rows of pending, and leaves the core to requests between them while no commit is urgent.
+func (db *DB) iterateInSteps(pending *layer) iter.Seq[partition.Mutation] {
+	return func(yield func(partition.Mutation) bool) {
+		for index := range pending.sortRows() {
+			if db.options.AwaitCore != nil && (index+1)%engine.RowsPerStep == 0 && !db.hasUrgentCommit() {
+				db.options.AwaitCore()
+			}
+			if !yield(pending.getRow(index)) {
+				return
+			}
+		}
+	}
+}
+
+func (db *DB) hasUrgentCommit() bool {
+	db.mutex.Lock()
+	defer db.mutex.Unlock()
+	return db.chunkBytes.Load() > 0 || slices.ContainsFunc(db.shards, func(s *Shard) bool {
+		return s.uncommittedBytes.Load() > db.shardBudget.Load()*urgentPercent/100
+	})
 }
 
 func (j *commitJob) releaseLayer() {

@@ -57,14 +57,6 @@ func (l *layer) getRow(index int) partition.Mutation {
 	return l.rows[index]
 }
 
-func (l *layer) iterateRows(yield func(partition.Mutation) bool) {
-	for index := range l.sortRows() {
-		if !yield(l.getRow(index)) {
-			return
-		}
-	}
-}
-
 // findRows returns the indexes of keyRange. A nil End means the single key Start.
 func (l *layer) findRows(keyRange keys.Range) (start, end int) {
 	rowCount := l.sortRows()

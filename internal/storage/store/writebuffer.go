@@ -18,6 +18,8 @@ const (
 	// the whole budget and minOverloadBytes.
 	congestedPercent = 45
 	minOverloadBytes = 4 << 20
+	// Commits no longer wait for Options.AwaitCore while those layers exceed urgentPercent.
+	urgentPercent = 15
 	// Copies pause while the uncommitted chunks of all shards exceed chunkBacklogPercent of the store's memory.
 	chunkBacklogPercent = 5
 	// Small memtables are frozen in groups of groupBytes, so that they share pages and system calls.
