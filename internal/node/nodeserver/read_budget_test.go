@@ -51,3 +51,15 @@ func TestExhaustedBudgetReadsOnlyOverdueClientsUnlessFlowsCompete(t *testing.T) 
 		testutil.RequireValue(t, "hasUnreadClients", thread.budget.hasUnreadClients, !test.isRead)
 	}
 }
+
+func TestReadBudgetRecoversWithinFewCycles(t *testing.T) {
+	var budget readBudget
+	for range toleratedCycleCount + 1 {
+		budget.finishCycle(time.Second) // These cycles have read no client, so the budget falls to its minimum.
+	}
+	for range 5 {
+		runBudgetedCycle(&budget, 1000)
+	}
+	_, duration := runBudgetedCycle(&budget, 1000)
+	requireBetween(t, "the duration of the sixth cycle", duration, targetCycleDuration*3/4, targetCycleDuration*5/4)
+}
