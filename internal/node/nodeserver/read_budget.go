@@ -41,7 +41,8 @@ func (b *readBudget) finishCycle(cycleDuration time.Duration) {
 		}
 	case b.hasUnreadClients:
 		// After a pause the budget can be a small part of what a cycle has time for.
-		budget = min(2*budget, max(budget+budget/8, b.usedDuration*targetCycleDuration/max(cycleDuration, 1)))
+		fitting := time.Duration(float64(b.usedDuration) / float64(max(cycleDuration, 1)) * float64(targetCycleDuration))
+		budget = min(2*budget, max(budget+budget/8, fitting))
 	default:
 		budget, longCycleCount = maxPhaseDuration, 0
 	}
