@@ -72,6 +72,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One event loop for a lone client and a full load](event-loop.md)
 - [The event loop on many cores](loop-on-many-cores.md)
 - [The request path on one core, and what is missing to 20,000 ops/s](one-core-request-path.md)
+- [Where the time goes on one core, and why the slowest requests are slow](where-the-time-goes-one-core.md)
 - [Batch cycles on a busy node](batch-loop.md)
 - [How a node schedules requests](request-dispatch.md)
 - [The client's cost per operation](client-fast-path.md)
