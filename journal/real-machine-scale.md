@@ -1,6 +1,6 @@
 # Scale on real machines
 
-docs/scale.md has the results. This is how they were reached: 50 one-core machines, then 30 with three cores, 600 with
+[Runs on 600 and 1,000 machines](scale-runs.md) has the results. This is how they were reached: 50 one-core machines, then 30 with three cores, 600 with
 three, 1,000 with one, and 50 with three. The last sections put many nodes on each machine. Every figure is one run.
 
 ## Packets, not Keelson's CPU, limit a small machine
@@ -128,7 +128,7 @@ time out. Some errors were timeouts of a name lookup in a local file, which poin
 The script restarted a batch every 5 s without waiting. Under load some nodes took longer to return, so batches overlapped,
 broke quorums and failed 46 calls. A second run waited for each batch: the manager's log shows at most 41 nodes down. Its
 machines had to be returned before the collector finished its check, so its calls' results are lost. The run on one machine
-in docs/scale.md uses `keelson node upgrade` itself.
+uses `keelson node upgrade` itself.
 
 ## Method
 

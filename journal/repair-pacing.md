@@ -57,7 +57,7 @@ The bounds fit neither extreme, and both were found after the code was final.
 - On 15 machines with a 2 ms round trip, the rate fell to about 60 a second and stayed there, although calls had a p99 of 35 ms against
   20 to 33 before. The likely cause is that an eighth of the reconfigurations exceed the threshold even without a repair. The [last section](#tables-and-tiny-partitions) has a partial fix.
 - With 1,000 nodes and 5 million workflows on 20 cores, the lowest rate of 125 a second is more than the nodes can do, and the old
-  collapse returns (docs/scale.md). A lower bound that keeps falling would need the better threshold first.
+  collapse returns. A lower bound that keeps falling would need the better threshold first.
 
 ## Not kept
 

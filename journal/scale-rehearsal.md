@@ -24,7 +24,22 @@ released that phase's barrier. The split and the repair ran on the same data aft
 
 ## Results
 
-docs/scale.md has the table. Nodes have 2 cores and share them with a generator; three managers and the collector have 4 cores each. The 50 are in 10 racks,
+Each machine has one node with 100 primaries, 5,000 workflows and 2.1 GB, and generates 1,400 ops/s. Each figure is one run.
+A call is *affected* if its primary fails while it is in flight, or up to a second before it starts.
+
+| | 50 machines, `1d6ab6a` | 200 machines, `160b92e` | Target |
+|---|---|---|---|
+| ops/s; p99; failed calls | 70,700 for 1 minute; 44 ms; 0 | 283,000 for 5 minutes; 86 ms; **56** | 1.4 million on 1,000 machines, not yet run |
+| A node's rate at a p99 of 80 ms; of 20 ms | 100% | **about 78%; 52%** | 80% |
+| Rack loss: every partition has a primary after | 0.51 s | 0.45 s | 1 s |
+| The same with the manager leader | 0.55 s | 0.70 s | 1 s |
+| Affected calls that succeed within 2 s; with the leader | all; all | all; **99.84%** | 99.9% |
+| Repair of a rack and a further node | 69 s | 62 s; extrapolated to 4 TB a node, 30 hours | |
+| Its failed calls; p99, times the usual | 0; **2.7** | **82; 2.1** | 0; 2 |
+| Rolling upgrade; failed calls | 102 s; 0 | 106 s; **404** | 0 failed |
+| 60/40 split: ledger of 30,000 workflows started on both sides | exact | exact | exact |
+
+Nodes have 2 cores and share them with a generator; three managers and the collector have 4 cores each. The 50 are in 10 racks,
 and the 200 in 25. Settings are the defaults, so the data is only as large as `--memory`. A shipment is preloaded in one write. Only the table with 3 replicas has data
 and load. The upgrade installs the same commit under another version name. SIGSTOP leaves a rack's kernels and generators running.
 

@@ -152,3 +152,70 @@ Each step lasts 4 s. Both clusters saturate at about 28 ops/s a node; beyond tha
 Its manager leader uses 0.2 to 0.4 cores. The small cluster has a single core, so this comparison is coarse.
 
 `keelson node upgrade` restarted 600 nodes on one machine under 12,000 ops/s in 51 s, and none of 1.45 million calls failed.
+
+## Before release 0.4.0: 15 machines with data beyond memory
+
+`tracking-large` at commit `af7b7e0`, with 258 clients and 4.1 GB a node, ten times its memory, in runs of 20 s. The goal of 4,000 ops/s at a p99 of
+20 ms is missed. [An echo program](packets.md) with the same messages has 34 ms at that rate.
+
+| ops/s a machine | p99, ms | 0.2.0 with less data | Packets an operation | Rack loss: affected calls within 2 s |
+|---|---|---|---|---|
+| 1,200 | 19.6 | | 4.3 | |
+| 1,500 | **23, 26, 29** | 83, 91, 110 | 4.0 | |
+| 4,000 | **86, 108, 162** | | 3.1 | 99.98%, 99.94%, **94.1%** |
+
+`repair` on 15 such machines removes a rack under 5,000 to 7,500 ops/s. [The journal](repair-roofline.md) has each run. Their tunnels
+use so much CPU time that any transfer above about 30 MB/s doubles the p99.
+
+| GB a node; runs | 8.4; 2 | 1.3; 3 | 0.2.0: 1.3; 3 | Goal |
+|---|---|---|---|---|
+| Failed calls | 0 | 0 | 0 to 191 | 0 |
+| Higher p99, times the usual | 1.6 to 1.7 | 1.4 to **2.1** | 17 to 131 | 2 |
+| Bytes written for a byte kept | 1.1 | at most 1.2 | 7.1 to 7.5 | 1.3 |
+| MB/s a node | **10 to 15** | **8 to 10** | 6 | 140, which is 70% of the network |
+
+With 100,000 nearly empty partitions, the repair takes 50 to 53 s, at 2.3 to 3.8 times the usual p99. One partition of 20 GB is rebuilt under 3,000 writes/s
+in 218 to 410 s, on links of 50 to 160 MB/s.
+
+## Before release 0.4.0: start and idle cost
+
+600 nodes on one machine. The last three rows are of release 0.1.0, with 2 million workflows.
+
+| Scenario | Result | Target |
+|---|---|---|
+| 10,000 clients start at once on 12 cores, with 3,000 ops/s | No call fails, and the slowest takes 94 ms | |
+| 40,000 new partitions have primaries after | 4.7 s | 10 s |
+| An idle node with 300 replicas, median (maximum) | 0.36% (0.46%) of a core; 43 (52) MiB | 1%; 64 MiB |
+| After SIGKILL of every process, every partition has a primary after | 10.1 s | 30 s |
+
+Creation, idle cost and cold start come from the `test/scale` of commit e5c68b1, on 28 cores, with 110,357 recorded operations. While 10,000 clients started, the manager leader used 0.22 cores, against 0.15 later.
+
+## Before release 0.4.0: a node with 8 TB
+
+The 8 TB column is arithmetic from the measured one, on 3 shared cores of an AMD EPYC with a virtual disk.
+
+| | Measured | At 8 TB |
+|---|---|---|
+| Memory, 20 items of 200 B in each key | 42 MB for 6.6 GB | 51 GB |
+| Memory, one such item in each key | 16 MB for 1.0 GB | 126 GB |
+| Open files, at most a quarter of the descriptor limit | 6,656 | about 12,000 |
+| Start: reading the indexes | 36 to 49 ms for 40 MB; 13 to 14 s for 375,000 indexes | 50 to 60 s |
+| Start: WAL replay, to the first read | 1.4 to 1.5 s for 313 MiB | 2.5 s for the 512 MiB between checkpoints |
+| Manifest | 46 MB for 375,000 indexes | 30 MB |
+
+## Before release 0.4.0: the leader against 1,000 fake nodes
+
+`BenchmarkScale` on a busy machine. A failover cost 21 to 51 µs for each lost primary.
+
+| Partitions | Lost primaries | Failover, mean of 5 |
+|---|---|---|
+| 25,000 | 1,009 | 35 ms |
+| 100,000 | 1,038 | 22 ms |
+| 1,000,000 | 1,043 | 39 ms |
+| 100,000 | 4,061 | 155 ms |
+| 1,000,000 | 4,374 | 157 ms |
+| 1,000,000 | 16,665 | 643 ms |
+| 1,000,000 | 40,674 | 2,087 ms |
+
+At a million partitions, the start of a checkpoint pauses a member for about 0.14 s. A snapshot for a member that has lost
+its log pauses the leader for about 0.7 s.

@@ -36,7 +36,7 @@ The large run, on **500 machines in place of 1,000**. CPU shares are the means o
 | A call at 1.4 million ops/s | Read 18.4 ms, write 20.5; slowest 1% over 627 | 13.6 ms: two exchanges of the echo program at that rate, whose p50 is 6.8. A write adds a sync of 1.3 | Machines by delay: 32; 67; 472 ms | 6; 33; 3; 14; 36% | Slower machines: the last tenth lost 42% to their hosts, and served 42% fewer requests |
 | Preload of 1 GB a node | 117 s | 7 s: the WAL and the flush write 2 GB at 300 MB/s | 41; 58; 117 s | 18; 29; 8; 15; 22% | Slower machines: 47% stolen, and 65% on the last. A generator's share does not move |
 | A rack's loss: 4,090 primaries | 90% after 0.83 s; **the last was not observed** | 0.4 s: the verdict at 0.35, three exchanges and two commits | 0.55; 0.83 s; unknown | 6; 31; 3; 15; 38% | Probably waiting for others: with the rack down, a quorum needs both other voters, and 40 machines lost over 50% |
-| Upgrade | 220 s | 21 s: 21 batches at the 1 s that one takes on an idle machine | 95; 159; 220 s | Lost | Waiting for others: a batch waits for its slowest node, and the last six batches had 1 to 9 nodes, since those shared partitions |
+| Upgrade | 220 s | 21 s: 21 batches at the 1 s that one takes on an idle machine | 95; 159; 220 s | Lost | Waiting for others: a batch waits for its slowest node, and the last seven batches had 1 to 9 nodes, since those shared partitions |
 
 A typical call waits for cores and for the network, not for Keelson's computing. In 40% of the time a runnable thread had no core, although over a third of the CPU time was idle: the load comes in bursts, and the
 host withholds cores in bursts. Of a call's mean in the node, 15.6 ms, its own CPU time is 0.14.
@@ -56,11 +56,12 @@ Keelson's ramp failed 0.12%, 0.04% and 0.09% at 0.7, 1.05 and 1.4 million ops/s,
 
 ## What the large run found
 
-- Nodes shed 5 to 25% of their requests for 20 to 60 s before their weight fell, and most verdicts named the disk instead of the CPU.
+- Shedding is no evidence for a weight: one node shed a tenth of its requests for 20 s at weight 1, and another lost its weight only a minute after it had shed 7,900. Most verdicts named the disk instead of the CPU.
 - A node of weight 0 kept up to 68 of its 202 primaries, and went on shedding. Some others rose to 290 primaries and began to shed.
 - 31,381 primaries moved in 5 minutes. At a tenth of the samples, 62 or more partitions were between two primaries. 19 verdicts declared a running node dead.
 - The manager leader's disk stalled once, and it transferred the leadership. The longest gap between two status answers was 0.72 s.
 - After the rack's loss, 127 to 474 partitions lacked a primary at every sample until its return, 8 s later. The samples do not tell failovers from planned moves. 94.3% of the 59,954 affected calls succeeded within 2 s, and 1,727 failed.
+- An upgrade fills its batches in the order of the racks. Taking first the cells with the most pending nodes should remove its tail of 44 s; that was not tried.
 
 [Load balancing](load-balancing.md) has what was changed since. The large run could not be repeated.
 
@@ -69,7 +70,7 @@ Keelson's ramp failed 0.12%, 0.04% and 0.09% at 0.7, 1.05 and 1.4 million ops/s,
 - **The leader was not lost.** A machine without a generator waited for the next barrier for `--phase-timeout`, which was shorter than `steady`, so it missed its fault. The wait is now longer, and the phase fails unless the leader has changed.
 - **The reports of the upgrade and the split are lost,** with the ledger's check. The machines' time ran out, and the last command that was to fetch them timed out before it printed anything. The manager's log shows that all 496 nodes restarted,
   and that the 196 nodes of the minority were back within 1.7 s of the first. Fetch each phase's report as it ends.
-- The repair and the overload were not reached. The estimate of 17 minutes for all phases came from hosts that stole a third as much: reading back took 2 minutes instead of 11 s.
+- The repair and the overload were not reached. The estimate of 17 minutes for all phases came from hosts that stole a third as much: reading back and checking took 2 minutes instead of 11 s.
 - Machines of 4 cores were meant to give the same room as twice as many of 2. Their hosts stole three times as much, possibly because the cluster's own machines filled them.
 
 ## The small run
