@@ -26,3 +26,8 @@ A full run beside other work failed two more tests. Both were faults of the prod
 |---|---|
 | `TestClientStartStormOnSlowDisks` | It needed 28 to 32 of its 30 s, also on five reserved cores, because [a follower's window held only one batch](overload.md#slow-disks) |
 | `TestClusterRecoversFromCopiesOfQuorum` | `cluster recover` refused at once to abandon a survivor that had been started a second earlier. It now waits 10 s for it |
+
+## The storm on ordinary disks
+
+`TestClientStartStorm` once needed 32 of its 30 s, beside 15 other clusters on a machine with a load average of 230. Its nodes reported syncs of 240 ms and queue delays of 500 ms.
+At the same load without those clusters, it took 4.4 to 4.7 s in three runs, and 3.9 to 4.8 s on the code from before the latest changes to the client and the followers. It now runs alone, like the storm on slow disks, with the same assertions.

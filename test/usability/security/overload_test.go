@@ -19,9 +19,9 @@ import (
 
 var stormClientCount = flag.Int("storm-clients", 2000, "number of clients in the start storm tests")
 
-// TestClientStartStorm is not parallel, because it saturates the machine.
+// TestClientStartStorm runs alone, because it saturates the machine.
 func TestClientStartStorm(t *testing.T) {
-	runStartStorm(t, harness.Start(t, harness.Options{Shape: smallShape}))
+	runStartStorm(t, harness.Start(t, harness.Options{Shape: smallShape, Exclusive: true}))
 }
 
 // TestClientStartStormOnSlowDisks adds 200 ms to each sync of every node. The saturated test process serves the disks,
