@@ -24,6 +24,7 @@ const (
 	minRetransmissionShare, retransmissionFactor = 0.01, 4
 	minBusyShare, busyFactor                     = 0.5, 1.5
 	minQueueDelay, queueFactor                   = 500 * time.Microsecond, 3
+	minPausedDelay, pausedFactor                 = 4 * time.Millisecond, 10
 	saturatedShare                               = 0.9
 	// A reduced weight rises only while the signals are below these factors times those of half of the peers, or below half
 	// of their minimums.
@@ -47,11 +48,13 @@ const (
 	// stepInterval is the further time as an outlier before the next reduction. Two rises are twice as far apart.
 	stepInterval = 4 * time.Second
 	// RecoveryDelay is the calm time before a weight rises. It quadruples, up to maxRelapseCount times, if the weight falls
-	// again within relapseMemory of a rise. A lack of CPU time counts only within cpuRelapseMemory, when the rise has caused
-	// it: stolen time moves between machines, and would leave ever fewer of them with all primaries.
-	RecoveryDelay                   = 30 * time.Second
-	maxRelapseCount                 = 3
-	relapseMemory, cpuRelapseMemory = 20 * time.Minute, 30 * time.Second
+	// again within relapseMemory of a rise. Stolen time moves between machines, and would leave ever fewer of them with all
+	// primaries. So a node that needs slowdownFactor times as long for its work as at the rise relapses only within
+	// slowdownMemory, in which a CPU quota that the rise has exceeded looks the same.
+	RecoveryDelay                 = 30 * time.Second
+	maxRelapseCount               = 3
+	relapseMemory, slowdownMemory = 20 * time.Minute, 30 * time.Second
+	slowdownFactor                = 1.25
 
 	// SharedLossDelay is the time after a loss of packets on most peers in which a node's loss is no evidence. After an
 	// overload of the links, one node's average is the last to decay, and moving its primaries would congest them again.
@@ -94,6 +97,8 @@ type Weight struct {
 	overloadDuration time.Duration
 	// riseTime is that of the latest rise since the weight last fell, or 0.
 	riseTime time.Duration
+	// riseBusyShare and riseCost are the node's signals at riseTime.
+	riseBusyShare, riseCost float64
 	// sharedLossEnd is SharedLossDelay after most peers have last lost packets.
 	sharedLossEnd time.Duration
 	// stallMemoryEnd is stallMemory after the node has last been in a severe stall.
@@ -123,7 +128,7 @@ func (w Weight) HasEndedStall(now time.Duration) bool {
 // NeedsPeers reports whether the result of Update can depend on its peers.
 func NeedsPeers(own Signals) bool {
 	return own.getSyncDuration() >= minSyncDuration/2 || own.RetransmissionShare >= minRetransmissionShare/2 ||
-		own.BusyShare >= minBusyShare/2
+		own.BusyShare >= minBusyShare/2 || own.QueueDelay >= minPausedDelay/2
 }
 
 // Update returns the weight at now, which is elapsed after the previous call. peers has the other voters of the node's
@@ -151,22 +156,23 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 	w.calmDuration = extendDuration(w.calmDuration, elapsed,
 		w.reduction > 0 && w.evidence == 0 && !wouldRelapse && isCalm(own, peers))
 	w.HasSurplus = w.HasSurplus && (w.evidence > 0 || w.reduction > 0)
-	w.overloadDuration = extendDuration(w.overloadDuration, elapsed, w.IsZero() && w.Reason == CPU && w.evidence > 0)
+	w.overloadDuration = extendDuration(w.overloadDuration, elapsed,
+		w.IsZero() && w.Reason == CPU && w.evidence > 0 && own.BusyShare >= minBusyShare)
 	switch {
 	case w.overloadDuration >= ReplicaDelay:
 		w.overloadDuration = 0
-		w.lowerLevel(levelCount-min(w.reduction+1, maxReduction), CPU, now)
+		w.lowerLevel(levelCount-min(w.reduction+1, maxReduction), CPU, now, own)
 	case w.evidence == VerdictDelay && reason == CPU:
 		w.applyCPUVerdict(now, own, peers)
 	case w.evidence == VerdictDelay || isSevere && !slices.ContainsFunc(peers, func(p Signals) bool { return p.HasEndedStall }):
-		w.lowerLevel(0, reason, now)
+		w.lowerLevel(0, reason, now, own)
 	case w.calmDuration < RecoveryDelay<<(2*w.relapseCount):
 	case w.reduction <= levelCount:
 		w.calmDuration -= 2 * stepInterval
-		w.raiseLevel(now)
+		w.raiseLevel(now, own)
 	case w.calmDuration >= ReplicaDelay:
 		w.calmDuration = 0
-		w.raiseLevel(now)
+		w.raiseLevel(now, own)
 	}
 	return w
 }
@@ -179,17 +185,17 @@ func (w *Weight) applyCPUVerdict(now time.Duration, own Signals, peers []Signals
 	})
 	switch level := max(levelCount-w.reduction, 0) / 2; {
 	case !w.HasSurplus && own.QueueDelay >= severeQueueDelay:
-		w.lowerLevel(0, CPU, now)
+		w.lowerLevel(0, CPU, now, own)
 	case !w.HasSurplus:
-		w.lowerLevel(level, CPU, now)
+		w.lowerLevel(level, CPU, now, own)
 	case hadSurplus:
 		// Moving hot partitions apart has not sufficed. At 0 the last one would leave too, and overload the next node.
-		w.lowerLevel(max(level, 1), CPU, now)
+		w.lowerLevel(max(level, 1), CPU, now, own)
 	}
 }
 
-func (w *Weight) raiseLevel(now time.Duration) {
-	w.riseTime = now
+func (w *Weight) raiseLevel(now time.Duration, own Signals) {
+	w.riseTime, w.riseBusyShare, w.riseCost = now, own.BusyShare, own.Cost
 	if w.reduction--; w.reduction == 0 {
 		w.Reason = None
 	}
@@ -203,13 +209,13 @@ func extendDuration(duration, elapsed time.Duration, continues bool) time.Durati
 }
 
 // lowerLevel never raises the weight. level is in units of 1/levelCount, and negative for a reduced share of replicas.
-func (w *Weight) lowerLevel(level int, reason Reason, now time.Duration) {
+func (w *Weight) lowerLevel(level int, reason Reason, now time.Duration, own Signals) {
 	if levelCount-level <= w.reduction {
 		return
 	}
 	memory := relapseMemory
-	if reason == CPU {
-		memory = cpuRelapseMemory
+	if reason == CPU && own.BusyShare*w.riseCost > slowdownFactor*w.riseBusyShare*max(own.Cost, w.riseCost) {
+		memory = slowdownMemory
 	}
 	if w.riseTime != 0 && now < w.riseTime+memory {
 		w.relapseCount = min(w.relapseCount+1, maxRelapseCount)
@@ -225,7 +231,7 @@ func findOutlierReason(own Signals, peers []Signals, hasSharedLoss bool) Reason 
 		return Disk
 	case !hasSharedLoss && exceedsRetransmissions(own, peers, minRetransmissionShare, retransmissionFactor):
 		return Network
-	case lacksCPUTime(own, peers):
+	case lacksCPUTime(own, peers) || exceedsPauses(own, peers, minPausedDelay):
 		return CPU
 	default:
 		return None
@@ -234,7 +240,7 @@ func findOutlierReason(own Signals, peers []Signals, hasSharedLoss bool) Reason 
 
 func isCalm(own Signals, peers []Signals) bool {
 	return !exceedsSyncs(own, peers, minSyncDuration/2, calmFactor) &&
-		!exceedsRetransmissions(own, peers, minRetransmissionShare/2, calmFactor) &&
+		!exceedsRetransmissions(own, peers, minRetransmissionShare/2, calmFactor) && !exceedsPauses(own, peers, minPausedDelay/2) &&
 		(own.BusyShare < minBusyShare/2 || !exceedsMost(peers, func(p Signals) (bool, bool) {
 			return p.HasLoad, own.BusyShare > calmBusyFactor*p.BusyShare || own.QueueDelay > max(minQueueDelay, calmFactor*p.QueueDelay)
 		}))
@@ -257,6 +263,14 @@ func lacksCPUTime(own Signals, peers []Signals) bool {
 		// The busy share ends at 1, so only the queues tell a saturated node from a busy one.
 		return p.HasLoad, own.BusyShare >= busyFactor*p.BusyShare ||
 			own.BusyShare >= saturatedShare && p.BusyShare < saturatedShare && own.QueueDelay >= queueFactor*p.QueueDelay
+	})
+}
+
+// exceedsPauses finds a node whose host takes its processors away for tens of milliseconds at a time. Its requests wait, but
+// its busy share stays low, because that omits the stolen time in which it is idle.
+func exceedsPauses(own Signals, peers []Signals, minimum time.Duration) bool {
+	return own.QueueDelay >= minimum && exceedsMost(peers, func(p Signals) (bool, bool) {
+		return p.HasLoad, own.QueueDelay >= pausedFactor*p.QueueDelay && own.BusyShare >= busyFactor*p.BusyShare
 	})
 }
 

@@ -34,6 +34,9 @@ func (w *trackedWeight) runFor(duration time.Duration, own Signals, peers ...Sig
 func TestVerdicts(t *testing.T) {
 	saturated := Signals{HasLoad: true, BusyShare: 1, QueueDelay: 50 * time.Millisecond, Cost: 0.1}
 	hot := Signals{HasLoad: true, BusyShare: 1, QueueDelay: 50 * time.Millisecond, Cost: 0.5}
+	// These two are from real machines, of which the first was shedding requests.
+	paused := Signals{HasLoad: true, BusyShare: 0.43, QueueDelay: 6 * time.Millisecond, Cost: 0.1}
+	idle := Signals{HasLoad: true, BusyShare: 0.12, QueueDelay: 100 * time.Microsecond, Cost: 0.1}
 	slowDisk := Signals{SyncDuration: 30 * time.Millisecond}
 	for name, test := range map[string]struct {
 		own    Signals
@@ -48,6 +51,8 @@ func TestVerdicts(t *testing.T) {
 		"saturated":                   {saturated, []Signals{healthy}, CPU, []float64{0, 0, 0}},
 		"saturated beside busy peers": {saturated, []Signals{busy}, CPU, []float64{0, 0, 0}},
 		"hot partitions":              {hot, []Signals{healthy}, CPU, []float64{1, 0.5, 0.25}},
+		"paused by its host":          {paused, []Signals{idle}, CPU, []float64{0.5, 0.25, 0}},
+		"all paused":                  {paused, []Signals{paused}, None, []float64{1, 1, 1}},
 		"all disks slow":              {slowDisk, []Signals{slowDisk}, None, []float64{1, 1, 1}},
 		"all links lossy":             {lossy, []Signals{lossy}, None, []float64{1, 1, 1}},
 		"all saturated":               {saturated, []Signals{{HasLoad: true, BusyShare: 0.95}}, None, []float64{1, 1, 1}},
@@ -124,5 +129,16 @@ func TestRecurringStolenTimeIsNoRelapse(t *testing.T) {
 		testutil.RequireValue(t, "the weight with stolen time", w.GetValue(), 0)
 		w.runFor(2*time.Minute, healthy, healthy)
 		testutil.RequireValue(t, "the weight 2 minutes later", w.GetValue(), 1)
+	}
+}
+
+func TestLoadThatReturnsIsRelapse(t *testing.T) {
+	loaded := busy
+	loaded.Cost = 2 * healthy.Cost
+	var w trackedWeight
+	for _, expected := range []float64{1, 0.5} {
+		w.runFor(VerdictDelay+stepInterval, loaded, healthy)
+		w.runFor(90*time.Second, healthy, healthy)
+		testutil.RequireValue(t, "the weight 90 s later", w.GetValue(), expected)
 	}
 }
