@@ -231,7 +231,8 @@ func findOutlierReason(own Signals, peers []Signals, hasSharedLoss bool) Reason 
 		return Disk
 	case !hasSharedLoss && exceedsRetransmissions(own, peers, minRetransmissionShare, retransmissionFactor):
 		return Network
-	case lacksCPUTime(own, peers) || exceedsPauses(own, peers, minPausedDelay):
+	// One long pause raises the queue delay for longer than VerdictDelay, but not the busy share.
+	case lacksCPUTime(own, peers) || own.BusyShare >= minBusyShare/2 && exceedsPauses(own, peers, minPausedDelay):
 		return CPU
 	default:
 		return None

@@ -52,6 +52,7 @@ func TestVerdicts(t *testing.T) {
 		"saturated beside busy peers": {saturated, []Signals{busy}, CPU, []float64{0, 0, 0}},
 		"hot partitions":              {hot, []Signals{healthy}, CPU, []float64{1, 0.5, 0.25}},
 		"paused by its host":          {paused, []Signals{idle}, CPU, []float64{0.5, 0.25, 0}},
+		"paused once":                 {Signals{HasLoad: true, BusyShare: 0.2, QueueDelay: paused.QueueDelay}, []Signals{idle}, None, []float64{1, 1, 1}},
 		"all paused":                  {paused, []Signals{paused}, None, []float64{1, 1, 1}},
 		"all disks slow":              {slowDisk, []Signals{slowDisk}, None, []float64{1, 1, 1}},
 		"all links lossy":             {lossy, []Signals{lossy}, None, []float64{1, 1, 1}},
