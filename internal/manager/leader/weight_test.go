@@ -113,3 +113,28 @@ func TestFailoverAndDrainFollowWeights(t *testing.T) {
 		testutil.RequireValue(t, "the primaries at half the weight", busy.PrimaryCount, 30)
 	}
 }
+
+func TestPrimariesLeaveTwoSlowVotersWhileThirdHasRoom(t *testing.T) {
+	const partitionCount = 240
+	for nodeCount, expected := range map[int]int{8: 0, 3: partitionCount / 2} {
+		c := startCluster(t, nodeCount, nodeCount, partitionCount, view.Options{})
+		slowNodes := c.listVoters(0)[:2]
+		for _, n := range slowNodes {
+			c.leader.nodes.GetNode(n.getID()).PrimaryWeight = makeZeroWeight()
+		}
+		c.runFor(5 * time.Second)
+		total, slowCount := c.getStatus().ReconfigurationsTotal, 0
+		c.runFor(15 * time.Second)
+		for _, n := range slowNodes {
+			slowCount += c.leader.nodes.GetNode(n.getID()).PrimaryCount
+		}
+		testutil.RequireValue(t, fmt.Sprintf("the primaries of 2 slow nodes among %d", nodeCount), slowCount, expected)
+		testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, total)
+	}
+}
+
+// makeZeroWeight returns a weight that stays 0 for weight.RecoveryDelay.
+func makeZeroWeight() weight.Weight {
+	own, peer := weight.Signals{SyncDuration: time.Second}, weight.Signals{SyncDuration: time.Millisecond}
+	return weight.Update(weight.Weight{}, 0, weight.VerdictDelay, own, []weight.Signals{peer})
+}

@@ -162,8 +162,13 @@ func (mt *Maintainer) mustMovePrimary(p *view.Partition) bool {
 	c := &mt.nodes.GetNode(p.Primary).Condition
 	isWritable := func(m state.Member) bool { return mt.nodes.IsReachable(m) && !mt.nodes.GetNode(m.Node).IsFull }
 	isFast := func(m state.Member) bool { return isWritable(m) && !mt.nodes.GetNode(m.Node).Condition.IsSlow }
-	return (c.IsLeaving || c.IsFull && p.HasQuorum(isWritable) || c.IsSlow && p.HasQuorum(isFast)) &&
-		mt.nodes.CanMovePrimary(p, p.Primary)
+	// Without a fast quorum, a move still takes the clients' requests off a slow node, as long as it overloads no other.
+	hasRoom := func(m state.Member) bool {
+		n := mt.nodes.GetNode(m.Node)
+		return isFast(m) && n.CanLead() && 2*n.PrimaryCount < len(n.Partitions)
+	}
+	return (c.IsLeaving || c.IsFull && p.HasQuorum(isWritable) ||
+		c.IsSlow && (p.HasQuorum(isFast) || slices.ContainsFunc(p.Voters, hasRoom))) && mt.nodes.CanMovePrimary(p, p.Primary)
 }
 
 // postponeHandover reports whether the primary's node is stopping and it is not yet the turn of p, which is then woken.
@@ -229,7 +234,12 @@ func (mt *Maintainer) startPlannedChange(p *view.Partition, status *wire.Replica
 	if slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m.Node == t.MoveTarget && isCaughtUp(m) }) {
 		target = t.MoveTarget
 	} else if isLeaving && !isCatchingUp {
-		target = mt.chooseSuccessor(p, p.Voters, isCaughtUp)
+		// A move between two slow nodes would repeat.
+		isOnlySlow := !primary.Condition.IsLeaving && !primary.IsFull
+		target = mt.chooseSuccessor(p, p.Voters,
+			func(m state.Member) bool {
+				return isCaughtUp(m) && (!isOnlySlow || !mt.nodes.GetNode(m.Node).Condition.IsSlow)
+			})
 	} else if len(status.DamagedRanges) > 0 {
 		// The repair of a large range takes minutes, during which this primary refuses the calls for it.
 		target = mt.chooseSuccessor(p, p.Voters,
