@@ -24,7 +24,7 @@ var _ = registerMutants([]mutant{
 		{"manager/placement/balance.go", " && !target.PrimaryWeight.IsSuspected()", ""},
 	}},
 	{name: "lossy-node-keeps-primaries", focus: "balance", edits: []edit{
-		{"manager/scheduler/maintain.go", " || c.IsSlow && p.HasQuorum(isFast)", " || false && p.HasQuorum(isFast)"},
+		{"manager/scheduler/maintain.go", "c.IsSlow && (p.HasQuorum(isFast)", "false && (p.HasQuorum(isFast)"},
 	}},
 	{name: "hot-partitions-stay-together", test: "TestHotPartitionsMoveApart", edits: []edit{
 		{"manager/scheduler/primary_balance.go", "if n.PrimaryWeight.HasSurplus {", "if false {"},
