@@ -39,7 +39,7 @@ The first row misses the goal of twice the p99. So does the same run without a s
 had 6% in `fallocate` of WAL segments on tmpfs. Under a quota that would stall the node for 4% of the time; this was not confirmed further.
 
 The last row misses the goal of 1.3 times the mean, which is 108, in 3 and 6 of the 20 batches. The machine's load caused wrong verdicts and late targets during both runs, and a listing during an
-earlier run showed a node without primaries beside the batch. That is the likely cause of the peaks, but no run on a quiet machine has confirmed it. The next step would be to plan no batch beside such a node.
+earlier run showed a node without primaries beside the batch. That is the likely cause of the peaks, but no run on a quiet machine has confirmed it. [The upgrade](upgrade-pace.md) has changed since.
 
 No primary moved in one minute each at 3,000 and 15,000 calls a second and under an overload of the generator, with 8 nodes at the same priority as the machine's other load.
 Updating the weights of 1,000 busy nodes with 100,000 partitions takes 1.6 ms a tick (`BenchmarkScale`), and does not grow with the partitions. Nodes below a quarter busy are not compared.
@@ -68,9 +68,14 @@ leader showed it: 96 nodes that are 50% busy, of which a changing 12% lose 60% o
 | Mean time between changes of a node's state | Relapse within | Reduced weights | Most primaries, times the mean | Node-seconds in saturation | Moves in 30 minutes |
 |---|---|---|---|---|---|
 | 90 s | 20 minutes | 56 | 1.96 | 2.6% | 10,896 |
-| 90 s | **30 s** | 17 | 1.33 | 0.8% | 9,850 |
+| 90 s | 30 s | 17 | 1.33 | 0.8% | 9,850 |
+| 90 s | **30 s if the node has become slower** | 29 | 2.25 | 2.0% | 9,891 |
 | 20 s | 20 minutes | 95 | 1.54 | 8.5% | 14,654 |
-| 20 s | **30 s** | 41 | 1.54 | 5.2% | 26,436 |
+| 20 s | 30 s | 41 | 1.54 | 5.2% | 26,436 |
+| 20 s | **30 s if the node has become slower** | 89 | 1.54 | 6.0% | 23,353 |
+
+The plain 30 s were best here, but under a constant load the simulator found two seeds in about 200 whose nodes passed the surplus around for ever, each about 50 s after its own rise.
+Requiring spare time at the rise fixed only one of them. The chosen rule compares the busy share for the same cost with that at the rise. It fixes both, and keeps a third to two thirds of the gain.
 
 A node under a CPU quota still backs off, because it saturates during the rise. Disks and links keep the 20 minutes: their signals do not depend on the weight, so each fall is a new fault.
 [Alternating sync stalls](bugs/alternating-stalls-mark-all-disks-slow.md) had a similar effect.

@@ -73,3 +73,18 @@ segments with stamps. The 571,092 operations and 54,807 deliveries had no violat
 the unsynced end and the files beside the WAL; only the simulated disks test a torn batch.
 
 This run took 22 core-hours.
+
+## Calls after a heal
+
+In a third run, 13,380 calls that started after the split's heal still failed, on machines with spare time. The calls of the outage's last 5 s resume with little time left. They ran out of their wait at once,
+which `WaitPolicy` took for a lasting overload, and it then refused new calls.
+
+Four of 6 local nodes were paused for 9 s at half of their capacity, with the old and the new client side by side, three times for each row:
+
+| Client | Failed calls that started after the heal | The same with the old client | Failed calls from 5 s before the heal on |
+|---|---|---|---|
+| Resumed calls prove no overload | 1,221; 373; 0 | 758; 2,618; 1,020 | 4,500 to 7,000, against 11,400 to 12,200 |
+| And a new call passes them after a quarter of its timeout (chosen) | 192; 5; 267 | 3,869; 2,389; 2,628 | 6,200 to 7,700, against 10,400 to 12,800 |
+
+At 70 to 75% of the capacity, the first rule alone gained little: 6,800 to 8,300 against 6,800 to 9,100. New calls never pass in a lasting overload, whose queue stays at an eighth of the timeout, so resumed ones cannot starve.
+The cause of the remaining failures was not traced.

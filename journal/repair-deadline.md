@@ -50,7 +50,7 @@ Calls had been reported to fail for 5 s after a quorum had returned. That did no
 paused for 25 s. No call that was sent after the return failed. Up to 172 a second of those from the last 4 s of the outage did, and their timeout of 5 s ends after the return, which may be what was seen.
 
 In one of three runs of `bench/cmd/rebuild` on a shared machine, 50 writes of the first second after the return did fail, and none later. The writes of the outage's last 5 s, about 15,000,
-all arrive then, and the median latency of that second was 365 ms. That is not fixed.
+all arrive then, and the median latency of that second was 365 ms. [A later change](rehearsal-with-balancing.md#calls-after-a-heal) addresses that.
 
 ## Not built
 

@@ -146,7 +146,8 @@ The first rule costs a queue of up to 1.7 s in the model, on a link that only cl
 | 40 Mbit/s; 5 ms | 90%, **11 s**, 19 | **78%, none in 60 s, 165**. Intermediate builds: 85%, 8 s, 115; 82%, 10 s, 137 |
 
 **The last row missed the goal of 5 s before, and is worse now.** The cause was not traced. All of those builds have the yielding limit, and so small a buffer may confirm no queue.
-New clients had errors too in the last run, which suggests that the reconfigurations left the primaries uneven.
+A later run had 76%, 6 s and 27. Its responses had grown with the overload's writes, so half the peak then took 70% of the links. A model in which a lost call waits for 200 ms has 70% of the goodput too.
+New clients had errors too in the last run of the table, which suggests that the reconfigurations left the primaries uneven.
 
 ### Failover
 

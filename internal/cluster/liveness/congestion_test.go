@@ -1,9 +1,11 @@
 package liveness
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -49,4 +51,21 @@ func TestBytesBeforeFailureDoNotDelaySuspicion(t *testing.T) {
 	if rig.runUntil(time.Minute); rig.suspicionTimes[0] != peerHeartbeatTimeout {
 		t.Errorf("suspicions at %v, expected the first at %v", rig.suspicionTimes, peerHeartbeatTimeout)
 	}
+}
+
+// Until its next message, such a node equals a paused one (journal/saturated-links.md).
+func TestNodeWithoutProcessorTimeFor400MsIsNotDeclaredDead(t *testing.T) {
+	watcher := newWatcherRig()
+	watcher.HandlePeerHeartbeat(0, subjectID, &wire.PeerHeartbeat{})
+	watcher.runUntil(time.Second)
+	rig := newDetectorRig()
+	rig.hasPrimaries, rig.silent[subjectID] = true, true
+	rig.runFor(watcher.suspicionTimes[0])
+	rig.suspectSubject()
+	rig.runFor(400*time.Millisecond - rig.now)
+	var violation error
+	if len(rig.deathTimes) != 0 {
+		violation = fmt.Errorf("the node was declared dead at %v", rig.deathTimes[subjectID])
+	}
+	knownbug.ExpectFailure(t, violation)
 }

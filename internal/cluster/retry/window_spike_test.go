@@ -194,3 +194,14 @@ func TestLongerPathWithBacklogFailsNoCall(t *testing.T) {
 		})
 	}
 }
+
+// A host that pauses its node leaves a backlog that fewer calls do not shorten (journal/paused-hosts.md).
+func TestPausesOfPrimaryFailNoCall(t *testing.T) {
+	const callRate, lastingBacklogRoundCount = 6, 1_000_000
+	m := newPathModel(callRate, true, lastingBacklogRoundCount)
+	var violation error
+	if result := m.runPhase(usualPathDelay+time.Millisecond, 300*time.Millisecond, 10*time.Second); result.failureCount != 0 {
+		violation = fmt.Errorf("%d of %d calls failed", result.failureCount, 10*callRate)
+	}
+	knownbug.ExpectFailure(t, violation)
+}

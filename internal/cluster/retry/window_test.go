@@ -19,6 +19,8 @@ type linkModel struct {
 	isUnlimited bool
 	// isClientLink hides the queue from the node's kernel.
 	isClientLink bool
+	// dropDelay, unless it is 0, is the queue above which a call and those behind it wait for retransmissionTimeout.
+	dropDelay time.Duration
 
 	random       *rand.Rand
 	now, idleAt  time.Duration
@@ -27,7 +29,7 @@ type linkModel struct {
 	responses    map[time.Duration][]modelCall
 }
 
-const modelTimeout = 5 * time.Second
+const modelTimeout, retransmissionTimeout = 5 * time.Second, 200 * time.Millisecond
 
 // modelBufferDelay is the part of the queue that is in the network. The rest waits in the sockets, as a backlog.
 const modelBufferDelay = 200 * time.Millisecond
@@ -114,6 +116,9 @@ func (m *linkModel) sendCalls(c *modelClient) (failureCount int) {
 			break
 		}
 		c.inFlightCount++
+		if m.dropDelay != 0 && m.idleAt-m.now > m.dropDelay {
+			c.lastResponse = max(c.lastResponse, m.now+retransmissionTimeout)
+		}
 		m.idleAt = max(m.idleAt, m.now) + time.Duration(float64(time.Second)/m.capacity)
 		c.lastResponse = max(c.lastResponse, m.idleAt+m.pathDelay+time.Duration(m.random.Int64N(int64(m.jitter)+1)))
 		step := c.lastResponse.Truncate(time.Millisecond) + time.Millisecond
@@ -153,6 +158,22 @@ func TestOverloadOfLinkEndsWithItsCause(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOverloadOfLinkWithShortQueueKeepsGoodput(t *testing.T) {
+	checkGoodput := func(dropDelay time.Duration) error {
+		m := newLinkModel(192, 20_000)
+		m.dropDelay = dropDelay
+		m.runPhase(0.5, 5*time.Second)
+		if result := m.runPhase(3, 30*time.Second); result.goodput < 0.8*m.capacity {
+			return fmt.Errorf("with a dropDelay of %v: %+v, expected 80%% of the capacity", dropDelay, result)
+		}
+		return nil
+	}
+	if err := checkGoodput(0); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, checkGoodput(5*time.Millisecond))
 }
 
 func TestShortOverloadFailsNoCall(t *testing.T) {
