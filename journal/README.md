@@ -47,6 +47,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Zones](zones.md)
 - [Replicas follow the disks](disk-balance.md)
 - [Primaries follow a weight that compares each node with its peers](load-balancing.md)
+- [A host that pauses its node](paused-hosts.md)
+- [What a rolling upgrade waits for, and balancing at 1,000 nodes](upgrade-pace.md)
 - [A replacement inherits its predecessor's cell](cell-repair.md)
 - [One fetcher, and chunks in the run format](fetcher.md)
 - [Pacing a rack's repair](repair-pacing.md)

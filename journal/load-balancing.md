@@ -75,7 +75,7 @@ leader showed it: 96 nodes that are 50% busy, of which a changing 12% lose 60% o
 | 20 s | **30 s if the node has become slower** | 89 | 1.54 | 6.0% | 23,353 |
 
 The plain 30 s were best here, but under a constant load the simulator found two seeds in about 200 whose nodes passed the surplus around for ever, each about 50 s after its own rise.
-Requiring spare time at the rise fixed only one of them. The chosen rule compares the busy share for the same cost with that at the rise. It fixes both, and keeps a third to two thirds of the gain.
+Requiring spare time at the rise fixed only one of them. The chosen rule compares the busy share for the same cost with that at the rise. It fixes both, and keeps a third to three quarters of the gain in saturation.
 
 A node under a CPU quota still backs off, because it saturates during the rise. Disks and links keep the 20 minutes: their signals do not depend on the weight, so each fall is a new fault.
 [Alternating sync stalls](bugs/alternating-stalls-mark-all-disks-slow.md) had a similar effect.
