@@ -21,8 +21,8 @@ const (
 	boundsPosition = math.MaxUint64
 	boundsSize     = 16
 	unknownFirst   = math.MaxUint64
-	// A log with stamps has two more records. Both hold two positions: the stampedRange, and on the second page 0 and an end that
-	// is not synced. That end outlasts the process, and makes every commit change the file.
+	// Two more records hold two positions each: the stampedRange, even if it is empty, and on the second page of a log with stamps
+	// 0 and an end that is not synced. That end outlasts the process, and makes every commit change the file.
 	stampedOffset, stampedPosition     = 128, boundsPosition - 1
 	cachedEndOffset, cachedEndPosition = PageSize, boundsPosition - 2
 	pairRecordSize                     = recordHeaderSize + boundsSize
@@ -35,6 +35,13 @@ type logBounds struct {
 	stamped    stampedRange
 	// isLost is true if Open has found no valid record. One is durable before the first segment exists, so that is damage.
 	isLost bool
+	// hasStampedRecord is false if release 0.4.0 has written the file, or after damage.
+	hasStampedRecord bool
+}
+
+// isDamaged reports whether a record is missing that was durable before newest was created.
+func (b logBounds) isDamaged(newest *segment) bool {
+	return b.isLost || newest.format == formatStamped && !b.hasStampedRecord
 }
 
 // stampedRange is a prefix of a segment whose sectors all have durable stamps. A batch inside it is acknowledged before
@@ -105,7 +112,7 @@ func (s *segmentSet) decodeBounds(page []byte) (bounds logBounds) {
 	if bounds.first, bounds.end, isValid = s.identity.findPair(page[:PageSize], boundsPosition); !isValid {
 		bounds.first, bounds.isLost = unknownFirst, true
 	}
-	bounds.stamped.segmentStart, bounds.stamped.end, _ = s.identity.findPair(page[stampedOffset:PageSize], stampedPosition)
+	bounds.stamped.segmentStart, bounds.stamped.end, bounds.hasStampedRecord = s.identity.findPair(page[stampedOffset:PageSize], stampedPosition)
 	_, cachedEnd, _ := s.identity.findPair(page[cachedEndOffset:], cachedEndPosition)
 	bounds.end = max(bounds.end, cachedEnd)
 	return bounds
@@ -170,9 +177,7 @@ func (s *segmentSet) writeBoundsLocked() (err error) {
 	}
 	clear(b.page[:sectorSize])
 	s.identity.encodePair(b.page, boundsPosition, first, b.end)
-	if b.stamped.end != 0 {
-		s.identity.encodePair(b.page[stampedOffset:], stampedPosition, b.stamped.segmentStart, b.stamped.end)
-	}
+	s.identity.encodePair(b.page[stampedOffset:], stampedPosition, b.stamped.segmentStart, b.stamped.end)
 	b.encodeOriginLocked()
 	for sector := range slices.Chunk(b.page[sectorSize:], sectorSize) {
 		copy(sector, b.page)

@@ -122,7 +122,7 @@ func classifySector(sector []byte, tag uint32) sectorState {
 // judgeLastBatch takes the position of the first invalid batch in the newest segment. It returns ErrCorrupt if that was written
 // completely, and isInDoubt if neither bounds nor its sectors show whether it was.
 func (r *segmentReader) judgeLastBatch(start id.Position, bounds logBounds) (isInDoubt bool, err error) {
-	if bounds.isLost {
+	if bounds.isDamaged(r.segment) {
 		return true, nil // Whatever follows start, a synced batch may have been destroyed, truncated or deleted with its segment.
 	}
 	header, err := r.readRange(start, batchHeaderSize)

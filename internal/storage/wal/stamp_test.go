@@ -229,6 +229,20 @@ func TestDamageToLastBatchAndBoundsIsDoubt(t *testing.T) {
 	})
 }
 
+func TestTruncatedBoundsHideNoDamageToLastBatch(t *testing.T) {
+	forEachStampedLog(t, func(original *memdisk.Disk, path string, start, _ int) {
+		original.GetContent(path)[start+100] ^= 1
+		for size := int64(0); size <= sectorSize; size += 8 {
+			disk := original.Clone()
+			file, _, err := disk.OpenFile(boundsPath)
+			testutil.RequireNoError(t, errors.Join(err, file.Truncate(size)))
+			if log, _, err := openStamped(disk); !errors.Is(err, wal.ErrCorrupt) && (err != nil || !log.IsCopy()) {
+				t.Fatalf("bounds of %d bytes: error %v, expected ErrCorrupt or a log in doubt", size, err)
+			}
+		}
+	})
+}
+
 func TestDestroyedPlainBatchWithoutBoundsIsDoubt(t *testing.T) {
 	const batchesPerSegment = testSegmentSize / wal.PageSize
 	for name, inject := range map[string]func(disk *memdisk.Disk, path string, offset int){

@@ -188,6 +188,10 @@ func TestKilledClustersOpenWhole(t *testing.T) {
 			c.StartProcesses(c.listServers()...)
 			c.recoverSingleTable()
 			c.WaitUntilHealthy()
+			for _, server := range c.listServers() {
+				isSuspected := bytes.Contains(server.ReadLog(), []byte("DOUBT_LEVEL_SUSPECTED"))
+				testutil.RequireValue(t, "whether "+server.Name+" is suspected", isSuspected, false)
+			}
 			testutil.RequireValue(t, "the cluster version", c.GetStatus().ClusterVersion, uint32(id.ClusterVersion4))
 			c.runCommand("cluster", "finalize-upgrade", "--yes")
 			c.Restart(c.listServers()...)
