@@ -3,6 +3,8 @@ package nodecore
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -14,6 +16,7 @@ const doubtCheckInterval = 200 * time.Millisecond
 // RestartEvidence is the local evidence about the WAL. See restart.Evidence.
 type RestartEvidence interface {
 	GetDoubtLevel() wire.DoubtLevel
+	HasLostBounds() bool
 	RaiseDoubtLevel(level wire.DoubtLevel) error
 	AddIncarnation(incarnation uint64) (marked []uint64)
 	ClearDoubt() (isFinal bool, err error)
@@ -40,6 +43,11 @@ func (h agentHost) SetAdmissionNumber(number uint64) {
 // admitReplicas precedes the node's first peer message and command.
 func (n *Node) admitReplicas(admission *wire.ReplicaAdmission, incarnation uint64) {
 	level := n.restart.evidence.GetDoubtLevel()
+	if admission.GetCleanStop() != nil && n.restart.evidence.HasLostBounds() {
+		// A clean stop proves the end of the WAL, and only the bounds prove its start.
+		admission = proto.CloneOf(admission)
+		admission.CleanStop = nil
+	}
 	n.logger.Info("restart judged", "doubt", level.String(), "clean_stop", admission.GetCleanStop() != nil,
 		"mark_is_current", admission.GetMarkIsCurrent())
 	n.driver.RunOnShards(AllShards, func(s *Shard) {

@@ -65,6 +65,9 @@ func (e *Evidence) GetDoubtLevel() wire.DoubtLevel {
 	return wire.DoubtLevel(e.mark.unsavedLevel.Load())
 }
 
+// HasLostBounds reports, until ClearDoubt, whether the log may lack its start. A proof of its end then ends no doubt.
+func (e *Evidence) HasLostBounds() bool { return e.log.HasLostBounds() }
+
 // RaiseDoubtLevel adds evidence from elsewhere. It holds for the next process too, and a suspicion also after a reboot.
 func (e *Evidence) RaiseDoubtLevel(level wire.DoubtLevel) error {
 	if e.options.AssumesRollback && level == wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN {

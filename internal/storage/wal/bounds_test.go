@@ -51,6 +51,20 @@ func TestEarlierReleaseMayReleaseSegmentsWithoutStartCheck(t *testing.T) {
 	testutil.RequireNoError(t, err)
 }
 
+func TestLossOfBoundsIsRecordedUntilMarkAsOriginal(t *testing.T) {
+	disk, _, _ := writeSyncedRecords(t, 20)
+	testutil.RequireNoError(t, disk.Remove(boundsPath))
+	for _, step := range []struct {
+		mark     func(*wal.Log) error
+		expected bool
+	}{{(*wal.Log).MarkAsCopy, true}, {(*wal.Log).MarkAsOriginal, true}, {(*wal.Log).MarkAsCopy, false}, {(*wal.Log).Close, false}} {
+		log, _, err := openOnDisk(disk)
+		testutil.RequireNoError(t, err)
+		testutil.RequireValue(t, "whether the log has lost its bounds", log.HasLostBounds(), step.expected)
+		testutil.RequireNoError(t, step.mark(log))
+	}
+}
+
 // copyOnWriteDisk refuses to overwrite the bounds while isFull is true.
 type copyOnWriteDisk struct {
 	*memdisk.Disk

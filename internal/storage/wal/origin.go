@@ -21,8 +21,8 @@ type FileIdentity struct {
 	Inode uint64
 }
 
-// foreignIdentity is recorded for originCopy.
-var foreignIdentity = FileIdentity{BirthTime: 1}
+// foreignIdentity is recorded for originCopy, and replacedIdentity for originReplaced.
+var foreignIdentity, replacedIdentity = FileIdentity{BirthTime: 1}, FileIdentity{BirthTime: 2}
 
 func (i FileIdentity) isCopyOf(recorded FileIdentity) bool {
 	if i.BirthTime != 0 || recorded == foreignIdentity {
@@ -38,14 +38,20 @@ const (
 	originUnknown fileOrigin = iota
 	originOriginal
 	originCopy
+	// originReplaced is originCopy for bounds that Open has replaced because they were lost.
+	originReplaced
 )
 
 // IsCopy reports whether the log was copied, or MarkAsCopy was called, since the last MarkAsOriginal or ClearIdentity.
-func (l *Log) IsCopy() bool {
-	b := &l.segments.bounds
+func (l *Log) IsCopy() bool { return l.segments.bounds.getOrigin() >= originCopy }
+
+// HasLostBounds implies IsCopy, and ends with it. The oldest segments of such a log may be missing too.
+func (l *Log) HasLostBounds() bool { return l.segments.bounds.getOrigin() == originReplaced }
+
+func (b *boundsFile) getOrigin() fileOrigin {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.origin == originCopy
+	return b.origin
 }
 
 // MarkAsOriginal records the identity of the log's files. Only a full disk postpones that to a later sync.
@@ -61,7 +67,7 @@ func (s *segmentSet) recordOrigin(origin fileOrigin) error {
 	b := &s.bounds
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.origin == origin {
+	if b.origin == origin || b.origin == originReplaced && origin == originCopy {
 		return nil
 	}
 	b.origin = origin
@@ -73,8 +79,12 @@ func (s *segmentSet) findOrigin(page []byte) (fileOrigin, error) {
 	if !isValid {
 		return originUnknown, nil
 	}
+	recorded := FileIdentity{uint64(birthTime), uint64(inode)}
+	if recorded == replacedIdentity {
+		return originReplaced, nil
+	}
 	fileIdentity, err := s.fs.IdentifyFile(s.getPath(boundsName))
-	if fileIdentity.isCopyOf(FileIdentity{uint64(birthTime), uint64(inode)}) {
+	if fileIdentity.isCopyOf(recorded) {
 		return originCopy, err
 	}
 	return originOriginal, err
@@ -84,6 +94,9 @@ func (b *boundsFile) encodeOriginLocked() {
 	recorded := b.fileIdentity
 	if b.origin == originCopy {
 		recorded = foreignIdentity
+	}
+	if b.origin == originReplaced {
+		recorded = replacedIdentity
 	}
 	if b.origin != originUnknown && recorded.BirthTime != 0 {
 		originChecksumSeed.encodePair(b.page[originOffset:], boundsPosition, id.Position(recorded.BirthTime), id.Position(recorded.Inode))

@@ -126,8 +126,10 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 	if err != nil {
 		return 0, err
 	}
-	if isInDoubt {
-		s.bounds.origin = originCopy
+	if s.bounds.isLost {
+		s.bounds.origin = originReplaced
+	} else if isInDoubt {
+		s.bounds.origin = max(s.bounds.origin, originCopy)
 	}
 	return end, s.prepareTail(&reader, end)
 }

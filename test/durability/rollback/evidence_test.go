@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -66,6 +68,25 @@ func TestRestoredDirectoryCostsNoWrite(t *testing.T) {
 			f.requireWaitForHolder()
 		})
 	}
+}
+
+// Without the bounds, an intact WAL equals one whose oldest segments are deleted.
+func TestCleanStopProvesNoWALWithoutBounds(t *testing.T) {
+	f := startFixture(t, harness.Options{})
+	f.Kill(f.lagging)
+	f.putItem("acknowledged")
+	f.Terminate(f.rolledBack)
+	f.Kill(f.holder)
+	testutil.RequireNoError(t, os.Remove(f.rolledBack.ListStoreFiles("synced-bounds")[0]))
+	f.startOthers()
+	f.WaitUntil(stepTimeout, "the failover waits for the holder", func() error {
+		if described := f.DescribePartition(0); !strings.Contains(described.Problem, f.rolledBack.Name+" may be an outdated copy") {
+			return fmt.Errorf("the partition is {%v}", described)
+		}
+		return nil
+	})
+	f.StartProcesses(f.holder)
+	testutil.RequireValue(t, "the item count", f.countItems("acknowledged"), 1)
 }
 
 func TestBlockRollbackCostsNoWriteWithAssumedRollback(t *testing.T) {

@@ -21,6 +21,8 @@ var _ = registerMutants([]mutant{
 		boundsPath, "b.stamped.end = end\n", "b.stamped.end, b.origin = end, originOriginal\n"),
 	makeStampMutant("lost-bounds-hide-damage", "TestDamageToLastBatchAndBoundsIsDoubt", stampPath, "if bounds.isDamaged(r.segment) {", "if false {"),
 	makeStampMutant("lost-stamped-range-hides-damage", "TestTruncatedBoundsHideNoDamageToLastBatch", boundsPath, "!b.hasStampedRecord", "false"),
+	makeStampMutant("suspicion-erases-loss-of-bounds", "TestLossOfBoundsIsRecordedUntilMarkAsOriginal",
+		"storage/wal/origin.go", " || b.origin == originReplaced && origin == originCopy", ""),
 	makeStampMutant("one-copy-of-bounds", "TestDestroyedSectorOfBoundsCostsNoRecordAndNoProof", boundsPath, "copy(sector, b.page)", "clear(sector)"),
 	makeStampMutant("segment-precedes-bounds", "TestRecoveryMatchesModelAfterCrashes", "storage/wal/segment.go", "if s.active == nil {", "if false {"),
 	makeStampMutant("truncation-inside-stamped-range", stampModelTest, boundsPath, "if !b.stamped.containsBatch(s.active, end+1) {", "if true {"),
