@@ -67,3 +67,50 @@ No fix rests on an easier test. Where a scenario changed, the earlier one was ru
 
 `TestMeshAnswersMovedNodeBeforeItsRegistration` failed in 4 of 2,000 runs, and it was right. If the new address was registered before the dial of the previous one had failed, that failure
 counted as a disconnect of a connected node. The link now also considers its state at the start of the dial.
+
+## The last changes of 0.5.0
+
+Another model that wrote none of them read every test, oracle and mutant that lost or changed a line after commit `0ee16620`. Two oracles are weaker in a way that follows a documented promise,
+and two tests have easier conditions.
+
+| Change | Verdict |
+|---|---|
+| `TestDamageToLastBatchAndBoundsIsDoubt` | Right. The deleted assertion required no doubt without bounds, which was the bug. `TestRecoveryMatchesModelAfterCrashes` now requires that of every intact disk |
+| The merged flipped-bit test, `TestDestroyedPlainBatchWithoutBoundsIsDoubt` | Stricter: the same offsets, a truncation, three log lengths, and a doubt instead of any error |
+| `TestOnlyFirstCommitOfSegmentNeedsSecondSync`, `TestUpgradeAfterEmptySegmentKeepsRecords` | As strict. The count of syncs stays exact, and the second test still requires a failed write beside one segment |
+| The migration's `requireSafeForServers` | Right: it ignores only a new `synced-bounds`. No test required that file, so `TestKilledClustersOpenWhole` now requires that no migrated server is suspected |
+| The simulator's feed oracle and children in doubt (`df339d06`) | Stricter. Each exemption has a further condition |
+| Its history retention (`df339d06`) | Right. Only a prefix that is 7 days old by the true time may be missing, and the committed records still enter the sum |
+| Its admission after a reboot (`1c609fe9`) | **Weaker, and right.** It needs an admission that names a process from before a power loss, and waives only the check for a needless doubt |
+| Its liveness after a destroyed sector (`9798703e`) | **Weaker, as guarantee 5 is.** Safety and the healed cluster are still checked. The store stays marked for the whole run, so a later wrong suspicion of it would be excused too |
+| Its inherited damage (`7f2f5168`) and log hold (`c3b067df`) | Right. A clone has the damage of its source, and a replica knows only the position that has survived |
+| The promise check's new features (`10d257b2`, `33f79c4f`) | Stricter. A request's attempts leave the check of effects for one of their own, and are still checked for their idempotency key |
+| No delayed subscription beyond memory (`f00be046`) | **An easier workload after a failure.** The backlog was an hour old, and 570 MB at the documented 8 MiB/s take 68 of the timeout's 120 s. No run now has a feed backlog beyond memory |
+| `TestClientStartStorm` runs alone (`8b7aa59f`) | **Easier conditions after a failure,** with the same load and assertions. Acceptable: it asserts a duration, and its author measured no regression. This reading did not repeat that measurement |
+| The conformance suite's gRPC worker opens its stream again (`4c01f460`) | Right, since a new case pauses all nodes. An unexpected end of a stream no longer ends that worker |
+| `TestAlternatingSyncStallsMarkFewDisksSlow`, `TestRollingRestartKeepsPrimariesNearMean`, `TestLongerPathIsNoQueue`, `TestLearnerCopiesNothingFromConflictingVoter` | Stricter |
+| `TestNextBatchAvoidsPeersOfNodeWithoutPrimaries`, `TestUpgradeDrainsNextBatchAfterPrimariesReturn` | They follow the changed rule for the next batch |
+| The mutant `tombstone-votes` | A unit test detects it instead of a schedule |
+| [The script for an early timer](reproductions.md) | By reading: it rejects a correct design. It requires a pending step after a reboot with correct clocks |
+| [The script for a rolled-back restore](reproductions.md) | By reading: the same. It requires a failover onto a file copy. Its variant loses no row, so only `TestRestoreRefillsRolledBackPartition` covers the refill |
+
+### Lost bounds, on real processes
+
+[Two kinds of damage lost a write](bugs/last-batch-and-bounds-damaged.md#two-more-holes), and are fixed. These lost none, under load and with the other holder silent for 30 s: all segments deleted, with and without
+the bounds; an empty segment without bounds; and zeroed last batches without bounds, followed by a second reboot. The cases without bounds, except for the empty segment, also ran before finalization.
+
+| Intact history | Suspected | A bare majority after a reboot serves in |
+|---|---|---|
+| Two rollbacks to 0.4.0 and forward again | no | 20.3 s |
+| A power loss with full disks, under this release and under 0.4.0 | no | 20.7 and 20.5 s |
+| 25 power losses from the first start on | no | 20.5 s |
+| The recorded directories of formats 1 to 3, after `keelson-migrate` | no | not measured |
+| 0.4.0 without its bounds, as after a full copy-on-write disk (the test deleted them) | once, and healthy within 2.1 s in a rolling upgrade | 20.4 s afterwards |
+
+If such a server of 0.4.0 is upgraded while another voter is down, a failover that needs it waits for that voter.
+
+### Timers and expiry of 0.4.0
+
+Servers of 0.4.0 stored delays, dates, delayed messages and times to live of 10 to 70 s, and were then upgraded one at a time under load, and finalized. Three of four runs first had a reboot of 12 s, with its step
+pending or accepted. None of the 448 was early, and no get returned an item a second after its expiry. Those from before the reboot with up to 26 s were late by up to 12.7 s, and the others by at most 0.5 s.
+`TestRollingUpgradeRollbackAndFinalization` restores a backup from every stage, and passed. The changelog lacked two changed promises: a suspend counts for a delay, and a node that lags alone gets less time.

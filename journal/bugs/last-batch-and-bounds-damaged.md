@@ -40,3 +40,19 @@ Release 0.4.0 reads the first sector and zeroes the others, so a rollback leaves
 `TestDestroyedPlainBatchWithoutBoundsIsDoubt` and `TestDestroyedSectorOfBoundsCostsNoRecordAndNoProof` cover the rule, and `TestManagerMemberWithoutBoundsAndLastBatchesLosesNoTable` runs it on real processes.
 The original case also ran on a cluster that was upgraded from 0.4.0 and not finalized, with the batch zeroed and the holder silent for 30 s. Before the fix a get returned the old value. Now it waits for the holder,
 returns the new one, and does so after a rollback to 0.4.0 too.
+
+## Two more holes
+
+The next second reader reproduced both on real processes: a get missed an acknowledged put.
+
+| Damage | Cause | Now | Test |
+|---|---|---|---|
+| The bounds are truncated to 100 bytes, and the last stamped batches are zeroed | The first record was valid, and a missing record of the stamped range meant an empty range | That record is always written, and a segment with stamps requires it | `TestTruncatedBoundsHideNoDamageToLastBatch` |
+| After a clean stop, the bounds and the oldest segment are deleted | The restart was suspected, but the clean stop ended every doubt. It proves only the end of the WAL | A clean stop counts only with the bounds. The new file records their loss, so a crash before the admission does not erase it | `TestCleanStopProvesNoWALWithoutBounds` |
+
+The second needs later segments that are consistent by themselves, as after a finalization and the creation of a table. In 5 of 8 such runs, and in both with an ordinary segment boundary, the node found entries without their start and quarantined its store.
+
+| Rejected for the second | Why |
+|---|---|
+| No clean stop ends a suspicion | A directory that is moved after a clean stop would wait for every voter |
+| Lost bounds are corruption once a segment has been released | One destroyed sector of 4 KiB would cost the node all its votes |
