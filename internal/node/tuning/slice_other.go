@@ -1,0 +1,6 @@
+//go:build !linux
+
+package tuning
+
+// BecomePreemptible does nothing outside Linux.
+func BecomePreemptible() {}
