@@ -26,8 +26,6 @@ type shardLoad struct {
 // loadPool is the I/O pool: it reads for the shards, and returns each load to its shard.
 type loadPool struct {
 	wakeups chan struct{}
-	// isPreemptible is for loads that compute for milliseconds.
-	isPreemptible bool
 
 	mutex     sync.Mutex
 	queue     []shardLoad
@@ -92,9 +90,6 @@ func (p *loadPool) takeLoad() (load shardLoad, found bool) {
 }
 
 func (p *loadPool) runWorker(ctx context.Context) {
-	if p.isPreemptible {
-		tuning.BecomePreemptible()
-	}
 	for {
 		for load, found := p.takeLoad(); found; load, found = p.takeLoad() {
 			if p != &load.runner.node.foregroundLoads {

@@ -254,7 +254,6 @@ func (n *node) servePorts(ctx context.Context) error {
 func (n *node) startLoaders(ctx context.Context) {
 	n.foregroundLoads.startWorkers(ctx, foregroundLoadersPerCore*n.coreCount)
 	n.backgroundLoads.startWorkers(ctx, backgroundLoadersPerCore*n.coreCount)
-	n.largeLoads.isPreemptible = true
 	n.largeLoads.startWorkers(ctx, max(n.coreCount/coresPerLargeLoader, 1))
 }
 

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package tuning
-
-// BecomePreemptible does nothing outside Linux.
-func BecomePreemptible() {}
