@@ -19,7 +19,8 @@ const (
 	// differ from 1% of all, so that they are 1% on average. It rises only if it has delayed a chunk or a third of it was used.
 	copyRatePeriod                  = 250 * time.Millisecond
 	copyRateStep, minCopyRateFactor = 1.03, 0.8
-	// After rampDelay without a decrease, the rate is far below its limit, and rises by rampFactor instead.
+	// After rampDelay without a decrease, the rate is far below its limit, and rises by rampFactor instead. After twice that
+	// time it rises as at the start.
 	rampDelay, rampFactor = 3 * time.Second, 1.1
 	// Until more than startSlowPercent of a period's requests are slow, the rate rises by startFactor. That step is then undone.
 	startSlowPercent, startFactor = 3, 2
@@ -151,6 +152,8 @@ func (p *copyPacer) adjustRate(now time.Duration) {
 		p.rate, p.isStarting, p.nextRestartTime = initialCopyRate, true, now+restartInterval
 	case p.isStarting:
 		p.rate *= startFactor
+	case now >= p.decreaseTime+2*rampDelay:
+		p.rate, p.isStarting = p.rate*startFactor, true
 	case now >= p.decreaseTime+rampDelay:
 		p.rate *= rampFactor
 	default:

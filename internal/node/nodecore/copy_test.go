@@ -141,3 +141,17 @@ func TestCopyRateRecoversQuicklyFromFailover(t *testing.T) {
 	n.runFor(1500*time.Millisecond, true)
 	requireRate(t, n.runFor(time.Second, true), 200<<20, 1<<30)
 }
+
+// The second disturbance ends the one restart of that minute.
+func TestCopyRateDoublesAfterLongCalm(t *testing.T) {
+	n := newPacedNode(0)
+	n.slowLatency = 10 * n.usualLatency
+	for range 2 {
+		n.harmlessRate = 0
+		n.runFor(1500*time.Millisecond, true)
+		n.harmlessRate = 1 << 40
+		n.runFor(time.Second, true)
+	}
+	n.runFor(2*rampDelay, true)
+	requireRate(t, n.runFor(time.Second/2, true), 200<<20, 1<<32)
+}
