@@ -159,7 +159,10 @@ func (b *benchmark) prepareTables(ctx context.Context) (err error) {
 	if err := b.cluster.WaitReady(ready); err != nil {
 		return err
 	}
-	request := &keelsonv1.CreateTableRequest{Name: largeTable, PartitionCount: 1, ReplicaCount: uint32(b.replicaCount)}
+	request := &keelsonv1.CreateTableRequest{
+		Name: largeTable, PartitionCount: 1, ReplicaCount: uint32(b.replicaCount),
+		Settings: &keelsonv1.TableSettings{SplitBytes: new(int64), SplitOperationsPerSecond: new(uint32)},
+	}
 	if _, err := b.admin.CreateTable(ready, request); err != nil {
 		return err
 	}
