@@ -38,7 +38,7 @@ This is the fourth pair, at 12,000 ops/s a core. The limit is a sum of parts: C 
 | The slow core was a peer's | 0% | 46% | |
 | Mean delay in the generator | 0.3 | 0.4 | |
 
-These are the causes of the slowest 1%, as ranges over the six loads of each build that the host did not disturb.
+These are the causes of the slowest 1%, as ranges over the loads at fixed rates that did not overload.
 
 | Cause | Before | After |
 |---|---|---|
@@ -77,7 +77,7 @@ The gate is cooperative. A lower kernel priority was not used, because a thread 
 
 In the second pair the host withheld 189 and 306 CPU seconds. The closed loop follows the host's speed, and **part of any gain there is deferred merging**. At the fixed rates the new build merges more, not less.
 
-**A slower host removes the margin.** Twelve later loads at 12,000, on another VM and with the variants below in every other second, had write p99s of 20, 20, 21, 22, 22, 23, 24, 30, 31, 40 and 48 ms, and one overload.
+**A slower host removes the margin.** Eleven later loads at 12,000, on another VM and with the variants below in every other second, had write p99s of 20, 21, 22, 22, 23, 24, 30, 31, 40 and 48 ms, and one overload.
 The last three took 77 to 81 µs an operation. Six loads at 14,000 had 21, 32, 51, 56 and 67 ms, and one overload. One at 15,000 overloaded.
 
 ## Memory
