@@ -80,6 +80,20 @@ In the second pair the host withheld 189 and 306 CPU seconds. The closed loop fo
 **A slower host removes the margin.** Eleven later loads at 12,000, on another VM and with the variants below in every other second, had write p99s of 20, 21, 22, 22, 23, 24, 30, 31, 40 and 48 ms, and one overload.
 The last three took 77 to 81 µs an operation. Six loads at 14,000 had 21, 32, 51, 56 and 67 ms, and one overload. One at 15,000 overloaded.
 
+## Hard cases
+
+These ran on a shared machine with a load average of 120 to 300, where an operation took over 100 µs. They can show only a large difference. "Before" is f00be046 here. No answer was wrong.
+
+| Case | Before | After |
+|---|---|---|
+| Only writes: a preload of three one-core nodes, thousand events a second | 123, 88, 89 | 121, 88, 96 |
+| Uniform keys at 9,000 ops/s a core, which overloaded both: achieved | 8,900; 8,400 | **6,900; 7,600**, with failed calls |
+| Zipf keys in the same runs | 8,500; 6,600 | 9,100; 8,100 |
+| 18,000 ops/s a core for 8 s, about twice the capacity there: goodput | 9,100 | 9,900 |
+| Recovery within the next 8 s, at 6,000 a core | **No** | **No** |
+
+The loss with uniform keys is not explained. The builds changed rank between consecutive loads of one run, so it may be the machine, but it was not repeated on a quiet one.
+
 ## Memory
 
 The peak resident size was 173 to 189 MiB, and is now 132 to 163, overloads included. The peak came from the start: the replay of the WAL filled the arena while the heap could still take the whole budget.
