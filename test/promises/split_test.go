@@ -102,6 +102,9 @@ func (f *fixture) readFinalIndexes(recorded *roundRecord) {
 	for _, split := range recorded.Splits {
 		split.FinalIndex = f.describeKeyPartition(split.Table, split.Key).GetPartition()
 	}
+	if f.t.Failed() {
+		recorded.Splits = nil // Their partitions were not described.
+	}
 }
 
 // listKeyVoters is ListVoters for the partition that holds key in the default table. It also returns that partition's index.
