@@ -34,16 +34,46 @@ The final items already name every committed write and step, so they also give t
 | `delayed` | Starts after the round's faults | Its backlog passes through every copy, repair, split, purge and full disk |
 | One for each round, with a retention of 5 s | Starts after 0 to 7.5 s | It must get everything, or a prefix and a gap |
 
-- **"No attempt after the timeout" has no bound in real time,** because a pause can hold an attempt in transit. The check uses times that certainly precede the
-  attempt's start at its node: the start of the worker process, the end of a pause of the workflows, and the resumption of a restored table. The same holds for purged changes.
+- **"No attempt after the timeout" has no bound in real time,** because a worker can be paused just before it records the call. The check uses the deadline of the sink's context,
+  and times that certainly precede the attempt: the start of the worker process, the end of a pause of the workflows, and the resumption of a restored table. The same holds for purged changes.
 - **A wrong guess: a put arrives as a put.** One whose expiry time has passed at its commit arrives as a delete. That is correct, and the guide now says so.
 - **A change of settings aborts a split,** since it restarts the primaries. The lifecycle load changes one every 2 s, and on a starved machine one split failed 11 times in 4 minutes.
   Only its first attempt now races with those changes. The manual now states the rule.
 - A split needs every replica, so its timeout starts when the round's faults have ended. The operator of the `Recoveries...` clusters follows no split, so there the splits come first.
 
+## Can the checks fail?
+
+`TestChecksDetectMutatedFeatureRecords` applies 42 mutations to a valid record. Eleven mutants of the simulator were also built into real servers, two or three in each build, and ran the short lifecycle test once.
+
+| Mutant | Reported as |
+|---|---|
+| `attempt-after-timeout` | attempts of a request |
+| `request-count-not-stored` | exactly one reply |
+| `history-has-other-key`, `history-omits-messages` | history |
+| `feed-trims-unacknowledged-changes` | feed is in order; feed has no silent gap |
+| `feed-changes-go-to-one-child` | passed; feed is in order, in `LifecycleWithOutages` |
+| `feed-delivers-uncommitted-changes` | passed; feed has only committed changes, in the single scenarios |
+| `history-page-skips-record` | **passed.** It affects only reverse pages, which the check now reads too. The mutant was not run again |
+| `feed-delivers-purged-changes` | **passed.** The erasure probably ends before a new consumer starts |
+| `expired-request-leaves-inbox` | **passed.** It needs a request that waits in an inbox for 100 ms beyond its timeout |
+| `failed-request-commits` | **passed.** Probably the Go SDK sends no changes with an error |
+
+## Runs before the last fixes
+
+They shared 23 cores with other work, at a load average of 80 to 600. All had new seeds, and commits from `0ee16620` on. The 73 checked rounds had 2,059,381 operations, 37,854 replies,
+632,154 history records, 2.2 million deliveries of changes, 11 gaps, 193 splits, 94 restores and 2,743 purges. **None showed a loss or a wrong answer.** Twelve clusters failed for lack of progress:
+
+| Failures | Load | Cause |
+|---|---|---|
+| 6: no commit or read of a key for 30 s | 250 to 600 | The machine. Admin calls timed out too, and the earlier test, without these additions, failed in the same way beside them. Not each was traced |
+| 1: no call on a workflow for 30 s | 200 | Its partition had a primary after the wait of 21 s. The workflow then ran its stored messages at 10 steps a second, ahead of the calls. That is the known issue `TestCallBehindMessageBacklogEndsWithin30Seconds` |
+| 1: a split failed 11 times | 270 | The changes of settings, above. The test then also reported the split as undone, and steps in a pause that it had not begun |
+| 2: a repair took over 2 minutes | 280, 170 | The `delayed` backlog had tripled the data of the clusters that exceed memory, to 570 MB a node, which takes 71 s at the lowest copy rate. Those clusters now have no such subscription, and so the data and the timeout that they had before. In the first, a split also timed out while a node was kept down |
+| 2: a backup of 245 MB took over 4 minutes, in `LifecycleWithStorage` | 170 to 290 | One was the earlier test on the same servers, so the new features are not the cause. Both jobs succeeded, after 4.5 and 5.2 minutes. The probable cause is the pause of 2 s after each chunk in the first minute in which a process sheds requests: these nodes were starved, and restarted more often than that. It was not isolated |
+
 ## The assumptions
 
-Each was attacked with the question whether any protocol could avoid the loss. These verdicts come from reading the code and its tests.
+Each was attacked with the question whether any protocol could avoid the loss. No experiment was run. The verdicts on rollbacks and copies come from the code and its tests, and the others from the documents.
 
 | Assumption | Verdict |
 |---|---|
