@@ -70,7 +70,7 @@ counted as a disconnect of a connected node. The link now also considers its sta
 
 ## The last changes of 0.5.0
 
-Another model that wrote none of them read every test, oracle and mutant that lost or changed a line after commit `0ee16620`. Two oracles are weaker in a way that follows a documented promise,
+Another model that wrote none of them read every test, oracle and mutant that lost or changed a line between commits `0ee16620` and `7a3e0c43`. Two oracles are weaker in a way that follows a documented promise,
 and two tests have easier conditions.
 
 | Change | Verdict |
@@ -90,6 +90,7 @@ and two tests have easier conditions.
 | The conformance suite's gRPC worker opens its stream again (`4c01f460`) | Right, since a new case pauses all nodes. An unexpected end of a stream no longer ends that worker |
 | `TestAlternatingSyncStallsMarkFewDisksSlow`, `TestRollingRestartKeepsPrimariesNearMean`, `TestLongerPathIsNoQueue`, `TestLearnerCopiesNothingFromConflictingVoter` | Stricter |
 | `TestNextBatchAvoidsPeersOfNodeWithoutPrimaries`, `TestUpgradeDrainsNextBatchAfterPrimariesReturn` | They follow the changed rule for the next batch |
+| The promise check omits splits after another failure (`258ee50f`) | As strict. The test has failed by then |
 | The mutant `tombstone-votes` | A unit test detects it instead of a schedule |
 | [The script for an early timer](reproductions.md) | By reading: it rejects a correct design. It requires a pending step after a reboot with correct clocks |
 | [The script for a rolled-back restore](reproductions.md) | By reading: the same. It requires a failover onto a file copy. Its variant loses no row, so only `TestRestoreRefillsRolledBackPartition` covers the refill |
