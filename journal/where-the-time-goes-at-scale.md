@@ -86,3 +86,7 @@ No call failed outside the split. The last tenth of the machines had lost 15 to 
 | `split`: primaries after the heal; ledger | 0.91 s; exact. **13,380 calls that started in the next 5 s failed** |
 | `upgrade` | 72 s, against 274 before a batch stopped waiting for the balancer's delay |
 | `repair`: full redundancy after; p99, times the usual | 22 s for 81 MB a node; 1.6 |
+
+## Third question
+
+The verdict on a node that lacks CPU time is now more sensitive, and calls that resume after an outage no longer make new ones fail. Both were built against simulated stalls. Do 50 real machines still fail no call, and does the heal now fail none?
