@@ -63,7 +63,7 @@ Keelson's ramp failed 0.12%, 0.04% and 0.09% at 0.7, 1.05 and 1.4 million ops/s,
 - After the rack's loss, 127 to 474 partitions lacked a primary at every sample until its return, 8 s later. The samples do not tell failovers from planned moves. 94.3% of the 59,954 affected calls succeeded within 2 s, and 1,727 failed.
 - An upgrade fills its batches in the order of the racks. Taking first the cells with the most pending nodes should remove its tail of 44 s; that was not tried.
 
-[Load balancing](load-balancing.md) has what was changed since. The large run could not be repeated.
+[Paused hosts](paused-hosts.md) has what was changed since. The large run could not be repeated.
 
 ## Mistakes, and what was not measured
 
@@ -90,3 +90,19 @@ No call failed outside the split. The last tenth of the machines had lost 15 to 
 ## Third question
 
 The verdict on a node that lacks CPU time is now more sensitive, and calls that resume after an outage no longer make new ones fail. Both were built against simulated stalls. Do 50 real machines still fail no call, and does the heal now fail none?
+
+One run at `16a769e8`, with the small run's flags, for 25 core-hours. Its hosts were as full as those of the large run: they stole 15% on average, over 30% from 7 machines, and 68% from the worst.
+**No call failed outside the split,** no answer was wrong, and the ledger was exact. The large run's rate of failures would have meant 5,500 in `steady`. That does not isolate the change, because these machines had half of the load and a tenth of the connections.
+
+| Phase | Measured | Limit | Half; 90%; last | Computing; sending; disk; stolen; idle | Why the last were last |
+|---|---|---|---|---|---|
+| A call | Read 14.1 ms, write 16.5; slowest 1% over 119 and 133 | 8.0 ms: two exchanges of the echo program | Machines by delay: 23; 44; 56 ms | 7; 40; 3; 11; 30% | Slower machines: 56% stolen. They served a third of the others' requests |
+| Preload of 0.5 GB a node | 60 s | 3.3 s | 26; 34; 60 s | 23; 44; 4; 9; 14% | Slower machines: 41% stolen |
+| A rack with the leader | 0.64 s | 0.4 s | Affected calls: 0.10; 0.47; 0.84 s | 8; 39; 3; 15; 28% | Not traced |
+| Upgrade | 91 s | 25 s: 25 batches | 40; 75; 91 s | | Each batch waits for the previous one |
+| Repair of 84 MB a node, from the removal on | 41 s, with a further loss after 21 | 2.2 s at the tunnel's 39 MB/s | 33; 35; 41 s | 8; 41; 3; 12; 27% | Slower machines: 37% stolen. Copies are paced by their deadline and yield to calls |
+
+After the heal, primaries were back in 1.9 s, and **3,288 calls of the next 10 s failed,** against 13,380 on the calmer hosts. The machines' time ended before the report of `overload`.
+
+What stands in the way here is the machines. Sending takes six times as much CPU time as Keelson's computing, and the echo program's p99 exceeds Keelson's. Only fewer packets than 3.7 a call would lower the median,
+and [the changes that tried](packets.md) gained little.
