@@ -55,6 +55,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A repair within twice the usual p99](repair-roofline.md)
 - [Copies send extents as they are stored](stored-extents-in-copies.md)
 - [The rate of a repair](repair-deadline.md)
+- [Replicas of 20 GB: refused writes, and where a copy's time goes](large-replicas.md)
 - [A node's part in a split](split-node.md)
 
 ## Storage
