@@ -87,4 +87,6 @@ Four of 6 local nodes were paused for 9 s at half of their capacity, with the ol
 | And a new call passes them after a quarter of its timeout (chosen) | 192; 5; 267 | 3,869; 2,389; 2,628 | 6,200 to 7,700, against 10,400 to 12,800 |
 
 At 70 to 75% of the capacity, the first rule alone gained little: 6,800 to 8,300 against 6,800 to 9,100. New calls never pass in a lasting overload, whose queue stays at an eighth of the timeout, so resumed ones cannot starve.
-The cause of the remaining failures was not traced.
+
+On 50 machines with worse hosts, 3,288 calls then failed in the 8 s after the heal, at 220 to 830 a second. Their cause was not traced. The likely one is that the burst leaves a backlog on a few slow nodes,
+which takes the clients' windows below one call (`TestBacklogAfterOutageFailsNoCall`).

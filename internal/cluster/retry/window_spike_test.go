@@ -205,3 +205,15 @@ func TestPausesOfPrimaryFailNoCall(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, violation)
 }
+
+// After an outage, the resumed calls and the lagging replicas leave a backlog for some seconds.
+func TestBacklogAfterOutageFailsNoCall(t *testing.T) {
+	const callRate, backlogRoundCount = 28, 10
+	m := newPathModel(callRate, true, backlogRoundCount)
+	during, after := m.runPhase(400*time.Millisecond, 0, 4*time.Second), m.runPhase(usualPathDelay, 0, 10*time.Second)
+	var violation error
+	if during.failureCount+after.failureCount != 0 {
+		violation = fmt.Errorf("during: %+v; after: %+v", during, after)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
