@@ -56,3 +56,11 @@ The second needs later segments that are consistent by themselves, as after a fi
 |---|---|
 | No clean stop ends a suspicion | A directory that is moved after a clean stop would wait for every voter |
 | Lost bounds are corruption once a segment has been released | One destroyed sector of 4 KiB would cost the node all its votes |
+
+## The enumeration
+
+`TestNoPairOfDamageHidesLossOfSyncedRecord` combines damage to the bounds with damage to a segment, in plain, stamped and just finalized logs. Its 11,320 cases found no further hole.
+It fails for each of six mutants of the recovery, which include both holes above.
+
+It omits a directory without any segment, which `Open` takes for a new log. On real processes, that node's store was replaced and no write was lost, after a clean stop and after a reboot.
+A manager member needs no check of its WAL's start: without its checkpoint, it takes a new ID. That comes from reading the code.
