@@ -114,6 +114,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Idempotency keys from causes, and dead letters](effect-keys.md)
 - [A request is a delayed message that its result replaces](requests.md)
 - [A step's history is one expiring row in its own log entry](history.md)
+- [Where the CPU time of a step, a request and a feed goes](step-cost.md)
 - [Metadata for tracing, and options of a call](request-metadata.md)
 - [Budgets and blame for workflows](workflow-budgets.md), revised in [lost-workers.md](lost-workers.md)
 - [A lost worker costs time, and never parks a workflow](lost-workers.md)

@@ -50,6 +50,7 @@ and 128 MiB a node, and ran with and without `--no-history` at the same time on 
 History cannot make the last row cheaper. `stepcost` runs the rows in a fixed order on one cluster, so a measurement probably pays for merges of earlier
 ones, and the last two rows are uncertain by that much. That was not verified. On a shared machine, the trivial step rose by 11% and the request by 48%
 (medians of 12 rounds), and the request by 14 and 17% in two rounds without other kinds. A trivial step writes 110 more bytes to each WAL, 295 instead of 185.
+These runs of `stepcost` ended before the first flush. [Later ones](step-cost.md) show 11 to 25% for a trivial step, and less for a request.
 
 ## The dashboard
 

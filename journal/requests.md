@@ -72,7 +72,7 @@ The goal was that a request with its reply costs no more than a step with an eff
 That is 1.9 times the goal on the quiet machine. With history, the last two rows were 227 and 182, so a request is not shown to be cheaper than
 what it replaces. A request to a workflow took 661 to 811 µs in three rounds on the shared machine, and a message with its step 322 to 352.
 
-The profile is flat. The likely cause is the number of mutations:
+An eighth of that was a [spin of the event loop](step-cost.md). The rest of the profile is flat. The likely cause is the number of mutations:
 
 | Log entry | Request to a sink | Effect and step |
 |---|---|---|
@@ -88,3 +88,19 @@ are written, moved and deleted, and a count in the control record. Three changes
 | The payload in the request record | 2 | An outbox without effect records, in the audit and the repair after a discard |
 | Requests left out of the partition's effect count | 2 | The gauge of undelivered effects would omit them |
 | The reply step runs on a result that is only in memory | 3 | A failover loses results that arrived in time, and each path on which the step waits or fails must store the result after all |
+
+## The evaluation's application, without its workarounds
+
+The payment, container, support and feed scenarios ran on requests, history and a subscription, with one worker each in Go, TypeScript and Python for the same types.
+A Python client drove them, beside 200 TypeScript callers whose calls shared batches. In 180 s, nodes were killed 12 times and paused 10 times, workers were killed 11 times
+and paused 9 times, and 4 partitions split into 32. A checker of its own found no violation, and none in two runs of 100 s.
+
+| Scenario | Count | Check |
+|---|---|---|
+| Payments | 5,467 | One reply for each request, with the key of all its attempts and of its history. None of 18,206 attempts began over 5 ms after its timeout, by the machine's clock |
+| Containers of 500 shipments | 49 | The sum, one failed reply from a completed shipment, and 501 steps |
+| Charges | 4,347 | Each key in the ledger leads to its request ID in the history, and has its metadata |
+| Changes | 189,732 | Each value of each key, in order, after 2,074 duplicates were dropped |
+
+The limits of requests, metadata, history and subscriptions were then tried at and beyond their values. One input was not refused: an item read with a key of 9 MiB closed
+the worker's stream, so its step ran again until the call's deadline. Each SDK now fails the step.

@@ -10,7 +10,7 @@ import (
 )
 
 // A frozen memtable is sorted by the radix of orderedRow.words, which hold hashes and times. Only rows with equal words are
-// then compared by their keys. journal/history.md has the figures.
+// then compared by their keys. journal/step-cost.md has the figures.
 
 const (
 	// maxRadixBits keeps the counters and the write positions of one pass in the processor's cache.
