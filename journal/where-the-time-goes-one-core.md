@@ -82,17 +82,20 @@ The last three took 77 to 81 µs an operation. Six loads at 14,000 had 21, 32, 5
 
 ## Hard cases
 
-These ran on a shared machine with a load average of 120 to 300, where an operation took over 100 µs. They can show only a large difference. "Before" is f00be046 here. No answer was wrong.
+These ran on a shared machine with a load average of 120 to 340, where an operation took over 100 µs. They can show only a large difference. "Before" is f00be046 here. No answer was wrong.
 
 | Case | Before | After |
 |---|---|---|
 | Only writes: a preload of three one-core nodes, thousand events a second | 123, 88, 89 | 121, 88, 96 |
 | Uniform keys at 9,000 ops/s a core, which overloaded both: achieved | 8,900; 8,400 | **6,900; 7,600**, with failed calls |
-| Zipf keys in the same runs | 8,500; 6,600 | 9,100; 8,100 |
+| The same on a new preload | 7,000; 4,600; 5,800 | **6,000**; 5,700; **4,800** |
+| Uniform keys in a closed loop | No result; 4,400; 5,900 | 3,200; **4,300; 4,900** |
+| Zipf keys at 9,000 | 8,500; 6,600 | 9,100; 8,100 |
 | 18,000 ops/s a core for 8 s, about twice the capacity there: goodput | 9,100 | 9,900 |
 | Recovery within the next 8 s, at 6,000 a core | **No** | **No** |
 
-The loss with uniform keys is not explained. The builds changed rank between consecutive loads of one run, so it may be the machine, but it was not repeated on a quiet one.
+**With uniform keys the new build served less in six of seven pairs,** by 2 to 23%. One build varies by more than that between runs, so it may be the machine, but it was not repeated on a quiet one.
+The run without a result ended early, and its output was not kept.
 
 ## Memory
 
