@@ -13,7 +13,7 @@ That message covers three conditions. The guesses were a follower that lags whil
 precedence for the only slot of large merges, so the runs of about 150 MB that the urgent merges leave were never merged with each other. In a bulk load of 18,700 MiB, the lowest count of the
 node on the disk rose from 37 to over 70, and the load fell to 4 to 20 MB/s. A partition that is behind now merges its small runs first, unless a merge has lacked space.
 
-`TestSlicesOfBaseRunDoNotCongestBulkLoad` is a deterministic model of that load, in which nothing is refused:
+`TestSlicesOfBaseRunDoNotCongestBulkLoad` is a deterministic model of that load, in which nothing is refused. These runs had 32 rows in a commit:
 
 | Speed of a merge, times that of the load | 2 | 2.5 | 3 | 4 | 6 | 10 |
 |---|---|---|---|---|---|---|

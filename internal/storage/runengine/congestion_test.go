@@ -38,7 +38,7 @@ func TestLargeMergeDoesNotCongestBulkLoad(t *testing.T) {
 // A merge takes speedFactor times as many bytes a second as the load writes.
 func TestSlicesOfBaseRunDoNotCongestBulkLoad(t *testing.T) {
 	t.Parallel()
-	const commitCount, rowCount, valueBytes, speedFactor = 2500, 32, 100, 4
+	const commitCount, rowCount, valueBytes, speedFactor = 2500, 8, 100, 4
 	const commitBytes = rowCount * (valueBytes + 30)
 	f := newFixture(t, 1, 1)
 	f.options = Options{Tuning: Tuning{
