@@ -22,7 +22,9 @@ node on the disk rose from 37 to over 70, and the load fell to 4 to 20 MB/s. A p
 | Bytes merged for a byte, before; after | 1.9; 1.8 | 2.1; 2.1 | 2.4; 2.3 | 2.7; 2.7 | 3.1; 3.1 | 3.4; 3.3 |
 
 **A secondary's runs have no limit.** Only the primary's count slows a load. With the fix, a secondary on the busy disk still reached over 160 runs beside two nodes on tmpfs, and its node
-then refused writes to its own primaries for 6 s. In a faster load it reached 530. Its merges, which wait for each read of 128 KiB, were hardly faster than its flushes. That is not fixed. If the secondary refused entries instead, all its partitions would lag.
+then refused writes to its own primaries for 6 s. In a faster load it reached 530. Its merges, which wait for each read of 128 KiB, were hardly faster than its flushes. That is not fixed, and it
+[failed a call in a split of 20 GB](split-node.md#measurements), which made such a secondary a primary. If the secondary refused entries instead, all its partitions would lag. Two remedies are untried:
+a secondary reports its congestion so that the primary slows the load, or a congested node admits writes at a low rate instead of none.
 
 **A follower that had left the primary's cache barely gained.** It got 64 entries for each read of the WAL, and 512 KiB for each round trip with a sync: about 50,000 entries or 50 MB a second.
 In one bulk load a follower ended over 1.5 GB behind, and each delay of the other one was then a delay of the partition. A read now takes up to 1,024 adjacent entries, and the window grows to 4 MiB while

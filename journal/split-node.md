@@ -50,14 +50,18 @@ Those 31 splits divided 130 MiB. A node had at most 228 MiB, while it rewrote th
 
 That this was the cause is not confirmed. Two later attempts reached no split: in one, the preload itself was refused in the same way, and the other exceeded its 150 s. [Later runs](large-replicas.md) found a cause that needs no split.
 
-These are single runs of `--partitions 1 --splits 3`, so the first split has the whole size. The machine's load average was 150 to 350. No call failed, and the final scans found every item.
+These are single runs of `--partitions 1 --splits 3`, so the first split has the whole size. The machine's load average was 150 to 350. In the first two, no call failed, and the final scans found every item.
 
 | `--size-mib` | Storage | Pauses, ms | Longest call before each | MiB of the largest node: before, at most, at the end |
 |---|---|---|---|---|
 | 8,192 | tmpfs | 43, 62, 86 | 10, 18, 16 | 9,860, 9,641, 8,410 |
 | 18,700, before the fix of the merges | two nodes on tmpfs, one on the disk | 295, 185, 175 | 27, 63, 30 | 21,735, 21,553, 21,464 |
+| 18,700, at commit `cba0b04b` | the same | **A call failed** with `resource_exhausted` | | |
 
-A split adds no space. The end is 7 s and 15 s after the last split, so it includes what merges had yet to free.
+The last run shows how a split causes that failure. The preload had left the secondary on the disk with 263 runs, and it still had 166 a minute later. The split made it a child's primary, and it refused that child's writes.
+[That is not fixed](large-replicas.md#writes-refused-with-too-many-writes-wait-for-replication).
+
+The splits added no space. The end is 7 s and 15 s after the last split, so it includes what merges had yet to free.
 
 At commit `df990bab`, on that machine, `-split.long` passed. The table grew from 4 to 256 partitions in 58 s, under 24 faults, with no violation in 222,399 operations and no failed call. `TestPauses` had a median of 51 ms,
 a p99 of 267 ms and a maximum of 325 ms. The saturated partition split by itself after 320 s. It served 2,600 to 3,000 scans a second afterwards, and anything from 1,700 to 5,300 before, so that run shows no gain.
