@@ -80,6 +80,24 @@ during half of so short a run. Its CPU time is 29% S2, 27% the write to the page
 an entry into the WAL and two send queues holds the loop. They were not chosen, because a partition of 20 GB would have 70,000 segments, and the engine copies that list at each commit.
 [restore-latency.md](restore-latency.md) has the cause and the remedy.
 
+## Speed
+
+These figures leave out verification, which has the same pacing as uploads
+([its cost](bugs/backup-inherits-damaged-object.md)).
+
+`keelson dev` with 3 nodes of `GOMAXPROCS=2` and 48 partitions, on one virtual machine with 8 AMD EPYC cores. All nodes and the `file://` URL share
+its disk. The data is `keelson bench -w tracking --keys 2000000`, a backup of 2.0 to 2.2 GiB. Three runs each:
+
+| | Disk of 2 GB/s | Disk limited to 265 MB/s |
+|---|---|---|
+| Full backup | 11 to 12 s | 12 to 15 s, 62 to 73% of the disk's speed |
+| Restore of 3 replicas | 12 to 13 s | 55 to 58 s. The disk is 97% busy, and half of that is the WAL |
+| Backup after 1% of the shipments were rewritten | 20 MiB in 0.6 s | |
+| The same without the log | 20 MiB in 8 to 19 s | |
+
+At 8,000 ops/s of `tracking`, a full backup slows to 30 to 55 MB/s, and the p99 is at most 1.4 times the usual. A restore slows to 15 to 50 MB/s, and
+in five runs the p99 is 1.2 to 2.2 times the usual 2 to 7 ms.
+
 ## Many partitions
 
 40,000 partitions with 200,000 items, on 5 nodes that share 4 cores, to a directory, one run: the first backup took 43 s, one without changes 15 s

@@ -3,7 +3,7 @@
 ## Problem
 
 Pebble had years of use behind it. The run engine was half an hour old, and only the store's model tests had run on it, without any fault
-but a crash between two calls. It got a second reader, then tests of its own, then the real-process tests that had been written for Pebble.
+but a crash between two calls. It got a second reading, then tests of its own, then the real-process tests that had been written for Pebble.
 
 ## Method
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Nothing told why a shipment was billed. `describe` showed the present state, and a step could see neither its sender nor the idempotency keys
-of its effects. An application's own history, written as items, missed the one handler that its author had not wrapped.
+of its effects. An application's own history, written as items, missed the one handler that was not wrapped.
 
 ## Options
 

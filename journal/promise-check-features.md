@@ -1,7 +1,7 @@
 # An independent check of requests, history, the feed, splits, zones and the assumptions
 
 [The check](promise-check.md) predates these features: it sent no request, read no history, had no subscription and split nothing.
-A model that wrote none of the product compared it with the brief, the README, the guarantees and the guides, and added what follows.
+A model that wrote none of the product compared it with the requirements, the README, the guarantees and the guides, and added what follows.
 
 ## The promises
 

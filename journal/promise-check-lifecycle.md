@@ -1,6 +1,6 @@
 # An independent check of backups, expiry, purges and table scans
 
-Backups, pauses, expiry, purges, workflow retention, table scans, table settings and `cluster recover` were each tested by their authors,
+Backups, pauses, expiry, purges, workflow retention, table scans, table settings and `cluster recover` were each tested as they were written,
 mostly alone. At the same time the request path began to reuse its buffers. A model that wrote none of this extended
 [the independent check](promise-check.md) to run all of them together under faults.
 
@@ -25,7 +25,7 @@ mostly alone. At the same time the request path began to reuse its buffers. A mo
 | `cluster recover` loses only the writes that reached no survivor | All checks, with no rollback, after two voters were lost one after the other |
 | Changes of settings, and erasures, cost no answer | All checks, with `--erasure-delay 5s`; no scrub may find a difference |
 
-These rest on the authors' tests: S3, encryption, damaged objects, schedules, the rate of a quota, expiry under wrong clocks, and
+These rest on the features' own tests: S3, encryption, damaged objects, schedules, the rate of a quota, expiry under wrong clocks, and
 that purged bytes leave the files.
 
 ## Method

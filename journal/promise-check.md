@@ -1,6 +1,6 @@
 # An independent check of the promises
 
-The fault tests and the simulator were written together with the product, so they share its authors' reading of the
+The fault tests and the simulator were written together with the product, so they share its reading of the
 promises. `test/promises` was written by a model that wrote none of the product. Its recorder and checks come from the
 documents alone, and use neither `internal/checker` nor `internal/verify`. Only the fault harness is shared.
 
@@ -51,7 +51,7 @@ plain HTTP.
 
 [Backups, expiry and purges](promise-check-lifecycle.md) and [requests, history, the feed, splits and zones](promise-check-features.md) have their own lists.
 
-Not checked here, and so resting on the authors' tests: the 24-hour and 2-minute retentions, failed syncs, `discard-lost`, an
+Not checked here, and so resting on the product's own tests: the 24-hour and 2-minute retentions, failed syncs, `discard-lost`, an
 accepted step of the clocks, dead letters, mixed releases, readiness, the absence of errors during planned changes, parking and cancellation, the
 restart time of a Run function, the limits of inboxes, timers and connections, binary gRPC, the TypeScript SDK and authorization.
 
@@ -204,7 +204,7 @@ budget in 2,000 random sequences. These clusters are too small for the probe ext
 
 ## The last runs
 
-The product's author ran the unchanged check again, with new seeds. None had a violation. Commit `4e800f1` differs from `9eb0d97` in one
+The unchanged check ran again, with new seeds. None had a violation. Commit `4e800f1` differs from `9eb0d97` in one
 refusal of `manager rebuild` ([manager members](manager-members.md)). The exact count of verdicts is back in the test of the probe extension.
 
 | Commit, run | Seed | Scenarios | Operations, steps | Longest recovery |

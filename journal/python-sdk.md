@@ -2,7 +2,7 @@
 
 ## Problem
 
-An application developer wrote a Python worker from `worker.proto` in 66 lines, without item reads, cancellation, draining or limits. A handler that held the GIL for 1.7 s
+A first Python worker, written from `worker.proto` for a trial application, had 66 lines, without item reads, cancellation, draining or limits. A handler that held the GIL for 1.7 s
 lost its streams ("no answer to a ping within 700ms"), ran again, lost them again, and its call ended at the deadline.
 
 ## A handler that holds the GIL

@@ -3,7 +3,7 @@
 ## Problem
 
 An application joined its client, handler and sink into one trace with an envelope in every input. That broke retries: the input is part of a request's
-hash, so the same request ID from a new span failed with `invalid_argument`, although the first attempt was applied. The same evaluation found that 1,000
+hash, so the same request ID from a new span failed with `invalid_argument`, although the first attempt was applied. The same trial found that 1,000
 TypeScript queries wrote 1,000 log entries, and that a query for a mistyped ID returned the initial state.
 
 ## Metadata

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An evaluation built a payment and a container on effects and timers. A sink had no result, so it sent one back with a client, and
+A trial application built a payment and a container on effects and timers. A sink had no result, so it sent one back with a client, and
 the obvious version retried forever once the workflow had completed. A timer could not withdraw an effect: in a provider's outage
 an authorization succeeded 11.7 s after its timeout, and the void waited behind it in the same outbox.
 
@@ -89,7 +89,7 @@ are written, moved and deleted, and a count in the control record. Three changes
 | Requests left out of the partition's effect count | 2 | The gauge of undelivered effects would omit them |
 | The reply step runs on a result that is only in memory | 3 | A failover loses results that arrived in time, and each path on which the step waits or fails must store the result after all |
 
-## The evaluation's application, without its workarounds
+## The trial application, without its workarounds
 
 The payment, container, support and feed scenarios ran on requests, history and a subscription, with one worker each in Go, TypeScript and Python for the same types.
 A Python client drove them, beside 200 TypeScript callers whose calls shared batches. In 180 s, nodes were killed 12 times and paused 10 times, workers were killed 11 times

@@ -1,6 +1,6 @@
 # A second reading of four changes to tests
 
-A reader who had not written them ran the earlier form of the tests against today's code.
+A model that had not written them ran the earlier form of the tests against today's code.
 
 ## 07fc6c0: two waits for a holder
 

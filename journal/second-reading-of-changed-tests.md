@@ -86,7 +86,7 @@ and two tests have easier conditions.
 | Its inherited damage (`7f2f5168`) and log hold (`c3b067df`) | Right. A clone has the damage of its source, and a replica knows only the position that has survived |
 | The promise check's new features (`10d257b2`, `33f79c4f`) | Stricter. A request's attempts leave the check of effects for one of their own, and are still checked for their idempotency key |
 | No delayed subscription beyond memory (`f00be046`) | **An easier workload after a failure.** The backlog was an hour old, and 570 MB at the documented 8 MiB/s take 68 of the timeout's 120 s. No run now has a feed backlog beyond memory |
-| `TestClientStartStorm` runs alone (`8b7aa59f`) | **Easier conditions after a failure,** with the same load and assertions. Acceptable: it asserts a duration, and its author measured no regression. This reading did not repeat that measurement |
+| `TestClientStartStorm` runs alone (`8b7aa59f`) | **Easier conditions after a failure,** with the same load and assertions. Acceptable: it asserts a duration, and the change came with a measurement that showed no regression. This reading did not repeat that measurement |
 | The conformance suite's gRPC worker opens its stream again (`4c01f460`) | Right, since a new case pauses all nodes. An unexpected end of a stream no longer ends that worker |
 | `TestAlternatingSyncStallsMarkFewDisksSlow`, `TestRollingRestartKeepsPrimariesNearMean`, `TestLongerPathIsNoQueue`, `TestLearnerCopiesNothingFromConflictingVoter` | Stricter |
 | `TestNextBatchAvoidsPeersOfNodeWithoutPrimaries`, `TestUpgradeDrainsNextBatchAfterPrimariesReturn` | They follow the changed rule for the next batch |

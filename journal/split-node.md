@@ -87,4 +87,4 @@ The other violations were faults of the checks, which now permit these cases:
 A further run with `-focus split` from seed 20000000, at commit `c22e4074`, was stopped after at least 8,880 seeds with three open violations. Seed 20008880 is "not fully replicated", and is not diagnosed.
 Seeds 20001305 and 20004621 report an incomplete history, but their outages add up to more than the retention of 7 days, which that oracle does not model.
 
-A second reader found two exemptions too wide: `isChildOfLostManager` never expires, and the feed's oracle waives everything after a fork. Both are unchanged.
+A second reading found two exemptions too wide: `isChildOfLostManager` never expires, and the feed's oracle waives everything after a fork. Commit `df339d06` narrowed both.

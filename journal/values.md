@@ -127,3 +127,14 @@ A tag name that `encoding/json` ignores has two stored spellings, so it is refus
 
 Seven more runs on a saturated machine had medians of 3.3, 20 and 741 µs before, and 3.5, 21 and 721 µs after, with equal counts of
 allocations. With an unknown field, the largest step makes 85 allocations instead of 33,350.
+
+## CPU time of a step
+
+The Go SDK's time for a step that decodes an input and the state, and encodes the state, a payload and an output. These are
+medians of three runs of `go test ./workflow -run '^$' -bench Step` on one core of a shared 32-core machine, with the SDK of commit 2d6563a.
+A later SDK encodes a state without an unknown field once more.
+
+| State | 21 bytes | 1 KB | 53 KB |
+|---|---|---|---|
+| Without an unknown field | 1.6 µs | 9.0 µs | 0.30 ms |
+| With one at the top level | 6.3 µs | 21 µs | 0.77 ms |

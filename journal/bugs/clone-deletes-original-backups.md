@@ -19,7 +19,7 @@ up to its last sequence for its own, and both copies count the same sequences. N
 
 ## Fix
 
-The manager's leader and the nodes share a [run ID](../../docs/internals/backup.md#copies-of-a-cluster), which they keep only in memory. Each summary names its
+The manager's leader and the nodes share a run ID (later replaced by [claims](../backup-claims.md)), which they keep only in memory. Each summary names its
 run. Retention deletes another table's backups only if the run that created the newest one has also seen the name reused. The
 control record lists the last sequence of each run, and a job continues only after one of those, or after a backup of the present run.
 A job also refuses a URL at which another run of its cluster ID has a table with its name, and fails if a backup was added while it ran.

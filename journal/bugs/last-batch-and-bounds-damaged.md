@@ -5,7 +5,7 @@ last batch was flipped. With the other one silent, the partition served the old 
 
 An invalid bounds record required nothing, because a power loss during its write can leave one. Without it, recovery knew neither the end nor the stamped range, and took the batch for torn.
 
-Two fixes suspected the restart only if the bounds were invalid *and* the segment showed a trace of a batch. Each had holes, which second readers found:
+Two fixes suspected the restart only if the bounds were invalid *and* the segment showed a trace of a batch. Each had holes, which second readings found:
 
 | Case | Result |
 |---|---|
@@ -43,7 +43,7 @@ returns the new one, and does so after a rollback to 0.4.0 too.
 
 ## Two more holes
 
-The next second reader reproduced both on real processes: a get missed an acknowledged put.
+A further reading reproduced both on real processes: a get missed an acknowledged put.
 
 | Damage | Cause | Now | Test |
 |---|---|---|---|
