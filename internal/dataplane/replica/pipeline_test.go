@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -49,4 +52,25 @@ func TestCatchUpSendsAdjacentEntriesTogether(t *testing.T) {
 	c.advanceTime(3 * time.Second)
 	c.requireSameData(0, 2)
 	testutil.RequireValue(t, "the entries of the largest APPEND", maxCount, maxAdjacentEntries)
+}
+
+// A node whose engine has too many runs reports partition.DiskCongested.
+func TestBulkLoadSlowsDownForCongestedSecondary(t *testing.T) {
+	const writeCount, valueBytes = 256, 32 << 10
+	c := newTestCluster(t)
+	c.nodes[2].diskState = partition.DiskCongested
+	isSlowed := false
+	for index := 0; index < writeCount && !isSlowed; index++ {
+		c.putValue(0, strconv.Itoa(index), strings.Repeat("v", valueBytes))
+		c.advanceTime(10 * time.Millisecond)
+		code, _ := c.nodes[0].getPrimary().CheckCapacity()
+		isSlowed = code == wire.Code_CODE_OVERLOADED
+	}
+	c.reconfigurePartition(2, 2, initialVoters, initialVoters)
+	c.putValue(2, "first", "1")
+	var violation error
+	if code, message := c.nodes[2].getPrimary().CheckCapacity(); !isSlowed && code == wire.Code_CODE_OVERLOADED {
+		violation = fmt.Errorf("the secondary has taken all %d writes, and as the primary it answers %q", writeCount, message)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
