@@ -106,7 +106,7 @@ Unmapping those pages after the start left 24 of 31 MiB resident. That is too li
 
 ## No gain
 
-These were prototypes. Most were switched every second on all nodes.
+These were prototypes; the commit "Keep the tracing build and the rejected prototypes for one core" has their patches. Most were switched every second on all nodes.
 
 | Design | Result |
 |---|---|
