@@ -162,6 +162,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Simulating the whole cluster](simulation.md)
 - [The real engine in the simulator](simulated-engine.md)
+- [Seeds and mutants after splits, the feed and one sync](seeds-after-splits.md)
 - [How wide the simulator's exemptions may be](oracle-exemptions.md)
 - [Checking that no needed copy is deleted](deletion-oracle.md)
 - [Testing the run engine](engine-testing.md)

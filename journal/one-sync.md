@@ -52,9 +52,9 @@ rate there was no gain: a faster sync starts the next one sooner, with a smaller
 `TestStampedLogMatchesModelAfterCrashes` requires no doubt after a crash of the process, nor with sectors that are written whole. With a disk that fills a sixteenth of its lost sectors with random
 bytes, one restart was in doubt in 150 seeds of 20 crashes each.
 
-The simulator has that disk too, and its liveness check has no exemption for this case. A build that doubted every torn batch had 3 doubts and 1 such violation in 700 seeds. By the disk's
+The simulator has that disk too, and its liveness check at first had no exemption for this case. A build that doubted every torn batch had 3 doubts and 1 such violation in 700 seeds. By the disk's
 probabilities a real doubt is about 140 times rarer, so expect one violation in 100,000 seeds.
-The first came within 15,000 seeds: 830657 with `-focus split,recovery,rebuild`, at commit `16a178b3`. The case is a known issue, and the check is unchanged.
+The first came within 15,000 seeds: 830657 with `-focus split,recovery,rebuild`, at commit `16a178b3`. The case is a known issue. The bare majority may now wait for it (`oracle_sector.go`), and the healed cluster must still recover.
 
 **No fix keeps one sync.** An instant before the only flush returns, the disk has the same bytes as after the acknowledgement. A power loss that destroys some sectors then, and later damage to the same ones,
 leave equal disks, and the only other witness is the silent voter. Parity raises the number of sectors that this takes, and needs a whole page where sectors have 4 KiB. An end that is synced later proves

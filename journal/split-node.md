@@ -84,7 +84,7 @@ The other violations were faults of the checks, which now permit these cases:
 | An abandoned replica of a parent is deleted | It holds no lost write, and its node is a voter of a child |
 | A learner of a parent stays until the next inventory | The manager has not seen it, as without a split |
 
-A further run with `-focus split` from seed 20000000, at commit `c22e4074`, was stopped after at least 8,880 seeds with three open violations. Seed 20008880 is "not fully replicated", and is not diagnosed.
-Seeds 20001305 and 20004621 report an incomplete history, but their outages add up to more than the retention of 7 days, which that oracle does not model.
+A further run with `-focus split` from seed 20000000, at commit `c22e4074`, was stopped after at least 8,880 seeds with three open violations. Seed 20008880 was [a voter that stayed in doubt](bugs/idle-primary-keeps-follower-in-doubt.md).
+Seeds 20001305 and 20004621 report an incomplete history, but their outages add up to more than the retention of 7 days, which that oracle did not model. [A later sample](seeds-after-splits.md) has 72,939 more seeds.
 
 A second reading found two exemptions too wide: `isChildOfLostManager` never expires, and the feed's oracle waives everything after a fork. Commit `df339d06` narrowed both.
