@@ -407,3 +407,22 @@ All had new seeds. No record had a violation.
 **[Explained later](promise-check-lifecycle.md#the-open-failure-of-recoverieson5nodes).** The failure was in `RecoveriesOn5Nodes`, at a load average of 180. The scenario listed a partition as without a quorum, although two of its three
 voters were running, and then repeated `force-recover` for 2 minutes. The manager rightly refused it, and the partition served. The probable cause is a voter that
 counted as down during the last poll: `listPartitionsWithoutQuorum` does not restart its 4 s when the list changes. The test is unchanged.
+
+## The check of commit `48637458`
+
+A model that wrote none of the product ran the check, [with the new features](promise-check-features.md), while the last changes landed and on the last code. All runs had new seeds, and shared 23 cores
+at a load average of 110 to 335. **All passed.**
+
+| Commit | Runs | Scenarios | Operations | Longest recovery |
+|---|---|---|---|---|
+| `395346b8` | Busy nodes: plaintext, TLS, disk faults | 24 | 474,227 | 21.5 s |
+| `395346b8` | `LifecycleWithDailyFaults` | 12 | 78,582 | 21.1 s |
+| `18a05272` | The single scenarios, `LifecycleWithRecoveries`, `LifecycleWithOutages` | 38 | 279,438 | 22.5 s |
+| `9e5e7325` | `Zones`, `CopiesOn3Nodes` | 10 | 80,796 | 21.5 s |
+| `5daef963` | `LifecycleWithDamage`, `VolumesOn3Nodes` | 12 | 239,506 | 4.0 s |
+| `48637458`, the last code | The default tests, `LifecycleWithOutages`, `Zones` | 21 | 116,824 | 21.2 s |
+
+Together they checked 299,861 steps with their history records, 18,014 replies, 1.08 million deliveries of changes, 86 splits, 67 restores and 1,504 purges. 148,275 attempts had an unknown outcome.
+
+Only 2 of the 19 combined clusters ran on the last code, and 7 on these commits. `LifecycleWithStorage` has **not passed** with this release's servers: in its last runs
+[a backup took over 4 minutes](promise-check-features.md#runs-before-the-last-fixes) on the loaded machine. The busy nodes had no idle cores, and ran only 18,455 batch cycles.
