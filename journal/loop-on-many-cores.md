@@ -44,6 +44,8 @@ The builds alternated on a dedicated 32-core EPYC VM. They also differ in their 
 A core of 16 reaches **74, 68 and 69%** of a core of 4, against 54, 47 and 48%. **The goal of 80% is missed.** An operation costs 22 to 32% more than on 4 cores, and two cores stay idle.
 The generators may be that second limit: with 256 clients, which cost them more, the same loop reached only 33 thousand against 26.
 
+A later measurement of c3b067df, with 200 partitions, had 65, 77 and 80 thousand on 4 cores, and 28, 45 and 46 thousand on 16: **43, 58 and 57%**. The host withheld CPU time in the first two runs. No earlier build ran beside it.
+
 **With replication the ratio is not established.** Three nodes of 16 cores do not fit on the machine. Three of 6 cores ran 25,400 ops/s a core at 34 µs in one run, with the generators
 80% busy. The one pair with the old loop, 13,800 against 11,200, ran while the host withheld over 100 CPU seconds a run, and so did a pair in which the new loop had half the rate of the old on
 4 and on 16 cores. Neither pair is evidence.

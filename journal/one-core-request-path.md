@@ -9,7 +9,7 @@ and the p99 at 12,000 a core is lower in all three pairs. In shorter runs on les
 
 88f09be (0.4.0) and 9d338718 alternated three times on a dedicated 32-core EPYC VM, with the generator of 9d338718. Each build had its own preload of 1.2 million shipments, with 8 events a write, and kept
 that directory for its three runs. Five one-core nodes had `--memory 168MiB` in a cgroup of 200 MiB, which is below the memory that the deployment guide recommends. After each restart the three loads ran in this order,
-for 40 s after 3 s of warmup. [Performance](../docs/performance.md#data-beyond-memory) has the commands. Cells list the runs in order. No answer was wrong, and every recorded first error was `resource_exhausted`.
+for 40 s after 3 s of warmup. Cells list the runs in order. No answer was wrong, and every recorded first error was `resource_exhausted`.
 
 | Load a core | Build | Achieved a core | Read p99, ms | Write p99, ms | Errors | CPU, µs | Disk reads an operation |
 |---|---|---|---|---|---|---|---|

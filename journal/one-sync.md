@@ -40,6 +40,19 @@ Three nodes of two cores, on a shared machine, in three alternating runs (`compa
 **It saves latency, and almost no CPU time.** In saturated `tracking-large` the sync loop took 4.9 and 5.0% of two nodes with one sync, and 6.0% of the third with two (one run). At a fixed
 rate there was no gain: a faster sync starts the next one sooner, with a smaller batch. An earlier prototype, whose code was not kept, wrote 2.5 to 2.8 times the payload for that reason.
 
+## Large batches
+
+With values of 1 MiB, a cluster makes 7 to 12% fewer operations than release 0.4.0, and made 5 to 28% fewer on a noisier host ([runs](peer-comparison.md)). The sync's thread stamps a batch and then writes it, 1 MiB at a time.
+These are the medians of 150 alternating commits on a shared machine, in ms, in two runs:
+
+| Batch | No stamps | Stamps, 1 MiB a write | Stamps, one write | The stamping alone |
+|---|---|---|---|---|
+| 1 MiB | 1.5, 1.4 | 2.1, 2.0 | 2.0, 1.9 | 0.5, 0.4 |
+| 3 MiB | 3.2, 3.2 | 5.1, 5.1 | 4.0, 4.3 | 1.2, 1.0 |
+
+So writes of 4 MiB were tried on a dedicated machine: 717, 661 and 705 ops/s against 642, 659 and 705. That is no gain in two of three pairs, for 3 MiB of memory, and was not kept.
+Stamping the next part during a write is untried.
+
 ## What went wrong
 
 - **The first segment's tag was 0,** so a zeroed sector looked newly written, and was corruption instead of a doubt. The test of destroyed sectors found it.

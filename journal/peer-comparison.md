@@ -27,6 +27,30 @@
 | Idle, % of a core | 0.59, 0.60, 0.61 | 0.43, 0.33, 0.65 | dragonboat: 21, 22, 17 |
 | Idle, MiB | **52, 53, 53** | 48, 48, 48 | dragonboat: 1,686, 1,653, 1,646 |
 
+### The two losses
+
+**`workflow` pays for history,** which new tables keep by default. In profiles of 15 s on a shared machine, flushes and merges took 22% of a node with it, and 9% without. A [faster sort](step-cost.md) followed.
+**1 MiB values pay for [stamps](one-sync.md#large-batches).** The 4 MiB that an idle node has gained were not examined.
+
+c3b067df has that sort. It ran on another VM, beside a build whose default retention was 0. The virtual CPUs waited for 346, 104 and 1 s.
+
+| Figure | c3b067df | Without history | 88f09be |
+|---|---|---|---|
+| `workflow`, thousand steps/s | 246, 320, 326 | 189, 392, 405 | 328, 230, 423 |
+| Its CPU time, µs | 35.2, 30.7, 32.2 | 31.8, 24.0, 25.4 | 24.6, 29.8, 23.5 |
+| 1 MiB values, ops/s | 642, 659, 705 | | 728, 729, 756 |
+
+Between those runs, `shipment-steps` ran on 3 cores, while `bench/interfaces.sh` and then `stepcost` used 8 others. The waits were 138, 0 and 0 s. Each build kept its directory, which grew from 0.6 to 0.9 GB a node.
+
+| Figure | c3b067df | Without history | 88f09be |
+|---|---|---|---|
+| `shipment-steps`, closed loop, steps/s a core | 2,932; 4,385; 3,995 | 3,075; 3,986; 3,263 | 3,034; 3,689; 3,871 |
+| Its CPU time, µs | 318, 210, 231 | 296, 235, 284 | 310, 241, 242 |
+| The host's constant loop, µs | 12.9, 9.9, 9.9 | 13.1, 9.9, 13.7 | 13.4, 9.9, 9.9 |
+| `stepcost`: a step; with an effect; a request, µs | 53, 39, 42; 96, 77, 84; 215, 243, 264 | 56, 56, 58; 93, 66, 80; 226, 216, 225 | |
+
+History cannot make `stepcost`'s first figure lower. The table without it is measured first, just after the warmup's requests, so the manual omits that row.
+
 ## Release 0.2.0 and the run engine
 
 cf62a2b alternated with 0.2.0 and the peers on an otherwise idle 32-core VM, with a warmup of 1.5 s. The virtual CPUs waited for the host for
