@@ -139,3 +139,27 @@ The node is within twice the limit, and no part has more than 8 µs to give. The
 
 More merging would not help: by these profiles a further read of a scan costs about 10 µs and a merged KB about 6, so going from 3.1 to 1.8 reads would save 2 µs an operation and cost more.
 Untried are a row cache that takes the heap's unused part of `--memory`, and the reuse of merged files in place of their deletion.
+
+## Runs of up to 10 minutes
+
+3e463da6 alternated with 88f09be (0.4.0) on a dedicated 32-core VM, with one generator. [Performance](../docs/performance.md#data-beyond-memory) has the commands. The virtual CPUs waited for under 6 s in each run.
+The time available limited the second and third run to 510 s. 3e463da6 had a new preload for each run, and 88f09be kept one, with 5 s of warmup and 20 s for each load. Each command restarts the cluster.
+No answer was wrong, and calls failed only in the overload. Cells list the runs in order.
+
+| Load | Build | Ops/s a core | Read p99, ms | Write p99, ms | CPU, µs | Disk reads | Reads a cold scan | Constant loop, µs |
+|---|---|---|---|---|---|---|---|---|
+| 11,000 | 3e463da6 | 10,999; 11,002; 11,001 | 13.8, 12.7, 13.2 | 19.1, 17.8, 18.3 | 74, 72, 72 | 0.60, 0.59, 0.59 | 1.9, 1.8, 1.9 | 10.2, 9.9, 9.9 |
+| 11,000 | 88f09be | 11,006; 11,001; 10,983 | 92, 41, 48 | 110, 45, 54 | 80, 75, 80 | 0.61, 0.63, 0.74 | 1.9, 2.0, 2.6 | 13.2, 12.5, 13.3 |
+| Closed loop | 3e463da6 | 13,125; 14,663; 14,828 | 44, 36, 45 | 51, 45, 50 | 73, 64, 64 | 0.74, 0.76, 0.74 | 2.8, 2.9, 2.8 | 13.8, 10.0, 9.9 |
+| Closed loop | 88f09be | 12,822; 13,847; 12,217 | 59, 52, 58 | 63, 56, 65 | 71, 67, 75 | 0.73, 0.72, 0.76 | 2.3, 2.3, 2.4 | 10.0, 9.9, 12.3 |
+| The same, TLS and conditional | 3e463da6 | 11,144; 13,189; 15,046 | 54, 50, 39 | 57, 54, 43 | 86, 72, 63 | 0.78, 0.81, 0.80 | 2.9, 3.1, 3.1 | 12.9, 9.9, 9.9 |
+| The same, uniform keys | 3e463da6 | 13,513; 13,633; 13,988 | 41, 56, 47 | 46, 55, 49 | 71, 69, 67 | 0.85, 0.87, 0.86 | 1.9, 2.0, 2.0 | 12.6, 9.9, 9.9 |
+
+| Run | Data at the end, times the cgroup | Write p99 of each minute, ms | Goodput of the overload, a core | Failed calls | Recovery |
+|---|---|---|---|---|---|
+| 1 | 21.8 | 17.7 16.4 17.4 20.7 15.0 20.5 20.5 19.2 18.7 21.6 | 13,800 | 195,057 | 3 s |
+| 2 | 21.0 | 19.3 15.2 17.9 18.2 15.0 16.8 19.6 19.5 | 16,200 | 110,311 | **Not within 7 s** |
+| 3 | 21.0 | 26.9 16.9 17.3 17.0 17.0 19.2 15.2 17.7 | 16,100 | 114,553 | 3 s |
+
+**Merges keep up at 11,000:** over the long runs a cold scan took 1.8 to 1.9 reads, as just after the preload. They do not at saturation, where it rose to 2.8 within 30 s. No higher fixed rate was tried for this long.
+The constant loop was slower in all three fixed-rate runs of 88f09be, so their p99 overstates the gain. Uniform keys did not run on 88f09be or f00be046, so the loss under [Hard cases](#hard-cases) is still not settled.
