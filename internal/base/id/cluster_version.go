@@ -14,9 +14,11 @@ const (
 	ClusterVersion4 ClusterVersion = 4
 	// ClusterVersion5 is that of release 0.5.0.
 	ClusterVersion5 ClusterVersion = 5
+	// ClusterVersion6 is that of release 0.6.0.
+	ClusterVersion6 ClusterVersion = 6
 
 	// OldestClusterVersion is the lowest version at which a server runs. Lower ones occur only in stored records, in
 	// backups, and in the directories that keelson-migrate converts.
 	OldestClusterVersion = ClusterVersion4
-	NewestClusterVersion = ClusterVersion5
+	NewestClusterVersion = ClusterVersion6
 )

@@ -7,7 +7,7 @@ import (
 )
 
 // Number is the release that this source tree is, or will become.
-const Number = "0.5.0"
+const Number = "0.6.0"
 
 // release is set by deploy/build-archive.sh with the linker's -X flag.
 var release string
