@@ -9,4 +9,4 @@ Each of 66 scripts starts unchanged programs as separate processes, and once sho
 | A restore misses a rolled-back partition | It waits for a failover onto a copied directory, which [must not happen](backup-claims.md#a-reproduction-that-no-longer-applies) | With the former primary started after 25 s, all 800 items are restored |
 | An old node drops the time to live of a TypeScript put | It rolls from 0.2.0, which now needs a migration | Passes from 0.4.0, which knows times to live |
 | Finalization on a full disk ends the node | The same | Passes from 0.4.0, and in its variant with a manager rebuild |
-| No primary after the loss of both manifests | **A [known issue](../docs/known-issues.md).** The order of the runs is [only in the manifests](bugs/lagging-voter-blocks-failover.md) | A write succeeds 1.5 s after the third voter returns |
+| No primary after the loss of both manifests | **A [known issue](../README.md#known-issues).** The order of the runs is [only in the manifests](bugs/lagging-voter-blocks-failover.md) | A write succeeds 1.5 s after the third voter returns |

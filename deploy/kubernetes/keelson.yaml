@@ -71,7 +71,7 @@ spec:
                 matchLabels: {app: keelson-manager}
       containers:
         - name: manager
-          image: keelson:v0.5.0
+          image: keelson:v0.6.0
           args:
             - manager
             - --name=$(POD_NAME)
@@ -172,7 +172,7 @@ spec:
                 matchLabels: {app: keelson-node}
       containers:
         - name: node
-          image: keelson:v0.5.0
+          image: keelson:v0.6.0
           args:
             - node
             - --name=$(POD_NAME)

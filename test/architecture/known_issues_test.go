@@ -33,7 +33,7 @@ func listExpectedFailures(declarations []ast.Decl) []string {
 }
 
 func TestKnownIssuesMatchExpectedFailures(t *testing.T) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
+	page, err := os.ReadFile("../../README.md")
 	testutil.RequireNoError(t, err)
 	listed := regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(page), -1)
 	var marked []string
@@ -47,7 +47,7 @@ func TestKnownIssuesMatchExpectedFailures(t *testing.T) {
 	}
 	for _, name := range slices.Concat(listed, marked) {
 		if isListed, isMarked := slices.Contains(listed, name), slices.Contains(marked, name); isListed != isMarked {
-			t.Errorf("%s: listed in docs/known-issues.md is %t, but marked as expected to fail is %t", name, isListed, isMarked)
+			t.Errorf("%s: listed in README.md is %t, but marked as expected to fail is %t", name, isListed, isMarked)
 		}
 	}
 }

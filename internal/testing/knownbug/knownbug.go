@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs, which docs/known-issues.md lists, as expected to fail.
+// Package knownbug marks the tests of open bugs, which README.md lists, as expected to fail.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatal(`the known bug did not occur: require the correct behavior, and delete its row in docs/known-issues.md`)
+		t.Fatal(`the known bug did not occur: require the correct behavior, and delete its row in README.md`)
 	}
 	t.Logf("expected failure: %v", violation)
 }

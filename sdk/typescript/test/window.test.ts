@@ -76,7 +76,7 @@ for (const [delayMs, jitterMs, durationMs] of [
       await new Promise(setImmediate);
     }
     assert.ok(lastWaitMs < endMs + 1000, `a call waited at ${lastWaitMs} ms`);
-    // docs/known-issues.md: this spike ends before the third ping, so it looks like a queue that the cuts have drained.
+    // A known issue: this spike ends before the third ping, so it looks like a queue that the cuts have drained.
     const isKnownBug = delayMs === 500 && durationMs === 1000;
     assert.equal(failureCount > 0, isKnownBug, `${failureCount} calls failed`);
   });
