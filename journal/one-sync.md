@@ -72,3 +72,8 @@ The first came within 15,000 seeds: 830657 with `-focus split,recovery,rebuild`,
 **No fix keeps one sync.** An instant before the only flush returns, the disk has the same bytes as after the acknowledgement. A power loss that destroys some sectors then, and later damage to the same ones,
 leave equal disks, and the only other witness is the silent voter. Parity raises the number of sectors that this takes, and needs a whole page where sectors have 4 KiB. An end that is synced later proves
 an acknowledgement, but never its absence.
+
+## Undone in 0.6.0
+
+An independent test showed both rows of the first table on real processes: [a wait without a timeout](bugs/destroyed-sector-blocks-failover.md), and [a lost write](bugs/dropped-sector-loses-write.md)
+that 0.4.0 kept. Every commit syncs its end again, and new segments have no stamps. The reader and the judgement of stamped segments stay, and are tested on files that e52fa8eb wrote.

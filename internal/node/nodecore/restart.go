@@ -84,7 +84,7 @@ func (n *Node) clearDoubt() error {
 	isFinal, err := n.restart.evidence.ClearDoubt()
 	if err == nil {
 		n.restart.awaitsClusterVersion = !isFinal
-		n.logger.Debug("restart evidence recorded", "has_file_identity", isFinal)
+		n.logger.Debug("restart evidence recorded", "is_final", isFinal)
 	}
 	return err
 }

@@ -68,7 +68,6 @@ func openStore(directory string, common store.Options, options runengine.Options
 
 func (d *nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (_ nodecore.Log, err error) {
 	options := wal.Options{SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8)), Reads: &d.node.logReads}
-	options.CanStamp = func() bool { return d.node.core.GetClusterVersion() >= id.ClusterVersion5 }
 	d.node.log, err = wal.Open(d.GetWALPath(), options, visit)
 	return d.node.log, err
 }

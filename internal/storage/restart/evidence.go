@@ -83,10 +83,13 @@ func (e *Evidence) RaiseDoubtLevel(level wire.DoubtLevel) error {
 // ClearDoubt is called once every doubt has ended or is durably recorded in the log. isFinal is false if the caller must
 // repeat the call at a higher cluster version.
 func (e *Evidence) ClearDoubt() (isFinal bool, err error) {
-	if isFinal = e.canRecordIdentity(); isFinal {
+	if e.canRecordIdentity() {
 		err = e.log.MarkAsOriginal()
 	} else if e.log.IsCopy() {
 		err = e.log.ClearIdentity() // wal.Open records its own doubt at every version.
+	}
+	if err == nil && e.options.GetClusterVersion() >= id.ClusterVersion6 {
+		isFinal, err = e.log.EnableSecondBoundsPage()
 	}
 	if err != nil {
 		return false, err

@@ -11,18 +11,17 @@ import (
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 const (
-	// boundsName is a file whose first page has equal sectors, so that a power loss which destroys one costs no record. Each
+	// boundsName is a file of one or two pages of equal sectors, so that a power loss which destroys one costs no record. Each
 	// starts with a record at boundsPosition: the first and the end of logBounds. Release 0.4.0 uses only the first sector.
 	boundsName     = "synced-bounds"
 	boundsPosition = math.MaxUint64
 	boundsSize     = 16
 	unknownFirst   = math.MaxUint64
-	// Two more records hold two positions each: the stampedRange, even if it is empty, and on the second page of a log with stamps
-	// 0 and an end that is not synced. That end outlasts the process, and makes every commit change the file.
+	// Two more records hold two positions each: the stampedRange, even if it is empty, and from release 0.5.0, on the second page,
+	// 0 and an end that was not synced.
 	stampedOffset, stampedPosition     = 128, boundsPosition - 1
 	cachedEndOffset, cachedEndPosition = PageSize, boundsPosition - 2
 	pairRecordSize                     = recordHeaderSize + boundsSize
@@ -44,8 +43,8 @@ func (b logBounds) isDamaged(newest *segment) bool {
 	return b.isLost || newest.format == formatStamped && !b.hasStampedRecord
 }
 
-// stampedRange is a prefix of a segment whose sectors all have durable stamps. A batch inside it is acknowledged before
-// logBounds.end is synced. The zero value is empty.
+// stampedRange is a prefix of a segment whose sectors all have durable stamps. Release 0.5.0 acknowledged a batch inside
+// it without a sync of logBounds.end. Open empties it. The zero value is empty.
 type stampedRange struct{ segmentStart, end id.Position }
 
 func (r stampedRange) containsBatch(source *segment, end id.Position) bool {
@@ -60,9 +59,10 @@ type boundsFile struct {
 	mutex sync.Mutex
 	logBounds
 	// file is nil until it could be opened, and page until its name is durable.
-	file      File
-	page      []byte
-	cachedEnd [pairRecordSize]byte
+	file File
+	page []byte
+	// hasSecondPage doubles what each write covers.
+	hasSecondPage bool
 	// fileIdentity is that of file, and origin selects what the page records about it.
 	fileIdentity FileIdentity
 	origin       fileOrigin
@@ -70,6 +70,20 @@ type boundsFile struct {
 
 // EnableStartCheck makes a later Open detect the loss of the oldest segment.
 func (l *Log) EnableStartCheck() { l.segments.bounds.hasFirst.Store(true) }
+
+// EnableSecondBoundsPage makes the bounds outlast the destruction of a sector of 4 KiB, from now on and after each Open. It
+// returns false on a full disk. Releases before 0.6.0 must not write the log afterwards: they would leave that page stale.
+func (l *Log) EnableSecondBoundsPage() (isEnabled bool, err error) {
+	b := &l.segments.bounds
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.hasSecondPage {
+		b.hasSecondPage = true
+		err = l.segments.saveBoundsLocked()
+		b.hasSecondPage = err == nil
+	}
+	return b.hasSecondPage, ignoreDiskFull(err)
+}
 
 // CreateBounds prepares a log of release 0.3.0 or earlier for Open, which would take its lack of bounds for damage.
 func CreateBounds(directory string) error {
@@ -94,7 +108,7 @@ func CreateBounds(directory string) error {
 
 // readBoundsPage takes the names in the directory. What is missing or unreadable reads as zeroes.
 func (s *segmentSet) readBoundsPage(names []string) ([]byte, error) {
-	page := make([]byte, cachedEndOffset+pairRecordSize)
+	page := make([]byte, 2*PageSize)
 	if !slices.Contains(names, boundsName) {
 		return page, nil
 	}
@@ -109,10 +123,10 @@ func (s *segmentSet) readBoundsPage(names []string) ([]byte, error) {
 // decodeBounds returns bounds that require nothing of what an invalid record holds.
 func (s *segmentSet) decodeBounds(page []byte) (bounds logBounds) {
 	var isValid bool
-	if bounds.first, bounds.end, isValid = s.identity.findPair(page[:PageSize], boundsPosition); !isValid {
+	if bounds.first, bounds.end, isValid = s.identity.findPair(page, boundsPosition); !isValid {
 		bounds.first, bounds.isLost = unknownFirst, true
 	}
-	bounds.stamped.segmentStart, bounds.stamped.end, bounds.hasStampedRecord = s.identity.findPair(page[stampedOffset:PageSize], stampedPosition)
+	bounds.stamped.segmentStart, bounds.stamped.end, bounds.hasStampedRecord = s.identity.findPair(page[stampedOffset:], stampedPosition)
 	_, cachedEnd, _ := s.identity.findPair(page[cachedEndOffset:], cachedEndPosition)
 	bounds.end = max(bounds.end, cachedEnd)
 	return bounds
@@ -148,11 +162,7 @@ func (b logBounds) checkRange(first, end id.Position) error {
 
 // saveBoundsLocked writes and syncs the records. After ErrDiskFull the file has those or the previous ones.
 func (s *segmentSet) saveBoundsLocked() error {
-	err := classifyAllocationError(s.writeBoundsLocked())
-	if err != nil {
-		s.bounds.stamped = stampedRange{}
-	}
-	return err
+	return classifyAllocationError(s.writeBoundsLocked())
 }
 
 func (s *segmentSet) writeBoundsLocked() (err error) {
@@ -169,7 +179,7 @@ func (s *segmentSet) writeBoundsLocked() (err error) {
 		if err := s.fs.SyncDirectory(s.directory); err != nil {
 			return err
 		}
-		b.page = AllocateAligned(PageSize)
+		b.page = AllocateAligned(2 * PageSize)
 	}
 	first := id.Position(unknownFirst)
 	if b.hasFirst.Load() {
@@ -179,10 +189,14 @@ func (s *segmentSet) writeBoundsLocked() (err error) {
 	s.identity.encodePair(b.page, boundsPosition, first, b.end)
 	s.identity.encodePair(b.page[stampedOffset:], stampedPosition, b.stamped.segmentStart, b.stamped.end)
 	b.encodeOriginLocked()
-	for sector := range slices.Chunk(b.page[sectorSize:], sectorSize) {
-		copy(sector, b.page)
+	pages := b.page[:PageSize]
+	if b.hasSecondPage {
+		pages = b.page
 	}
-	if _, err := b.file.WriteAt(b.page, 0); err != nil {
+	for sector := range slices.Chunk(pages[sectorSize:], sectorSize) {
+		copy(sector, pages)
+	}
+	if _, err := b.file.WriteAt(pages, 0); err != nil {
 		return err
 	}
 	return b.file.Sync()
@@ -201,29 +215,7 @@ func (s *segmentSet) recordEnd(end id.Position) error {
 	b := &s.bounds
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.end = end
-	if b.stamped.containsBatch(s.active, end) {
-		s.identity.encodePair(b.cachedEnd[:], cachedEndPosition, 0, end)
-		if _, err := b.file.WriteCached(b.cachedEnd[:], cachedEndOffset); !medium.IsFull(err) {
-			return err
-		}
-	}
-	return s.syncEndLocked()
-}
-
-// syncEnd is recordEnd with a sync in any case.
-func (s *segmentSet) syncEnd(end id.Position) error {
-	s.bounds.mutex.Lock()
-	defer s.bounds.mutex.Unlock()
-	s.bounds.end = end
-	return s.syncEndLocked()
-}
-
-func (s *segmentSet) syncEndLocked() error {
-	if active := s.active; active.format == formatStamped {
-		size := active.getStampedSize() / PageSize * int64(active.format.getPageSize())
-		s.bounds.stamped = stampedRange{active.start, active.start + id.Position(size)}
-	}
+	b.end, b.stamped = end, stampedRange{}
 	return s.saveBoundsLocked()
 }
 
@@ -233,10 +225,11 @@ func (s *segmentSet) limitStampedRange(end id.Position) error {
 	b := &s.bounds
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.stamped.containsBatch(s.active, end+1) {
+	if s.active.format != formatStamped {
 		return nil
 	}
-	b.stamped.end = end
+	// A range that is short enough is saved too, because the process that wrote it may have ended before its sync.
+	b.stamped.end = min(b.stamped.end, end)
 	return ignoreDiskFull(s.saveBoundsLocked())
 }
 

@@ -17,14 +17,12 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
-// logHistory describes how a log was written. Each batch has one record.
+// logHistory describes how a log is written. Each batch has one record.
 type logHistory struct {
-	// The plain batches precede the stamped ones. The last batch has lastPageCount pages, and all others have one.
-	plainCount, stampedCount, lastPageCount int
+	// The last batch has lastPageCount pages, and all others have one.
+	batchCount, lastPageCount int
 	// hasRecycledSegments releases all but the latest three segments.
-	hasRecycledSegments bool
-	// hasLostPower discards the end that the bounds have not synced. Close writes nothing, so a clean stop equals a kill.
-	hasLostPower bool
+	hasRecycledSegments, hasSecondBoundsPage bool
 }
 
 // writtenLog is the intact result of a logHistory. Its last batch is [lastOffset, endOffset) in the newest segment.
@@ -43,12 +41,15 @@ type diskDamage struct {
 func writeHistory(t *testing.T, history logHistory) writtenLog {
 	const segmentSize = 4 * wal.PageSize
 	written, batchCount := writtenLog{disk: memdisk.New()}, 0
-	canStamp := func() bool { return batchCount >= history.plainCount }
-	log, _, err := openLog("wal", wal.Options{FS: written.disk, SegmentSize: segmentSize, CanStamp: canStamp})
+	log, _, err := openLog("wal", wal.Options{FS: written.disk, SegmentSize: segmentSize})
 	testutil.RequireNoError(t, err)
 	log.EnableStartCheck()
 	testutil.RequireNoError(t, log.MarkAsOriginal())
-	for total := history.plainCount + history.stampedCount; batchCount < total; batchCount++ {
+	if history.hasSecondBoundsPage {
+		_, err = log.EnableSecondBoundsPage()
+		testutil.RequireNoError(t, err)
+	}
+	for total := history.batchCount; batchCount < total; batchCount++ {
 		pageCount, segmentCount := 1, len(listSegments(written.disk))
 		if batchCount == total-1 {
 			pageCount = history.lastPageCount
@@ -67,9 +68,6 @@ func writeHistory(t *testing.T, history logHistory) writtenLog {
 	}
 	written.records = slices.DeleteFunc(written.records, func(record loggedRecord) bool { return record.start < log.GetFirst() })
 	testutil.RequireNoError(t, log.Close())
-	if history.hasLostPower {
-		clear(written.disk.GetContent(boundsPath)[wal.PageSize:])
-	}
 	return written
 }
 
@@ -100,7 +98,7 @@ func fillWithZeroes(data []byte) { clear(data) }
 func fillWithRandomBytes(data []byte) { _, _ = rand.NewChaCha8([32]byte{}).Read(data) }
 
 // listBoundsDamage starts with no damage.
-func listBoundsDamage(t *testing.T) []diskDamage {
+func listBoundsDamage(t *testing.T, fileSize int) []diskDamage {
 	const recordSize = 28
 	list := []diskDamage{
 		{"intact bounds", func(*memdisk.Disk) {}}, makeDeletion(t, boundsPath),
@@ -115,7 +113,7 @@ func listBoundsDamage(t *testing.T) []diskDamage {
 		// The fields are the checksum, the length and two values.
 		for _, field := range []int{0, 8, 12, 20} {
 			var copies []int
-			for sector := 0; sector < wal.PageSize; sector += sectorSize {
+			for sector := 0; sector+sectorSize <= fileSize; sector += sectorSize {
 				copies = append(copies, sector+record+field)
 			}
 			list = append(list, makeOverwrite("a flipped bit", boundsPath, flipFirstBit, 1, copies[0]),
@@ -154,7 +152,7 @@ func listSegmentDamage(t *testing.T, written writtenLog) []diskDamage {
 // ends the doubt of a log that reaches its position, unless HasLostBounds is true. So only that covers a missing start.
 func checkRecovery(disk *memdisk.Disk, expected []loggedRecord, isIntact bool) error {
 	for attempt := range 2 {
-		log, replayed, err := openStamped(disk)
+		log, replayed, err := openOnDisk(disk)
 		if errors.Is(err, wal.ErrCorrupt) && attempt == 0 && !isIntact {
 			return nil
 		} else if err != nil {
@@ -172,33 +170,40 @@ func checkRecovery(disk *memdisk.Disk, expected []loggedRecord, isIntact bool) e
 	return nil
 }
 
+// loadWrittenLog returns a log of release 0.5.0. A power loss discards the end that its bounds have not synced.
+func loadWrittenLog(t *testing.T, name string, recordCount, lastPage, endPage int, hasLostPower bool) writtenLog {
+	disk := loadStampedLog(t, name)
+	_, records, err := openOnDisk(disk.Clone())
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the number of records in "+name, len(records), recordCount)
+	if hasLostPower {
+		clear(disk.GetContent(boundsPath)[wal.PageSize:])
+	}
+	return writtenLog{disk, records, lastPage * wal.PageSize, endPage * wal.PageSize}
+}
+
 func TestNoPairOfDamageHidesLossOfSyncedRecord(t *testing.T) {
-	for name, history := range map[string]logHistory{
-		"plain, first batch":               {plainCount: 1, lastPageCount: 1},
-		"plain, first batch of segment":    {plainCount: 9, lastPageCount: 1},
-		"plain, recycled":                  {plainCount: 22, lastPageCount: 2, hasRecycledSegments: true},
-		"stamped, first batch":             {stampedCount: 1, lastPageCount: 1},
-		"stamped, first batch of segment":  {stampedCount: 9, lastPageCount: 2},
-		"stamped, last page of segment":    {stampedCount: 12, lastPageCount: 1},
-		"stamped, recycled":                {stampedCount: 23, lastPageCount: 2, hasRecycledSegments: true},
-		"finalized, first stamped batch":   {plainCount: 6, stampedCount: 1, lastPageCount: 1},
-		"finalized, second stamped batch":  {plainCount: 6, stampedCount: 2, lastPageCount: 2},
-		"finalized, recycled plain spares": {plainCount: 20, stampedCount: 3, lastPageCount: 1, hasRecycledSegments: true},
-	} {
-		for _, history.hasLostPower = range []bool{false, true} {
-			if history.hasLostPower && history.stampedCount < 2 {
-				continue // The bounds have synced every end.
-			}
-			written := writeHistory(t, history)
-			segmentDamage := listSegmentDamage(t, written)
-			for boundsIndex, bounds := range listBoundsDamage(t) {
-				for segmentIndex, segments := range segmentDamage {
-					disk := written.disk.Clone()
-					bounds.inject(disk)
-					segments.inject(disk)
-					if err := checkRecovery(disk, written.records, boundsIndex == 0 && segmentIndex == 0); err != nil {
-						t.Fatalf("%s, hasLostPower %t, %s, %s: %v", name, history.hasLostPower, bounds.name, segments.name, err)
-					}
+	logs := map[string]writtenLog{}
+	for _, isSet := range []bool{false, true} {
+		for _, history := range []logHistory{{1, 1, false, isSet}, {9, 1, false, isSet}, {22, 2, true, isSet}} {
+			logs[fmt.Sprintf("%+v", history)] = writeHistory(t, history)
+		}
+		for name, counts := range map[string]struct{ records, lastPage, endPage int }{
+			"first-batch": {1, 0, 1}, "first-batch-of-segment": {9, 0, 2}, "last-page-of-segment": {12, 3, 4}, "recycled": {11, 2, 4},
+			"finalized-first-batch": {7, 0, 1}, "finalized-second-batch": {8, 1, 3}, "finalized-recycled": {11, 2, 3},
+		} {
+			logs[fmt.Sprintf("%s, hasLostPower %t", name, isSet)] = loadWrittenLog(t, name, counts.records, counts.lastPage, counts.endPage, isSet)
+		}
+	}
+	for name, written := range logs {
+		segmentDamage := listSegmentDamage(t, written)
+		for boundsIndex, bounds := range listBoundsDamage(t, len(written.disk.GetContent(boundsPath))) {
+			for segmentIndex, segments := range segmentDamage {
+				disk := written.disk.Clone()
+				bounds.inject(disk)
+				segments.inject(disk)
+				if err := checkRecovery(disk, written.records, boundsIndex == 0 && segmentIndex == 0); err != nil {
+					t.Fatalf("%s, %s, %s: %v", name, bounds.name, segments.name, err)
 				}
 			}
 		}

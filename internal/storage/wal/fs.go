@@ -29,8 +29,6 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// WriteCached is WriteAt through the page cache, without any alignment. A File of DirectFS does not support it.
-	WriteCached(data []byte, offset int64) (int, error)
 	// Allocate extends the file to size with zeroes and reserves its blocks, so that a write cannot lack space.
 	Allocate(size int64) error
 	Truncate(size int64) error
@@ -113,10 +111,6 @@ func (f *systemFile) WriteAt(data []byte, offset int64) (int, error) {
 		f.writer = writer
 	}
 	return f.writer.WriteAt(data, offset)
-}
-
-func (f *systemFile) WriteCached(data []byte, offset int64) (int, error) {
-	return f.File.WriteAt(data, offset)
 }
 
 func (f *systemFile) Close() error {

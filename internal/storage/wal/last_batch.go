@@ -47,7 +47,7 @@ func (s *segmentSet) replaceWithCopy(reader *segmentReader, end id.Position) err
 
 // copyBatches verifies the batches in [start, end), writes them to the same offsets of target, and syncs it.
 func (r *segmentReader) copyBatches(target File, start, end id.Position) error {
-	pending, writer := batch{start: start}, pageWriter{}
+	pending := batch{start: start}
 	for pending.start < end {
 		data, err := r.readBatch(pending.getEnd())
 		if data == nil {
@@ -56,7 +56,7 @@ func (r *segmentReader) copyBatches(target File, start, end id.Position) error {
 		pages := pending.extendBuffer(r.segment.format.alignUp(len(data)))
 		clear(pages[copy(pages, data):])
 		if len(pending.data) >= replayReadSize || pending.getEnd() == end {
-			if err := writer.writePages(target, r.segment, pending.start, pending.data); err != nil {
+			if err := writePages(target, r.segment, pending.start, pending.data); err != nil {
 				return err
 			}
 			pending.start, pending.data = pending.getEnd(), pending.data[:0]

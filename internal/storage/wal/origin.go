@@ -75,7 +75,7 @@ func (s *segmentSet) recordOrigin(origin fileOrigin) error {
 }
 
 func (s *segmentSet) findOrigin(page []byte) (fileOrigin, error) {
-	birthTime, inode, isValid := originChecksumSeed.findPair(page[originOffset:PageSize], boundsPosition)
+	birthTime, inode, isValid := originChecksumSeed.findPair(page[originOffset:], boundsPosition)
 	if !isValid {
 		return originUnknown, nil
 	}

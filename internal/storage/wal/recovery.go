@@ -35,12 +35,9 @@ func Open(directory string, options Options, visit func(start id.Position, recor
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open WAL %s: %w", directory, err), segments.closeSegments())
 	}
-	log := &Log{
-		identity: segments.identity, segments: segments, batchLimit: int(min(MaxBatchSize, segments.sizeLimit)),
-		canStamp: options.CanStamp, end: end, format: formatPlain,
-	}
-	if active := segments.active; active != nil {
-		log.format, log.minStampedStart = active.format, active.start+1
+	log := &Log{identity: segments.identity, segments: segments, batchLimit: int(min(MaxBatchSize, segments.sizeLimit)), end: end, format: formatPlain}
+	if active := segments.active; active != nil && active.start == end {
+		log.format = active.format // Two segments must not have one start.
 	}
 	log.durable.Store(uint64(end))
 	return log, nil
@@ -57,7 +54,7 @@ func (s *segmentSet) openFiles() error {
 	slices.Sort(names)
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
-			s.spares = append(s.spares, spareFile{name: name})
+			s.spares = append(s.spares, name)
 		}
 		if name == segmentCopyName {
 			if err := s.fs.Remove(s.getPath(name)); err != nil {
@@ -87,6 +84,7 @@ func (s *segmentSet) openFiles() error {
 	}
 	if len(s.live) > 0 {
 		s.bounds.logBounds = s.decodeBounds(page)
+		_, _, s.bounds.hasSecondPage = s.identity.findPair(page[PageSize:], boundsPosition)
 	}
 	if s.bounds.origin, err = s.findOrigin(page); err != nil {
 		return err
@@ -156,7 +154,7 @@ func (s *segmentSet) prepareTail(reader *segmentReader, end id.Position) error {
 			return err
 		}
 	}
-	return ignoreDiskFull(s.syncEnd(end))
+	return ignoreDiskFull(s.recordEnd(end))
 }
 
 // segmentReader reads a segment sequentially through a window.

@@ -23,7 +23,7 @@ const (
 	minAllocationStep = 256 << 10
 	maxAllocationStep = 8 << 20
 	// A batch below fillThreshold that reaches blocks which were never written also fills the next fillSize bytes, so that
-	// the following commits overwrite. They need no journal commit of the file system, and with stamps no second sync.
+	// the following commits overwrite. They need no journal commit of the file system.
 	// Larger batches amortize both, and filling would double their bandwidth.
 	fillThreshold = 64 << 10
 	fillSize      = 256 << 10
@@ -39,7 +39,7 @@ type segment struct {
 	name   string
 	format segmentFormat
 	file   File
-	// The writer owns these sizes. Blocks below initializedSize have been written before, in the segment's format if that has stamps.
+	// The writer owns these sizes. Blocks below initializedSize have been written before.
 	allocatedSize, initializedSize int64
 	// isNameUnsynced belongs to the writer. isUnlinked and isRecycled describe a release that lacks its directory sync.
 	isNameUnsynced, isUnlinked, isRecycled bool
@@ -48,20 +48,6 @@ type segment struct {
 // locatePage returns the file offset of a position at a page boundary.
 func (s *segment) locatePage(position id.Position) int64 {
 	return s.format.getFileSize(int(position - s.start))
-}
-
-// getStampedSize returns the size of the file's prefix whose sectors all have valid stamps.
-func (s *segment) getStampedSize() int64 {
-	if s.format != formatStamped {
-		return 0
-	}
-	return s.initializedSize
-}
-
-// spareFile is a released segment. The stampedSize of one from an earlier process is unknown, and therefore 0.
-type spareFile struct {
-	name        string
-	stampedSize int64
 }
 
 // segmentSet owns the files of a log.
@@ -78,7 +64,6 @@ type segmentSet struct {
 	writtenBytes atomic.Uint64
 	// active is the newest segment, or nil. The writer owns it.
 	active *segment
-	writer pageWriter
 	bounds boundsFile
 
 	// releaseMutex serializes release.
@@ -88,7 +73,7 @@ type segmentSet struct {
 	// mutex guards the fields below. It is never held during I/O.
 	mutex  sync.Mutex
 	live   []*segment
-	spares []spareFile
+	spares []string
 }
 
 func (s *segmentSet) getPath(name string) string { return filepath.Join(s.directory, name) }
@@ -143,18 +128,14 @@ func (s *segmentSet) writeBatch(written batch) error {
 		}
 		active.allocatedSize = newSize
 	}
-	if err := s.writer.writePages(active.file, active, start, written.data); err != nil {
+	if err := writePages(active.file, active, start, written.data); err != nil {
 		return classifyOpenError(err)
 	}
 	s.writtenBytes.Add(uint64(size))
 	if end > active.initializedSize {
 		active.initializedSize = end
 		if fillerSize := min(fillSize, active.allocatedSize-end); size < fillThreshold && fillerSize > 0 {
-			filler := getZeroes()
-			if active.format == formatStamped {
-				filler = getFiller()
-			}
-			if _, err := active.file.WriteAt(filler[:fillerSize], end); err != nil {
+			if _, err := active.file.WriteAt(getZeroes()[:fillerSize], end); err != nil {
 				return err
 			}
 			active.initializedSize += fillerSize
@@ -174,7 +155,7 @@ func (s *segmentSet) addSegment(start id.Position, format segmentFormat) error {
 	name := formatSegmentName(start, s.identity, format)
 	spare, found := s.takeSpare()
 	if found {
-		if err := s.fs.Rename(s.getPath(spare.name), s.getPath(name)); err != nil {
+		if err := s.fs.Rename(s.getPath(spare), s.getPath(name)); err != nil {
 			s.addSpare(spare)
 			return classifyAllocationError(err)
 		}
@@ -182,9 +163,6 @@ func (s *segmentSet) addSegment(start id.Position, format segmentFormat) error {
 	added, err := s.openSegment(start, name, format)
 	if err != nil {
 		return classifyAllocationError(err)
-	}
-	if format == formatStamped {
-		added.initializedSize = spare.stampedSize
 	}
 	s.active, added.isNameUnsynced = added, true
 	s.mutex.Lock()
@@ -202,7 +180,7 @@ func (s *segmentSet) openSegment(start id.Position, name string, format segmentF
 	return &segment{start: start, name: name, format: format, file: file, allocatedSize: size, initializedSize: size}, nil
 }
 
-func (s *segmentSet) takeSpare() (spare spareFile, found bool) {
+func (s *segmentSet) takeSpare() (spare string, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.spares) == 0 {
@@ -213,7 +191,7 @@ func (s *segmentSet) takeSpare() (spare spareFile, found bool) {
 	return spare, true
 }
 
-func (s *segmentSet) addSpare(spare spareFile) {
+func (s *segmentSet) addSpare(spare string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.spares = append(s.spares, spare)
@@ -226,7 +204,7 @@ func (s *segmentSet) removeSpares(keptCount int) (err error) {
 	s.spares = s.spares[:keptCount]
 	s.mutex.Unlock()
 	for _, spare := range removed {
-		err = errors.Join(err, s.fs.Remove(s.getPath(spare.name)))
+		err = errors.Join(err, s.fs.Remove(s.getPath(spare)))
 	}
 	return err
 }
@@ -278,7 +256,7 @@ func (s *segmentSet) releaseOldest(oldest *segment, recycle bool) error {
 		return errors.Join(s.fs.Remove(s.getPath(spare)), oldest.file.Close())
 	}
 	if oldest.isRecycled {
-		s.addSpare(spareFile{spare, oldest.getStampedSize()})
+		s.addSpare(spare)
 	}
 	return oldest.file.Close()
 }

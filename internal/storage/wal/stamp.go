@@ -10,10 +10,9 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// A commit needs a second sync, that of logBounds.end, because a damaged last batch looks like a torn one. Stamps tell the
-// two apart. Each sector of a stamped segment ends with the segment's tag and a checksum. A batch that overwrites only
-// sectors with valid stamps of another tag needs no second sync: if it is torn, one of those remains. journal/one-sync.md
-// has the cases.
+// Release 0.5.0 wrote stamped segments, whose sectors end with the segment's tag and a checksum. It acknowledged a batch that
+// overwrote only valid stamps of another tag without a sync of logBounds.end, so the stamps must judge the last batch of such
+// a log. New segments have none: journal/one-sync.md.
 
 const (
 	sectorSize = 512
@@ -22,17 +21,9 @@ const (
 	crcOffset         = sectorSize - 4
 	// fillerTag is that of the sectors that precede a segment's batches in a new file.
 	fillerTag = 1 << 31
-	// maxStampedWriteSize bounds the memory in which a batch is stamped.
-	maxStampedWriteSize = 1 << 20
 )
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
-
-var getFiller = sync.OnceValue(func() []byte {
-	filler := AllocateAligned(fillSize)
-	stampSectors(filler, getZeroes(), fillerTag)
-	return filler
-})
 
 // computeTag differs between the segments that reuse a file, and from the bytes of a zeroed or an erased sector.
 func computeTag(segmentStart id.Position) uint32 {
@@ -48,28 +39,15 @@ func stampSectors(sectors, payload []byte, tag uint32) {
 	}
 }
 
-// pageWriter writes batches in the format of their segment. The zero value is ready.
-type pageWriter struct{ sectors []byte }
-
 // writePages writes data, which has whole pages from position start on, to file, which is or replaces that of target.
-func (w *pageWriter) writePages(file File, target *segment, start id.Position, data []byte) error {
-	offset := target.locatePage(start)
-	if target.format == formatPlain {
-		_, err := file.WriteAt(data, offset)
-		return err
+func writePages(file File, target *segment, start id.Position, data []byte) error {
+	if target.format == formatStamped {
+		sectors := AllocateAligned(int(target.format.getFileSize(len(data))))
+		stampSectors(sectors, data, computeTag(target.start))
+		data = sectors
 	}
-	for payload := range slices.Chunk(data, maxStampedWriteSize/sectorSize*sectorPayloadSize) {
-		size := int(target.format.getFileSize(len(payload)))
-		if size > len(w.sectors) {
-			w.sectors = AllocateAligned(min(2*size, maxStampedWriteSize))
-		}
-		stampSectors(w.sectors[:size], payload, computeTag(target.start))
-		if _, err := file.WriteAt(w.sectors[:size], offset); err != nil {
-			return err
-		}
-		offset += int64(size)
-	}
-	return nil
+	_, err := file.WriteAt(data, target.locatePage(start))
+	return err
 }
 
 var sectorBufferPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -3,7 +3,7 @@
 // Each sync writes one batch of records, which starts on a page boundary and is padded to the next one, so no page
 // that holds synced bytes is written again. A batch is written only after all earlier batches are durable. A valid
 // batch header therefore proves that everything before it was synced, and recovery uses that to distinguish a torn
-// tail from corruption. For the last batch, logBounds or the stamps of its sectors are the proof.
+// tail from corruption. For the last batch, logBounds, which takes a second sync, is the proof.
 // docs/internals/formats.md describes the format.
 //
 // The package starts no goroutine.
@@ -63,9 +63,6 @@ type Options struct {
 	SegmentSize int64
 	// Reads, which may be nil, observes the disk reads of records.
 	Reads *wait.StallDetector
-	// CanStamp, which may be nil, reports whether new segments may have stamps, with which most commits need one sync
-	// instead of two. Release 0.4.0 cannot read those. It must not block or call the Log.
-	CanStamp func() bool
 }
 
 // Log is an open write-ahead log. Its methods are safe for concurrent use.
@@ -73,7 +70,6 @@ type Log struct {
 	identity   identity
 	segments   *segmentSet
 	batchLimit int
-	canStamp   func() bool
 	durable    atomic.Uint64
 
 	// syncMutex serializes Sync and guards the next three fields.
@@ -86,11 +82,10 @@ type Log struct {
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
 	end   id.Position
-	// format is that of the latest batch or segment. It can change from minStampedStart on, so that no segment stays empty.
-	format          segmentFormat
-	minStampedStart id.Position
-	batches         []batch // not durable yet, oldest first; only the last one can be unsealed
-	freeBuffers     [][]byte
+	// format is that of the next batch. Only a batch that fills an empty segment of release 0.5.0 has stamps.
+	format      segmentFormat
+	batches     []batch // not durable yet, oldest first; only the last one can be unsealed
+	freeBuffers [][]byte
 	// recentBatchSize is a maximum that decays with each sync.
 	recentBatchSize int
 }
@@ -135,10 +130,8 @@ func (l *Log) getOpenBatchLocked(frameSize int) *batch {
 		}
 		l.sealLocked(last)
 	}
-	if l.format == formatPlain && l.end >= l.minStampedStart && l.canStamp != nil && l.canStamp() {
-		l.format = formatStamped
-	}
 	next := batch{start: l.end, format: l.format}
+	l.format = formatPlain
 	if count := len(l.freeBuffers); count > 0 {
 		next.data = l.freeBuffers[count-1]
 		l.freeBuffers = l.freeBuffers[:count-1]

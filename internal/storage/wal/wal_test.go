@@ -117,25 +117,34 @@ func (m *crashModel) runUntilFailure(t *testing.T, log *wal.Log, disk *memdisk.D
 	}
 }
 
-func TestRecoveryMatchesModelAfterCrashes(t *testing.T) {
-	for seed := range uint64(300) {
-		random, disk, model := rand.New(rand.NewPCG(seed, 0)), memdisk.New(), crashModel{}
-		for range 20 {
-			disk.FailOperation(1 + random.IntN(25))
-			log, replayed, err := openOnDisk(disk)
-			if errors.Is(err, wal.ErrCorrupt) {
-				t.Fatalf("seed %d: %v", seed, err)
-			}
-			if err == nil {
-				testutil.RequireValue(t, fmt.Sprint("whether the log is in doubt with seed ", seed), log.IsCopy(), false)
-				model.checkReplay(t, log, replayed)
-				log.EnableStartCheck()
-				model.runUntilFailure(t, log, disk, random)
-			}
-			if random.IntN(4) > 0 {
-				disk.LosePower(random)
+func runCrashes(t *testing.T, seed uint64, disk *memdisk.Disk, model crashModel) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	for round := range 20 {
+		disk.FailOperation(1 + random.IntN(25))
+		log, replayed, err := openOnDisk(disk)
+		if errors.Is(err, wal.ErrCorrupt) {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if err == nil {
+			testutil.RequireValue(t, fmt.Sprint("whether the log is in doubt with seed ", seed), log.IsCopy(), false)
+			model.checkReplay(t, log, replayed)
+			log.EnableStartCheck()
+			if round >= int(seed%20) {
+				_, err = log.EnableSecondBoundsPage()
 			}
 		}
+		if err == nil {
+			model.runUntilFailure(t, log, disk, random)
+		}
+		if random.IntN(4) > 0 {
+			disk.LosePower(random)
+		}
+	}
+}
+
+func TestRecoveryMatchesModelAfterCrashes(t *testing.T) {
+	for seed := range uint64(300) {
+		runCrashes(t, seed, memdisk.New(), crashModel{})
 	}
 }
 

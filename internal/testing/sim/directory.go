@@ -98,7 +98,6 @@ func (d nodeDirectory) CheckSpace(uint64) (datadir.Space, error) {
 }
 
 func (d nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (nodecore.Log, error) {
-	d.device.canStamp = func() bool { return d.core.GetClusterVersion() >= id.ClusterVersion5 }
 	if err := d.device.openLog(visit); err != nil {
 		return nil, err
 	}

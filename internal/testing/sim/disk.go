@@ -26,8 +26,6 @@ type logDevice struct {
 	log *wal.Log
 	// onSynced, which only a manager member has, runs in the process at or after the end of a sync.
 	onSynced func(durable id.Position)
-	// canStamp, which only a node has, is that of wal.Options.
-	canStamp func() bool
 	// marks holds the memory marks by the path of their store. A reboot discards them.
 	marks map[string]*restart.Mark
 	// assumesRollback is --assume-disk-rollback.
@@ -41,7 +39,7 @@ type logDevice struct {
 // openLog returns an error that wraps wal.ErrCorrupt, or ends the process if the disk fails.
 func (d *logDevice) openLog(visit func(start id.Position, record []byte) error) (err error) {
 	d.syncStart = 0
-	d.log, err = wal.Open(walDirectory, wal.Options{FS: d.files, SegmentSize: segmentSize, CanStamp: d.canStamp}, visit)
+	d.log, err = wal.Open(walDirectory, wal.Options{FS: d.files, SegmentSize: segmentSize}, visit)
 	if err != nil && !errors.Is(err, wal.ErrCorrupt) {
 		d.exitOnError(err)
 	}

@@ -69,7 +69,7 @@ func TestRestartEvidenceDuringUpgrade(t *testing.T) {
 	f.rollBinary(load, f.newBinary, f.ListNodes()[1:]...)
 	testutil.RequireNoError(t, f.finalizeUpgrade())
 	f.RequireFileIdentity()
-	f.WaitForLogText(timeout, node, `"msg":"restart evidence recorded","has_file_identity":true`)
+	f.WaitForLogText(timeout, node, `"msg":"restart evidence recorded","is_final":true`)
 	f.Reboot(node)
 	f.RollBackData(node, f.SnapshotData(node))
 	f.requireDoubt(node, "SUSPECTED")

@@ -22,10 +22,6 @@ type Disk struct {
 	Full bool
 	// CopyCount is part of the identity of each file. Clone keeps it, so a caller raises it to simulate a copy of the files.
 	CopyCount uint64
-	// HasAtomicSectors keeps LosePower from filling a sector with random bytes.
-	HasAtomicSectors bool
-	// DestroyedSectorCount counts the sectors that LosePower has filled with random bytes. Clone does not keep it.
-	DestroyedSectorCount int
 
 	files        map[string]*file
 	durableFiles map[string]*file
@@ -224,8 +220,6 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	return copy(f.data[offset:], data), nil
 }
 
-func (f *file) WriteCached(data []byte, offset int64) (int, error) { return f.WriteAt(data, offset) }
-
 func (f *file) saveUndo(offset, length int) {
 	saved := f.data[offset:min(offset+length, len(f.data))]
 	f.unsyncedWrites = append(f.unsyncedWrites, unsyncedWrite{offset, length, len(saved)})
@@ -284,8 +278,7 @@ func (f *file) losePower(random *rand.Rand) {
 			}
 			sector := f.data[write.offset+offset : write.offset+min(offset+sectorSize, write.length)]
 			clear(sector[copy(sector, previous[min(offset, len(previous)):]):])
-			if random.IntN(16) == 0 && !f.disk.HasAtomicSectors {
-				f.disk.DestroyedSectorCount++
+			if random.IntN(16) == 0 {
 				for index := range sector {
 					sector[index] = byte(random.Uint32())
 				}
