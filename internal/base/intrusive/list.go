@@ -32,6 +32,19 @@ func (l *List[T]) PushLink(link *Link[T], value T) {
 	l.length++
 }
 
+// PrependLink moves link to the start of l.
+func (l *List[T]) PrependLink(link *Link[T], value T) {
+	link.Unlink()
+	*link = Link[T]{next: l.first, owner: l, value: value}
+	if l.first == nil {
+		l.last = link
+	} else {
+		l.first.previous = link
+	}
+	l.first = link
+	l.length++
+}
+
 // GetFirst returns the zero value if the list is empty.
 func (l *List[T]) GetFirst() (value T) {
 	if l.first == nil {

@@ -266,6 +266,7 @@ func (f *Feed) maintainRows() {
 	if f.isMaintaining = !isSettled; f.isMaintaining {
 		f.jobs.DeferWork(MaintenanceInterval, f.maintainRows)
 	} else {
+		f.forgetRecentChanges(f.lastVersion)
 		f.recent.changes = nil
 	}
 }

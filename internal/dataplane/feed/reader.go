@@ -210,15 +210,39 @@ func (a *attempt) confirmPrimary() {
 
 // ResumeWork implements dispatch.Waiter.
 func (a *attempt) ResumeWork() {
-	if a.reader.feed.jobs.GetTime()-a.confirmationTime > maxConfirmationAge {
-		a.confirmPrimary()
-	} else {
+	jobs, confirmationTime := a.reader.feed.jobs, a.confirmationTime
+	if jobs.GetTime()-confirmationTime <= maxConfirmationAge {
 		a.prepareDelivery()
+	} else if a.reserveBudget() != nil {
+		// The reservation keeps the attempt's turn, unless a partition without a quorum would keep it from the others.
+		jobs.DeferWork(maxConfirmationAge, func() {
+			if a.confirmationTime == confirmationTime {
+				a.reservation.Release()
+			}
+		})
+		a.confirmPrimary()
 	}
 }
 
+// reserveBudget returns the member whose budget the attempt holds, or nil if the attempt waits.
+func (a *attempt) reserveBudget() *dispatch.Member {
+	r, member := a.reader, a.reservation.GetMember()
+	if member == nil || member.IsRemoved() {
+		member = a.pool.ChooseMember(r.feed.records.GetID().String(), dispatch.Requirement{FailureCount: r.failureCount})
+	}
+	if member == nil {
+		a.reservation.Release()
+		a.pool.WaitForWorker(&a.waitLink, a)
+		return nil
+	}
+	if !member.Messages.Reserve(&a.reservation, &a.waitLink, a) {
+		return nil
+	}
+	return member
+}
+
 func (a *attempt) prepareDelivery() {
-	r, f := a.reader, a.reader.feed
+	r := a.reader
 	if r.attempt != a {
 		return
 	}
@@ -230,16 +254,8 @@ func (a *attempt) prepareDelivery() {
 		}
 		r.oldestAge, r.hasOldestAge = first.firstAge, true
 	}
-	member := a.reservation.GetMember()
-	if member == nil || member.IsRemoved() {
-		member = a.pool.ChooseMember(f.records.GetID().String(), dispatch.Requirement{FailureCount: r.failureCount})
-	}
+	member := a.reserveBudget()
 	if member == nil {
-		a.reservation.Release()
-		a.pool.WaitForWorker(&a.waitLink, a)
-		return
-	}
-	if !member.Messages.Reserve(&a.reservation, &a.waitLink, a) {
 		return
 	}
 	if r.gap != "" {

@@ -99,6 +99,15 @@ func (s *Shard) Tick() {
 	s.Workflows.Tick()
 }
 
+// AssertInvariants is replica.Host.AssertInvariants for the whole shard.
+func (s *Shard) AssertInvariants() {
+	s.Host.AssertInvariants()
+	s.Workflows.AssertInvariants()
+}
+
+// IsIdle reports whether the shard's budgets are empty and have no waiter.
+func (s *Shard) IsIdle() bool { return s.Workflows.IsIdle() }
+
 // GetDeadline is replica.Host.GetDeadline for the whole shard.
 func (s *Shard) GetDeadline() time.Duration {
 	replicas := s.Host.GetDeadline()

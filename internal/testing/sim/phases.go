@@ -219,6 +219,23 @@ func (r *phaseRunner) checkFinalState() {
 	w.counters["path: partition unrecoverable"] += r.countUnrecoverablePartitions()
 	w.historyOracle.checkHistory(options)
 	w.hooks.onFinalCheck.notify(w)
+	r.checkBudgets()
+}
+
+// checkBudgets requires a time at which each shard's budgets are empty and have no waiter. The work of an unrecoverable
+// partition may never end.
+func (r *phaseRunner) checkBudgets() {
+	w := r.world
+	if r.countUnrecoverablePartitions() > 0 {
+		return
+	}
+	for _, n := range w.nodes {
+		for index := range n.shards {
+			if !w.runUntil(quiescenceTimeout, func() bool { return !n.isRunning() || index >= len(n.shards) || n.shards[index].IsIdle() }) {
+				w.reportViolation("the budgets of shard %d of %s are not empty %v after the end of the workload", index, n.name, quiescenceTimeout)
+			}
+		}
+	}
 }
 
 // readFinalWorkflows waits for pending messages and effects. Those of an unrecoverable partition may never run, so the

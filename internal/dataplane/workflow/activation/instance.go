@@ -132,7 +132,7 @@ func (w *Instance) RefuseWaitingCalls(now time.Duration) {
 // Advance starts the workflow's next step, or leaves the instance waiting or idle.
 func (w *Instance) Advance() {
 	w.failures.trackStuckWork()
-	if w.step != nil || w.isSuspended {
+	if w.step != nil || w.isSuspended || w.isWaitingForNextBudget() {
 		return
 	}
 	w.idleLink.Unlink()
@@ -150,6 +150,22 @@ func (w *Instance) Advance() {
 	}
 	for w.startNextTask() {
 	}
+}
+
+// isWaitingForNextBudget reports whether the instance waits for the budget that its next task needs. It then keeps its index
+// among the waiters, whatever else arrives.
+func (w *Instance) isWaitingForNextBudget() bool {
+	if !w.waitLink.IsLinked() || w.member == nil {
+		return false
+	}
+	var next work
+	isRun := w.canStartRun() && w.member.Definition.Resident
+	if !isRun && !w.hasMessageFirst() {
+		if next.call = w.calls.getFirst(); next.call == nil {
+			return false
+		}
+	}
+	return w.selectBudget(next, isRun).HasWaiter(&w.waitLink)
 }
 
 // startNextTask reports whether a further task may follow at once.

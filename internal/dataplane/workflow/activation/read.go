@@ -18,48 +18,73 @@ const maxReadsPerStep = 1000
 
 // itemRead is a handler's get or scan, until its answer.
 type itemRead struct {
-	engine      *Engine
-	sender      *dispatch.Worker
+	step        *task
 	request     *keelsonv1.ItemRead
 	reservation dispatch.Reservation
 	waitLink    intrusive.Link[dispatch.Waiter]
+	// stepLink is in step.pendingReads until the answer.
+	stepLink intrusive.Link[*itemRead]
 	// loadError is set after a failed load for a client's call.
 	loadError *partition.LoadError
 }
 
 // HandleRead answers and retains request, if it belongs to this shard.
 func (e *Engine) HandleRead(sender *dispatch.Worker, request *keelsonv1.ItemRead) {
-	if e.dispatcher.IsLocal(request.TaskId) {
-		(&itemRead{engine: e, sender: sender, request: request}).ResumeWork()
+	if !e.dispatcher.IsLocal(request.TaskId) {
+		return
 	}
+	read := &itemRead{step: e.findTask(sender, request.TaskId), request: request}
+	if read.step == nil || read.step.instance.step != read.step {
+		sender.SendReadResult(&read.reservation, &keelsonv1.ItemReadResult{Id: request.Id, Error: fencedMessage})
+		return
+	}
+	read.step.pendingReads.PushLink(&read.stepLink, read)
+	read.ResumeWork()
 }
 
 // ResumeWork needs no quorum confirmation: nothing that depends on the read takes effect before the step's own round. The
 // step's read set makes it serializable with all writes of the partition key.
 func (r *itemRead) ResumeWork() {
-	result := &keelsonv1.ItemReadResult{Id: r.request.Id}
-	step := r.engine.findTask(r.sender, r.request.TaskId)
-	if step == nil || step.instance.step != step {
-		result.Error = fencedMessage
-	} else if r.loadError != nil {
+	if !r.stepLink.IsLinked() {
+		return // The step has ended during the load.
+	}
+	step, result := r.step, &keelsonv1.ItemReadResult{Id: r.request.Id}
+	if r.loadError != nil {
 		step.readError, result.Error = r.loadError, r.loadError.Message
 	} else if !step.instance.member.Reads.Reserve(&r.reservation, &r.waitLink, r) {
 		return
 	} else if err := step.executeRead(r.request, result); errors.Is(err, record.ErrNotLoaded) {
-		r.loadRows(step)
+		r.loadRows()
 		return
 	} else if err != nil {
 		result.Error = record.TruncateError(err.Error())
 	}
-	r.sender.SendReadResult(&r.reservation, result)
-	r.engine.items.ReleasePage()
+	r.sendResult(result)
+	step.instance.table.engine.items.ReleasePage()
+}
+
+func (r *itemRead) sendResult(result *keelsonv1.ItemReadResult) {
+	r.stepLink.Unlink()
+	r.waitLink.Unlink()
+	r.step.Worker.SendReadResult(&r.reservation, result)
+}
+
+// endReads follows every end of a task. It releases all that the task's item reads hold.
+func (t *task) endReads() {
+	if t.reads != nil {
+		t.instance.table.engine.items.CloseReadSet(t.reads)
+	}
+	for pending := range t.pendingReads.IterateValues() {
+		pending.reservation.Release()
+		pending.sendResult(&keelsonv1.ItemReadResult{Id: pending.request.Id, Error: fencedMessage})
+	}
 }
 
 // loadRows resumes the read when the primary's misses are loaded. A failed load ends a client's call, and is retried
 // for any other step.
-func (r *itemRead) loadRows(step *task) {
-	table := step.instance.table
-	if !step.isClientCall() {
+func (r *itemRead) loadRows() {
+	table := r.step.instance.table
+	if !r.step.isClientCall() {
 		r.reservation.LoadAndRetry(table.records, table.jobs, r.ResumeWork)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
@@ -30,6 +31,8 @@ type task struct {
 	timer record.Timer
 	// reads is nil until the step reads an item.
 	reads *kv.ReadSet
+	// pendingReads wait for their budget or for a load.
+	pendingReads intrusive.List[*itemRead]
 	// readError is that of a load for one of those reads. It replaces the step's result.
 	readError *partition.LoadError
 	// readDuration is the time from firstReadTime to the result, and 0 until then.
@@ -101,22 +104,16 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	message.Input, message.State = nil, nil
 }
 
-func (t *task) closeReadSet() {
-	if t.reads != nil {
-		t.instance.table.engine.items.CloseReadSet(t.reads)
-	}
-}
-
 // finish forgets a task whose result has arrived. The results of its reads remain.
 func (t *task) finish() {
-	t.closeReadSet()
+	t.endReads()
 	t.Finish()
 }
 
 // cancel fences the task.
 func (t *task) cancel() {
-	t.closeReadSet()
 	t.Cancel()
+	t.endReads()
 	t.call, t.reads = nil, nil
 }
 

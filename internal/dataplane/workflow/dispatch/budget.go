@@ -15,7 +15,7 @@ import (
 //
 // The size of a task is known only after its rows are loaded, and a row that waits is not kept in memory. Work
 // therefore reserves the size of its predecessors before its loads, and waits only then. It waits a second time only if
-// that estimate was too low.
+// that estimate was too low, and then before all other waiters.
 
 const (
 	// MaxBudgetBytes is the size of a budget's unanswered tasks and reservations above which it admits no more.
@@ -86,6 +86,7 @@ func (b *Budget) Reserve(held *Reservation, link *intrusive.Link[Waiter], work W
 	if held.budget == b && b.getBlockingBytes() < MaxBudgetBytes && !b.isCongested(MaxQueuedBytesToSend) {
 		return true
 	}
+	hadTurn := held.budget == b
 	held.Release()
 	if (b.waiters.GetLength() == 0 || b.isResuming) && b.hasRoom() {
 		*held = Reservation{b, cmp.Or(b.estimateBytes, initialEstimateBytes)}
@@ -95,12 +96,19 @@ func (b *Budget) Reserve(held *Reservation, link *intrusive.Link[Waiter], work W
 		}
 		return true
 	}
-	b.waiters.PushLink(link, work)
+	if hadTurn {
+		b.waiters.PrependLink(link, work)
+	} else {
+		b.waiters.PushLink(link, work)
+	}
 	if !b.link.IsLinked() {
 		b.pool.dispatcher.blockedBudgets.PushLink(&b.link, b)
 	}
 	return false
 }
+
+// HasWaiter reports whether link waits for the budget. Its work must not call Reserve, which would move it to the end.
+func (b *Budget) HasWaiter(link *intrusive.Link[Waiter]) bool { return link.IsIn(&b.waiters) }
 
 // getBlockingBytes returns the size of the tasks for which new work waits.
 func (b *Budget) getBlockingBytes() int {
@@ -109,6 +117,8 @@ func (b *Budget) getBlockingBytes() int {
 	}
 	return b.taskBytes
 }
+
+func (b *Budget) isFull() bool { return b.getBlockingBytes()+b.reservedBytes >= MaxBudgetBytes }
 
 // isCongested reports whether at least limitBytes wait for the connection of the budget's worker.
 func (b *Budget) isCongested(limitBytes int) bool {
@@ -129,7 +139,7 @@ func (b *Budget) isCongested(limitBytes int) bool {
 
 // hasRoom also arranges the next attempt after a refusal of the Scheduler.
 func (b *Budget) hasRoom() bool {
-	if b.getBlockingBytes()+b.reservedBytes >= MaxBudgetBytes || b.isCongested(maxQueuedBytesToReserve) {
+	if b.isFull() || b.isCongested(maxQueuedBytesToReserve) {
 		return false
 	}
 	delay, isAdmitted := b.pool.dispatcher.config.Scheduler.AdmitWork(b.pool.usage.tableID, b.isForCalls)

@@ -36,6 +36,15 @@ func newMember(worker *Worker, pool *Pool, definition *keelsonv1.WorkflowType) *
 	return m
 }
 
+// listTaskBudgets returns all budgets except Reads.
+func (m *Member) listTaskBudgets() []*Budget {
+	budgets := []*Budget{&m.precedingMessages}
+	for index := range m.calls {
+		budgets = append(budgets, &m.calls[index])
+	}
+	return append(budgets, &m.Messages)
+}
+
 // IsRemoved reports whether the worker drains or is lost.
 func (m *Member) IsRemoved() bool { return m.isRemoved }
 

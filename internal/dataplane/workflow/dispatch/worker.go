@@ -85,11 +85,10 @@ func (w *Worker) leavePools(reason Reason) {
 	w.members = nil
 	w.link.Unlink()
 	for _, left := range members {
-		resumeWaiters(&left.precedingMessages.waiters)
-		for index := range left.calls {
-			resumeWaiters(&left.calls[index].waiters)
+		// Item reads belong to steps in progress, and end with those.
+		for _, budget := range left.listTaskBudgets() {
+			resumeWaiters(&budget.waiters)
 		}
-		resumeWaiters(&left.Messages.waiters)
 	}
 }
 

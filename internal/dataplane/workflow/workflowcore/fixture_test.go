@@ -155,6 +155,7 @@ func (f *fixture) finishLoads() {
 	if !f.delaysLoads {
 		f.primary.FinishLoads()
 	}
+	f.service.AssertInvariants()
 }
 
 func makeCall(workflowID, input string) *wire.Request {
@@ -194,6 +195,7 @@ func (f *fixture) describeWorkflow(workflowID string) *keelsonv1.DescribeRespons
 func (f *fixture) advanceTime(duration time.Duration) {
 	for end := f.now + duration; ; f.service.Tick() {
 		f.primary.Commit()
+		f.service.AssertInvariants()
 		deadline := f.service.GetDeadline()
 		increment := max(min(deadline, end)-f.now, 0)
 		f.now, f.primary.Time = f.now+increment, f.primary.Time+clustertime.ConvertDuration(increment)

@@ -84,6 +84,8 @@ type Service struct {
 	activations *activation.Engine
 	feeds       *feed.Engine
 	primaries   map[id.Partition]*primaryState
+	// skippedCheckCount is the number of the next calls of AssertInvariants that do nothing.
+	skippedCheckCount int
 }
 
 // NewService returns a Service without primaries or workers.

@@ -1,0 +1,109 @@
+package dispatch
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
+)
+
+// Audit collects what the live work of a shard holds. The zero value is empty.
+type Audit struct {
+	// OwnerCount is the number of calls of its methods.
+	OwnerCount int
+
+	taskBytes, reservedBytes map[*Budget]int
+	callCount, callBytes     int
+}
+
+func addBytes(sums *map[*Budget]int, budget *Budget, byteCount int) {
+	if budget == nil {
+		return
+	}
+	if *sums == nil {
+		*sums = map[*Budget]int{}
+	}
+	(*sums)[budget] += byteCount
+}
+
+// AddReservation takes the reservation of live work, which may be the zero value.
+func (a *Audit) AddReservation(held *Reservation) {
+	a.OwnerCount++
+	addBytes(&a.reservedBytes, held.budget, held.byteCount)
+}
+
+// AddTask takes a task whose owner waits for its result.
+func (a *Audit) AddTask(running *Task) {
+	a.OwnerCount++
+	addBytes(&a.taskBytes, running.budget, running.size)
+}
+
+// AddCall takes a call that Pool.CountCall has counted.
+func (a *Audit) AddCall(inputBytes int) {
+	a.OwnerCount++
+	a.callCount++
+	a.callBytes += inputBytes + callOverheadBytes
+}
+
+// iterateBudgets iterates over the budgets that can admit work.
+func (d *Dispatcher) iterateBudgets() iter.Seq[*Budget] {
+	return func(yield func(*Budget) bool) {
+		for pool := range d.poolList.IterateValues() {
+			budgets := []*Budget{&pool.Transfers}
+			for _, member := range pool.members {
+				budgets = append(append(budgets, &member.Reads), member.listTaskBudgets()...)
+			}
+			for _, budget := range budgets {
+				if !yield(budget) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// AssertInvariants panics unless every counter is the sum over its owners in audit, and every waiter will be resumed.
+func (d *Dispatcher) AssertInvariants(audit *Audit) {
+	for budget := range d.iterateBudgets() {
+		if violation := budget.findViolation(audit); violation != "" {
+			panic(fmt.Sprintf("pool %q of table %q: broken invariant: %s", budget.pool.key.Name, budget.pool.table, violation))
+		}
+	}
+	var callBytes, resultBytes int
+	for _, usage := range d.tables {
+		callBytes += usage.callBytes
+		resultBytes += usage.resultBytes
+	}
+	// A result can wait for longer than its table has a pool.
+	if d.callCount != audit.callCount || d.callBytes != audit.callBytes || callBytes != audit.callBytes || resultBytes > d.resultBytes {
+		panic(fmt.Sprintf("broken invariant: the shard has %d calls of %d bytes and %d bytes of results, and its tables %d and %d bytes; "+
+			"expected %d calls of %d bytes", d.callCount, d.callBytes, d.resultBytes, callBytes, resultBytes, audit.callCount, audit.callBytes))
+	}
+}
+
+// findViolation returns the first invariant that does not hold, or "".
+func (b *Budget) findViolation(audit *Audit) string {
+	switch {
+	case b.taskBytes != audit.taskBytes[b] || b.reservedBytes != audit.reservedBytes[b]:
+		return fmt.Sprintf("a budget has %d bytes of tasks and %d reserved bytes, but their owners hold %d and %d bytes",
+			b.taskBytes, b.reservedBytes, audit.taskBytes[b], audit.reservedBytes[b])
+	case b.waiters.GetLength() == 0:
+		return ""
+	case !b.link.IsLinked():
+		return "a budget with waiters is in blockedBudgets"
+	case !b.isFull() && b.pool.dispatcher.resumeDeadline == job.NoDeadline:
+		return "a budget with waiters is full, or has a deadline for their resumption"
+	default:
+		return ""
+	}
+}
+
+// IsIdle reports whether every budget is empty and has no waiter, and no call or result waits.
+func (d *Dispatcher) IsIdle() bool {
+	for budget := range d.iterateBudgets() {
+		if budget.taskBytes != 0 || budget.reservedBytes != 0 || budget.waiters.GetLength() > 0 {
+			return false
+		}
+	}
+	return d.callBytes == 0 && d.resultBytes == 0
+}
