@@ -31,6 +31,9 @@ func (m Mutation) GetRange() keys.Range { return keys.Range{Start: m.Key, End: m
 // length as a varint. Applying a batch twice has the same result as applying it once.
 type Batch []byte
 
+// MaxBatchBytes bounds a proposed batch, so that its log entry fits one record of the WAL.
+const MaxBatchBytes = 16<<20 - 1<<10
+
 // Put appends a mutation that stores the concatenation of valueParts under key.
 func (b *Batch) Put(key []byte, valueParts ...[]byte) {
 	b.appendMutation(OperationPut, key, valueParts...)

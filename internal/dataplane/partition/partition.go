@@ -110,7 +110,7 @@ type Proposer interface {
 	// ProposeExpiry appends an entry that deletes the items with an expiry time up to expiryTime, which is positive.
 	// It may be called during a scan, and after a miss.
 	ProposeExpiry(expiryTime id.Time)
-	// Propose appends a copy of batch to the log. done, which may be nil, runs after the batch has
+	// Propose appends a copy of batch, which has at most MaxBatchBytes, to the log. done, which may be nil, runs after the batch has
 	// committed and is applied. Completions of Propose run in log order.
 	Propose(batch Batch, done Completion)
 	// Confirm runs done after a quorum has confirmed this primary in a round that began after the call.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -58,6 +59,9 @@ func (p *Primary) GetNextVersion() uint64 {
 func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 	if p.loader.HasMisses() {
 		panic("partition " + p.replica.partition.String() + ": proposal after a read of a row that is not loaded")
+	}
+	if len(batch) > partition.MaxBatchBytes {
+		panic(fmt.Sprintf("partition %v: proposal of %d bytes; the caller must limit it to %d", p.GetID(), len(batch), partition.MaxBatchBytes))
 	}
 	p.host.writeShares.AddUsage(p.GetID().GetTable(), len(batch), writeShareBytes)
 	var copies partition.Batch

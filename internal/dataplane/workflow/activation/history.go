@@ -29,13 +29,16 @@ func (t *task) putHistory(batch *partition.Batch, result *keelsonv1.TaskResult, 
 	input := t.describeCause(step)
 	step.Input, step.InputBytes = input[:min(len(input), record.MaxHistoryInputBytes)], uint32(len(input))
 	for index, effect := range result.Effects {
-		step.Effects = append(step.Effects, &keelsonv1.HistoryEffect{
-			Sink: effect.Sink, WorkflowType: effect.WorkflowType, WorkflowId: effect.WorkflowId, Method: effect.Method,
-			IdempotencyKey: record.FormatEffectKey(effect, &messages[index]), IsRequest: effect.ReplyTarget != nil,
-		})
+		listed := &keelsonv1.HistoryEffect{
+			Sink: effect.Sink, IdempotencyKey: record.FormatEffectKey(effect, &messages[index]), IsRequest: effect.ReplyTarget != nil,
+		}
+		if effect.Sink == "" { // These fields of any other effect are ignored, and so are not validated.
+			listed.WorkflowType, listed.WorkflowId, listed.Method = effect.WorkflowType, effect.WorkflowId, effect.Method
+		}
+		step.Effects = append(step.Effects, listed)
 	}
-	for _, change := range result.Timers {
-		if !change.Cancel {
+	for index, change := range result.Timers {
+		if !change.Cancel && isLastChange(result.Timers, index) && result.Disposition == keelsonv1.Disposition_DISPOSITION_CONTINUE {
 			step.TimerNames = append(step.TimerNames, change.Name)
 		}
 	}

@@ -113,6 +113,16 @@ func (w *Instance) PrepareDiscard(batch *partition.Batch, keepsState bool) (hasS
 	return keepsState || w.state.isValid, done
 }
 
+// AbandonRecords is PrepareDiscard for a workflow that loses all its records, and ceases to exist. The discard prunes its
+// index entries.
+func (w *Instance) AbandonRecords() (done partition.Completion) {
+	var unused partition.Batch
+	w.state.isValid = false
+	_, done = w.PrepareDiscard(&unused, false)
+	w.SaveControl(&unused, record.InitialControl)
+	return done
+}
+
 // resolveResidency replaces Control.MayBeResident by what the workers of the workflow's type have registered.
 func (w *Instance) resolveResidency() {
 	next := w.Control

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/invariants"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -251,11 +252,10 @@ func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time, 
 	if err := t.checkRequests(record.CountRequests(result.Effects)); err != nil {
 		return err
 	}
-	cause := t.findCause(result)
+	cause, itemBytes, previousStats := t.findCause(result), len(*batch), engine.Stats
 	if err := t.applyChanges(cause, result, batch, &next); err != nil {
 		return err
 	}
-	engine.Stats.Steps++
 	var messages []wire.StoredMessage
 	effects := t.listEffects(result)
 	if len(effects) > 0 {
@@ -265,6 +265,13 @@ func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time, 
 	if isChanging {
 		t.putHistory(batch, result, messages)
 	}
+	maxSize := t.boundEntrySize(*batch, itemBytes, result.Output, effects, messages)
+	if maxSize > partition.MaxBatchBytes {
+		// The cached timers are only hints, so these two are all that batch has changed in memory.
+		w.state.isValid, engine.Stats = false, previousStats
+		return makeEntrySizeError(maxSize)
+	}
+	engine.Stats.Steps++
 	var done partition.Completion
 	if !isMessage {
 		done = t.answerCall(batch, result.Output)
@@ -283,6 +290,9 @@ func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time, 
 		done = w.table.countUncommitted(size, done)
 	}
 	engine.items.ProposeChanges(primary, batch, w.Key.ID, done)
+	if invariants.Enabled && len(*batch) > maxSize {
+		panic(fmt.Sprintf("broken invariant: the step's entry has %d bytes, expected at most %d", len(*batch), maxSize))
+	}
 	return nil
 }
 
@@ -379,7 +389,8 @@ func (t *task) applyChanges(
 		w.state.putState(&w.Workflow, batch, state)
 		next.HasState = true
 	}
-	next.Resident = next.Resident || w.member.Definition.Resident
+	// Like a call, a request creates no workflow unless its step changes something.
+	next.Resident = next.Resident || w.member.Definition.Resident && (t.request == nil || hasChanges(result))
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_COMPLETE {
 		w.endWorkflow(batch, next, record.StatusCompleted, t.timer.Name)
 	}

@@ -141,6 +141,11 @@ func (s *timerSet) moveTimer(name string, timer *wire.StoredMessage, indexTime i
 	w.Partition.Propose(batch, nil)
 }
 
+// isLastChange reports whether no later element of changes names the timer of changes[index].
+func isLastChange(changes []*keelsonv1.TimerChange, index int) bool {
+	return !slices.ContainsFunc(changes[index+1:], func(later *keelsonv1.TimerChange) bool { return later.Name == changes[index].Name })
+}
+
 // applyChanges removes the timer that step has consumed, if it has a name, and applies the last change of each name.
 func (s *timerSet) applyChanges(
 	step *task, cause []byte, batch *partition.Batch, next *record.Control, result *keelsonv1.TaskResult,
@@ -150,7 +155,7 @@ func (s *timerSet) applyChanges(
 		w.RemoveTimer(batch, next, step.timer)
 	}
 	for index, change := range changes {
-		if slices.ContainsFunc(changes[index+1:], func(later *keelsonv1.TimerChange) bool { return later.Name == change.Name }) {
+		if !isLastChange(changes, index) {
 			continue
 		}
 		if change.Name != step.timer.Name && w.Control.TimerCount > 0 {

@@ -22,6 +22,10 @@ import (
 // message without its control record. A discarded range has at most two workflow IDs with remaining records: those at
 // its bounds.
 
+// maxRepairBytes is the size of a discard's entry from which a workflow that only memory holds is lost with its records, as
+// after a failover. The workflows with remaining records come first.
+const maxRepairBytes = partition.MaxBatchBytes - 1<<20
+
 // Repairer restores the invariants of a partition after a discard.
 type Repairer struct {
 	dispatcher *dispatch.Dispatcher
@@ -61,7 +65,13 @@ func (r *Repairer) PrepareDiscard(
 	}
 	var completions []partition.Completion
 	for _, workflow := range workflows {
-		if done := r.repairWorkflow(batch, workflow, discarded); done != nil {
+		var done partition.Completion
+		if workflow.hasRecords || len(*batch) < maxRepairBytes {
+			done = r.repairWorkflow(batch, workflow, discarded)
+		} else if loaded := r.instances.FindInstance(workflow.key); loaded != nil {
+			done = loaded.AbandonRecords()
+		}
+		if done != nil {
 			completions = append(completions, done)
 		}
 	}
@@ -107,6 +117,7 @@ type discardedWorkflow struct {
 	// listing is the zero value unless the listing entry remains.
 	listing record.ListingValue
 	// The other fields describe the remaining records. copiedLetterCount counts those of record.KindDeadLetter.
+	hasRecords        bool
 	hasState          bool
 	inboxSequences    []uint64
 	timerNames        []string
@@ -197,6 +208,7 @@ func (d *discardScan) readRemainingRecords(workflowID string) (isLoaded bool) {
 }
 
 func (w *discardedWorkflow) addRecord(kind keys.Kind, suffix, value []byte) {
+	w.hasRecords = true
 	switch kind {
 	case record.KindControl:
 		w.storedControl = bytes.Clone(value)

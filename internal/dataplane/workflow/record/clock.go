@@ -22,6 +22,8 @@ const (
 	OffsetTolerance = id.Time(2 * time.Second / time.Microsecond)
 	// dateMarker is the MinAge of a timer whose date is in LatestTime.
 	dateMarker = math.MaxInt64
+	// minTimestamp is the start of the year 1, the earliest valid google.protobuf.Timestamp.
+	minTimestamp = id.Time(-62_135_596_800_000_000)
 )
 
 // Clocks holds simultaneous readings of a primary's clocks.
@@ -105,7 +107,7 @@ func (r Clocks) DescribeDueTime(timer *wire.StoredMessage) id.Time {
 	if r.decodeTimer(timer).isDelay && (!r.IsKnown || max(dueTime-indexTime, indexTime-dueTime) <= OffsetTolerance) {
 		return indexTime
 	}
-	return dueTime
+	return max(dueTime, minTimestamp)
 }
 
 // SetDelay makes a new timer due at delay after the reading.

@@ -31,15 +31,16 @@ const (
 	MaxStepBytes = 4 << 20
 	// MaxDeliveryEffects bounds the effects of one delivery or transfer.
 	MaxDeliveryEffects = 64
+	// MaxErrorBytes bounds the result of TruncateError.
+	MaxErrorBytes = 2 << 10
 	// maxRegistrationNames bounds the types, sinks, methods and resident IDs of one worker.
 	maxRegistrationNames = 10_000
-	maxErrorBytes        = 2 << 10
 	maxPingTimeoutMs     = 60_000
 )
 
 // TruncateError returns valid UTF-8 of a bounded size.
 func TruncateError(message string) string {
-	return strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], "?")
+	return strings.ToValidUTF8(message[:min(len(message), MaxErrorBytes)], "?")
 }
 
 // ValidateName checks a type, a method, a sink, a timer name or a worker name.

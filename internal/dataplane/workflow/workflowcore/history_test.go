@@ -3,6 +3,7 @@ package workflowcore
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -179,4 +180,26 @@ func TestTypesOfOneIDAreListedUpToLimit(t *testing.T) {
 	response := &keelsonv1.ListTypesResponse{}
 	f.queryMethod(MethodListTypes, &keelsonv1.ListTypesRequest{Id: "a"}, response)
 	testutil.RequireValue(f, "the count and the truncation", fmt.Sprint(len(response.Types), response.IsTruncated), "100 true")
+}
+
+func TestHistoryListsOnlyStoredTimers(t *testing.T) {
+	f := newHistoryFixture(t)
+	kept, cancelled := f.makeTimer("kept", time.Hour), f.makeTimer("cancelled", time.Hour)
+	for disposition, expected := range []string{"kept", "", ""} {
+		workflowID := fmt.Sprint(disposition)
+		changes := []*keelsonv1.TimerChange{kept, cancelled, {Name: cancelled.Name, Cancel: true}, kept}
+		f.runCall(workflowID, &keelsonv1.TaskResult{Timers: changes, Disposition: keelsonv1.Disposition(disposition)})
+		step := f.readHistory(&keelsonv1.GetHistoryRequest{Id: workflowID}).Steps[0]
+		testutil.RequireValue(t, "the timer names", strings.Join(step.TimerNames, ","), expected)
+	}
+}
+
+func TestUncheckedValuesOfWorkerKeepWorkflowReadable(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.runCall("a", &keelsonv1.TaskResult{
+		Effects: []*keelsonv1.Effect{{Sink: "sink", WorkflowType: "\xff", WorkflowId: "\xff", Method: "\xff"}},
+		Timers:  []*keelsonv1.TimerChange{{Name: "timer", Method: "method", DueTime: math.MinInt64}},
+	})
+	testutil.RequireNoError(t, f.describeWorkflow("a").Timers[0].Time.CheckValid())
+	testutil.RequireValue(t, "the sink", f.readHistory(&keelsonv1.GetHistoryRequest{}).Steps[0].Effects[0].Sink, "sink")
 }

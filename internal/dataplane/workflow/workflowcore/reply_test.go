@@ -358,3 +358,18 @@ func TestRequestLimits(t *testing.T) {
 	f.finishTask(f.expectReply("0 TIMED_OUT  999"), makeRequests("sink"))
 	f.expectReply("1 TIMED_OUT  999")
 }
+
+func TestRequestWithoutChangeCreatesNoResident(t *testing.T) {
+	for _, result := range []*keelsonv1.TaskResult{{Error: "does not exist"}, {Output: []byte("query")}} {
+		f := newFixture(t)
+		f.addWorker(1, addResidentType)
+		step := makeRequests("b")
+		step.Effects[0].WorkflowType = residentType
+		f.runCall("a", step)
+		f.relayTransfers()
+		f.finishTask(f.takeTask(), result)
+		f.relayTransfers()
+		f.finishTask(f.takeTask(), makeState("1"))
+		f.expectCode(f.invokeMethod(MethodDescribe, &keelsonv1.DescribeRequest{Type: residentType, Id: "b"}), wire.Code_CODE_NOT_FOUND)
+	}
+}
