@@ -63,7 +63,8 @@ type Config struct {
 	GetClusterID func() uint64
 	// OnCall runs before each call that is forwarded to a partition of table.
 	OnCall func(table string)
-	// BodyMemoryBytes bounds the bodies of all calls in progress, beyond a small allowance for each. Default 128 MiB.
+	// BodyMemoryBytes bounds the bodies of all calls in progress, and separately the messages of all workers, beyond a
+	// small allowance for each. Default 128 MiB.
 	BodyMemoryBytes int64
 	Dashboard       http.Handler
 	Worker          keelsonv1connect.WorkerServiceHandler
@@ -74,10 +75,12 @@ type gateway struct {
 	// lifetime ends the streams, which would otherwise delay the shutdown.
 	lifetime              context.Context
 	callSlots, bodyMemory *semaphore.Weighted
-	connections           *connectionLimiter
-	shares                tableShares
-	auditor               *security.CallAuditor
-	calls                 *prometheus.CounterVec
+	// streamMemory is for the messages of workers.
+	streamMemory *semaphore.Weighted
+	connections  *connectionLimiter
+	shares       tableShares
+	auditor      *security.CallAuditor
+	calls        *prometheus.CounterVec
 }
 
 // Serve serves listener until ctx is done, and closes it.
@@ -90,6 +93,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		Config: config, lifetime: ctx, auditor: security.NewCallAuditor(config.Logger),
 		connections: newConnectionLimiter(descriptors.GetBudget().HTTPConnections),
 		callSlots:   semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: semaphore.NewWeighted(config.BodyMemoryBytes),
+		streamMemory: semaphore.NewWeighted(config.BodyMemoryBytes),
 		calls: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "keelson_gateway_calls_total", Help: "Calls on the HTTP port, by result code.",
 		}, []string{"code"}),

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -150,10 +149,13 @@ func (g *gateway) serveStream(next http.Handler) http.Handler {
 		defer g.Security.WatchIdentity(security.GetIdentity(ctx), cancel)()
 		progress := &transport.InputProgress{}
 		request = request.WithContext(transport.WithInputProgress(ctx, progress))
-		request.Body = struct {
-			io.Reader
-			io.Closer
-		}{progress.TrackReader(request.Body), request.Body}
+		body := &streamBody{
+			Closer: request.Body, source: progress.TrackReader(request.Body), budget: g.streamMemory, cancelStream: cancel,
+			acquireMemory:  func(byteCount int64) error { return progress.WaitForMemory(ctx, g.streamMemory, byteCount) },
+			maxChargeBytes: g.BodyMemoryBytes,
+		}
+		defer body.endStream()
+		request.Body = body
 		next.ServeHTTP(writer, request)
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // InputProgress tells a silent remote from one whose message is incomplete. It is goroutine-safe.
@@ -24,6 +26,13 @@ func (p *InputProgress) GetSilence() time.Duration {
 // TakeProgress reports whether bytes have arrived since the last call, or the reader waits for memory for them.
 func (p *InputProgress) TakeProgress() bool {
 	return p.hasInput.Swap(false) || p.isWaitingForMemory.Load()
+}
+
+// WaitForMemory acquires byteCount of budget. The wait counts as progress.
+func (p *InputProgress) WaitForMemory(ctx context.Context, budget *semaphore.Weighted, byteCount int64) error {
+	p.isWaitingForMemory.Store(true)
+	defer p.isWaitingForMemory.Store(false)
+	return budget.Acquire(ctx, byteCount)
 }
 
 func (p *InputProgress) recordInput(byteCount int) {

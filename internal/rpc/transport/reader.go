@@ -189,9 +189,7 @@ func (r *reader) readLargeFrame() error {
 	deadline := time.Now().Add(timeout)
 	if budget := r.conn.inputBudget; budget != nil {
 		ctx, cancel := context.WithDeadline(r.conn.lifetime, deadline)
-		r.conn.inputProgress.isWaitingForMemory.Store(true)
-		err := budget.Acquire(ctx, int64(length))
-		r.conn.inputProgress.isWaitingForMemory.Store(false)
+		err := r.conn.inputProgress.WaitForMemory(ctx, budget, int64(length))
 		cancel()
 		if err != nil {
 			return fmt.Errorf("wait for memory for a frame of %d bytes: %w", length, err)
