@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
@@ -54,6 +55,57 @@ func TestCopyIsCancelledWhenVoterReturns(t *testing.T) {
 	c.runUntilIdle()
 	testutil.RequireValue(t, "the completed copy count", c.getStatus().CopiesTotal, 0)
 	c.requireNoObsoleteReplicas()
+}
+
+func TestLeaderChangeCancelsNoRepair(t *testing.T) {
+	for _, version := range []id.ClusterVersion{id.ClusterVersion5, id.ClusterVersion6} {
+		c := startCluster(t, 4, 4, 1, view.Options{ClusterVersion: version})
+		c.holdsCopies = true
+		c.killNodes(c.listVoters(0)[1])
+		c.runFor(301 * time.Second)
+		testutil.RequireValue(t, "the copy count", c.getStatus().CopiesActive, 1)
+		learner := c.getPartition(0).Learner
+		c.replaceLeader()
+		c.runFor(10 * time.Second)
+		testutil.RequireValue(t, "the learner", c.getPartition(0).Learner, learner)
+		c.holdsCopies = false
+		c.runFor(10 * time.Second)
+		testutil.RequireValue(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 0)
+	}
+}
+
+func TestLeaderChangesPostponeNoRepair(t *testing.T) {
+	for name, fail := range map[string]func(*fakeCluster, *fakeNode){
+		"dead":    func(c *fakeCluster, n *fakeNode) { c.killNodes(n) },
+		"stalled": func(_ *fakeCluster, n *fakeNode) { n.heartbeat.DiskStalled = true },
+	} {
+		c := startCluster(t, 4, 4, 1, view.Options{})
+		c.holdsCopies = true
+		fail(c, c.listVoters(0)[1])
+		for index := range 16 {
+			c.runFor(20 * time.Second)
+			if index < 14 {
+				testutil.RequireValue(t, "the early copy count of a node that is "+name, c.getStatus().CopiesActive, 0)
+			}
+			c.replaceLeader()
+		}
+		c.runFor(2 * time.Second)
+		testutil.RequireValue(t, "the copy count of a node that is "+name, c.getStatus().CopiesActive, 1)
+	}
+}
+
+func TestReturnOfNodeRestartsCommittedDelay(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, view.Options{})
+	voter := c.listVoters(0)[1]
+	for range 2 {
+		c.killNodes(voter)
+		c.runFor(500 * time.Millisecond)
+		c.replaceLeader()
+		c.runFor(290 * time.Second)
+		testutil.RequireValue(t, "the copy count", uint64(c.getStatus().CopiesActive)+c.getStatus().CopiesTotal, 0)
+		c.startNodes(voter)
+		c.runUntilIdle()
+	}
 }
 
 func TestMostExposedPartitionsAreCopiedFirst(t *testing.T) {

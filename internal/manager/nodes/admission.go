@@ -153,7 +153,7 @@ func (ad *Admitter) decideClaim(n *view.Node, heartbeat *wire.Heartbeat) Decisio
 		return makeVerdict(wire.Admission_ADMISSION_REFUSED,
 			"the name %q belongs to the running node at %s, whose store %016x votes in %d partitions",
 			heartbeat.Name, r.Address, r.StoreId, ad.countVotes(n, r.StoreId))
-	case (lag != "" || isSuccessor) && !isAtHome && mayHaveBeenActive(n) &&
+	case (lag != "" || isSuccessor) && !isAtHome && mayHaveBeenActive(n) && (!r.Down || !n.Condition.IsExpired) &&
 		ad.term.Now < n.HeartbeatTime+ad.term.Options.ReplaceDelay:
 		// The original may be down only briefly. Its replicas would not be replaced any earlier either.
 		return makeVerdict(wire.Admission_ADMISSION_PENDING,

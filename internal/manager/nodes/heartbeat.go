@@ -133,12 +133,35 @@ func (rg *Registry) CommitHighWaterMark(n *view.Node) {
 	}
 }
 
+// commitUnreachableDuration lets the next leader continue Options.ReplaceDelay, and the repairs that have followed it.
+func (rg *Registry) commitUnreachableDuration(n *view.Node) {
+	// After the expiry only the status shows the duration, so its commits become rarer.
+	const expiredStepDivisor = 32
+	if !n.IsRegistered() || rg.term.State.GetClusterVersion() < id.ClusterVersion6 {
+		return
+	}
+	var duration time.Duration
+	if !n.Condition.IsReachable {
+		duration = rg.term.Now - n.UnreachableSince
+	}
+	committed, delay := time.Duration(n.Record.UnreachableDuration), rg.term.Options.ReplaceDelay
+	next := min(committed+markInterval, delay)
+	if committed >= delay {
+		next = committed + max(markInterval, committed/expiredStepDivisor)
+	}
+	if duration < committed || duration >= next {
+		n.Record.UnreachableDuration = int64(duration)
+		rg.nodes.WriteNode(n)
+	}
+}
+
 // LoadNodes copies the node records of State.
 func (rg *Registry) LoadNodes() {
 	for _, nodeID := range slices.Sorted(maps.Keys(rg.term.State.Nodes)) {
 		n := rg.nodes.GetNode(nodeID)
 		n.Record = proto.CloneOf(rg.term.State.Nodes[nodeID])
 		n.IsActive = true
+		n.UnreachableSince = rg.term.Now - time.Duration(n.Record.UnreachableDuration)
 		n.CommittedHighWaterMark = n.Record.HighWaterMark
 		loadRestartWait(n)
 		rg.nodes.RefreshNode(n)

@@ -35,6 +35,7 @@ func (rg *Registry) RefreshNodes() {
 			rg.updateWeight(n, elapsed)
 		}
 		rg.nodes.RefreshNode(n)
+		rg.commitUnreachableDuration(n)
 	}
 }
 

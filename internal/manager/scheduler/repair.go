@@ -157,7 +157,12 @@ func (rp *Repairer) isLearnerUseful(p *view.Partition) bool {
 		// A balancing copy must not delay a repair while its own node is down.
 		return rp.nodes.IsReachable(p.Learner)
 	}
-	return needsCopy || p.IsBalancing && len(p.Voters) == int(p.Table.Info.ReplicaCount)
+	if p.IsBalancing {
+		return len(p.Voters) == int(p.Table.Info.ReplicaCount)
+	}
+	// A new leader may not know that the replaced voter had expired: before cluster version 6, or if its node is not registered.
+	return needsCopy || len(p.Voters) == int(p.Table.Info.ReplicaCount) &&
+		slices.ContainsFunc(p.Voters, func(m state.Member) bool { return m.Replica == p.Replaced && !rp.nodes.IsReachable(m) })
 }
 
 // isLearnerSilent reports whether the primary has not reached the learner for Options.ReplaceDelay.

@@ -345,8 +345,10 @@ type NodeRecord struct {
 	DrainRank uint64 `protobuf:"varint,72,opt,name=drain_rank,json=drainRank,proto3" json:"drain_rank,omitempty"`
 	// From cluster version 5 on: the HeartbeatResponse.admission_number of incarnation.
 	AdmissionNumber uint64 `protobuf:"fixed64,73,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 6 on: at least the nanoseconds for which leaders have found the node unreachable, or 0.
+	UnreachableDuration int64 `protobuf:"varint,120,opt,name=unreachable_duration,json=unreachableDuration,proto3" json:"unreachable_duration,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -508,6 +510,13 @@ func (x *NodeRecord) GetDrainRank() uint64 {
 func (x *NodeRecord) GetAdmissionNumber() uint64 {
 	if x != nil {
 		return x.AdmissionNumber
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetUnreachableDuration() int64 {
+	if x != nil {
+		return x.UnreachableDuration
 	}
 	return 0
 }
@@ -1254,7 +1263,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\fParentRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12,\n" +
 	"\x05split\x18\x02 \x01(\v2\x16.keelson.wire.v1.SplitR\x05split\x12+\n" +
-	"\x05forks\x18\x03 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\xca\x05\n" +
+	"\x05forks\x18\x03 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\xfd\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1278,7 +1287,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\frestart_wait\x18G \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\x12\x1d\n" +
 	"\n" +
 	"drain_rank\x18H \x01(\x04R\tdrainRank\x12)\n" +
-	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumberJ\x04\bF\x10G\"\xe0\x01\n" +
+	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumber\x121\n" +
+	"\x14unreachable_duration\x18x \x01(\x03R\x13unreachableDurationJ\x04\bF\x10G\"\xe0\x01\n" +
 	"\vRestartWait\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\x11required_duration\x18\x02 \x01(\x03R\x10requiredDuration\x12)\n" +
