@@ -60,6 +60,7 @@ var (
 		format1Fixture, format2Fixture, convertingFixture,
 		{"format-3", commit030, commit030, false, true, 10300},
 		{"format-4", harness.PreviousCommit, harness.PreviousCommit, false, false, 10400},
+		{"format-5", harness.Version5Commit, harness.Version5Commit, false, false, 10600},
 	}
 )
 

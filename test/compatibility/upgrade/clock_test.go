@@ -6,15 +6,21 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/test/harness"
 )
 
 func TestItemExpiresDuringOutageInWhichReleasesChange(t *testing.T) {
+	harness.RunForEachRelease(t, testItemExpiresDuringOutageInWhichReleasesChange)
+}
+
+func testItemExpiresDuringOutageInWhichReleasesChange(t *testing.T, version uint32) {
+	t.Parallel()
 	for name, test := range map[string]struct{ wasNew, isManagerNew, areNodesNew bool }{
 		"upgrade": {false, true, true}, "upgrade of the manager": {false, true, false}, "upgrade of the nodes": {false, false, true},
 		"rollback": {true, false, false}, "rollback of the manager": {true, false, true}, "rollback of the nodes": {true, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startSinglePartition(t)
+			f := startSinglePartition(t, version)
 			binaries := map[bool]string{false: f.oldBinary, true: f.newBinary}
 			servers := slices.Concat(f.ListManagers(), f.ListNodes())
 			f.replaceBinary(binaries[test.wasNew], servers...)

@@ -16,8 +16,12 @@ import (
 )
 
 func TestFinalizationStopsNoNodeWithoutSpace(t *testing.T) {
+	harness.RunForEachRelease(t, testFinalizationStopsNoNodeWithoutSpace)
+}
+
+func testFinalizationStopsNoNodeWithoutSpace(t *testing.T, version uint32) {
 	t.Parallel()
-	f := &fixture{t: t, oldBinary: harness.GetReleasedBinary(t), newBinary: harness.GetBinary()}
+	f := &fixture{t: t, oldBinary: harness.GetBinaryOfVersion(t, version), newBinary: harness.GetBinary()}
 	f.Cluster = harness.Start(t, harness.Options{
 		Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 1}, DiskFaults: true,
 		Configure: func(spec *devcluster.Spec) { spec.Binary = f.oldBinary },

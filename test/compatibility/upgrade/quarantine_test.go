@@ -15,10 +15,10 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-// startSinglePartition starts three nodes of the previous release.
-func startSinglePartition(t *testing.T) *fixture {
+// startSinglePartition starts three nodes of the release with a cluster version.
+func startSinglePartition(t *testing.T, version uint32) *fixture {
 	t.Parallel()
-	f := &fixture{t: t, oldBinary: harness.GetReleasedBinary(t), newBinary: harness.GetBinary()}
+	f := &fixture{t: t, oldBinary: harness.GetBinaryOfVersion(t, version), newBinary: harness.GetBinary()}
 	f.Cluster = harness.Start(t, harness.Options{
 		Shape:     devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 1},
 		Configure: func(spec *devcluster.Spec) { spec.Binary = f.oldBinary },
@@ -114,7 +114,7 @@ func (f *fixture) forceRecovery(source string) {
 }
 
 func TestFinalizationIsRefusedWhileQuorumNeedsOldNode(t *testing.T) {
-	f := startSinglePartition(t)
+	f := startSinglePartition(t, 5)
 	stragglers := f.ListNodes()[1:]
 	f.replaceBinary(f.newBinary, harness.Exclude(f.ListProcesses(), stragglers...)...)
 	f.putItem("first")
@@ -142,13 +142,17 @@ func TestFinalizationIsRefusedWhileQuorumNeedsOldNode(t *testing.T) {
 }
 
 func TestRollbackKeepsQuarantinedReplicas(t *testing.T) {
-	f := startSinglePartition(t)
+	harness.RunForEachRelease(t, testRollbackKeepsQuarantinedReplicas)
+}
+
+func testRollbackKeepsQuarantinedReplicas(t *testing.T, version uint32) {
+	f := startSinglePartition(t, version)
 	abandoned := f.abandonQuorum()
 	for _, binary := range []string{f.oldBinary, f.newBinary} {
 		f.replaceBinary(binary, f.ListProcesses()...)
 		f.requireItem("new")
 		f.waitForQuarantine(abandoned...)
-		testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 4)
+		testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, version)
 	}
 	f.forceRecovery(f.waitForQuarantine(abandoned...)[0])
 	f.requireItem("lost")
@@ -156,7 +160,11 @@ func TestRollbackKeepsQuarantinedReplicas(t *testing.T) {
 
 // Either release replaces a node that returns empty, and rebuilds the manager, from servers of the other one.
 func TestLostDirectoriesAreRebuiltFromOtherRelease(t *testing.T) {
-	f := startSinglePartition(t)
+	harness.RunForEachRelease(t, testLostDirectoriesAreRebuiltFromOtherRelease)
+}
+
+func testLostDirectoriesAreRebuiltFromOtherRelease(t *testing.T, version uint32) {
+	f := startSinglePartition(t, version)
 	f.putItem("first")
 	manager, node := f.ListManagers()[0], f.ListNodes()[0]
 	for _, binary := range []string{f.newBinary, f.oldBinary} {
@@ -172,7 +180,7 @@ func TestLostDirectoriesAreRebuiltFromOtherRelease(t *testing.T) {
 		}
 		f.runCommand(binary, "partition", "move-primary", "0", node.Name)
 		f.requireItem("first")
-		testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 4)
+		testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, version)
 		f.replaceBinary(f.newBinary, f.ListProcesses()...)
 		f.WaitUntilHealthy()
 	}

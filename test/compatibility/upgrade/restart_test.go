@@ -38,10 +38,10 @@ func (f *fixture) requireDoubt(node *harness.Process, expected string) {
 	f.WaitUntilHealthy()
 }
 
-// The earlier release maintains no memory mark, so the mark from before its process proves nothing.
+// Release 0.4.0 maintains no memory mark, so the mark from before its process proves nothing.
 func TestRestartEvidenceDuringUpgrade(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 0)
+	f := startReleasedCluster(t, 4, 0)
 	load := f.StartLoad(verify.Options{Rate: 300})
 	node := f.ListNodes()[0]
 	restartNode := func(expected string) {

@@ -24,8 +24,8 @@ type fixture struct {
 	afterRestart func()
 }
 
-func startReleasedCluster(t *testing.T, workerCount int) *fixture {
-	f := &fixture{t: t, oldBinary: harness.GetReleasedBinary(t), newBinary: harness.GetBinary()}
+func startReleasedCluster(t *testing.T, version uint32, workerCount int) *fixture {
+	f := &fixture{t: t, oldBinary: harness.GetBinaryOfVersion(t, version), newBinary: harness.GetBinary()}
 	f.Cluster = harness.Start(t, harness.Options{
 		Shape: devcluster.Shape{ManagerCount: 3, NodeCount: 4, WorkerCount: workerCount, PartitionCount: 4},
 		Configure: func(spec *devcluster.Spec) {
@@ -76,8 +76,12 @@ func (f *fixture) finalizeUpgrade() error {
 }
 
 func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
+	harness.RunForEachRelease(t, testRollingUpgradeRollbackAndFinalization)
+}
+
+func testRollingUpgradeRollbackAndFinalization(t *testing.T, version uint32) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3)
+	f := startReleasedCluster(t, version, 3)
 	workers, servers := f.ListWorkers()[:2], slices.Concat(f.ListManagers(), f.ListNodes())
 	billing := startHeldBilling(f, f.ListWorkers()[2])
 	load := f.StartLoad(verify.Options{Rate: 300})
@@ -86,7 +90,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 
 	f.rollBinary(load, f.newBinary, slices.Concat(servers, workers[:1])...)
 	f.WaitForStatus(timeout, "the status warns of the open upgrade", func(status *keelsonv1.GetStatusResponse) bool {
-		return status.ClusterVersion == 4 && strings.Contains(strings.Join(status.Warnings, " "), "finalize-upgrade")
+		return status.ClusterVersion == version && strings.Contains(strings.Join(status.Warnings, " "), "finalize-upgrade")
 	})
 	billing.addWork()
 	f.rollBinary(load, f.oldBinary, slices.Concat(workers[:1], f.ListNodes(), f.ListManagers())...)
@@ -95,7 +99,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 	// The other order: nodes first. One worker keeps the old release throughout.
 	f.rollBinary(load, f.newBinary, slices.Concat(f.ListNodes(), f.ListManagers(), workers[:1])...)
 	testutil.RequireNoError(t, f.finalizeUpgrade())
-	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 5)
+	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 6)
 	load.WaitForProgress()
 	stored.addStage()
 	f.Restart(servers...)
@@ -111,13 +115,17 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 		process.InstallBinary(f.oldBinary)
 		f.StartProcesses(process)
 		process.AllowExit()
-		f.WaitForLogText(timeout, process, "has format version 5, and this release reads versions up to 4")
+		f.WaitForLogText(timeout, process, fmt.Sprint("has format version 6, and this release reads versions up to ", version))
 	}
 }
 
 func TestFinalizationWaitsForRunningServersAndExcludesOthers(t *testing.T) {
+	harness.RunForEachRelease(t, testFinalizationWaitsForRunningServersAndExcludesOthers)
+}
+
+func testFinalizationWaitsForRunningServersAndExcludesOthers(t *testing.T, version uint32) {
 	t.Parallel()
-	f := startReleasedCluster(t, 0)
+	f := startReleasedCluster(t, version, 0)
 	load := f.StartLoad(verify.Options{Rate: 300})
 	straggler := f.ListNodes()[0]
 	f.rollBinary(load, f.newBinary, slices.Concat(f.ListManagers(), f.ListNodes()[1:])...)
@@ -141,7 +149,7 @@ func TestFinalizationWaitsForRunningServersAndExcludesOthers(t *testing.T) {
 	load.Check()
 }
 
-// The previous release gives format 1 to a directory until it joins a cluster.
+// Release 0.4.0 gives format 1 to a directory until it joins a cluster.
 func TestDirectoriesThatHaveJoinedNoClusterNeedNoMigration(t *testing.T) {
 	t.Parallel()
 	f := &fixture{t: t, oldBinary: harness.GetReleasedBinary(t), newBinary: harness.GetBinary()}
@@ -152,5 +160,5 @@ func TestDirectoriesThatHaveJoinedNoClusterNeedNoMigration(t *testing.T) {
 	f.replaceBinary(f.newBinary, f.ListProcesses()...)
 	f.runCommand(f.newBinary, "cluster", "init")
 	f.putItem("first")
-	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 5)
+	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 6)
 }
