@@ -69,8 +69,10 @@ func (cs *Calls) StartCall(invocation *wire.Invocation, respond partition.Respon
 		return nil
 	}
 	call := &Call{
-		calls: cs, session: invocation.Session, isMonitoring: slices.Contains(monitoringMethods, invocation.Method),
-		respond: respond, startTime: cs.term.Now,
+		calls: cs, isMonitoring: slices.Contains(monitoringMethods, invocation.Method), respond: respond, startTime: cs.term.Now,
+	}
+	if !wire.IsReadOnlyMethod(invocation.Method) {
+		call.session = invocation.Session
 	}
 	cs.pending = append(cs.pending, call)
 	return call

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -199,4 +200,24 @@ func TestInterruptedMoveOfPrimaryUndoesNoLaterOne(t *testing.T) {
 		c.requireAttemptCode(interrupted, expected)
 		testutil.RequireValue(t, "the primary of partition 0", c.getPartition(0).Primary, voters[2-laterIndex].getID())
 	}
+}
+
+func TestReadOnlyCallWithSessionStoresNothing(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	for _, method := range []string{"GetPartitionMap", "GetAdminHorizon", "ListNodes", "DescribePartition"} {
+		c.requireAttemptCode(c.prepareCall(method, nil), wire.Code_CODE_OK)
+	}
+	c.runUntilIdle()
+	testutil.RequireValue(t, "the call count", c.state.AdminCalls.CountCalls(), 0)
+}
+
+func TestCallRecordsAreBoundedInBytes(t *testing.T) {
+	var log state.AdminCallLog
+	body := make([]byte, 1<<20)
+	for index := range uint64(100) {
+		log.AddRecord(&wire.AdminCallRecord{Sequence: index, Index: index + 1})
+		log.AddRecord(&wire.AdminCallRecord{Sequence: index, Index: index + 1, Body: body})
+	}
+	testutil.RequireValue(t, "whether 32 records remain", log.HasAllRecordsAfter(68), true)
+	testutil.RequireValue(t, "whether 33 records remain", log.HasAllRecordsAfter(67), false)
 }

@@ -80,10 +80,9 @@ func (n *network) serveConnection(conn *transport.Conn) {
 	// The error of ReadFrames only tells why the client left.
 	_ = conn.ReadFrames(func(frames []transport.Frame) {
 		for _, frame := range frames {
-			var request wire.Request
-			if frame.Type == wire.FrameType_FRAME_TYPE_REQUEST && request.UnmarshalVT(frame.Payload) == nil {
+			if frame.Type == wire.FrameType_FRAME_TYPE_REQUEST {
 				conn.Respond(&wire.Response{
-					Id: request.Id, Code: wire.Code_CODE_UNAVAILABLE,
+					Id: wire.FindRequestID(frame.Payload), Code: wire.Code_CODE_UNAVAILABLE,
 					Message: n.server.config.AdvertiseAddress + " is a manager member; clients and workers connect to nodes",
 				})
 			}

@@ -7,8 +7,8 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// maxAdminRecordCount bounds the admin calls that the manager remembers.
-const maxAdminRecordCount = 4096
+// These bound the admin calls that the manager remembers, and the sum of their results. The latest one always stays.
+const maxAdminRecordCount, maxAdminRecordBytes = 4096, 32 << 20
 
 type adminCallID struct{ sessionID, sequence uint64 }
 
@@ -17,7 +17,8 @@ type adminCallID struct{ sessionID, sequence uint64 }
 type AdminCallLog struct {
 	records map[adminCallID]*wire.AdminCallRecord
 	// ids lists the keys of records, oldest first.
-	ids []adminCallID
+	ids       []adminCallID
+	bodyBytes int
 }
 
 func (c *AdminCallLog) FindRecord(session *wire.Session) *wire.AdminCallRecord {
@@ -32,8 +33,10 @@ func (c *AdminCallLog) AddRecord(record *wire.AdminCallRecord) {
 	if c.records[callID] == nil {
 		c.ids = append(c.ids, callID)
 	}
+	c.bodyBytes += len(record.Body) - len(c.records[callID].GetBody())
 	c.records[callID] = record
-	if len(c.ids) > maxAdminRecordCount {
+	for len(c.ids) > maxAdminRecordCount || len(c.ids) > 1 && c.bodyBytes > maxAdminRecordBytes {
+		c.bodyBytes -= len(c.records[c.ids[0]].Body)
 		delete(c.records, c.ids[0])
 		c.ids = c.ids[1:]
 	}
@@ -48,7 +51,7 @@ func (c *AdminCallLog) listRecords() []*wire.AdminCallRecord {
 }
 
 func (c *AdminCallLog) CloneLog() AdminCallLog {
-	return AdminCallLog{maps.Clone(c.records), slices.Clone(c.ids)}
+	return AdminCallLog{maps.Clone(c.records), slices.Clone(c.ids), c.bodyBytes}
 }
 
 // CountCalls returns the index of the latest record, or 0.

@@ -85,7 +85,7 @@ func (ns *NodeSet) RefreshNode(n *Node) {
 	next := Condition{
 		Store: id.Store(n.Record.StoreId), Incarnation: n.Record.Incarnation, IsRemoved: n.Record.Removed,
 		IsFull: n.IsFull, IsSlow: n.PrimaryWeight.IsZero(), primaryWeight: n.PrimaryWeight.GetValue(), zone: n.Zone,
-		IsReachable:  n.IsRegistered() && !n.Record.Down && n.IsActive && !n.IsStalled && !n.HasStopped() &&
+		IsReachable: n.IsRegistered() && !n.Record.Down && n.IsActive && !n.IsStalled && !n.HasStopped() &&
 			(n.HasHeartbeat || n.Record.UnreachableDuration == 0),
 		IsLeaving:    n.IsStopping || n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
 		IsDraining:   n.Record.Drain != wire.DrainMode_DRAIN_MODE_NONE,

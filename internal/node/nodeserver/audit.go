@@ -16,6 +16,16 @@ const (
 	auditStackBytes        = 8 << 10
 )
 
+// isDenied reports whether routeRequest will deny request, which waits for no audit record and so takes nothing from
+// maxAuditedRequestBytes.
+func (c *clientConnection) isDenied(request *wire.Request) bool {
+	if request.Admin != nil {
+		return c.conn.GetIdentity().AuthorizeAdmin(request.Admin.Method) != nil
+	}
+	table := c.node.loop.shares.findShare(id.Partition(request.Partition).GetTable()).info.Load()
+	return table != nil && c.conn.GetIdentity().AuthorizeRequest(request, table.Name) != nil
+}
+
 // startAuditedRequest routes r on a goroutine of its own, because the event loop must not wait for the log.
 func (c *clientConnection) startAuditedRequest(r *clientRequest) {
 	n, byteCount := c.node, r.byteCount+auditStackBytes

@@ -31,7 +31,7 @@ func (c *clientConnection) handleBackupRequest(request *wire.Request) {
 	respond := func(response *wire.Response) { c.sendResponse(request, response) }
 	var denial error
 	if request.Admin != nil {
-		denial = security.AuditAdmin(c.node.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin)
+		denial = c.node.auditor.AuditAdmin(c.conn.GetCaller(), request.Admin)
 	} else if denial = c.conn.GetIdentity().AuthorizeCluster(security.RoleNode); denial != nil {
 		c.node.auditor.AuditDenial(c.conn.GetCaller(), request.GetWorkflow().GetMethod())
 	}

@@ -39,15 +39,16 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 		r := acquireRequest()
 		r.socketDelay = c.conn.GetInputDelay()
 		if err := r.decodeFrame(frame); err != nil {
-			n.logger.Warn("closing a connection that sent a malformed frame", "remote", c.conn.GetRemoteAddress(), "error", err)
-			c.conn.Send(wire.FrameType_FRAME_TYPE_RESPONSE, kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
-			c.conn.CloseWithError(err)
+			r.releaseToPool()
+			if c.refuseFrame(frame, err) {
+				continue
+			}
 			break
 		}
 		if err := r.request.CheckListSize(); err != nil {
 			c.sendResponse(r.request, kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 			r.releaseToPool()
-		} else if security.NeedsAuditRecord(r.request) {
+		} else if security.NeedsAuditRecord(r.request) && !c.isDenied(r.request) {
 			c.startAuditedRequest(r)
 		} else if c.routeRequest(r) {
 			r.arrivalTime = now
@@ -60,6 +61,20 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	c.submitRequests(requests)
 	clear(requests)
 	c.decoded = requests
+}
+
+// refuseFrame answers a malformed frame, and reports whether the connection stays open. It does for a request with an ID,
+// because a gateway sends the requests of all its callers on one connection.
+func (c *clientConnection) refuseFrame(frame transport.Frame, cause error) (isOpen bool) {
+	response := kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, cause.Error())
+	if requestID := wire.FindRequestID(frame.Payload); requestID != 0 && frame.Type == wire.FrameType_FRAME_TYPE_REQUEST {
+		c.sendResponse(&wire.Request{Id: requestID}, response)
+		return true
+	}
+	c.node.logger.Warn("closing a connection that sent a malformed frame", "remote", c.conn.GetRemoteAddress(), "error", cause)
+	c.conn.Send(wire.FrameType_FRAME_TYPE_RESPONSE, response)
+	c.conn.CloseWithError(cause)
+	return false
 }
 
 // routeRequest reports whether r must be submitted to a shard. Otherwise it has served or refused r, and released it.
@@ -115,7 +130,7 @@ func (c *clientConnection) handleControlRequest(request *wire.Request) {
 		n.control.ResolveTable(request.ResolveTable, respond)
 	} else if request.Admin == nil {
 		respond(n.control.ServeRouting(request.Routing))
-	} else if err := security.AuditAdmin(n.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin); err != nil {
+	} else if err := n.auditor.AuditAdmin(c.conn.GetCaller(), request.Admin); err != nil {
 		respond(c.node.makeRefusal(request, err))
 	} else {
 		n.control.ForwardAdmin(request, respond)

@@ -1,7 +1,6 @@
 package security
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,11 +49,14 @@ func NeedsAuditRecord(request *wire.Request) bool {
 
 // AuditAdmin authorizes an AdminService invocation, and logs it if it changes state or is denied. The record is
 // written before the action, so an action whose outcome is unknown is logged too.
-func AuditAdmin(logger *slog.Logger, identity *Identity, remoteAddress string, invocation *wire.Invocation) error {
-	err := identity.AuthorizeAdmin(invocation.Method)
-	if logger != nil && (err != nil || !wire.IsReadOnlyMethod(invocation.Method)) {
-		return cmp.Or(err, writeRecord(logger, "admin action", Caller{identity, remoteAddress}, invocation.Method, err == nil,
-			"request", truncateText(formatAdminRequest(invocation))))
+func (a *CallAuditor) AuditAdmin(caller Caller, invocation *wire.Invocation) error {
+	const message = "admin action"
+	listAttributes := func() []any { return []any{"request", truncateText(formatAdminRequest(invocation))} }
+	err := caller.Identity.AuthorizeAdmin(invocation.Method)
+	if err != nil {
+		a.writeDenial(message, caller, invocation.Method, listAttributes)
+	} else if !wire.IsReadOnlyMethod(invocation.Method) {
+		return writeRecord(a.logger, message, caller, invocation.Method, true, listAttributes()...)
 	}
 	return err
 }

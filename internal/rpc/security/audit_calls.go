@@ -18,7 +18,7 @@ const (
 	maxAuditedLetterIDs                       = 100
 )
 
-// CallAuditor logs the audit records of the calls outside AdminService. It is goroutine-safe.
+// CallAuditor logs the audit records of calls. It is goroutine-safe.
 type CallAuditor struct {
 	logger             *slog.Logger
 	denialLimiter      *rate.Limiter
@@ -38,10 +38,15 @@ type Caller struct {
 
 // AuditDenial logs a denial, unless it is above the rate limit. The next record has the number of omitted denials.
 func (a *CallAuditor) AuditDenial(caller Caller, method string, attributes ...any) {
+	a.writeDenial("call", caller, method, func() []any { return attributes })
+}
+
+// writeDenial calls listAttributes, which may decode a request, only within the rate limit.
+func (a *CallAuditor) writeDenial(message string, caller Caller, method string, listAttributes func() []any) {
 	omittedCount := uint64(0)
 	if a.denialLimiter.Allow() {
 		omittedCount = a.omittedDenialCount.Swap(0)
-		if writeRecord(a.logger, "call", caller, method, false, append(attributes, "omitted_denials", omittedCount)...) == nil {
+		if writeRecord(a.logger, message, caller, method, false, append(listAttributes(), "omitted_denials", omittedCount)...) == nil {
 			return
 		}
 	}

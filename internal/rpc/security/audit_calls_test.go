@@ -44,3 +44,19 @@ func TestDenialRecordsAreLimitedAndDestructiveRecordsAreNot(t *testing.T) {
 		}
 	})
 }
+
+func TestDeniedAdminCallsShareLimitOfDenials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log strings.Builder
+		auditor := NewCallAuditor(slog.New(slog.NewTextHandler(&log, nil)))
+		caller := Caller{Identity: &Identity{Grants: []Grant{{RoleReader, "other"}}}}
+		for range deniedRecordBurst + 7 {
+			checkErrorText(t, auditor.AuditAdmin(caller, &wire.Invocation{Method: "GetStatus"}), "permission denied")
+		}
+		time.Sleep(time.Second)
+		auditor.AuditDenial(caller, "Get")
+		if count := strings.Count(log.String(), "\n"); count != deniedRecordBurst+1 || !strings.HasSuffix(log.String(), "omitted_denials=7\n") {
+			t.Fatalf("the log has %d records, expected %d and 7 omitted ones", count, deniedRecordBurst+1)
+		}
+	})
+}

@@ -133,7 +133,7 @@ func (i *Identity) authorizeGrant(required Grant) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: %q has the grants %q, and the operation requires %q", ErrPermissionDenied, i.Name, i.Grants, required)
+	return fmt.Errorf("%w: %q has the grants %q, and the operation requires %.256q", ErrPermissionDenied, i.Name, i.Grants, required)
 }
 
 // AuthorizeConnection checks the role that a remote claims in its Hello. That role limits its frame types.

@@ -298,13 +298,13 @@ func TestOpenConnectionsLoseExpiredAndRevokedCredentials(t *testing.T) {
 
 func TestAuditLogRecordsChangesAndDenials(t *testing.T) {
 	var output bytes.Buffer
-	logger := slog.New(slog.NewTextHandler(&output, nil))
+	auditor := NewCallAuditor(slog.New(slog.NewTextHandler(&output, nil)))
 	drop := &wire.Invocation{Method: "DropTable", Body: requireValue((&keelsonv1.DropTableRequest{Table: "orders\n\x1b"}).MarshalVT())}
 	admin, reader := &Identity{Name: "ops", Grants: []Grant{{Role: RoleAdmin}}}, &Identity{Name: "app", Grants: []Grant{{Role: RoleReader}}}
-	if err := errors.Join(AuditAdmin(logger, admin, "a:1", &wire.Invocation{Method: "GetStatus"}), AuditAdmin(logger, admin, "a:1", drop)); err != nil {
+	if err := errors.Join(auditor.AuditAdmin(Caller{admin, "a:1"}, &wire.Invocation{Method: "GetStatus"}), auditor.AuditAdmin(Caller{admin, "a:1"}, drop)); err != nil {
 		t.Fatal(err)
 	}
-	checkErrorText(t, AuditAdmin(logger, reader, "a:1", drop), "permission denied")
+	checkErrorText(t, auditor.AuditAdmin(Caller{reader, "a:1"}, drop), "permission denied")
 	lines := strings.Split(strings.TrimSpace(output.String()), "\n")
 	if len(lines) != 2 || !strings.Contains(lines[0], "identity=ops remote=a:1 allowed=true method=DropTable") ||
 		!strings.Contains(lines[0], "orders") || !strings.Contains(lines[1], "allowed=false") || strings.Contains(lines[0], "\x1b") {

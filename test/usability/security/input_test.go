@@ -1,13 +1,16 @@
 package security_test
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -41,6 +44,8 @@ func TestBadInput(t *testing.T) {
 	t.Run("writes", func(t *testing.T) { checkBadWrites(t, c, node) })
 	t.Run("other calls", func(t *testing.T) { checkBadCalls(t, c, node) })
 	t.Run("malformed frames", func(t *testing.T) { checkMalformedFrames(t, node) })
+	t.Run("refused requests", func(t *testing.T) { checkRefusedRequests(t, node) })
+	t.Run("requests to a manager member", func(t *testing.T) { checkRequestsToMember(t, cluster.ListManagers()[0]) })
 	t.Run("other origins", func(t *testing.T) { checkOtherOrigins(t, node) })
 	page, err := c.Scan(t.Context(), "k", client.ScanOptions{})
 	if err != nil || len(page.Items) != 1 || string(page.Items[0].Value) != "not a number" {
@@ -122,6 +127,65 @@ func checkMalformedFrames(t *testing.T, node *harness.Process) {
 	defer wrongPort.Close()
 	_, err = wrongPort.Get(t.Context(), "k", "")
 	checkErrorText(t, "Go client on the HTTP port", err, "does not speak the native protocol")
+}
+
+// exchangeFrames sends the payloads on one connection, and returns the responses that precede its end, by their IDs.
+func exchangeFrames(t *testing.T, server *harness.Process, payloads ...[]byte) map[uint64]string {
+	conn, err := credential{}.dialNative(t, server.Process, wire.Role_ROLE_CLIENT)
+	testutil.RequireNoError(t, err)
+	defer time.AfterFunc(harness.RecoveryTimeout, func() { conn.CloseWithError(context.DeadlineExceeded) }).Stop()
+	for _, payload := range payloads {
+		conn.Send(wire.FrameType_FRAME_TYPE_REQUEST, testutil.RawMessage(payload))
+	}
+	responses := map[uint64]string{}
+	_ = conn.ReadFrames(func(frames []transport.Frame) {
+		for _, frame := range frames {
+			response := &wire.Response{}
+			testutil.RequireNoError(t, response.UnmarshalVT(frame.Payload))
+			responses[response.Id] = response.Code.String() + ": " + response.Message
+		}
+		if len(responses) == len(payloads) {
+			conn.CloseWithError(io.EOF)
+		}
+	})
+	return responses
+}
+
+func encodeRequest(t *testing.T, request *wire.Request) []byte {
+	encoded, err := request.MarshalVT()
+	testutil.RequireNoError(t, err)
+	return encoded
+}
+
+// makeMalformedWrite ends with a group that has another field's end tag. The gateway's decoder accepts and forwards it.
+func makeMalformedWrite() *keelsonv1.WriteRequest {
+	write := makeWrite()
+	write.RequestId = "malformed"
+	write.ProtoReflect().SetUnknown([]byte{0x7b, 0x74})
+	return write
+}
+
+func checkRefusedRequests(t *testing.T, node *harness.Process) {
+	longName := "x" + strings.Repeat(".", 2<<20)
+	responses := exchangeFrames(t, node,
+		encodeRequest(t, &wire.Request{Id: 1, Write: makeMalformedWrite()}),
+		encodeRequest(t, &wire.Request{Id: 2, Admin: &wire.Invocation{Method: longName}}),
+		encodeRequest(t, &wire.Request{Id: 3, ResolveTable: longName}),
+		encodeRequest(t, &wire.Request{Id: 4, Admin: &wire.Invocation{Method: "ListNodes"}}))
+	for index, expected := range []string{"CODE_INVALID_ARGUMENT", "the limit is 1024 bytes", "the limit is 1024 bytes", "CODE_OK"} {
+		checkText(t, fmt.Sprint("request ", index+1), responses[uint64(index+1)], expected)
+	}
+	body, err := makeMalformedWrite().MarshalVT()
+	testutil.RequireNoError(t, err)
+	result := sendHTTP(t, http.DefaultClient, "http://"+node.HTTPAddress+writePath, string(body), map[string]string{"Content-Type": "application/proto"})
+	checkText(t, "malformed write over HTTP", result, "invalid_argument")
+}
+
+// A member that decoded a body would not answer a malformed one, and would allocate 80 bytes for each empty mutation.
+func checkRequestsToMember(t *testing.T, member *harness.Process) {
+	write := makeWrite()
+	write.ProtoReflect().SetUnknown([]byte{0xff})
+	checkText(t, "response", exchangeFrames(t, member, encodeRequest(t, &wire.Request{Id: 7, Write: write}))[7], "is a manager member")
 }
 
 func checkOtherOrigins(t *testing.T, node *harness.Process) {

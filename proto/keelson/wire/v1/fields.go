@@ -42,12 +42,37 @@ func CheckListRequestSize(encoded []byte) error {
 	return nil
 }
 
-// CheckListSize applies CheckListRequestSize to the request's invocation.
+// maxNameBytes bounds the name of a method, and that of a table to resolve. Both are looked up before any authorization.
+const maxNameBytes = 1024
+
+// CheckListSize applies CheckListRequestSize to the request's invocation, and bounds its names.
 func (x *Request) CheckListSize() error {
-	if x.Admin == nil && x.Workflow.GetMethod() == "DeleteDeadLetters" {
-		return CheckListRequestSize(x.Workflow.Body)
+	if size := max(len(x.Admin.GetMethod()), len(x.Workflow.GetMethod()), len(x.ResolveTable)); size > maxNameBytes {
+		return fmt.Errorf("the name of the method or the table is %d bytes; the limit is %d bytes", size, maxNameBytes)
+	}
+	if x.Workflow.GetMethod() == "DeleteDeadLetters" {
+		if err := CheckListRequestSize(x.Workflow.Body); err != nil {
+			return err
+		}
 	}
 	return CheckListRequestSize(x.Admin.GetBody())
+}
+
+// FindRequestID returns the ID of an encoded Request without decoding its body, or 0 if none precedes its first malformed field.
+func FindRequestID(encoded []byte) uint64 {
+	const idField = 1
+	for {
+		number, wireType, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			return 0
+		}
+		if number == idField && wireType == protowire.VarintType {
+			_, _, tagLength := protowire.ConsumeTag(encoded)
+			requestID, _ := protowire.ConsumeVarint(encoded[tagLength:])
+			return requestID
+		}
+		encoded = encoded[length:]
+	}
 }
 
 func checkFieldCount(encoded []byte, weigh func(protowire.Number, []byte) int) error {
