@@ -136,6 +136,9 @@ type Capacity interface {
 	CheckCapacity() (wire.Code, string)
 	// CheckDeleteCapacity is CheckCapacity for a write that only deletes, which may use the reserve of a full disk.
 	CheckDeleteCapacity() (wire.Code, string)
+	// IsAtMemoryLimit reports whether the unapplied entries of the partition or of its shard exceed their limit. It is the
+	// part of CheckCapacity that also applies to large results of admitted work.
+	IsAtMemoryLimit() bool
 }
 
 // VersionIndexBits is the number of low bits of a version that hold the log index.

@@ -124,14 +124,18 @@ func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
 	case p.areWritesStalled():
 		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
-	case diskState != partition.DiskReady || h.unappliedBytes > maxHostUnappliedBytes ||
-		p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
+	case diskState != partition.DiskReady || p.IsAtMemoryLimit() || p.isBehind():
 		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
 	case slices.ContainsFunc(p.members.followers, func(f *follower) bool { return f.credit == 0 && f.isLagging() }):
 		return wire.Code_CODE_OVERLOADED, "a replica cannot keep up with the writes"
 	default:
 		return wire.Code_CODE_OK, ""
 	}
+}
+
+// IsAtMemoryLimit implements partition.Primary.
+func (p *Primary) IsAtMemoryLimit() bool {
+	return p.host.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes
 }
 
 // isBehind bounds the backlog in time, so that a slow disk sheds writes before it looks like a stall.

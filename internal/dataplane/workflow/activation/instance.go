@@ -30,6 +30,8 @@ type Instance struct {
 	step, run   *task
 	// reservation belongs to a budget of member.
 	reservation dispatch.Reservation
+	// discardedBytes is the size of a result for which there was no memory. The next task is charged at least that.
+	discardedBytes int
 
 	calls  callQueue
 	inbox  inbox

@@ -205,7 +205,7 @@ func (t *task) hasValidReads(result *keelsonv1.TaskResult, evaluationTime id.Tim
 }
 
 // refuseStep discards a result without a failure of the workflow. A client's call gets refusal. Other work stays queued,
-// and runs again after job.PollInterval, once the disk has space.
+// and runs again after job.PollInterval, once there is space on the disk and in memory.
 func (t *task) refuseStep(refusal *partition.LoadError) {
 	w := t.instance
 	if t.isClientCall() {
@@ -213,13 +213,13 @@ func (t *task) refuseStep(refusal *partition.LoadError) {
 		return
 	}
 	w.reservation.Release()
-	w.table.waitForDiskSpace(w.suspend())
+	w.table.waitForSpace(w.suspend())
 }
 
-func (t *LiveTable) waitForDiskSpace(resume partition.Completion) {
+func (t *LiveTable) waitForSpace(resume partition.Completion) {
 	t.jobs.DeferWork(job.PollInterval, func() {
-		if t.records.IsDiskFull() {
-			t.waitForDiskSpace(resume)
+		if t.records.IsDiskFull() || t.records.IsAtMemoryLimit() {
+			t.waitForSpace(resume)
 		} else {
 			resume(true)
 		}
@@ -248,6 +248,12 @@ func (t *task) commitStep(result *keelsonv1.TaskResult, evaluationTime id.Time, 
 	// The work was admitted earlier, and its steps can be far larger than its inputs.
 	if code, message := primary.CheckCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
 		return &partition.LoadError{Code: code, Message: message}
+	}
+	if primary.IsAtMemoryLimit() {
+		if size := max(result.SizeVT(), t.GetChargedBytes()); size > SmallStepBytes {
+			w.discardedBytes = size
+			return errUnappliedLimit
+		}
 	}
 	if err := t.checkRequests(record.CountRequests(result.Effects)); err != nil {
 		return err

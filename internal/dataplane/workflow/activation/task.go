@@ -87,7 +87,8 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	state := w.state.getState(&w.Workflow)
 	t.Owner, t.number, t.stepCount = t, w.number, state.StepCount
 	t.SetWorker(w.member.Worker, w.failures.getLossCount(t))
-	t.ChargeBudget(&w.reservation, len(state.Data)+len(input)+len(w.Key.ID))
+	t.ChargeBudget(&w.reservation, max(len(state.Data)+len(input)+len(w.Key.ID), w.discardedBytes))
+	w.discardedBytes = 0
 	engine.dispatcher.StartTask(&t.Task)
 	message.Id, message.Kind, message.ConcurrencyLimit = t.ID, kind, t.ConcurrencyLimit
 	message.Type, message.WorkflowId, message.ActivationNumber = w.Key.Type, w.Key.ID, w.number

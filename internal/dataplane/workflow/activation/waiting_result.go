@@ -15,6 +15,10 @@ var errResultLimit = &partition.LoadError{
 	Code: wire.Code_CODE_OVERLOADED, Message: "the results of steps that wait for the disk or for an expiry are at their memory limit",
 }
 
+var errUnappliedLimit = &partition.LoadError{
+	Code: wire.Code_CODE_OVERLOADED, Message: "the entries that wait for replication are at their memory limit",
+}
+
 // retainResult returns a result that outlives the event, and the size that counts for the limit until the caller subtracts
 // it. It returns nil at the limit. The budgets of tasks bound the number of small results.
 func (t *task) retainResult(result *keelsonv1.TaskResult) (_ *keelsonv1.TaskResult, byteCount int) {

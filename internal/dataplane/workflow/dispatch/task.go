@@ -109,6 +109,9 @@ func (t *Task) ChargeBudget(held *Reservation, byteCount int) {
 	held.Release()
 }
 
+// GetChargedBytes returns the byteCount of ChargeBudget.
+func (t *Task) GetChargedBytes() int { return t.size - taskOverheadBytes }
+
 // ReleaseBudget undoes ChargeBudget, unless that has happened.
 func (t *Task) ReleaseBudget() {
 	if t.budget != nil {

@@ -37,7 +37,7 @@ type delivery struct {
 func (o *outbox) startDelivery(effects []*wire.StoredMessage, size int) {
 	started := &delivery{outbox: o, member: o.reservation.GetMember()}
 	started.Owner = started
-	started.ChargeBudget(&o.reservation, size)
+	started.ChargeBudget(&o.reservation, max(size, o.discardedBytes))
 	o.delivery, o.sentCount = started, uint32(len(effects))
 	if started.member == nil {
 		started.sendTransfer(effects)

@@ -48,7 +48,9 @@ type outbox struct {
 	// failureCount is read with losses, and so is deadline, the steady time at which a request to a sink times out.
 	failureCount uint32
 	deadline     id.Time
-	// isLoading is true while the start or the end of a delivery waits for a load or an overdue confirmation.
+	// discardedBytes is the size of a sink's output for which there was no memory. Later attempts are charged at least that.
+	discardedBytes int
+	// isLoading is true while the start or the end of a delivery waits for a load, an overdue confirmation or memory.
 	isLoading bool
 }
 

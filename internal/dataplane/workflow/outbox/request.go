@@ -8,14 +8,15 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// maxFullDiskOutputBytes bounds a result that is stored on a full disk, where it replaces the request's outbox.
-const maxFullDiskOutputBytes = 1 << 10
+// smallOutputBytes bounds a result that is stored on a full disk or at a memory limit. It replaces the request's outbox.
+const smallOutputBytes = 1 << 10
 
 // Requesters holds the request records that belong to the outboxes of requests to sinks.
 type Requesters interface {
@@ -84,14 +85,15 @@ func (o *outbox) finishAttempt(result *keelsonv1.DeliveryResult) {
 	hasOutbox := s.records.TryReadOutbox(key)
 	switch {
 	case !s.Requesters.TryReadRequester(key.Sender, key.DestinationID) || !hasOutbox:
-		retained := proto.CloneOf(result)
-		o.suspendForLoad(func() { o.finishAttempt(retained) })
+		o.loadForResult(result)
 	case o.sentCount == 0:
 		o.finishDelivery(0, "")
 	case !s.records.ReadClock().IsKnown:
 		o.finishDelivery(0, "the result arrived while the node did not have the cluster's time")
-	case len(result.Output) > maxFullDiskOutputBytes && s.records.IsDiskFull():
+	case len(result.Output) > smallOutputBytes && s.records.IsDiskFull():
 		o.finishDelivery(0, fmt.Sprintf("the disk is full, and the sink's output has %d bytes", len(result.Output)))
+	case len(result.Output) > smallOutputBytes && s.records.IsAtMemoryLimit():
+		o.discardOutput(len(result.Output))
 	default:
 		batch := s.records.BeginBatch()
 		stored := s.records.GetOutbox(key)
@@ -100,6 +102,42 @@ func (o *outbox) finishAttempt(result *keelsonv1.DeliveryResult) {
 		o.unload()
 		s.Requesters.ProposeResult(batch, key.Sender, key.DestinationID, record.MakeReply(failure), result.Output)
 	}
+}
+
+// loadForResult calls finishAttempt again when the primary's misses are loaded.
+func (o *outbox) loadForResult(result *keelsonv1.DeliveryResult) {
+	s, byteCount := o.sender, len(result.Output)
+	if byteCount > smallOutputBytes && !o.pool.HasRoomForResult() {
+		s.records.DiscardMisses()
+		o.discardOutput(byteCount)
+		return
+	}
+	retained := proto.CloneOf(result)
+	o.pool.CountResult(byteCount)
+	o.isLoading = true
+	s.records.LoadMisses(func(err *partition.LoadError) {
+		o.pool.CountResult(-byteCount)
+		if job.IsDamage(err) && byteCount > smallOutputBytes {
+			o.discardOutput(byteCount)
+			return
+		}
+		s.jobs.RetryAfterLoad(err, func() {
+			o.isLoading = false
+			o.finishAttempt(retained)
+		})
+	})
+}
+
+// discardOutput repeats the attempt, without a failure, once the primary has memory for an output of byteCount.
+func (o *outbox) discardOutput(byteCount int) {
+	o.discardedBytes, o.isLoading = byteCount, true
+	o.sender.jobs.DeferWork(job.PollInterval, func() {
+		if o.sender.records.IsAtMemoryLimit() {
+			o.discardOutput(byteCount)
+		} else if o.isLoading = false; o.senderLink.IsLinked() {
+			o.ResumeWork()
+		}
+	})
 }
 
 // removeRequest deletes the outbox of a request without a delivery. Its row must be loaded.

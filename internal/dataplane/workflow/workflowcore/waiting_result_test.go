@@ -2,6 +2,8 @@ package workflowcore
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -69,4 +71,54 @@ func TestMessageWhoseResultWasDiscardedRunsAgain(t *testing.T) {
 	testutil.RequireValue(t, "the count of further tasks", len(f.tasks), 0)
 	testutil.RequireValue(t, "the count of steps", f.service.GetStats().Steps, messageCount+1)
 	testutil.RequireValue(t, "the count of failed steps", f.service.GetStats().FailedSteps, 0)
+}
+
+// maxUnappliedResults is the number of results of 1 MB with which a partition exceeds its memory limit.
+const maxUnappliedResults = 17
+
+func TestResultsThatWaitForReplicationAreBounded(t *testing.T) {
+	const messageCount = 100
+	f := newFixture(t)
+	f.primary.SetCold(false)
+	f.addWorker(1)
+	f.storeMessages(messageCount, 0)
+	for _, sent := range f.takeTasks() {
+		f.finishTask(sent, &keelsonv1.TaskResult{State: make([]byte, 1_000_000)})
+	}
+	testutil.RequireValue(t, "the count of uncommitted steps", f.service.GetStats().Steps, maxUnappliedResults)
+	f.advanceTime(dispatch.SweepInterval)
+	tasks := f.takeTasks()
+	testutil.RequireValue(t, "the count of concurrent repetitions", len(tasks), dispatch.MaxBudgetBytes/1_000_000+1)
+	for ; len(tasks) > 0; tasks = append(tasks[1:], f.takeTasks()...) {
+		f.finishTask(tasks[0], &keelsonv1.TaskResult{State: make([]byte, 1_000_000)})
+	}
+	testutil.RequireValue(t, "the count of steps", f.service.GetStats().Steps, messageCount)
+	testutil.RequireValue(t, "the count of failed steps", f.service.GetStats().FailedSteps, 0)
+}
+
+func TestOutputsOfSinksAreBounded(t *testing.T) {
+	const requestCount = 40
+	for _, isCold := range []bool{false, true} {
+		f := newRequestFixture(t, slices.Repeat([]string{"sink"}, requestCount)...)
+		f.primary.SetCold(isCold)
+		f.advanceTime(0)
+		finishAttempts := func() {
+			deliveries := f.deliveries
+			f.deliveries, f.delaysLoads = nil, true
+			for _, sent := range deliveries {
+				f.finishAttempt(sent, makeOutput(strings.Repeat("x", 1_000_000)))
+			}
+			f.delaysLoads = false
+		}
+		finishAttempts()
+		if count := f.primary.CountLoads() + int(f.service.GetStats().DeliveredEffects); count > maxUnappliedResults+1 {
+			t.Fatalf("isCold is %v, and %d outputs are in memory, expected at most %d", isCold, count, maxUnappliedResults+1)
+		}
+		for range requestCount / 2 {
+			f.advanceTime(dispatch.SweepInterval)
+			finishAttempts()
+		}
+		testutil.RequireValue(t, "the count of stored outputs", f.service.GetStats().DeliveredEffects, requestCount)
+		testutil.RequireValue(t, "the count of failures", f.service.GetStats().FailedDeliveries, 0)
+	}
 }
