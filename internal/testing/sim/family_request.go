@@ -14,7 +14,8 @@ import (
 
 // The request family has no fault of its own. Its requesters ask a sink and other workflows, and log each request and reply in
 // their states. It checks that each request has exactly one reply step, that a reply is the result of an attempt, and, against
-// the true time, that no attempt follows the timeout and no timeout is early.
+// the true time, that no attempt follows the timeout and no timeout is early. A responder also sends a message before each
+// reply, and the requester must handle both kinds in the order of their sending.
 var _ = registerFamily(family{name: "request", setUp: setUpRequests})
 
 const (
@@ -22,6 +23,7 @@ const (
 	methodAsk     = "ask"
 	methodReply   = "reply"
 	methodAnswer  = "answer"
+	methodNotify  = "notify"
 	providerSink  = "provider"
 	// deadlineTolerance covers the clocks of two nodes.
 	deadlineTolerance = 2 * expiryTolerance
@@ -32,6 +34,7 @@ type requestTerms struct {
 	Number int
 	// ResponderID is empty for a request to providerSink.
 	ResponderID string
+	RequesterID string
 	Timeout     time.Duration
 	// Deadline is the true time of the timeout, by the time that the requesting handler has received.
 	Deadline id.Time
@@ -42,6 +45,16 @@ type requesterState struct {
 	Requests []requestTerms
 	Replies  []loggedReply
 	Answers  []int
+	// Arrivals holds the messages and successful replies of responders, in the order of their steps.
+	Arrivals []arrival
+}
+
+// arrival is also the input of methodNotify.
+type arrival struct {
+	ResponderID string
+	// Number is that of the request.
+	Number  int
+	IsReply bool
 }
 
 type loggedReply struct {
@@ -116,6 +129,7 @@ func (o *requestOracle) runLoad() {
 		terms.ResponderID = o.chooseWorkflow("responder-")
 	}
 	requesterID := o.chooseWorkflow("requester-")
+	terms.RequesterID = requesterID
 	request := &wire.Request{Call: &keelsonv1.CallRequest{Type: requesterType, Id: requesterID, Method: methodAsk, Input: encodeJSON(terms)}}
 	if w.drawChance(0.3) {
 		request = &wire.Request{Send: &keelsonv1.SendRequest{Type: requesterType, Id: requesterID, Method: methodAsk, Input: encodeJSON(terms)}}
@@ -144,12 +158,21 @@ func (o *requestOracle) runHandler(task *keelsonv1.Task, result *keelsonv1.TaskR
 		}
 		result.Effects = []*keelsonv1.Effect{effect}
 	case methodAnswer:
-		number := decodeJSON[requestTerms](task.Input).Number
-		state.Answers = append(state.Answers, number)
-		if result.Output = []byte(o.drawResult(number)); o.world.drawChance(0.2) {
+		terms := decodeJSON[requestTerms](task.Input)
+		state.Answers = append(state.Answers, terms.Number)
+		result.Effects = []*keelsonv1.Effect{{
+			WorkflowType: requesterType, WorkflowId: terms.RequesterID, Method: methodNotify,
+			Payload: encodeJSON(arrival{ResponderID: task.WorkflowId, Number: terms.Number}),
+		}}
+		if result.Output = []byte(o.drawResult(terms.Number)); o.world.drawChance(0.2) {
 			result.Error = string(result.Output)
 		}
+	case methodNotify:
+		state.Arrivals = append(state.Arrivals, decodeJSON[arrival](task.Input))
 	case methodReply:
+		if task.Reply.WorkflowId != "" && task.Reply.Status == keelsonv1.ReplyStatus_REPLY_STATUS_OK {
+			state.Arrivals = append(state.Arrivals, arrival{task.Reply.WorkflowId, decodeJSON[int]([]byte(task.Reply.Name)), true})
+		}
 		state.Replies = append(state.Replies, loggedReply{
 			Number: decodeJSON[int]([]byte(task.Reply.Name)), Status: task.Reply.Status, Result: string(task.Input) + task.Reply.Error,
 			PendingCountError: int(task.Reply.PendingCount) - (len(state.Requests) - len(state.Replies) - 1), Time: id.Time(task.Time),
@@ -228,6 +251,7 @@ func (o *requestOracle) checkFinalStates() {
 		if len(state.Replies) > len(state.Requests) {
 			o.world.reportViolation("reply count: workflow %q has more replies than requests: %+v", workflowID, state)
 		}
+		o.checkArrivalOrder(workflowID, states)
 		for _, terms := range state.Requests {
 			replies := slices.DeleteFunc(slices.Clone(state.Replies), func(reply loggedReply) bool { return reply.Number != terms.Number })
 			if len(replies) != 1 {
@@ -239,6 +263,29 @@ func (o *requestOracle) checkFinalStates() {
 				o.checkAnswer(terms, replies[0], responder)
 			}
 		}
+	}
+}
+
+// checkArrivalOrder compares the order of a requester's steps with that of each intact responder.
+func (o *requestOracle) checkArrivalOrder(requesterID string, states map[string]requesterState) {
+	if o.world.creationVersion == id.ClusterVersion5 {
+		return // The records of that version order replies by time.
+	}
+	nextIndexes := map[string]int{}
+	for _, arrived := range states[requesterID].Arrivals {
+		responder, isIntact := states[arrived.ResponderID]
+		if !isIntact {
+			continue
+		}
+		index := 2 * slices.Index(responder.Answers, arrived.Number)
+		if arrived.IsReply {
+			index++
+		}
+		if index < nextIndexes[arrived.ResponderID] {
+			o.world.reportViolation("reply order: %+v is out of order in the steps %+v of workflow %q; the responder has answered %v",
+				arrived, states[requesterID].Arrivals, requesterID, responder.Answers)
+		}
+		nextIndexes[arrived.ResponderID] = index + 1
 	}
 }
 

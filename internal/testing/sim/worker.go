@@ -172,7 +172,7 @@ func runHandler(w *world, task *keelsonv1.Task) *keelsonv1.TaskResult {
 			Name: fmt.Sprintf("%x", task.Input), DueTime: task.Time + w.drawTailDelay(time.Second).Microseconds(), Method: methodForward, Input: task.Input,
 			Relative: true,
 		}}
-	case methodAsk, methodAnswer, methodReply:
+	case methodAsk, methodAnswer, methodReply, methodNotify:
 		getState[requestOracle](w).runHandler(task, result)
 	case methodSetCanary:
 		result.Timers = []*keelsonv1.TimerChange{makeCanaryTimer(task)}

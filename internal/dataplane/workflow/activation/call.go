@@ -30,8 +30,8 @@ type call struct {
 	// operation is unset if stepRequestID is not 0.
 	operation     kv.Operation
 	stepRequestID uint64
-	// time is the cluster's time of the arrival.
-	time id.Time
+	// time is the cluster's time of the arrival, and steadyTime the same without steps. Both are 0 until the node has the time.
+	time, steadyTime id.Time
 	// inboxPosition is inbox.removedCount once the messages that arrived earlier have left the inbox.
 	// Times cannot give that order, because the cluster's time can step back.
 	inboxPosition uint64
@@ -95,6 +95,12 @@ func (c *call) canBeDuplicate() bool {
 	return c.stepRequestID == 0 && (!c.isSelected || c.operation.RequestID != "")
 }
 
+func (c *call) setArrivalTime(records *record.Partition) {
+	if clock := records.ReadClock(); clock.IsKnown {
+		c.time, c.steadyTime = clock.Time, clock.Time-clock.StepTotal
+	}
+}
+
 // callQueue holds the calls of a workflow in the order of their arrival. The first one may be running.
 type callQueue struct {
 	workflow *Instance
@@ -110,7 +116,7 @@ func (q *callQueue) pushCall(added *call) {
 		added.respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("%d calls wait for this workflow", count)))
 		return
 	}
-	added.time = w.Partition.GetTimerTime()
+	added.setArrivalTime(w.Partition)
 	added.arrival = w.table.jobs.GetTime()
 	added.inboxPosition = w.inbox.removedCount + w.Control.CountMessages()
 	q.list.PushLink(&added.link, added)

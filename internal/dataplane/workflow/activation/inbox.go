@@ -163,7 +163,7 @@ func (i *inbox) receiveMessage(batch *partition.Batch, next *record.Control, req
 	}
 	if message.Reply != nil {
 		if !record.HasEarlierReply(request.Messages, index) {
-			i.workflow.storeResult(batch, string(message.RequestName), message.Reply, message.Payload)
+			i.workflow.storeResult(batch, next, string(message.RequestName), message.Reply, message.Payload)
 		}
 		return nil
 	}
@@ -234,13 +234,18 @@ func (i *inbox) storeMessage(
 		w.timers.storeTimer(batch, next, record.MakeDelayedMessageName(records.GetNextVersion(), index), message)
 		return nil
 	}
-	if count := next.CountMessages(); count >= record.MaxInboxMessages {
+	if count := next.CountMessagesWithoutReplies(); count >= record.MaxInboxMessages {
 		return fmt.Errorf("the inbox has %d messages; the limit is %d", count, record.MaxInboxMessages)
 	}
-	records.ReadClocks().SetArrival(message)
-	batch.Put(w.MakeInboxKey(next.InboxTail), records.EncodeRecord(message))
-	next.InboxTail++
+	i.appendMessage(batch, next, message)
 	return nil
+}
+
+func (i *inbox) appendMessage(batch *partition.Batch, next *record.Control, message *wire.StoredMessage) {
+	w := i.workflow
+	w.Partition.ReadClocks().SetArrival(message)
+	batch.Put(w.MakeInboxKey(next.InboxTail), w.Partition.EncodeRecord(message))
+	next.InboxTail++
 }
 
 // commitMessages proposes stored messages. They start at once if the pool has room, and through the schedule if not.
@@ -308,23 +313,27 @@ func (i *inbox) findOldestMessage() (next work, isLoaded bool) {
 		batch.Put(w.MakeInboxKey(w.Control.InboxHead), w.Partition.EncodeRecord(first))
 		w.Partition.Propose(batch, nil)
 	}
-	if next.message == nil || first.Time <= next.message.Time {
+	if next.message == nil || w.Partition.ReadClocks().CompareWithArrival(next.message, id.Time(first.Time), id.Time(first.TimeWithoutSteps)) >= 0 {
 		return work{message: first}, true
 	}
 	return next, true
 }
 
-func (i *inbox) removeFirstMessage(batch *partition.Batch, next *record.Control) {
+// removeFirstMessage takes the record of that message, which may be nil unless it is a reply.
+func (i *inbox) removeFirstMessage(batch *partition.Batch, next *record.Control, first *wire.StoredMessage) {
 	batch.Delete(i.workflow.MakeInboxKey(next.InboxHead))
-	next.InboxHead++
+	if next.InboxHead++; first.GetReply() != nil {
+		record.DecrementCount(&next.ReplyCount)
+	}
 }
 
 // skipFirstMessage removes a request that has timed out, or a message whose record the operator has discarded.
 func (i *inbox) skipFirstMessage() {
 	w := i.workflow
 	batch, next := w.Partition.BeginBatch(), w.Control
-	i.removeFirstMessage(batch, &next)
-	next.ClearFailures()
+	i.removeFirstMessage(batch, &next, nil)
+	next.ClearFailuresOfKind(false)
+	w.failures.lossCount, w.failures.conflictCount = 0, 0
 	w.SaveControl(batch, next)
 	w.Partition.Propose(*batch, nil)
 }

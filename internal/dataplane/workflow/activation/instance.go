@@ -364,7 +364,8 @@ func (w *Instance) precedesCall(next work, queued *call) bool {
 	}
 	if queued.time == 0 {
 		// The call has waited for the time, so the timers of an outage precede it.
-		queued.time = w.Partition.GetTimerTime()
+		queued.setArrivalTime(w.Partition)
 	}
-	return w.inbox.removedCount < queued.inboxPosition || next.timer.Name != "" && next.timer.Time <= queued.time
+	return w.inbox.removedCount < queued.inboxPosition ||
+		next.timer.Name != "" && w.Partition.ReadClocks().CompareWithArrival(next.message, queued.time, queued.steadyTime) <= 0
 }

@@ -72,7 +72,7 @@ func (w *Instance) Retry(batch *partition.Batch, skipsMessage bool) error {
 		w.fenceActivation(dispatch.ReasonEnded)
 		w.inbox.storeDeadLetter(batch, &next, failed.message, 0)
 		if failed.timer.Name == "" {
-			w.inbox.removeFirstMessage(batch, &next)
+			w.inbox.removeFirstMessage(batch, &next, failed.message)
 		} else {
 			w.RemoveTimer(batch, &next, failed.timer)
 		}
@@ -148,9 +148,9 @@ func (w *Instance) Describe() *keelsonv1.DescribeResponse {
 	state, current := w.state.getState(&w.Workflow), &w.Control
 	description := &keelsonv1.DescribeResponse{
 		Status: current.GetVisibleStatus(), ActivationNumber: state.ActivationNumber, StepCount: state.StepCount,
-		State: bytes.Clone(state.Data), Resident: current.Resident, InboxCount: current.CountMessages(),
+		State: bytes.Clone(state.Data), Resident: current.Resident, InboxCount: current.CountMessagesWithoutReplies(),
 		TimerCount: uint64(current.CountTimers()), LastError: current.LastError, FailureCount: current.FailureCount,
-		DeadLetterCount: current.DeadLetterCount, RequestCount: uint64(current.RequestCount),
+		DeadLetterCount: current.DeadLetterCount, RequestCount: uint64(current.CountOpenRequests()),
 	}
 	if w.member != nil && (!w.member.IsRemoved() || w.step != nil) {
 		description.ActivationNumber, description.Worker = w.number, w.member.Worker.GetName()

@@ -23,7 +23,7 @@ func (t *task) checkRequests(requestCount int) error {
 	if t.instance.Partition.GetClusterVersion() < id.ClusterVersion5 {
 		return errors.New("a request needs cluster version 5; run `keelson cluster finalize-upgrade`")
 	}
-	openCount := int(t.instance.Control.RequestCount) + requestCount
+	openCount := int(t.instance.Control.CountOpenRequests()) + requestCount
 	if t.reply != nil {
 		openCount--
 	}
@@ -64,7 +64,7 @@ func (t *task) describeReply() *keelsonv1.Reply {
 	if t.reply.Status == keelsonv1.ReplyStatus_REPLY_STATUS_UNSPECIFIED {
 		t.reply.Status = keelsonv1.ReplyStatus_REPLY_STATUS_TIMED_OUT
 	}
-	t.reply.PendingCount = max(t.instance.Control.RequestCount, 1) - 1
+	t.reply.PendingCount = max(t.instance.Control.CountOpenRequests(), 1) - 1
 	return t.reply
 }
 
@@ -84,10 +84,10 @@ func (w *Instance) acceptsResult(name string, request *wire.StoredMessage) bool 
 		(w.step == nil || w.step.timer.Name != name)
 }
 
-// storeResult makes the reply step of a request due, unless the request has another result or has timed out. If result has
-// a key, it must be that of the request. The request record must be loaded, and the time known. The caller proposes batch,
-// and calls releaseReplies.
-func (w *Instance) storeResult(batch *partition.Batch, name string, result *keelsonv1.Reply, output []byte) {
+// storeResult appends the reply to a request to the inbox, unless the request has another result or has timed out. If result
+// has a key, it must be that of the request. The request record must be loaded, and the time known. The caller passes batch
+// and next to commitMessages.
+func (w *Instance) storeResult(batch *partition.Batch, next *record.Control, name string, result *keelsonv1.Reply, output []byte) {
 	request, isLoaded := w.Partition.ReadRequestRecord(w.Key, name)
 	partition.AssertLoaded(isLoaded)
 	if !w.acceptsResult(name, request) || result.IdempotencyKey != "" && result.IdempotencyKey != request.Reply.IdempotencyKey {
@@ -99,6 +99,15 @@ func (w *Instance) storeResult(batch *partition.Batch, name string, result *keel
 		batch.Put(w.MakeTimerKey(name), w.Partition.EncodeRecord(request))
 		return
 	}
+	if w.Partition.GetClusterVersion() >= id.ClusterVersion6 {
+		w.RemoveTimer(batch, next, record.Timer{Time: id.Time(request.Time), Name: name})
+		w.inbox.appendMessage(batch, next, &wire.StoredMessage{
+			Method: request.Method, Payload: output, Cause: request.Cause, Reply: request.Reply, Metadata: request.Metadata,
+		})
+		next.ReplyCount++
+		return
+	}
+	// Release 0.5.0 counts only request records as open requests.
 	batch.Delete(w.MakeEntry(id.Time(request.Time), name))
 	w.Partition.ReadClocks().SetDelay(w.Partition, request, 0)
 	batch.Put(w.MakeTimerKey(name), w.Partition.EncodeRecord(request))
@@ -106,7 +115,7 @@ func (w *Instance) storeResult(batch *partition.Batch, name string, result *keel
 	w.timers.arrivedReplies = append(w.timers.arrivedReplies, record.Timer{Time: id.Time(request.Time), Name: name})
 }
 
-// releaseReplies passes the results of storeResult to the instance if the pool has room, and to the schedule if not. It
+// releaseReplies passes the records that storeResult has made due to the instance if the pool has room, and to the schedule if not. It
 // reports whether the instance must advance.
 func (w *Instance) releaseReplies() (mustAdvance bool) {
 	timers := &w.timers
@@ -147,12 +156,7 @@ func (t *LiveTable) TryReadRequester(requester record.Key, name string) (isLoade
 // ProposeResult implements outbox.Requesters.
 func (t *LiveTable) ProposeResult(batch *partition.Batch, requester record.Key, name string, result *keelsonv1.Reply, output []byte) {
 	workflow := t.LoadInstance(requester)
-	workflow.storeResult(batch, name, result, output)
-	t.records.Propose(*batch, nil)
-	if workflow.releaseReplies() {
-		workflow.acquirePermit()
-		workflow.Advance()
-	} else {
-		workflow.EndInspection()
-	}
+	next := workflow.Control
+	workflow.storeResult(batch, &next, name, result, output)
+	workflow.inbox.commitMessages(batch, next, nil)
 }

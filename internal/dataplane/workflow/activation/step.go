@@ -372,7 +372,7 @@ func (t *task) applyChanges(
 		next.ClearFailuresOfKind(isResidentStep)
 	}
 	if t.call == nil && t.timer.Name == "" {
-		w.inbox.removeFirstMessage(batch, next)
+		w.inbox.removeFirstMessage(batch, next, t.message)
 	}
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_CONTINUE {
 		if err := w.timers.applyChanges(t, cause, batch, next, result); err != nil {

@@ -98,6 +98,7 @@ func (s *timerSet) selectTimer() (next work, isLoaded bool) {
 		return work{}, false
 	}
 	s.promoteUpcoming()
+	hasMovedDueTimer := false
 	for ; len(s.due) > 0; s.due = s.due[1:] {
 		first := s.due[0]
 		timer, isLoaded := w.Partition.ReadMessage(w.MakeTimerKey(first.Name), nil)
@@ -107,11 +108,20 @@ func (s *timerSet) selectTimer() (next work, isLoaded bool) {
 		if timer == nil || id.Time(timer.Time) != first.Time || first.Name < w.Control.GetFirstTimerName() {
 			continue
 		}
-		if clocks := w.Partition.ReadClocks(); clocks.FindDueTime(timer) > clocks.Time {
-			s.moveTimer(first.Name, timer, clocks.FindDueTime(timer))
+		// A step forward has left the index too early. Even if the timer is due, a later one may precede it.
+		clocks := w.Partition.ReadClocks()
+		if dueTime := clocks.FindDueTime(timer); dueTime > min(clocks.Time, first.Time+record.OffsetTolerance) {
+			s.moveTimer(first.Name, timer, dueTime)
+			hasMovedDueTimer = hasMovedDueTimer || dueTime <= clocks.Time
 			continue
 		}
+		if hasMovedDueTimer {
+			break
+		}
 		return work{message: timer, timer: first}, true
+	}
+	if hasMovedDueTimer {
+		return s.selectTimer()
 	}
 	s.due = nil
 	return work{}, true
@@ -139,6 +149,10 @@ func (s *timerSet) moveTimer(name string, timer *wire.StoredMessage, indexTime i
 	w.RemoveTimer(&batch, &unchanged, previous)
 	s.storeTimer(&batch, &unchanged, name, timer)
 	w.Partition.Propose(batch, nil)
+	if step := w.step; step != nil && step.timer.Name == name {
+		// The step removes the timer by its index.
+		step.timer.Time, step.cause = indexTime, timer.Cause
+	}
 }
 
 // isLastChange reports whether no later element of changes names the timer of changes[index].

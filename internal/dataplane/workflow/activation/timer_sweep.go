@@ -2,7 +2,6 @@ package activation
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
@@ -68,10 +67,6 @@ func (s *timerSweep) runSlice() job.Result {
 	if !isLoaded {
 		return job.Load()
 	}
-	if slices.ContainsFunc(entries, s.isRunning) {
-		// The step holds the timer's due time. If it fails, the timer has to move too.
-		return job.Continue(job.PollInterval)
-	}
 	for _, entry := range entries {
 		workflow := s.table.LoadInstance(entry.GetWorkflowKey())
 		advanceLateTimer(workflow, string(entry.Rest))
@@ -81,11 +76,6 @@ func (s *timerSweep) runSlice() job.Result {
 		return job.Continue(0)
 	}
 	return job.Finish().Then(s.table.records.SaveTimeOffset)
-}
-
-func (s *timerSweep) isRunning(entry record.Entry) bool {
-	workflow := s.table.FindInstance(entry.GetWorkflowKey())
-	return workflow != nil && workflow.step != nil && workflow.step.timer.Name == string(entry.Rest)
 }
 
 // readSlice returns the entries of timers, and names the rows of those and their workflows. next is nil after the last
@@ -110,7 +100,7 @@ func (s *timerSweep) readSlice() (entries []record.Entry, next []byte, isLoaded 
 	return entries, next, isLoaded
 }
 
-// advanceLateTimer makes a timer that is not running due at the end of its delay, if that is earlier than its due time.
+// advanceLateTimer makes a timer due at the end of its delay, if that is earlier than its due time.
 func advanceLateTimer(workflow *Instance, name string) {
 	timer, isLoaded := workflow.Partition.ReadMessage(workflow.MakeTimerKey(name), nil)
 	partition.AssertLoaded(isLoaded)

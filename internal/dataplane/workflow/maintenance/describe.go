@@ -72,6 +72,10 @@ func describeMessage(timerName string, message *wire.StoredMessage) *keelsonv1.P
 	}
 }
 
+func describeRequest(request *wire.StoredMessage) *keelsonv1.OpenRequest {
+	return &keelsonv1.OpenRequest{Method: request.Method, Time: timestamppb.New(time.UnixMicro(request.Time)), Reply: request.Reply}
+}
+
 // describeMessages adds the first inbox messages, timers and requests.
 func describeMessages(workflow *record.Workflow, description *keelsonv1.DescribeResponse) (isLoaded bool) {
 	records, current := workflow.Partition, &workflow.Control
@@ -79,18 +83,19 @@ func describeMessages(workflow *record.Workflow, description *keelsonv1.Describe
 	for sequence := current.InboxHead; sequence < min(current.InboxTail, current.InboxHead+record.MaxDescribedEntries); sequence++ {
 		if message, hasMessage := records.ReadMessage(workflow.MakeInboxKey(sequence), record.SummarizeMessage); !hasMessage {
 			isLoaded = false
+		} else if message.GetReply() != nil {
+			description.OpenRequests = append(description.OpenRequests, describeRequest(message))
 		} else if message != nil {
 			description.InboxMessages = append(description.InboxMessages, describeMessage("", message))
 		}
 	}
 	return workflow.ScanTimers(func(name string, timer *wire.StoredMessage) bool {
 		timer.Time = int64(records.ReadClocks().DescribeDueTime(timer))
-		switch described := describeMessage(name, timer); {
+		switch {
 		case timer.Reply == nil && len(description.Timers) < record.MaxDescribedEntries:
-			description.Timers = append(description.Timers, described)
+			description.Timers = append(description.Timers, describeMessage(name, timer))
 		case timer.Reply != nil && len(description.OpenRequests) < record.MaxDescribedEntries:
-			request := &keelsonv1.OpenRequest{Method: timer.Method, Time: described.Time, Reply: timer.Reply}
-			description.OpenRequests = append(description.OpenRequests, request)
+			description.OpenRequests = append(description.OpenRequests, describeRequest(timer))
 		}
 		return true
 	}) && isLoaded

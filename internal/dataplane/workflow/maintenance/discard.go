@@ -15,6 +15,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/schedule"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/stuck"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // The operator can delete any key range that all replicas have lost. It can hold a part of a workflow's records. The
@@ -120,6 +121,7 @@ type discardedWorkflow struct {
 	hasRecords        bool
 	hasState          bool
 	inboxSequences    []uint64
+	replySequences    []uint64
 	timerNames        []string
 	copiedLetterCount uint64
 }
@@ -214,6 +216,10 @@ func (w *discardedWorkflow) addRecord(kind keys.Kind, suffix, value []byte) {
 		w.storedControl = bytes.Clone(value)
 	case record.KindInbox:
 		w.inboxSequences = append(w.inboxSequences, binary.BigEndian.Uint64(suffix))
+		message := &wire.StoredMessage{}
+		if record.DecodeRecord(value, message); message.Reply != nil {
+			w.replySequences = append(w.replySequences, binary.BigEndian.Uint64(suffix))
+		}
 	case record.KindTimer:
 		w.timerNames = append(w.timerNames, string(suffix))
 	case record.KindState:
@@ -241,7 +247,8 @@ func (w *discardedWorkflow) deriveControl(version uint64) record.Control {
 func (w *discardedWorkflow) recountRecords(next *record.Control) {
 	letterCount, _ := slices.BinarySearch(w.inboxSequences, next.InboxBase)
 	next.HasState, next.DeadLetterCount = w.hasState, w.copiedLetterCount+uint64(letterCount)
-	next.TimerCount, next.RequestCount = 0, 0
+	deadReplyCount, _ := slices.BinarySearch(w.replySequences, next.InboxBase)
+	next.TimerCount, next.RequestCount, next.ReplyCount = 0, 0, uint32(len(w.replySequences)-deadReplyCount)
 	// The inbox skips the later gaps when it reaches them.
 	if index, _ := slices.BinarySearch(w.inboxSequences, next.InboxBase+next.InboxHead); index < len(w.inboxSequences) {
 		next.InboxHead = min(w.inboxSequences[index]-next.InboxBase, next.InboxTail)

@@ -37,7 +37,7 @@ type outbox struct {
 	// mayBeRetry is true until deferRetry has checked an outbox from a schedule.QueueOfAges.
 	mayBeRetry bool
 	// receiver is nil for a sink.
-	receiver *receiver
+	receiver *receiverLimiter
 	// delivery carries the first sentCount effects.
 	delivery  *delivery
 	sentCount uint32

@@ -173,7 +173,7 @@ func (s *Sender) releaseEffects(changed changedOutbox) {
 		loaded.ResumeWork()
 	case !changed.isNew:
 		// The outbox is in the schedule.
-	case s.engine.dispatcher.LoadPool(s.records, key.Destination, false).AcceptsNewWork() && s.receivers.findFull(key) == nil:
+	case s.engine.dispatcher.LoadPool(s.records, key.Destination, false).AcceptsNewWork() && s.receivers.findFull(key, false) == nil:
 		s.startOutbox(key, nil, nil)
 	default:
 		s.schedule.AddEntry(key.Destination, s.records.MakeOutboxEntry(changed.Outbox))
@@ -182,11 +182,10 @@ func (s *Sender) releaseEffects(changed changedOutbox) {
 
 // VisitEntry implements schedule.Outboxes. It starts the outbox, or leaves the entry to the queue of its receiver.
 func (s *Sender) VisitEntry(source *schedule.Queue, key record.OutboxKey, entry []byte) {
-	if full := s.receivers.findFull(key); full == nil || source.HasFilter() {
+	if full := s.receivers.findFull(key, source.GetKind() == schedule.QueueOfRetries); full == nil || source.HasFilter() {
 		s.startOutbox(key, source, entry)
 	} else if full.queue == nil {
 		full.queue = s.schedule.CreateQueue(key.Destination, source.GetKind(), entry, full)
-		full.selectPool()
 	} else {
 		full.queue.LowerCursor(entry)
 	}
@@ -200,9 +199,9 @@ func (s *Sender) startOutbox(key record.OutboxKey, source *schedule.Queue, visit
 	isRetry := source != nil && source.GetKind() == schedule.QueueOfRetries
 	started := &outbox{sender: s, key: key, visitedEntry: visitedEntry}
 	started.pool = s.engine.dispatcher.AcquirePool(s.records, key.Destination, isRetry)
-	started.mayBeRetry = source != nil && !isRetry && !source.HasFilter()
+	started.mayBeRetry = source != nil && !isRetry
 	if key.Destination.Kind == record.PoolOfTransfers {
-		started.receiver = s.receivers.acquireReceiver(key)
+		started.receiver = s.receivers.acquireLimiter(key, isRetry)
 	}
 	started.pool.AcquirePermit(&started.permit, s.schedule)
 	if s.outboxes == nil {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -133,7 +134,9 @@ func (r Clocks) SetIndex(timer *wire.StoredMessage, indexTime id.Time) {
 
 // SetArrival stamps a new inbox message. Without the time, it also stores the age, for ResolveArrival.
 func (r Clocks) SetArrival(message *wire.StoredMessage) {
-	if message.Time = int64(r.Time); !r.IsKnown {
+	if message.Time = int64(r.Time); r.IsKnown {
+		message.TimeWithoutSteps = int64(r.GetSteadyTime())
+	} else {
 		message.MinAge = int64(r.Age)
 	}
 }
@@ -143,8 +146,23 @@ func (r Clocks) SetArrival(message *wire.StoredMessage) {
 func (r Clocks) ResolveArrival(message *wire.StoredMessage) (isChanged bool) {
 	if isChanged = message.MinAge != 0; isChanged {
 		message.Time, message.MinAge = int64(r.Time-r.Age)+message.MinAge, 0
+		message.TimeWithoutSteps = message.Time - int64(r.StepTotal)
 	}
 	return isChanged
+}
+
+// CompareWithArrival returns a negative number if timer was due before a message or a call arrived, and a positive one if it was
+// due afterwards. steadyArrival is the steady time of the arrival, or 0 if only its date is known. r must be known.
+func (r Clocks) CompareWithArrival(timer *wire.StoredMessage, arrival, steadyArrival id.Time) int {
+	switch movedArrival := steadyArrival + r.StepTotal; {
+	case steadyArrival == 0:
+		return cmp.Compare(id.Time(timer.Time), arrival)
+	case r.decodeTimer(timer).isDelay:
+		return cmp.Compare(r.FindDueTime(timer), movedArrival)
+	default:
+		// A date precedes only what has arrived after it by the clocks both before and after a step.
+		return cmp.Compare(id.Time(timer.Time), min(arrival, movedArrival))
+	}
 }
 
 // TimeOffset is the content of the KindTimeOffset record: the highest values from which a stored timer may have been

@@ -18,13 +18,15 @@ type Control struct {
 	FailureCount uint32
 	// TimerCount includes delayed messages, and those include the RequestCount request records.
 	TimerCount, RequestCount uint32
-	Resident, RunFailed      bool
-	HasState                 bool
-	MayBeResident            bool
-	InboxHead, InboxTail     uint64
-	WakeTime, RunWakeTime    id.Time
-	LastError                string
-	FailedCause              string
+	// ReplyCount counts the inbox messages that are replies.
+	ReplyCount            uint32
+	Resident, RunFailed   bool
+	HasState              bool
+	MayBeResident         bool
+	InboxHead, InboxTail  uint64
+	WakeTime, RunWakeTime id.Time
+	LastError             string
+	FailedCause           string
 	DeadLetterState
 	// The saved counts hold the failures of the kind that FailureCount does not count.
 	SavedMessageFailureCount, SavedRunFailureCount uint32
@@ -46,6 +48,14 @@ func (c *Control) GetWakeTimes() [2]id.Time { return [...]id.Time{c.WakeTime, c.
 
 // CountMessages returns the length of the inbox.
 func (c *Control) CountMessages() uint64 { return c.InboxTail - c.InboxHead }
+
+// CountMessagesWithoutReplies returns the part of the inbox that MaxInboxMessages bounds.
+func (c *Control) CountMessagesWithoutReplies() uint64 {
+	return c.CountMessages() - min(c.CountMessages(), uint64(c.ReplyCount))
+}
+
+// CountOpenRequests returns the number of requests whose reply step has not committed.
+func (c *Control) CountOpenRequests() uint32 { return c.RequestCount + c.ReplyCount }
 
 // GetVisibleStatus returns the status of listings and descriptions.
 func (c *Control) GetVisibleStatus() keelsonv1.WorkflowStatus {
@@ -162,6 +172,7 @@ func DecodeControl(data []byte) Control {
 		FailedCause: string(stored.FailedCause), MayBeResident: stored.MayBeResident,
 		SavedMessageFailureCount: stored.SavedMessageFailureCount, SavedRunFailureCount: stored.SavedRunFailureCount,
 		HasMessageLoss: stored.HasMessageLoss, HasRunLoss: stored.HasRunLoss, RequestCount: stored.RequestCount,
+		ReplyCount:      stored.ReplyCount,
 		DeadLetterState: DeadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
 	}
 }

@@ -13,9 +13,9 @@ import (
 )
 
 // An open request is an effect, and a delayed message of its workflow that is due at the timeout: the request record. A
-// result that arrives before then replaces the record's content, and makes it due. One step consumes that one record, so a
-// request has exactly one reply step. Like any delayed message, it outlives a deletion of the workflow, and becomes a dead
-// letter at the workflow's end.
+// result that arrives before then moves the record to the inbox, in order with the messages. Below id.ClusterVersion6 it makes
+// the record due instead. One step consumes that one record, so a request has exactly one reply step. Like any message, it
+// outlives a deletion of the workflow, and becomes a dead letter at the workflow's end.
 //
 // A request to a sink has an outbox of its own, whose DestinationID is the name of the request record.
 

@@ -85,7 +85,7 @@ func (w *Workflow) SaveControl(batch *partition.Batch, next Control) {
 		return
 	}
 	if next.InboxHead == next.InboxTail {
-		next.InboxHead, next.InboxTail = 0, 0
+		next.InboxHead, next.InboxTail, next.ReplyCount = 0, 0, 0
 	}
 	if next.DeadLetterCount == 0 && next.InboxTail == 0 {
 		next.DeadLetterState = DeadLetterState{}
@@ -130,6 +130,7 @@ func (w *Workflow) WriteControl(batch *partition.Batch, previous Control) {
 			SavedMessageFailureCount: next.SavedMessageFailureCount, SavedRunFailureCount: next.SavedRunFailureCount,
 			HasMessageLoss: next.HasMessageLoss, HasRunLoss: next.HasRunLoss, RequestCount: next.RequestCount,
 			InboxBase: next.InboxBase, DeadLetterVersion: next.DeadLetterVersion, DeadLetterCount: next.DeadLetterCount,
+			ReplyCount: next.ReplyCount,
 		}))
 	}
 }

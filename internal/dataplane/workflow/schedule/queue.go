@@ -65,15 +65,6 @@ func (q *Queue) GetKind() Kind { return q.kind }
 // HasFilter reports whether the queue is a result of CreateQueue.
 func (q *Queue) HasFilter() bool { return q.filter != nil }
 
-// MoveToRetries turns a queue with a Filter into a QueueOfRetries.
-func (q *Queue) MoveToRetries() {
-	if q.kind != QueueOfRetries {
-		q.pool.Release()
-		q.kind, q.pool = QueueOfRetries, q.schedule.engine.dispatcher.AcquirePool(q.schedule.records, q.pool.GetKey(), true)
-		q.ResumeWork()
-	}
-}
-
 // LowerCursor retains entry.
 func (q *Queue) LowerCursor(entry []byte) {
 	if bytes.Compare(entry, q.cursor) < 0 {

@@ -56,7 +56,7 @@ type Workflows interface {
 	TryReadInstance(key record.Key) (isLoaded bool)
 	// WakeInstance takes a timer without a name for a wake entry.
 	WakeInstance(key record.Key, timer record.Timer)
-	// CheckTimeStep precedes each run of a QueueOfTimers.
+	// CheckTimeStep follows the creation of a QueueOfTimers by LoadQueues, and precedes each of its runs.
 	CheckTimeStep()
 }
 
@@ -192,6 +192,9 @@ func (s *Schedule) loadQueueSlice(start []byte, queueCount int) {
 		s.RewindQueue(pool, QueueOfAges, first)
 		if pool.Kind == record.PoolOfType {
 			s.RewindQueue(pool, QueueOfTimers, first)
+			if !s.records.IsPaused {
+				s.Workflows.CheckTimeStep()
+			}
 		}
 		start = keys.MakePrefixEnd(s.records.MakeQueuePrefix(pool))
 	}

@@ -180,13 +180,19 @@ func TestBusyReceiverDelaysNoOtherReceiver(t *testing.T) {
 	expectImmediateTransfer()
 
 	const refusalSeconds = 10
-	attemptCount := 0
+	attemptCount, senderIDs := 0, map[string]bool{}
 	for range refusalSeconds * 10 {
-		attemptCount += f.answerTransfers(&wire.TransferResponse{Error: "the inbox is full"})
+		for _, sent := range f.transfers {
+			senderIDs[sent.request.SenderId] = true
+		}
+		count := f.answerTransfers(&wire.TransferResponse{Error: "the inbox is full"})
+		if attemptCount += count; count > 2*outbox.MaxReceiverOutboxes {
+			t.Errorf("one receiver has %d transfers in progress; the limit is %d", count, 2*outbox.MaxReceiverOutboxes)
+		}
 		f.advanceTime(100 * time.Millisecond)
 	}
-	if limit := (refusalSeconds + 1) * outbox.MaxReceiverOutboxes; attemptCount > limit {
-		t.Errorf("a receiver that refuses got %d transfers in %d s; the limit is %d", attemptCount, refusalSeconds, limit)
+	if retryCount, limit := attemptCount-len(senderIDs), (refusalSeconds+1)*outbox.MaxReceiverOutboxes; retryCount > limit || retryCount == 0 {
+		t.Errorf("a receiver that refuses got %d retries in %d s, expected between 1 and %d", retryCount, refusalSeconds, limit)
 	}
 	expectImmediateTransfer()
 

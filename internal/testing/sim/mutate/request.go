@@ -19,7 +19,14 @@ var _ = registerMutants([]mutant{
 			result.Name, w.Control.TimerCount = "1", w.Control.TimerCount+1
 		} else if !w.acceptsResult(name, request) || result.IdempotencyKey`,
 	}}},
+	{name: "reply-ordered-by-time", focus: "request", edits: []edit{
+		{activationPath + "request.go", "w.Partition.GetClusterVersion() >= id.ClusterVersion6", "false"},
+	}},
+	{name: "reply-count-not-stored", focus: "request", edits: []edit{
+		{recordPath + "workflow.go", "ReplyCount: next.ReplyCount,", ""},
+	}},
 	{name: "reply-without-schedule-entry", focus: "request", edits: []edit{
+		{activationPath + "request.go", "w.Partition.GetClusterVersion() >= id.ClusterVersion6", "false"},
 		{activationPath + "request.go", "	batch.Put(w.MakeEntry(id.Time(request.Time), name))\n", ""},
 		{activationPath + "timer.go", "s.workflow.Control.TimerCount > 0 && s.hasCallOrMessage()", "false && s.hasCallOrMessage()"},
 	}},

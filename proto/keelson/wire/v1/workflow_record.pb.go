@@ -57,7 +57,9 @@ type WorkflowControl struct {
 	HasMessageLoss bool `protobuf:"varint,18,opt,name=has_message_loss,json=hasMessageLoss,proto3" json:"has_message_loss,omitempty"`
 	HasRunLoss     bool `protobuf:"varint,19,opt,name=has_run_loss,json=hasRunLoss,proto3" json:"has_run_loss,omitempty"`
 	// The part of timer_count that is open requests. From cluster version 5 on.
-	RequestCount  uint32 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	RequestCount uint32 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// The number of inbox messages that are replies. From cluster version 6 on.
+	ReplyCount    uint32 `protobuf:"varint,21,opt,name=reply_count,json=replyCount,proto3" json:"reply_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +234,13 @@ func (x *WorkflowControl) GetRequestCount() uint32 {
 	return 0
 }
 
+func (x *WorkflowControl) GetReplyCount() uint32 {
+	if x != nil {
+		return x.ReplyCount
+	}
+	return 0
+}
+
 // StoredMessage is an inbox message, a timer or an outbox entry.
 type StoredMessage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -262,6 +271,7 @@ type StoredMessage struct {
 	RestoredNumber uint64 `protobuf:"fixed64,13,opt,name=restored_number,json=restoredNumber,proto3" json:"restored_number,omitempty"`
 	// For a relative timer, the later of time and latest_time, minus ClusterTime.step_total, when it was set.
 	// The timer waits for min_age, but not beyond this value plus the current total. Release 0.3.0 ignores it.
+	// For an inbox message, time minus the total at its arrival. Release 0.5.0 ignores and omits that.
 	TimeWithoutSteps int64 `protobuf:"varint,20,opt,name=time_without_steps,json=timeWithoutSteps,proto3" json:"time_without_steps,omitempty"`
 	// A call or a resident step has sent the message. No other step can have its cause, so the receiver stores no receipt.
 	HasUniqueCause bool `protobuf:"varint,21,opt,name=has_unique_cause,json=hasUniqueCause,proto3" json:"has_unique_cause,omitempty"`
@@ -269,7 +279,8 @@ type StoredMessage struct {
 	RequestName []byte `protobuf:"bytes,14,opt,name=request_name,json=requestName,proto3" json:"request_name,omitempty"`
 	// The timeout of a request to a workflow, as the cluster's time minus ClusterTime.step_total.
 	RequestDeadline int64 `protobuf:"varint,15,opt,name=request_deadline,json=requestDeadline,proto3" json:"request_deadline,omitempty"`
-	// Set in the requester's record, and in the message that carries a workflow's reply. payload is then the output.
+	// Set in the requester's record, in the message that carries a workflow's reply, and from cluster version 6 on in the inbox
+	// message that replaces that record. payload is then the output.
 	Reply *v1.Reply `protobuf:"bytes,16,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The origin of a received message. Without a history_retention, only a request has one.
 	SenderType string `protobuf:"bytes,17,opt,name=sender_type,json=senderType,proto3" json:"sender_type,omitempty"`
@@ -920,7 +931,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\x91\x06\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xb2\x06\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -949,7 +960,9 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x10has_message_loss\x18\x12 \x01(\bR\x0ehasMessageLoss\x12 \n" +
 	"\fhas_run_loss\x18\x13 \x01(\bR\n" +
 	"hasRunLoss\x12#\n" +
-	"\rrequest_count\x18\x14 \x01(\rR\frequestCount\"\xd1\x06\n" +
+	"\rrequest_count\x18\x14 \x01(\rR\frequestCount\x12\x1f\n" +
+	"\vreply_count\x18\x15 \x01(\rR\n" +
+	"replyCount\"\xd1\x06\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +

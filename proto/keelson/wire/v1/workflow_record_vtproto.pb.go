@@ -52,6 +52,13 @@ func (m *WorkflowControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.RequestCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestCount))
 		i--
@@ -847,6 +854,9 @@ func (m *WorkflowControl) SizeVT() (n int) {
 	if m.RequestCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestCount))
 	}
+	if m.ReplyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplyCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1544,6 +1554,25 @@ func (m *WorkflowControl) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyCount", wireType)
+			}
+			m.ReplyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplyCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3729,6 +3758,25 @@ func (m *WorkflowControl) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyCount", wireType)
+			}
+			m.ReplyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplyCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
