@@ -76,13 +76,16 @@ type Hub struct {
 	sessions      sync.Map
 	stuckHandlers atomic.Pointer[[]string]
 	isRefreshing  atomic.Bool
-	// nodeCount is that of the latest topology.
-	nodeCount atomic.Int64
 
 	mutex        sync.Mutex
 	lastWorkerID dispatch.WorkerID
 	sessionCount int
 	demands      map[workerDemand]*demandState
+	// methodDemandCount counts the demands that have a method.
+	methodDemandCount int
+	// requestCount discovery requests were sent in the discoveryInterval that ends at intervalEnd.
+	requestCount int
+	intervalEnd  time.Time
 }
 
 // New returns a Hub. It calls no function of config until Run or a connection.

@@ -13,7 +13,7 @@ import (
 
 func TestMissingRunFunctionIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hub := &Hub{problems: newProblemTracker()}
+		hub := &Hub{problems: newProblemTracker(), demands: map[workerDemand]*demandState{}}
 		hub.DiscoverHandler("default", "feed", "")
 		time.Sleep(maintenance.MissingWorkerDelay)
 		hub.DiscoverHandler("default", "feed", "")

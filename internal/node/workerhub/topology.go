@@ -26,10 +26,13 @@ const (
 	discoveryInterval   = 250 * time.Millisecond
 	// probeCount other nodes are asked in each round after the first, in case the directory nodes are unreachable.
 	probeCount = 4
-	// pendingRoundCount rounds precede the failure of a step whose method no connected worker has.
-	pendingRoundCount = 4
-	// maxDemandCount bounds the types and sinks for which workers are discovered at once. Clients can name any type.
-	maxDemandCount = 256
+	// After pendingRoundCount rounds, which take about 3 s, the worker probably does not exist. The interval then grows by
+	// slowFactor, and work whose method no connected worker has ends its wait.
+	pendingRoundCount, slowFactor = 8, 4
+	// maxRequestsPerInterval bounds the discovery requests of a node in each discoveryInterval. Clients can name any type.
+	maxRequestsPerInterval = 256
+	// maxMethodDemands bounds the demands for methods. Each other demand has a pool in a shard, which is far larger.
+	maxMethodDemands = 1024
 )
 
 // topology is a snapshot of the nodes, in ID order.
@@ -141,56 +144,82 @@ func (h *Hub) addDemand(added workerDemand) (isPending bool) {
 		state.isReported = true
 		return state.round <= pendingRoundCount
 	}
-	// Clients can name any method too, which must leave room for the types.
-	if len(h.demands) >= maxDemandCount || added.method != "" && len(h.demands) >= maxDemandCount/2 {
-		return false
+	if added.method != "" {
+		if h.methodDemandCount == maxMethodDemands {
+			return false
+		}
+		h.methodDemandCount++
 	}
-	h.demands[added] = &demandState{isReported: true}
+	h.demands[added] = &demandState{isReported: true, nextRequest: time.Now()}
 	h.wakeLoop()
 	return true
 }
 
-// DiscoverHandler is for activation.Config.
+// DiscoverHandler is for activation.Config. Even where every worker is assigned every node, one may be reconnecting.
 func (h *Hub) DiscoverHandler(table, workflowType, method string) (isPending bool) {
 	demand := workerDemand{table: table, workflowType: workflowType, method: method, needsRun: method == ""}
 	if demand.needsRun {
 		h.problems.recordWorkerRequest(demand)
 	}
-	return h.nodeCount.Load() > assignedNodeCount && h.addDemand(demand)
+	return h.addDemand(demand)
 }
 
-func (h *Hub) readTopology() *topology {
-	nodes := h.config.ListNodes()
-	h.nodeCount.Store(int64(len(nodes)))
-	return newTopology(nodes)
-}
+func (h *Hub) readTopology() *topology { return newTopology(h.config.ListNodes()) }
 
-// takeDueDemands forgets the demands that are no longer reported, and returns a request for each one that is due.
+// takeDueDemands forgets the demands that are no longer reported, and returns a request for those that are due. At the limit
+// of requests, the demands take turns by their due time, to which each of their first rounds adds a second.
 func (h *Hub) takeDueDemands() (requests []*wire.WorkerDiscoveryRequest) {
-	// After a few rounds the worker probably does not exist, so the interval grows.
-	const fastRoundCount, slowFactor = 8, 4
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := time.Now()
+	if !now.Before(h.intervalEnd) {
+		h.requestCount, h.intervalEnd = 0, now.Add(discoveryInterval)
+	}
+	if h.requestCount == maxRequestsPerInterval {
+		return nil
+	}
+	due := h.listDueDemands(now)
+	for _, key := range due[:min(len(due), maxRequestsPerInterval-h.requestCount)] {
+		state := h.demands[key]
+		requests = append(requests, &wire.WorkerDiscoveryRequest{
+			Table: key.table, Type: key.workflowType, Sink: key.sink, NodeId: uint64(h.config.Node), Round: state.round,
+			Method: key.method, NeedsRun: key.needsRun, Subscription: key.subscription,
+		})
+		state.isReported = false
+		state.nextRequest = now.Add(discoveryInterval)
+		state.round++
+		if state.round > pendingRoundCount {
+			state.nextRequest = now.Add(slowFactor * discoveryInterval)
+		}
+	}
+	h.requestCount += len(requests)
+	return requests
+}
+
+// listDueDemands also deletes those that are no longer reported. The caller holds the mutex.
+func (h *Hub) listDueDemands(now time.Time) (due []workerDemand) {
+	type dueDemand struct {
+		key  workerDemand
+		rank time.Duration
+	}
+	var ranked []dueDemand
 	for key, state := range h.demands {
 		switch {
 		case now.Before(state.nextRequest):
-		case !state.isReported:
-			delete(h.demands, key)
+		case state.isReported:
+			ranked = append(ranked, dueDemand{key, state.nextRequest.Sub(now) + time.Duration(min(state.round, pendingRoundCount))*time.Second})
 		default:
-			requests = append(requests, &wire.WorkerDiscoveryRequest{
-				Table: key.table, Type: key.workflowType, Sink: key.sink, NodeId: uint64(h.config.Node), Round: state.round,
-				Method: key.method, NeedsRun: key.needsRun, Subscription: key.subscription,
-			})
-			state.isReported = false
-			state.nextRequest = now.Add(discoveryInterval)
-			state.round++
-			if state.round > fastRoundCount {
-				state.nextRequest = now.Add(slowFactor * discoveryInterval)
+			delete(h.demands, key)
+			if key.method != "" {
+				h.methodDemandCount--
 			}
 		}
 	}
-	return requests
+	slices.SortFunc(ranked, func(a, b dueDemand) int { return cmp.Compare(a.rank, b.rank) })
+	for _, demand := range ranked {
+		due = append(due, demand.key)
+	}
+	return due
 }
 
 func (h *Hub) discoverWorkers() {

@@ -88,8 +88,8 @@ func (m *Member) supportsMethod(method string) bool {
 
 // Requirement is what a workflow's next task needs of a worker. The zero value needs nothing.
 //
-// During a deployment, the workers of a type differ in their methods and in whether they have a Run function. A step
-// that no worker supports fails on any of them. A Run function that no worker has waits, and its workflow stays
+// During a deployment, the workers of a type differ in their methods and in whether they have a Run function. A message
+// that no worker supports fails on any of them, and such a call is refused. A Run function that no worker has waits, and its workflow stays
 // resident: the node cannot tell a removed one from one whose workers are restarting.
 type Requirement struct {
 	Method   string

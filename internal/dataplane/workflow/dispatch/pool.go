@@ -195,12 +195,17 @@ func (p *Pool) WaitForRunFunction(link *intrusive.Link[Waiter], waiter Waiter) {
 
 // WaitForMethod reports whether waiter waits for the discovery of a worker that has method, because current lacks it.
 func (p *Pool) WaitForMethod(current *Member, method string, link *intrusive.Link[Waiter], waiter Waiter) bool {
-	// A worker need not list its methods.
-	if current.supportsMethod(method) || len(current.Definition.Methods) == 0 || !p.discoverHandler(method) {
+	if !p.LacksMethod(current, method) || !p.discoverHandler(method) {
 		return false
 	}
 	p.methodWaiters.PushLink(link, waiter)
 	return true
+}
+
+// LacksMethod reports whether current, the best member for method, does not have it, while a worker that is not connected may.
+func (p *Pool) LacksMethod(current *Member, method string) bool {
+	// A worker need not list its methods.
+	return len(current.Definition.Methods) > 0 && !current.supportsMethod(method) && p.dispatcher.config.DiscoverHandler != nil
 }
 
 func (p *Pool) discoverHandler(method string) (isPending bool) {

@@ -59,7 +59,7 @@ type Config struct {
 	// ReportSubscription may be nil, and must not call the Service.
 	ReportSubscription feed.Reporter
 	// DiscoverHandler requests a worker that has a method of a type, or its Run function if method is empty. It reports
-	// whether one may still connect. It is nil if every worker connects to this node, and must not call the Service.
+	// whether one may still connect. It is nil if all workers are always connected, and must not call the Service.
 	DiscoverHandler func(table, workflowType, method string) (isPending bool)
 	// Scheduler is nil if all work may start at once.
 	Scheduler dispatch.Scheduler
