@@ -111,13 +111,10 @@ func (t *term) readAge() (age int64, _ error) {
 	return age, err
 }
 
-// readHorizon returns a horizon that covers every expired item, whether or not an expiry entry has deleted it.
+// readHorizon is replica.Primary.MakeDeletionHorizon.
 func (t *term) readHorizon() (horizon partition.Horizon, _ error) {
 	err := t.runInShard(func(_ *shard.Shard, finish func(error)) {
-		horizon = t.primary.GetHorizon()
-		if expiryTime := t.primary.ReadClock().ExpiryTime; expiryTime > 0 {
-			horizon = horizon.AddBound(partition.ItemHeader{Version: t.primary.GetNextVersion(), ExpireTime: expiryTime})
-		}
+		horizon = t.primary.MakeDeletionHorizon()
 		finish(nil)
 	})
 	return horizon, err

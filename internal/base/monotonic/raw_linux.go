@@ -37,8 +37,17 @@ var referenceTime, referenceReading = time.Now(), readClock(unix.CLOCK_MONOTONIC
 // the time since the boot. A clock whose state a sandbox hides counts as not synchronized.
 func ReadWallClockState() (isSynchronized bool, uptime time.Duration) {
 	// Without modes, adjtimex changes nothing and needs no privilege.
-	state, err := unix.Adjtimex(&unix.Timex{})
-	return err == nil && state != unix.TIME_ERROR, readClock(unix.CLOCK_BOOTTIME)
+	var kernelState unix.Timex
+	state, err := unix.Adjtimex(&kernelState)
+	return err == nil && hasNTPAnswer(state, &kernelState), readClock(unix.CLOCK_BOOTTIME)
+}
+
+// hasNTPAnswer takes the results of adjtimex. NTPsec and older versions of ntpd clear STA_UNSYNC at their start, before
+// any server has answered. They then set a constant as the estimated error, and no offset.
+func hasNTPAnswer(state int, kernelState *unix.Timex) bool {
+	const initialErrorMicroseconds = 16
+	isInitial := kernelState.Status&unix.STA_PLL != 0 && kernelState.Esterror == initialErrorMicroseconds && kernelState.Offset == 0
+	return state != unix.TIME_ERROR && !isInitial
 }
 
 // ReadBootID identifies the machine's monotonic clock, or returns 0 if /proc does not. A time namespace shifts that clock,

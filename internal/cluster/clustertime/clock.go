@@ -33,11 +33,18 @@ type Reading struct {
 	StepTotal id.Time
 	// PendingStep is the median of the wall clocks minus Time while that waits for its acceptance.
 	PendingStep id.Time
-	// Items expire by ExpiryTime, the earliest date that may be right. A time to live starts at LifetimeStart, the latest.
+	// Items expire by ExpiryTime, which omits the unsettled steps forward. A time to live starts at LifetimeStart, the
+	// latest date that may be right.
 	ExpiryTime, LifetimeStart id.Time
+	// UnsettledOutage is the part of ExpiryTime that rests only on the wall clocks of a recent reboot.
+	UnsettledOutage id.Time
 	// Revision is that of StepTotal.
 	Revision Revision
 }
+
+// GetDeletionTime returns the time up to which expired data may be deleted. Items that are due only by ExpiryTime are
+// hidden, so that a correction of the clocks can restore them.
+func (r Reading) GetDeletionTime() id.Time { return r.ExpiryTime - r.UnsettledOutage }
 
 // GetBackupStepTotal returns the StepTotal that a backup stores. It belongs to the latest date that may be right,
 // which the cluster of a restore may have: a sum that is too low ends a delay early.
@@ -47,12 +54,14 @@ func (r Reading) GetBackupStepTotal() id.Time { return r.StepTotal + max(r.Lifet
 type stepState struct {
 	revision                              Revision
 	total, pending, unsettled, settleTime id.Time
+	unsettledOutage                       id.Time
 }
 
 // decodeTime returns the steady time of encoded minus now. isCurrent is false if that is only a lower bound.
 func decodeTime(now time.Duration, encoded *wire.ClusterTime) (offset id.Time, steps stepState, isCurrent bool) {
 	steps = stepState{
 		revision: Revision(encoded.Revision), total: id.Time(encoded.StepTotal), settleTime: id.Time(encoded.SettleTime),
+		unsettledOutage: id.Time(encoded.UnsettledOutage),
 	}
 	if !encoded.HasGap {
 		steps.pending = id.Time(encoded.PendingStep)
@@ -70,6 +79,7 @@ func encodeTime(now time.Duration, offset id.Time, steps stepState, isCurrent bo
 	encoded := &wire.ClusterTime{
 		Time: int64(ConvertDuration(now) + offset + steps.total), HasGap: !isCurrent, Revision: uint64(steps.revision),
 		StepTotal: int64(steps.total), UnsettledStep: int64(steps.unsettled), SettleTime: int64(steps.settleTime),
+		UnsettledOutage: int64(steps.unsettledOutage),
 	}
 	if isCurrent {
 		encoded.PendingStep = int64(steps.pending)
@@ -106,6 +116,7 @@ func (c *Clock) makeReading(now time.Duration, wallTime id.Time, isKnown bool) R
 	return Reading{
 		IsKnown: true, Time: date, StepTotal: c.steps.total, PendingStep: c.steps.pending, Revision: c.steps.revision,
 		ExpiryTime: date - max(c.steps.unsettled, 0), LifetimeStart: date + max(c.steps.pending, -c.steps.unsettled, 0),
+		UnsettledOutage: c.steps.unsettledOutage,
 	}
 }
 

@@ -42,6 +42,7 @@ type testCluster struct {
 	*testing.T
 	now       time.Duration
 	config    Config
+	version   id.ClusterVersion
 	hasTables bool
 	manager   *testMachine
 	nodes     []*testMachine
@@ -59,7 +60,8 @@ type testCluster struct {
 
 // newEmptyCluster returns a cluster whose first heartbeats are yet to be sent.
 func newEmptyCluster(t *testing.T, nodeCount int) *testCluster {
-	c := &testCluster{T: t, config: Config{StepDelay: StepDelay, MaxOutage: MaxOutage}}
+	c := &testCluster{T: t, config: Config{StepDelay: StepDelay, MaxOutage: MaxOutage}, version: id.NewestClusterVersion}
+	c.config.GetClusterVersion = func() id.ClusterVersion { return c.version }
 	c.manager = &testMachine{cluster: c}
 	for index := range nodeCount {
 		c.nodes, c.nodeIDs = append(c.nodes, &testMachine{cluster: c}), append(c.nodeIDs, id.Node(index+1))

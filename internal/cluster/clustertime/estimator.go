@@ -13,7 +13,7 @@ const (
 	// StepDelay and MaxOutage are the defaults of Config.
 	StepDelay = 10 * time.Minute
 	MaxOutage = 24 * time.Hour
-	// SettleDelay is the time after which expiry, which deletes data, follows an accepted step.
+	// SettleDelay is the time after which expiry, which deletes data, follows an accepted step or an outage.
 	SettleDelay = time.Hour
 	// slewDivisor limits the correction of a difference below StepThreshold to 0.1% of the elapsed time.
 	slewDivisor = 1000
@@ -30,6 +30,8 @@ type Config struct {
 	MaxOutage time.Duration
 	// Boot describes the leader's machine.
 	Boot Boot
+	// GetClusterVersion returns the present cluster version.
+	GetClusterVersion func() id.ClusterVersion
 }
 
 // Estimator is the time of one manager leader. Clocks have no effect except through findMedian, over all registered
@@ -123,6 +125,10 @@ func (e *Estimator) AddStoredTime(now time.Duration, reported *wire.ClusterTime)
 		e.steps.revision = steps.revision + 1
 	case e.isRebuilt && steps.revision == own:
 		e.bounds.lower = max(e.bounds.lower, offset)
+		if steps.unsettledOutage > 0 && steps.settleTime > e.steps.settleTime {
+			// An outage changes no revision, and the first node may have stored its time before it.
+			e.steps.unsettledOutage, e.steps.settleTime = steps.unsettledOutage, steps.settleTime
+		}
 	}
 }
 
@@ -144,9 +150,9 @@ func (e *Estimator) UpdateTime(now time.Duration, nodes []id.Node, hasTables boo
 		e.followWallClocks(now, elapsed, votes, len(nodes), hasTables)
 		return
 	case hasTrusted && (len(votes.runningOffsets) >= quorum.CountMajority(len(nodes)) || e.isOutagePlausible(trusted, votes)):
-		e.startClock(trusted, votes)
+		e.startClock(now, trusted, votes)
 	case found && (!hasTables || !e.hasStoredTime && !e.isRebuilt):
-		e.startClock(median, votes)
+		e.startClock(now, median, votes)
 	case found && e.candidate.addMedian(median, elapsed) >= e.config.StepDelay:
 		e.acceptOutage(now, median, votes)
 	default:
@@ -164,11 +170,17 @@ func (e *Estimator) isOutagePlausible(median interval, votes ballot) bool {
 	return !e.hasStoredTime || -stepThreshold <= outage && outage <= ConvertDuration(e.config.MaxOutage)
 }
 
-func (e *Estimator) startClock(median interval, votes ballot) {
+func (e *Estimator) startClock(now time.Duration, median interval, votes ballot) {
 	if e.isRebuilt && len(votes.runningOffsets) == 0 {
 		e.steps.revision = e.steps.revision.makeNextTimeline(0, e.leaderID)
 	}
+	outage := median.lower - e.bounds.lower
 	e.bounds, e.candidate = median, candidate{}
+	// Wall clocks that are ahead equal an outage, whatever the kernels report.
+	if e.hasStoredTime && len(votes.runningOffsets) == 0 && outage > stepThreshold && e.config.GetClusterVersion() >= id.ClusterVersion6 {
+		e.steps.unsettledOutage += outage
+		e.steps.settleTime = e.getDate(now) + ConvertDuration(SettleDelay)
+	}
 	e.hasTime, e.hasStoredTime, e.isRebuilt = true, true, false
 }
 
@@ -185,7 +197,7 @@ func (e *Estimator) acceptOutage(now time.Duration, median interval, votes ballo
 		step = median.lower - e.bounds.lower
 		e.applyStep(now, step)
 	}
-	e.startClock(median.addOffset(-step), votes)
+	e.startClock(now, median.addOffset(-step), votes)
 }
 
 func (e *Estimator) followWallClocks(now, elapsed time.Duration, votes ballot, nodeCount int, hasTables bool) {
@@ -227,7 +239,9 @@ func (e *Estimator) applyStep(now time.Duration, step id.Time) {
 }
 
 // SettleSteps makes expiry follow the date. Only the leader does that, so no node does while it is cut off from a correction.
-func (e *Estimator) SettleSteps() { e.steps.unsettled, e.steps.settleTime = 0, 0 }
+func (e *Estimator) SettleSteps() {
+	e.steps.unsettled, e.steps.unsettledOutage, e.steps.settleTime = 0, 0, 0
+}
 
 // AcceptTime moves the date to the median of the wall clocks at once, and returns the change. It fails unless a majority
 // of nodes bounds that median to StepThreshold. UpdateTime must precede it, or a step of running clocks counts as an outage.

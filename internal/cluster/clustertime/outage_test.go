@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -36,6 +37,52 @@ func TestSynchronizedMajorityThatIsAheadAtRebootIsOutage(t *testing.T) {
 	c.rebootAll(0)
 	c.runFor(3 * time.Second)
 	c.requireOffset(MaxOutage - time.Minute)
+}
+
+// forbidEarlyDeletion requires from now on that no node may delete an item before the true time.
+func (c *testCluster) forbidEarlyDeletion() {
+	c.checkReading = func(reading Reading) {
+		c.Helper()
+		if lead := reading.GetDeletionTime() - testEpoch - ConvertDuration(c.now); lead > 0 {
+			c.Fatalf("at %v, the deletion time is the true time plus %d µs", c.now, lead)
+		}
+	}
+}
+
+func TestCorrectionOfWrongOutageWithinSettleDelayDeletesNothing(t *testing.T) {
+	for name, interrupt := range map[string]func(c *testCluster){
+		"no fault":      func(*testCluster) {},
+		"leader change": func(c *testCluster) { c.startLeader(false) },
+		"second reboot": func(c *testCluster) { c.rebootAll(2 * SettleDelay) },
+		"suspend":       func(c *testCluster) { c.suspendAll(2 * SettleDelay) },
+		"rebuild":       func(c *testCluster) { c.startLeader(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 3)
+			c.forbidEarlyDeletion()
+			setWallErrors(20*time.Hour, c.nodes...)
+			// The first node misses the outage, and so has stored a time without it.
+			c.nodes[0].isDown = true
+			c.rebootAll(0)
+			c.runFor(3 * time.Second)
+			c.nodes[0].isDown = false
+			interrupt(c)
+			c.runFor(SettleDelay - time.Minute)
+			c.requireOffset(20 * time.Hour)
+			setWallErrors(0, c.nodes...)
+			c.runFor(StepDelay + SettleDelay + time.Minute)
+			c.visitReadings(func(reading Reading) { c.requireNear("the deletion time", reading.GetDeletionTime(), 0, 0) })
+		})
+	}
+}
+
+func TestOutageIsNotStoredBelowClusterVersion6(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.version = id.ClusterVersion5
+	c.rebootAll(time.Hour)
+	c.runFor(3 * time.Second)
+	c.requireOffset(0)
+	testutil.RequireValue(t, "the committed outage", c.committed.UnsettledOutage, 0)
 }
 
 func TestWrongMinorityAtRebootMovesNoTime(t *testing.T) {

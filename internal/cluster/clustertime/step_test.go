@@ -148,11 +148,11 @@ func TestReadingsOfRelease040KeepTheirMeaning(t *testing.T) {
 	}{
 		"pending outage": {&wire.ClusterTime{HasGap: true, IsGapMeasured: true, PendingStep: step}, Reading{}},
 		"unknown gap":    {&wire.ClusterTime{HasGap: true}, Reading{}},
-		"restart":        {&wire.ClusterTime{HasGap: true, IsGapMeasured: true}, Reading{true, date, 0, 0, date, date, 0}},
+		"restart":        {&wire.ClusterTime{HasGap: true, IsGapMeasured: true}, Reading{true, date, 0, 0, date, date, 0, 0}},
 		"accepted outage": {
-			&wire.ClusterTime{UnsettledStep: step, HasUnsettledOutage: true}, Reading{true, date, 0, 0, date, date, 0},
+			&wire.ClusterTime{UnsettledStep: step, HasUnsettledOutage: true}, Reading{true, date, 0, 0, date, date, 0, 0},
 		},
-		"accepted step": {&wire.ClusterTime{UnsettledStep: step, StepTotal: step}, Reading{true, date, step, 0, date - step, date, 0}},
+		"accepted step": {&wire.ClusterTime{UnsettledStep: step, StepTotal: step}, Reading{true, date, step, 0, date - step, date, 0, 0}},
 	} {
 		follower := NewFollower(time.Second, Boot{}, nil)
 		test.sent.Time = date

@@ -23,10 +23,10 @@ type Content struct {
 	// Batch shares the payload of a write.
 	Batch  partition.Batch
 	Extent *Extent
-	// ExpiryBound extends the partition.Horizon.
-	ExpiryBound *partition.ItemHeader
-	Hold        *wire.LogHold
-	Scrub       *wire.ScrubRange
+	// ExpiryBounds extends the partition.Horizon.
+	ExpiryBounds partition.Horizon
+	Hold         *wire.LogHold
+	Scrub        *wire.ScrubRange
 	// StartsTerm is true for a ConfigChange entry. DecodeConfiguration returns its payload.
 	StartsTerm bool
 }
@@ -46,8 +46,7 @@ func Decode(entry *wire.Entry) (content Content, err error) {
 		content.Extent, err = decodeExtent(entry.Payload)
 	case wire.EntryKind_ENTRY_KIND_EXPIRY:
 		if err = partition.ValidateExpiryEntry(entry.Payload); err == nil {
-			bound, _ := partition.DecodeItem(entry.Payload)
-			content.ExpiryBound = &bound
+			content.ExpiryBounds = entry.Payload
 		}
 	case wire.EntryKind_ENTRY_KIND_HOLD:
 		content.Hold = &wire.LogHold{}

@@ -21,7 +21,7 @@ func (s *Service) EvaluateChanges(primary partition.Primary, evaluationTime id.T
 	partitionKey string, conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
 ) (counters []int64, err error) {
 	if limits.HasExpiry(mutations) {
-		mutations = replaceDuePuts(mutations, evaluationTime)
+		mutations = replaceDuePuts(mutations, evaluationTime, primary.ReadClock().UnsettledOutage)
 	}
 	expiry := expiryCheck{primary: primary, evaluationTime: evaluationTime}
 	version := primary.GetNextVersion()
@@ -61,7 +61,7 @@ func (s *Service) appendChanges(expiry *expiryCheck, result partition.Batch, par
 		key := s.makeItemKey(table, partitionKey, limits.GetSortKey(mutation))
 		switch operation := mutation.GetOperation().(type) {
 		case *keelsonv1.Mutation_Put:
-			header.ExpireTime = expiry.computePutExpiry(operation.Put)
+			header.ExpireTime, header.ExpireAge = expiry.computePutExpiry(operation.Put)
 			result.Put(key, header.AppendTo(headerBuffer[:0]), operation.Put.GetValue())
 		case *keelsonv1.Mutation_Delete:
 			result.Delete(key)
@@ -72,7 +72,7 @@ func (s *Service) appendChanges(expiry *expiryCheck, result partition.Batch, par
 				return nil, nil, err
 			}
 			var digits [20]byte
-			header.ExpireTime = expiry.computeCounterExpiry(stored, mutations[:index+1])
+			header.ExpireTime, header.ExpireAge = expiry.computeCounterExpiry(stored, mutations[:index+1])
 			result.Put(key, header.AppendTo(headerBuffer[:0]), strconv.AppendInt(digits[:0], counter, 10))
 			counters = append(counters, counter)
 		}

@@ -189,7 +189,7 @@ func (l *Loader) offerToCache(part *loadPart) {
 	case l.host.CheckIntact(part.query.Start, part.query.End) != nil:
 	case part.row != nil && part.row.pinState == pinComplete:
 		l.cache.AddRow(part.row.key, part.row.value, part.row.found)
-	case part.keyRange != nil && part.keyRange.pinState == pinComplete:
+	case part.keyRange != nil && part.keyRange.pinState == pinComplete && !part.result.HasHiddenRows:
 		l.cache.AddRange(part.keyRange.covered, part.keyRange.rows)
 	}
 }

@@ -39,6 +39,8 @@ type Loader struct {
 	host    Host
 	budget  *Budget
 	horizon partition.Horizon
+	// hiddenTime keeps a scan from pinning the items that an outage has made due, which can be any number.
+	hiddenTime id.Time
 
 	// misses and missError come from the reads since the last LoadMisses or DiscardMisses.
 	misses    []partition.Query
@@ -132,7 +134,7 @@ func (l *Loader) TryScan(query partition.Query, visit func(key, value []byte) bo
 	} else if query.RowLimit != 0 {
 		query.RowLimit = rowLimitGrowth * visitedCount
 	}
-	query.Start, query.End = l.copyKey(query.Start), l.copyKey(query.End)
+	query.Start, query.End, query.HiddenTime = l.copyKey(query.Start), l.copyKey(query.End), l.hiddenTime
 	l.misses = append(l.misses, query)
 	return false
 }

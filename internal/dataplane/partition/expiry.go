@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 )
 
 // A stored item is a header followed by the value. The header is the version (8 bytes). If that has expiryFlag set, the
@@ -24,9 +25,17 @@ type ItemHeader struct {
 	Version uint64
 	// ExpireTime is a positive cluster time, or 0 if the item never expires.
 	ExpireTime id.Time
-	// ExpireAge is the partition's age at which the time to live has certainly elapsed, or 0. Only release 0.4.0
-	// has stored it, after an outage.
+	// ExpireAge is the partition's age at which the time to live has certainly elapsed, or 0. See ComputeExpireAge.
 	ExpireAge id.Time
+}
+
+// ComputeExpireAge returns the ExpireAge of a lifetime that starts now. During an unsettled outage, it tells the items
+// that may be deleted from those that are due only if the outage was real.
+func ComputeExpireAge(clock Clock, lifetime id.Time) id.Time {
+	if clock.ReadClock().UnsettledOutage == 0 {
+		return 0
+	}
+	return clock.GetAge() + lifetime
 }
 
 // AppendTo appends the encoding of h.
@@ -89,26 +98,75 @@ func FindExpiringItem(key, value []byte) (header ItemHeader, found bool) {
 	return header, true
 }
 
-// Horizon names the items that expiry entries of the log have deleted. Each entry has one bound, and deletes the items
+// Horizon names the items that expiry entries of the log have deleted. Each bound of an entry deletes the items
 // with a lower version for which IsDueAtBound is true. Like any entry, it has the same result when it is applied
 // twice, or to a newer chunk of a copy. A replica only stores the bound, and removes the rows when it merges them.
 //
 // The version keeps a time that was wrong from deleting the items that are written after its correction.
 //
-// The encoding is that of one ItemHeader for each bound, with ascending versions. There are several only after the
-// cluster's time has stepped back, or with expiry ages. A Horizon is immutable, and nil deletes nothing.
+// A hiding bound has the version 0, so it deletes nothing. A primary treats the items that are due at its ExpireTime as
+// absent, for as long as the time has the revision in its ExpireAge.
+//
+// The encoding is that of one ItemHeader for each bound. There are several only after the cluster's time has stepped
+// back, or after an outage. A Horizon is immutable, and nil deletes nothing.
 type Horizon []byte
 
-// AddBound returns a Horizon that also has bound, whose version is the highest.
+// maxVersion exceeds the version of every item.
+const maxVersion = expiryFlag - 1
+
+// MakeHidingBound returns the bound that hides the items that are due at expiryTime, until the time steps.
+func MakeHidingBound(expiryTime id.Time, revision clustertime.Revision) ItemHeader {
+	return ItemHeader{ExpireTime: expiryTime, ExpireAge: id.Time(revision)}
+}
+
+func (h ItemHeader) isHidingBound() bool { return h.Version == 0 }
+
+// AddBound returns a Horizon that also has bound, which has the highest version or is a hiding bound.
 func (h Horizon) AddBound(bound ItemHeader) Horizon {
 	var result Horizon
 	for len(h) > 0 {
 		var earlier ItemHeader
-		if earlier, h = DecodeItem(h); !earlier.IsDueAtBound(bound) {
+		earlier, h = DecodeItem(h)
+		switch {
+		case earlier.isHidingBound() && bound.isHidingBound():
+			if earlier.ExpireAge == bound.ExpireAge {
+				bound.ExpireTime = max(bound.ExpireTime, earlier.ExpireTime)
+			}
+		case bound.isHidingBound(), earlier.isHidingBound() && bound.ExpireAge != 0, !earlier.IsDueAtBound(bound):
 			result = earlier.AppendTo(result)
 		}
 	}
 	return bound.AppendTo(result)
+}
+
+// AddBounds is AddBound for each bound of an expiry entry.
+func (h Horizon) AddBounds(bounds Horizon) Horizon {
+	for len(bounds) > 0 {
+		var bound ItemHeader
+		bound, bounds = DecodeItem(bounds)
+		h = h.AddBound(bound)
+	}
+	return h
+}
+
+// GetHiddenTime returns the ExpireTime of the hiding bound if that applies at clock, and otherwise 0.
+func (h Horizon) GetHiddenTime(clock clustertime.Reading) id.Time {
+	for len(h) > 0 && clock.IsKnown {
+		var bound ItemHeader
+		if bound, h = DecodeItem(h); bound.isHidingBound() && bound.ExpireAge == id.Time(clock.Revision) {
+			return bound.ExpireTime
+		}
+	}
+	return 0
+}
+
+// CoverHiddenItems returns a Horizon for readers, which also covers the items that are due at hiddenTime. It must
+// not be stored.
+func (h Horizon) CoverHiddenItems(hiddenTime id.Time) Horizon {
+	if hiddenTime == 0 {
+		return h
+	}
+	return h.AddBound(ItemHeader{Version: maxVersion, ExpireTime: hiddenTime})
 }
 
 // CoversItem reports whether an item is deleted.
@@ -130,12 +188,16 @@ func (h Horizon) coversRow(key, value []byte) bool {
 	return found && h.CoversItem(item)
 }
 
-// ValidateExpiryEntry returns an error unless payload is a Horizon with one bound.
+// ValidateExpiryEntry returns an error unless payload is a Horizon with at least one bound.
 func ValidateExpiryEntry(payload []byte) error {
-	if HasExpiry(payload) {
-		if bound, _ := DecodeItem(payload); bytes.Equal(bound.AppendTo(nil), payload) {
-			return nil
-		}
+	var encoded []byte
+	for rest := payload; HasExpiry(rest); {
+		var bound ItemHeader
+		bound, rest = DecodeItem(rest)
+		encoded = bound.AppendTo(encoded)
 	}
-	return fmt.Errorf("the payload %.64x of an expiry entry is not one bound", payload)
+	if len(payload) == 0 || !bytes.Equal(encoded, payload) {
+		return fmt.Errorf("the payload %.64x of an expiry entry is not a sequence of bounds", payload)
+	}
+	return nil
 }

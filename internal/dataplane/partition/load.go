@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -91,12 +92,23 @@ type Query struct {
 	RowLimit, ByteLimit int
 	// A read also ends before a row or disk reads that are larger than MaxRowBytes, unless that is 0.
 	MaxRowBytes int
+	// A read of a range omits the items that are due at HiddenTime, which may be 0. They count towards no limit.
+	HiddenTime id.Time
 	// Summarize may be nil.
 	Summarize Summarizer
 	// VisitRow, unless it is nil, receives the rows in place of Rows.Puts. Only a snapshot may have it.
 	VisitRow func(key, value []byte)
 	// Base, unless it is nil, lets a snapshot with VisitRow and ByteLimit return its oldest rows as they are stored.
 	Base BaseVisitor
+}
+
+// HidesRow reports whether the result omits a row because of HiddenTime.
+func (q *Query) HidesRow(key, value []byte) bool {
+	if q.HiddenTime == 0 {
+		return false
+	}
+	item, _ := FindExpiringItem(key, value)
+	return item.IsDue(q.HiddenTime)
 }
 
 // BaseVisitor receives a stored extent of package run. Query.VisitRow then receives only the newer puts.
@@ -120,6 +132,8 @@ type Rows struct {
 	// ByteCount is the size of the keys and values before any summary.
 	RowCount, ByteCount int
 	HasSummaries        bool
+	// HasHiddenRows is true if Puts lacks a row of Covered because of Query.HiddenTime.
+	HasHiddenRows bool
 	// OversizedBytes is the size that has exceeded MaxRowBytes, or 0. If there is no row then, Covered is not valid.
 	OversizedBytes int
 }
@@ -129,6 +143,10 @@ func (r *Rows) ResetFor(query *Query) { *r = Rows{Puts: r.Puts[:0], Covered: que
 
 // AddRow copies the next row of query, unless a limit has been reached. It reports whether the read must continue.
 func (r *Rows) AddRow(query *Query, key, value []byte) bool {
+	if query.HidesRow(key, value) {
+		r.HasHiddenRows = true
+		return true
+	}
 	if query.ByteLimit != 0 && r.ByteCount >= query.ByteLimit {
 		r.Covered = ClipBefore(r.Covered, key, query.Reverse)
 		return false

@@ -98,7 +98,7 @@ type LoadingReader interface {
 	ShedMisses() *LoadError
 	// DiscardMisses forgets the misses of an event that will not run again.
 	DiscardMisses()
-	// GetHorizon includes uncommitted entries. A Reader omits only the items that applied entries cover.
+	// GetHorizon includes uncommitted entries, and covers hidden items. A Reader omits only the items that applied entries cover.
 	GetHorizon() Horizon
 }
 
@@ -108,7 +108,7 @@ type Proposer interface {
 	// partition. The bits above VersionIndexBits count forced recoveries.
 	GetNextVersion() uint64
 	// ProposeExpiry appends an entry that deletes the items with an expiry time up to expiryTime, which is positive.
-	// It may be called during a scan, and after a miss.
+	// It only hides those that an unsettled outage has made due. It may be called during a scan, and after a miss.
 	ProposeExpiry(expiryTime id.Time)
 	// Propose appends a copy of batch, which has at most MaxBatchBytes, to the log. done, which may be nil, runs after the batch has
 	// committed and is applied. Completions of Propose run in log order.

@@ -25,8 +25,11 @@ type hostClock struct {
 	recorded *clustertime.Clock
 }
 
-func (c *hostClock) setTime(current *clustertime.Clock, now time.Duration, wallTime id.Time) {
+// setTime reports whether the node has received or lost the time, or has followed a step.
+func (c *hostClock) setTime(current *clustertime.Clock, now time.Duration, wallTime id.Time) (hasChanged bool) {
+	wasKnown, revision := c.reading.IsKnown, c.reading.Revision
 	c.current, c.reading = current, c.reader.Read(current, now, wallTime)
+	return c.reading.IsKnown != wasKnown || c.reading.Revision != revision
 }
 
 // stampRecord sets record.ClusterTime. Checkpoints rewrite state records, so the WAL always retains a time.

@@ -169,7 +169,9 @@ func NewHost(config Config) *Host {
 func (h *Host) SetTime(now time.Duration, wallTime id.Time) {
 	h.now = now
 	h.transfers.SetTime(now)
-	h.clock.setTime(h.environment.GetClusterClock(), now, wallTime)
+	if h.clock.setTime(h.environment.GetClusterClock(), now, wallTime) {
+		updateLoaderHorizons(h.replicas)
+	}
 }
 
 // Flush sends the messages that the preceding events caused. Events between two calls share messages.

@@ -73,6 +73,7 @@ type Primary struct {
 	verification transfer.Verification
 	// proposedHorizon is nil until the term has an expiry entry.
 	proposedHorizon partition.Horizon
+	readerHorizon   readerHorizon
 	discarder       discarder
 	splitter        splitter
 
@@ -104,7 +105,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	p.confirmation.primary, p.discarder.primary, p.splitter.primary = p, p, p
 	r.setRole(rolePrimary)
 	r.primary = p
-	p.loader.SetHorizon(r.data.GetHorizon())
+	p.updateLoaderHorizon()
 	p.updateMembers()
 	p.adoptAdmissions(promotion.Admissions)
 	p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, mustMarshal(p.configuration))

@@ -317,8 +317,8 @@ func (r *replica) applyEntry(entry *wire.Entry) {
 	}
 	batch := r.data.ApplyContent(&content)
 	if p := r.primary; p != nil {
-		if content.ExpiryBound != nil {
-			p.loader.SetHorizon(r.data.GetHorizon())
+		if content.ExpiryBounds != nil {
+			p.updateLoaderHorizon()
 		}
 		p.loader.ApplyBatch(batch)
 		p.handleApplied(entry)

@@ -147,8 +147,8 @@ func (d *Data) GetApplyLimit() id.Index {
 // ApplyContent applies the next entry, after CheckCopiedEntry. It returns the mutations that readers must see.
 func (d *Data) ApplyContent(content *entrylog.Content) partition.Batch {
 	switch {
-	case content.ExpiryBound != nil:
-		d.progress.ExpiryHorizon = d.GetHorizon().AddBound(*content.ExpiryBound)
+	case content.ExpiryBounds != nil:
+		d.progress.ExpiryHorizon = d.GetHorizon().AddBounds(content.ExpiryBounds)
 	case content.Hold != nil:
 		d.progress.LogHolds = entrylog.AddHold(d.progress.LogHolds, content.Hold)
 	case content.StartsTerm:

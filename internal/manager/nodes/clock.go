@@ -27,7 +27,10 @@ func NewClock(term *view.Term, lists *view.StoreLists, nodeSet *view.NodeSet, ta
 
 func (ck *Clock) LoadClock() {
 	options, committed := &ck.term.Options, ck.term.State
-	config := clustertime.Config{StepDelay: options.ClockStepDelay, MaxOutage: options.MaxOutage, Boot: options.Boot}
+	config := clustertime.Config{
+		StepDelay: options.ClockStepDelay, MaxOutage: options.MaxOutage, Boot: options.Boot,
+		GetClusterVersion: func() id.ClusterVersion { return ck.term.State.GetClusterVersion() },
+	}
 	ck.Estimator = clustertime.NewEstimator(ck.term.Now, config, ck.term.Commands.LeaderID, committed.Time, committed.Identity.Rebuilt)
 	ck.stepTotal = committed.Time.GetStepTotal()
 }

@@ -8,7 +8,7 @@ func (n *Node) expireItems() {
 	if !clock.IsKnown {
 		return
 	}
-	for _, partitionID := range n.database.ListExpiringPartitions(clock.ExpiryTime) {
+	for _, partitionID := range n.database.ListExpiringPartitions(clock.GetDeletionTime()) {
 		s := n.shards[shard.FindIndex(partitionID, len(n.shards))]
 		s.runAction(func() { s.ExpireItems(partitionID) })
 	}

@@ -116,8 +116,8 @@ func (r *Reader) applyEntry(entry *wire.Entry) error {
 	if err != nil {
 		return err
 	}
-	if content.ExpiryBound != nil {
-		r.horizon = r.horizon.AddBound(*content.ExpiryBound)
+	if content.ExpiryBounds != nil {
+		r.horizon = r.horizon.AddBounds(content.ExpiryBounds)
 	}
 	for mutation := range content.ListMutations().IterateMutations() {
 		switch mutation.Operation {

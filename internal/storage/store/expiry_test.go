@@ -21,6 +21,9 @@ type expiryRun struct {
 	now     id.Time
 	version uint64
 	horizon partition.Horizon
+	// If isHiding is true, expiry only raises hiddenTime, and the store's horizon stays empty.
+	isHiding   bool
+	hiddenTime id.Time
 }
 
 func (r *expiryRun) drawPrefix() []byte { return r.model.prefixes[2+r.random.IntN(2)] }
@@ -45,7 +48,7 @@ func (r *expiryRun) applyEntry(batch, modelBatch partition.Batch) {
 	r.shard.Apply(r.model.id, batch, progress)
 	r.shard.WaitForCapacity()
 	r.reader.loader.ApplyBatch(batch)
-	r.reader.loader.SetHorizon(r.horizon)
+	r.reader.loader.SetHorizon(r.horizon, r.hiddenTime)
 	r.version++
 }
 
@@ -55,7 +58,7 @@ func (r *expiryRun) applyWrite() {
 		key := r.drawItemKey(r.drawPrefix())
 		header := partition.ItemHeader{Version: r.version}
 		if r.random.IntN(3) > 0 {
-			header.ExpireTime = r.now + id.Time(r.random.IntN(1<<r.random.IntN(8)))
+			header.ExpireTime = max(r.now+id.Time(r.random.IntN(1<<r.random.IntN(8))), r.hiddenTime+1)
 		}
 		switch operation := r.random.IntN(200); {
 		case operation < 170:
@@ -75,7 +78,11 @@ func (r *expiryRun) applyExpiry() {
 	if r.now += id.Time(r.random.IntN(8)); r.random.IntN(30) == 0 {
 		r.now -= 50
 	}
-	r.horizon = r.horizon.AddBound(partition.ItemHeader{Version: r.version, ExpireTime: r.now})
+	if r.isHiding {
+		r.hiddenTime = max(r.hiddenTime, r.now)
+	} else {
+		r.horizon = r.horizon.AddBound(partition.ItemHeader{Version: r.version, ExpireTime: r.now})
+	}
 	var deletes partition.Batch
 	for _, row := range r.model.getState().listRows(r.model.keyRange, false, math.MaxInt) {
 		if header, _ := partition.DecodeItem([]byte(row[1])); header.ExpireTime != 0 && header.ExpireTime <= r.now {
@@ -104,11 +111,15 @@ func (r *expiryRun) startScan() {
 	r.reader.startEvent(func() bool { return r.finishScan(query, limit) })
 }
 
-func TestReadsOfExpiringItemsMatchModel(t *testing.T) {
+func TestReadsOfExpiringItemsMatchModel(t *testing.T) { compareExpiryWithModel(t, false) }
+
+func TestReadsOfHiddenItemsMatchModel(t *testing.T) { compareExpiryWithModel(t, true) }
+
+func compareExpiryWithModel(t *testing.T, isHiding bool) {
 	budgets := []int64{8 << 10, 128 << 10, 16 << 20}
 	runOnEngines(t, budgets, func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand) {
 		db := disk.openStore(t, memoryBytes)
-		r := &expiryRun{now: 1 << 20, version: 1}
+		r := &expiryRun{now: 1 << 20, version: 1, isHiding: isHiding}
 		r.loadRun = loadRun{t: t, random: random, shard: db.NewShard(), model: newPartitionModel(1)}
 		r.reader = newBlockingReader(r.shard, r.model.id)
 		for range 6000 {
@@ -121,7 +132,7 @@ func TestReadsOfExpiringItemsMatchModel(t *testing.T) {
 				r.startScan()
 			case operation < 78:
 				r.startGet()
-			case operation < 79:
+			case operation < 79 && !isHiding:
 				r.startSnapshot()
 			case operation < 81:
 				r.shard.WriteBack()

@@ -93,6 +93,9 @@ func (r *layeredRead) copyRows(table *memtable) (isCopied bool) {
 			return true
 		}
 		r.copied.Put(row.Key, row.Value)
+		if r.query.HidesRow(row.Key, row.Value) {
+			return true
+		}
 		putCount++
 		return putCount != r.query.RowLimit
 	})

@@ -247,8 +247,8 @@ func (b *partitionBackup) addEntry(entry *wire.Entry) {
 	b.lastIndex = id.Index(entry.Index)
 	content := entrylog.MustDecode(entry)
 	b.log = append(b.log, content.ListMutations()...)
-	if content.ExpiryBound != nil {
-		b.horizon = b.horizon.AddBound(*content.ExpiryBound)
+	if content.ExpiryBounds != nil {
+		b.horizon = b.horizon.AddBounds(content.ExpiryBounds)
 	}
 }
 

@@ -61,6 +61,10 @@ type clockFaults struct {
 	lackingNodes map[*node]bool
 	// errorSum adds up the largest change of a node's clock in each fault. No wrong outage is longer.
 	errorSum time.Duration
+	// hasReversedOutage is true once a node has followed a step back during an unsettled outage.
+	hasReversedOutage bool
+	// stepTotals holds each node's latest sum of the steps.
+	stepTotals map[*node]id.Time
 	// canaryTimes holds the true time at which each canary was requested.
 	canaryTimes []id.Time
 	// requestTimes holds the true time at which each request ID was first appended to a log.
@@ -84,6 +88,7 @@ func setUpClock(w *world) {
 	c := getState[clockFaults](w)
 	c.maxOutage = plausibleOutage
 	c.wrongNodes, c.lackingNodes = map[*machine]bool{}, map[*node]bool{}
+	c.stepTotals = map[*node]id.Time{}
 	c.requestTimes = map[string]id.Time{}
 	c.entries = map[entryName]entryTimes{}
 	w.hooks.onRecord.subscribe(func(event recordEvent) { c.checkRecord(w, event) })
@@ -281,6 +286,7 @@ func (c *clockFaults) checkNodeTime(w *world, checked *node) {
 	reading := checked.core.ReadClock()
 	offset := convertTime(reading.Time - w.getTrueTime())
 	c.hasHadTime = c.hasHadTime || reading.IsKnown
+	c.recordSteps(checked)
 	steadyOffset := offset - convertTime(reading.StepTotal)
 	switch {
 	case !reading.IsKnown:
@@ -289,6 +295,16 @@ func (c *clockFaults) checkNodeTime(w *world, checked *node) {
 		w.reportViolation("wrong time: %s has the true time plus %v", checked.name, offset)
 	case steadyOffset.Abs() > c.getTolerance() && !c.hasWrongFirstClock:
 		w.reportViolation("steady time stepped: %s has the true time plus %v", checked.name, steadyOffset)
+	}
+}
+
+func (c *clockFaults) recordSteps(nodes ...*node) {
+	for _, n := range nodes {
+		if n.process != nil && !n.lacksTime() {
+			reading := n.core.ReadClock()
+			c.hasReversedOutage = c.hasReversedOutage || reading.UnsettledOutage > 0 && reading.StepTotal < c.stepTotals[n]
+			c.stepTotals[n] = reading.StepTotal
+		}
 	}
 }
 
@@ -325,6 +341,19 @@ func (c *clockFaults) checkRecord(w *world, event recordEvent) {
 	}
 	if entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE {
 		c.checkRequestRecords(w, entry.Payload)
+	}
+	if entry.Kind == wire.EntryKind_ENTRY_KIND_EXPIRY {
+		c.checkExpiryBounds(w, entry.Payload)
+	}
+}
+
+// checkExpiryBounds requires that no wrong outage deletes an item. No run lasts until an outage or a step settles.
+func (c *clockFaults) checkExpiryBounds(w *world, bounds partition.Horizon) {
+	item := partition.ItemHeader{Version: 1, ExpireTime: w.getTrueTime() + clustertime.ConvertDuration(canaryTolerance)}
+	// An older cluster version has no field for an unsettled outage.
+	isExcused := c.hasWrongFirstClock || w.creationVersion != 0 && c.mayTakeWrongOutage()
+	if bounds.CoversItem(item) && !isExcused {
+		w.reportViolation("item deleted early: the bounds %x cover an item that expires at %d", []byte(bounds), item.ExpireTime)
 	}
 }
 

@@ -94,6 +94,7 @@ func (e *expiryState) startRead(w *world, partitionKey string, sortKeys []string
 			done(false)
 			return
 		}
+		getState[clockFaults](w).recordSteps(w.nodes...)
 		versions := map[string]uint64{}
 		for _, item := range append(response.Scan.GetItems(), response.Get.GetItem()) {
 			versions[item.GetSortKey()] = item.GetVersion()
@@ -156,7 +157,9 @@ func findKnownVersion(accesses []itemAccess, before time.Duration) (version uint
 func checkExpiringRead(w *world, read itemAccess, accesses []itemAccess) {
 	knownVersion := findKnownVersion(accesses, read.start)
 	if read.version != 0 {
-		if read.version < knownVersion || slices.ContainsFunc(accesses, func(earlier itemAccess) bool {
+		// A step back after an outage equals the correction of clocks that were ahead, which restores the hidden items.
+		mayReturn := getState[clockFaults](w).hasReversedOutage
+		if read.version < knownVersion || !mayReturn && slices.ContainsFunc(accesses, func(earlier itemAccess) bool {
 			return !earlier.isPut && earlier.version == 0 && earlier.end < read.start && read.version <= findKnownVersion(accesses, earlier.start)
 		}) {
 			w.reportViolation("expired item returned: %+v follows a newer version, or a read that has missed this one", read)

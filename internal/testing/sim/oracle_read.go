@@ -260,6 +260,9 @@ func (r *checkedRead) compareResult(rows []memstore.Row, covered keys.Range, has
 			expected = expected[:1]
 		}
 		if !garbled.Contains(row.Key) && !slices.ContainsFunc(expected, func(value []byte) bool {
+			if row.Value == nil && r.query.HidesRow(row.Key, value) {
+				return true
+			}
 			return (value == nil) == (row.Value == nil) &&
 				(bytes.Equal(value, row.Value) || hasSummaries && bytes.Equal(r.query.Summarize(value), row.Value))
 		}) {

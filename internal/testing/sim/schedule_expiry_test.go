@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
@@ -90,6 +92,51 @@ func TestExpiredItemStaysAbsentAfterStepBack(t *testing.T) {
 		s.runFor(2 * time.Second)
 		s.acceptTime()
 		s.requireExpired("a", true)
+	})
+}
+
+func (s *script) rebootWithClockError(clockError time.Duration) {
+	getState[clockFaults](s.world).hidesClockErrors = true
+	s.rebootServers(func() { setClocks(s.world, s.listServers(), clockError) })
+}
+
+func (s *script) correctClocks() {
+	setClocks(s.world, s.listServers(), 0)
+	s.runFor(3 * time.Second)
+	s.acceptTime()
+}
+
+func TestCorrectionOfClocksAfterRebootLosesNoItem(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.putExpiring("a", canaryDelay)
+		s.restartWithErasure()
+		s.rebootWithClockError(longOutage)
+		s.requireExpired("a", true)
+		// The time of the put has passed only by the wrong clocks.
+		put := &keelsonv1.Put{SortKey: "b", Value: fmt.Append(nil, canaryDelay), ExpireTime: timestamppb.New(time.UnixMicro(int64(s.getTrueTime())).Add(canaryDelay))}
+		s.executeRequest("expiring", &wire.Request{Write: &keelsonv1.WriteRequest{
+			PartitionKey: "expiring", Mutations: []*keelsonv1.Mutation{{Operation: &keelsonv1.Mutation_Put{Put: put}}},
+		}})
+		s.putExpiring("c", time.Second)
+		s.runFor(2 * time.Second)
+		s.requireScanCount(0)
+		s.restartWithErasure()
+		s.requireScanCount(0)
+		s.correctClocks()
+		s.requireScanCount(2)
+		s.requireExpired("a", false)
+		s.requireExpired("c", true)
+	})
+}
+
+func (s *script) requireScanCount(expected int) {
+	s.retryUntilSuccess("a scan succeeds", func(done func(bool)) {
+		s.callKey("expiring", &wire.Request{Scan: &keelsonv1.ScanRequest{PartitionKey: "expiring"}}, func(response *wire.Response, _ bool) {
+			if count := len(response.GetScan().GetItems()); isSuccess(response) && count != expected {
+				s.reportViolation("wrong expiry: a scan has returned %d items, expected %d", count, expected)
+			}
+			done(isSuccess(response))
+		})
 	})
 }
 

@@ -17,7 +17,7 @@ func newAcceptTimeCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	request := &keelsonv1.AcceptTimeRequest{}
-	command.Flags().BoolVar(&request.Settle, "settle", false, "also expire items by that time now, instead of in an hour")
+	command.Flags().BoolVar(&request.Settle, "settle", false, "also delete expired items by that time now, instead of in an hour")
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
 		effect := "Timers that are due by the nodes' clocks fire at once."

@@ -90,6 +90,19 @@ func TestOutageWithinLimitCountsAtOnce(t *testing.T) {
 	f.addDayLongWork("after")()
 }
 
+func TestCorrectionAfterCountedOutageLosesNoItem(t *testing.T) {
+	f := startFixture(t, harness.Options{})
+	const clockError = 20 * time.Hour
+	f.putExpiring("live", distantDelay)
+	f.Reboot(f.ListServers()...)
+	f.StartWithClockOffset(clockError, f.ListServers()...)
+	f.requireSortKeys()
+	f.setClocks(0, f.ListServers()...)
+	f.waitForPendingStep(-clockError)
+	f.RunConfirmed("cluster", "accept-time")
+	f.requireSortKeys("live")
+}
+
 // requireIntactAfterWrongReboot corrects the clocks once the status has warning. The wait then ends by
 // itself unless needsAcceptance is true.
 func (f *fixture) requireIntactAfterWrongReboot(uptime, clockError time.Duration, warning string, needsAcceptance bool) {

@@ -83,7 +83,7 @@ func (r *Retention) runSlice() job.Result {
 		return r.continuePass()
 	}
 	clocks, duration := r.records.ReadClocks(), r.getDuration()
-	switch remaining := max(r.firstEndTime+duration-clocks.ExpiryTime, r.nextPassAge-clocks.Age); {
+	switch remaining := max(r.firstEndTime+duration-clocks.GetDeletionTime(), r.nextPassAge-clocks.Age); {
 	case r.firstEndTime == 0:
 		return job.Finish()
 	case !clocks.IsKnown:
@@ -145,7 +145,7 @@ func (r *Retention) readSlice() (candidates []endedWorkflow, next []byte, isLoad
 		Range: record.MakePrefixRange(r.records.MakePrefix(record.KindListing)), RowLimit: RetentionSliceEntries,
 	}
 	query.Start = r.cursor
-	latestEndTime := r.records.ReadClock().ExpiryTime - r.getDuration()
+	latestEndTime := r.records.ReadClock().GetDeletionTime() - r.getDuration()
 	entryCount := 0
 	isLoaded = r.records.TryScan(query, func(key, value []byte) bool {
 		switch listed := record.DecodeListingValue(value); {

@@ -44,6 +44,7 @@ func (p *Partition) makeHistoryKey(workflow Key, version uint64) []byte {
 func (w *Workflow) PutHistory(batch *partition.Batch, step *keelsonv1.HistoryStep, expireTime id.Time) {
 	var buffer [partition.MaxItemHeaderBytes]byte
 	header := partition.ItemHeader{Version: w.Partition.GetNextVersion(), ExpireTime: expireTime}
+	header.ExpireAge = partition.ComputeExpireAge(w.Partition, w.Partition.GetHistoryRetention())
 	batch.Put(w.Partition.makeHistoryKey(w.Key, header.Version), header.AppendTo(buffer[:0]), w.Partition.EncodeRecord(step))
 }
 

@@ -34,6 +34,15 @@ var _ = registerMutants([]mutant{
 	{name: "expiry-follows-unsettled-step", test: "TestAcceptedWrongTimeExpiresNothing", edits: []edit{{
 		clockPath, " - max(c.steps.unsettled, 0)", "",
 	}}},
+	{name: "unsettled-outage-deletes-items", focus: "expiry,clock", edits: []edit{{
+		clockPath, "UnsettledOutage: c.steps.unsettledOutage,", "",
+	}}},
+	{name: "correction-restores-expired-items", test: "TestCorrectionOfClocksAfterRebootLosesNoItem", edits: []edit{{
+		"dataplane/replica/expiry.go", "bounds.AddBound(bound).AddBound(", "bounds.AddBound(",
+	}}},
+	{name: "cache-loses-hidden-items", test: "TestCorrectionOfClocksAfterRebootLosesNoItem", edits: []edit{{
+		"dataplane/loading/load.go", " && !part.result.HasHiddenRows", "",
+	}}},
 	{name: "lifetime-starts-at-wrong-time", test: "TestAcceptedWrongTimeExpiresNothing", edits: []edit{{
 		clockPath, "-c.steps.unsettled, 0)", "0)",
 	}}},

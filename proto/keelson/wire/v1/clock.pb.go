@@ -42,6 +42,9 @@ type ClusterTime struct {
 	// nanoseconds on that clock at time.
 	BootId   uint64 `protobuf:"fixed64,14,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	BootTime int64  `protobuf:"varint,15,opt,name=boot_time,json=bootTime,proto3" json:"boot_time,omitempty"`
+	// The sum of the outages, in microseconds, that only wall clocks have measured. Expiry hides the items that are due
+	// because of it, and deletes them once the manager has reset it with unsettled_step. It is 0 before cluster version 6.
+	UnsettledOutage int64 `protobuf:"varint,19,opt,name=unsettled_outage,json=unsettledOutage,proto3" json:"unsettled_outage,omitempty"`
 	// unsettled_step is an outage.
 	HasUnsettledOutage bool `protobuf:"varint,8,opt,name=has_unsettled_outage,json=hasUnsettledOutage,proto3" json:"has_unsettled_outage,omitempty"`
 	// Despite has_gap, time plus pending_step is at most 1 s behind.
@@ -147,6 +150,13 @@ func (x *ClusterTime) GetBootId() uint64 {
 func (x *ClusterTime) GetBootTime() int64 {
 	if x != nil {
 		return x.BootTime
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetUnsettledOutage() int64 {
+	if x != nil {
+		return x.UnsettledOutage
 	}
 	return 0
 }
@@ -392,7 +402,7 @@ var File_keelson_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\xfa\x04\n" +
+	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\xa5\x05\n" +
 	"\vClusterTime\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
@@ -405,7 +415,8 @@ const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
 	"step_total\x18\f \x01(\x03R\tstepTotal\x12\x17\n" +
 	"\aboot_id\x18\x0e \x01(\x06R\x06bootId\x12\x1b\n" +
-	"\tboot_time\x18\x0f \x01(\x03R\bbootTime\x120\n" +
+	"\tboot_time\x18\x0f \x01(\x03R\bbootTime\x12)\n" +
+	"\x10unsettled_outage\x18\x13 \x01(\x03R\x0funsettledOutage\x120\n" +
 	"\x14has_unsettled_outage\x18\b \x01(\bR\x12hasUnsettledOutage\x12&\n" +
 	"\x0fis_gap_measured\x18\t \x01(\bR\risGapMeasured\x12#\n" +
 	"\rsuspected_lag\x18\x04 \x01(\x03R\fsuspectedLag\x12!\n" +

@@ -49,6 +49,13 @@ func (m *ClusterTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnsettledOutage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsettledOutage))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.UnconfirmedGap != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedGap))
 		i--
@@ -374,6 +381,9 @@ func (m *ClusterTime) SizeVT() (n int) {
 	}
 	if m.UnconfirmedGap != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedGap))
+	}
+	if m.UnsettledOutage != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsettledOutage))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -774,6 +784,25 @@ func (m *ClusterTime) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnconfirmedGap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsettledOutage", wireType)
+			}
+			m.UnsettledOutage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsettledOutage |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1468,6 +1497,25 @@ func (m *ClusterTime) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnconfirmedGap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsettledOutage", wireType)
+			}
+			m.UnsettledOutage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsettledOutage |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
