@@ -149,6 +149,7 @@ export function getEndpoints(options: ConnectionOptions): string[] {
     throw new TypeError(`clusterId is ${JSON.stringify(clusterId)}, expected the 16 hexadecimal digits of the status`);
   if (endpoints.length === 0) throw new TypeError("endpoints is empty");
   if (token && !tls) throw new TypeError("token requires tls, because it would travel in plaintext");
+  if (token && !/^[!-~]+$/.test(token)) throw new TypeError("token has white space or a character outside ASCII");
   const invalid = endpoints.find((endpoint) => !/^[^/\s]+:\d+$/.test(endpoint));
   if (invalid !== undefined) throw new TypeError(`endpoint ${JSON.stringify(invalid)} is not HOST:PORT`);
   return endpoints;

@@ -37,6 +37,7 @@ const MAX_METADATA_ENTRIES = 16;
 
 /** Returns a copy. The node checks the size, but would close a worker's stream for very many entries. */
 export function checkMetadata(metadata: Metadata = {}): Metadata {
+  if (Symbol.iterator in metadata) throw new TypeError("metadata is a collection, expected a plain object");
   const names = Object.keys(metadata);
   if (names.length > MAX_METADATA_ENTRIES)
     throw new RangeError(`metadata has ${names.length} entries; the limit is ${MAX_METADATA_ENTRIES} entries`);

@@ -12,6 +12,7 @@ import {
   type TaskResult,
   TaskResultSchema,
 } from "./gen/keelson/v1/worker_pb.js";
+import { checkResult } from "./generator.js";
 import { decodeInput, decodeJson } from "./json.js";
 import type { ConcurrencyLimiter } from "./limiter.js";
 import { decodeReply, encodeOutput, getReplyHandler, PermanentError } from "./request.js";
@@ -112,7 +113,7 @@ export class Executor {
       if (!workflow.run) throw new Error(`workflow type "${task.type}" has no run function`);
       const run = Promise.resolve(workflow.run(this.#createResident(task, signal)));
       this.#runs.add(run);
-      await run.finally(() => this.#runs.delete(run));
+      checkResult(await run.finally(() => this.#runs.delete(run)));
       // A run function that returns because it was cancelled has not completed its workflow.
       signal.throwIfAborted();
       return create(TaskResultSchema, { id: task.id });
@@ -144,7 +145,7 @@ export class Executor {
     }
     if (task.reply) {
       const [handleReply, reply] = [getReplyHandler(workflow, task.method), decodeReply(task.reply, task.input)];
-      return async (step) => void (await handleReply(step, reply));
+      return async (step) => void checkResult(await handleReply(step, reply));
     }
     // A method name comes from a caller, and must not select an inherited property such as "constructor".
     const handler = Object.hasOwn(workflow.methods, task.method) ? workflow.methods[task.method] : undefined;
@@ -164,7 +165,7 @@ export class Executor {
           requestId = id;
           this.#residentSteps.set(id, async (step) => {
             latestRun = handler(step);
-            await latestRun;
+            checkResult(await latestRun);
           });
           this.stream.send({ stepRequests: [{ id, runTaskId: task.id }] });
         });
@@ -204,9 +205,9 @@ export class Executor {
       if (delivery.concurrencyLimit > 0) await this.#waitForStart(delivery, true, signal);
       if (gap) {
         this.registry.warn?.(`keelson worker: subscription "${name}" of table "${table}" has lost changes: ${gap}`);
-        await subscription.handleGap?.(gap, table);
+        checkResult(await subscription.handleGap?.(gap, table));
       } else {
-        await subscription.handleChanges(changes.map(convertChange), table, signal);
+        checkResult(await subscription.handleChanges(changes.map(convertChange), table, signal));
       }
       this.stream.send({ deliveryResults: [{ id, deliveredCount: changes.length }] });
     } catch (error) {
@@ -243,7 +244,7 @@ export class Executor {
           payload: decodeJson<never>("payload", payload),
         };
         if (performance.now() >= deadline) throw new Error("the request has timed out before its attempt");
-        const output = await sink(effect, signal);
+        const output = checkResult(await sink(effect, signal));
         if (timeoutMs > 0) result.output = encodeOutput(output);
         result.deliveredCount++;
       }

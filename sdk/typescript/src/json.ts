@@ -47,6 +47,15 @@ function findLoss(value: unknown, rules: Rules, depth: number): Loss | undefined
 }
 
 function findLossInObject(value: object, rules: Rules, depth: number): Loss | undefined {
+  const hasToJson = "toJSON" in value && typeof value.toJSON === "function";
+  if (hasToJson && rules.allowsToJson) {
+    if (value instanceof Date && Number.isNaN(value.getTime())) return { path: "", description: "an invalid Date" };
+    return findLoss((value.toJSON as () => unknown)(), rules, depth);
+  }
+  // Of the prototypes of arrays, only the Array.prototype of a realm is itself an array.
+  if (!(Array.isArray(value) ? Array.isArray(Object.getPrototypeOf(value)) : isPlainObject(value)))
+    return { path: "", description: `an instance of ${value.constructor?.name}` };
+  if (hasToJson) return { path: ".toJSON", description: "a function" };
   if (Array.isArray(value)) {
     for (let index = 0; index < value.length; index++) {
       const loss = findLoss(value[index], rules, depth);
@@ -56,13 +65,10 @@ function findLossInObject(value: object, rules: Rules, depth: number): Loss | un
     const name = Object.keys(value)[value.length];
     return name === undefined ? findSymbolKey(value) : { path: `[${name}]`, description: "a property of an array" };
   }
-  if (rules.allowsToJson && "toJSON" in value && typeof value.toJSON === "function") {
-    if (value instanceof Date && Number.isNaN(value.getTime())) return { path: "", description: "an invalid Date" };
-    return findLoss(value.toJSON(), rules, depth);
-  }
-  if (!isPlainObject(value)) return { path: "", description: `an instance of ${value.constructor?.name}` };
+  const mayInherit = Object.getPrototypeOf(value) !== Object.prototype;
   for (const name in value) {
-    const field = value[name];
+    if (mayInherit && !Object.hasOwn(value, name)) return { path: `.${name}`, description: "an inherited property" };
+    const field = (value as JsonObject)[name];
     // An absent field also reads as undefined.
     if (field === undefined) continue;
     const loss = (rules.checksStrings && findLoss(name, rules, depth)) || findLoss(field, rules, depth);
@@ -98,15 +104,26 @@ export function encodeJson(role: string, value: unknown): Uint8Array {
   return encoder.encode(value === undefined ? "" : stringifyJson(role, value, true));
 }
 
-/** Matches at the start of a number that has 16 digits or an exponent of 3, and also in some strings. */
-const LARGE_NUMBER = /(?:^|[\s:,[])-?(?:\d{16}|[\d.]+[eE]\+?\d{3})/;
+/** Matches at the start of a number that has 16 characters or an exponent of 3 digits, and also in some strings. */
+const LARGE_NUMBER = /(?:^|[\s:,[])-?(?:[\d.]{16}|[\d.]+[eE][+-]?\d{3})/;
 const TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"(\s*:)?|-?\d[\d.eE+-]*|[{}]/g;
+
+/** Returns the significant digits and the exponent of a number's text. */
+function normalizeNumber(text: string): string {
+  const [, integer = "", fraction = "", exponent = "0"] = /(\d+)(?:\.(\d+))?(?:[eE](.+))?/.exec(text) ?? [];
+  const digits = (integer + fraction).replace(/^0+/, "");
+  let length = digits.length;
+  while (digits[length - 1] === "0") length--;
+  return length === 0 ? "0" : `${digits.slice(0, length)}e${Number(exponent) + digits.length - fraction.length}`;
+}
 
 function checkNumbers(role: string, text: string): void {
   for (const [token] of text.matchAll(TOKEN)) {
     if (!/^[-\d]/.test(token)) continue;
     const number = Number(token);
-    const isRounded = /^-?\d+$/.test(token) && !Number.isSafeInteger(number) && String(number) !== token;
+    if (String(number) === token) continue;
+    // An integer must also stay one for the other languages.
+    const isRounded = /^-?\d+$/.test(token) ? number !== 0 : normalizeNumber(String(number)) !== normalizeNumber(token);
     if (!Number.isFinite(number) || isRounded)
       throw new RangeError(`${role} has the number ${token}, which JavaScript rounds to ${number}; use a string`);
   }

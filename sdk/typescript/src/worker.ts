@@ -8,6 +8,7 @@ import { type ConnectionOptions, getEndpoints } from "./connection.js";
 import { checkInteger, checkString, formatError } from "./encoding.js";
 import { Executor, type Registry } from "./executor.js";
 import { type NodeBatch, type Registration, RegistrationSchema } from "./gen/keelson/v1/worker_pb.js";
+import { checkFunction } from "./generator.js";
 import { CREDENTIAL_CODES } from "./invoker.js";
 import { ConcurrencyLimiter } from "./limiter.js";
 import { getDefaults } from "./state.js";
@@ -57,12 +58,15 @@ function checkWorkflow({
   createState,
   methods,
   replies = {},
+  run,
   handlerTimeoutMs = 0,
   maxAttempts = 0,
   residentIds = [],
 }: AnyWorkflow): void {
   checkString("name", name);
   getDefaults(createState);
+  for (const [method, handler] of [...Object.entries({ ...methods, ...replies }), ["run", run]])
+    checkFunction(`"${method}" of workflow "${name}"`, handler);
   for (const method of Object.keys(replies))
     if (Object.hasOwn(methods, method))
       throw new TypeError(`workflow "${name}" has "${method}" in methods and in replies`);
@@ -99,6 +103,9 @@ class Worker {
     };
     if (this.#registry.workflows.size < workflows.length) throw new TypeError("two workflows have the same name");
     for (const workflow of workflows) checkWorkflow(workflow);
+    for (const [name, sink] of this.#registry.sinks) checkFunction(`sink "${name}"`, sink);
+    for (const [name, { handleChanges, handleGap }] of Object.entries(subscriptions))
+      for (const handler of [handleChanges, handleGap]) checkFunction(`a handler of subscription "${name}"`, handler);
     this.#registration = create(RegistrationSchema, {
       workerName: options.name ?? `${hostname()}-${randomUUID().slice(0, 8)}`,
       tables: options.tables,

@@ -89,3 +89,21 @@ test("isolated run functions start in growing groups, and never beside a step", 
   }
   assert.deepEqual(groups, ["r", "rr", "s", "rrrr", "r"]);
 });
+
+test("a delivery fails if its function returns a generator", async () => {
+  function* generate() {}
+  const { sent, deliverBatch } = startExecutor({
+    workflows: new Map(),
+    sinks: new Map([["sink", () => generate()]]),
+    subscriptions: new Map([["search", { handleChanges: () => generate() as never }]]),
+    limiter: new ConcurrencyLimiter(),
+  });
+  await deliverBatch({
+    deliveries: [
+      { id: 1n, sink: "sink", effects: [{}] },
+      { id: 2n, subscription: "search", changes: [{}] },
+    ],
+  });
+  while (sent.length < 2) await setTimeout(10);
+  for (const { deliveryResults } of sent) assert.match(deliveryResults[0]?.error ?? "", /has returned a generator/);
+});

@@ -26,6 +26,7 @@ test("a value that JSON does not preserve fails the step", async () => {
   circular.push(circular);
   const lossyValues = [new Map([[1, 2]]), new Set([1]), new Money(), Number.NaN, Infinity, 1n, [undefined], Array(1)];
   lossyValues.push(Object.assign([], { [2 ** 32]: 1 }), Object.assign([1], { "-1": 1 }), { [Symbol()]: 1 } as never);
+  lossyValues.push(new (class Stack extends Array {})(), Object.create(Object.assign(Object.create(null), { a: 1 })));
   for (const value of [...lossyValues, () => 1, Symbol(), "\ud800", { "\ud800": 1 }, new Date(Number.NaN), circular]) {
     for (const handler of [
       (step: Step<object>) => void Object.assign(step.state, { nested: [{ value }] }),
@@ -243,4 +244,57 @@ test("a handler that leaves every value equal requires no change", async () => {
       assert.equal(result.state, undefined);
     }
   }
+});
+
+test("a number that JavaScript would round fails the step", async () => {
+  const countScan = (number: string) =>
+    runStep(
+      `{"balance":${number}}`,
+      () => ({ count: 0 }),
+      (step) => step.state.count++,
+    );
+  for (const number of ["1234.567890123456789012", "9007199254740993.0", "0.10000000000000001", "1e-400", "4.9e-324"])
+    await assert.rejects(countScan(number), /which JavaScript rounds/);
+  for (const number of [
+    "0.30000000000000004",
+    "1.50000000000000000000",
+    "1.2345678901234568E-5",
+    "-0.0e-100",
+    "1E+300",
+  ])
+    assert.equal(await countScan(number), `{"balance":${Number(number)},"count":1}`);
+});
+
+test("a hidden toJSON method in a state, and a Map as metadata, fail the step", async () => {
+  for (const value of [[1], { cents: 1 }]) {
+    Object.defineProperty(value, "toJSON", { value: () => 0 });
+    await assert.rejects(
+      runStep(
+        "{}",
+        () => ({}),
+        (step) => Object.assign(step.state, { value }),
+      ),
+      /value\.toJSON/,
+    );
+  }
+  await assert.rejects(
+    runStep(
+      "{}",
+      () => ({}),
+      (step) => step.setMetadata(new Map() as never),
+    ),
+    /metadata is a collection/,
+  );
+});
+
+test("a worker refuses a generator function at registration", async () => {
+  async function* generate() {}
+  const workflow = { name: "order", createState: () => ({}), methods: {} };
+  for (const options of [
+    { sinks: { generate } },
+    { subscriptions: { search: { handleChanges: generate as never } } },
+    { workflows: [{ ...workflow, replies: { generate: generate as never } }] },
+    { workflows: [{ ...workflow, run: generate as never }] },
+  ])
+    await assert.rejects(runWorker({ ...options, signal: AbortSignal.abort() }), /is a generator function/);
 });

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"reflect"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -70,8 +71,14 @@ func checkLibraryFields(_ *jsontext.Encoder, pointer any) error {
 	}
 	for _, index := range forType(value.Type()).traits.libraryFields {
 		// An error means that an embedded pointer is nil.
-		if field, err := value.FieldByIndexErr(index); err == nil && !field.IsZero() {
-			return fmt.Errorf("%v.%s is unexported and not zero, so JSON would lose it", value.Type(), value.Type().FieldByIndex(index).Name)
+		field, err := value.FieldByIndexErr(index)
+		if err != nil || field.IsZero() {
+			continue
+		}
+		if name := value.Type().FieldByIndex(index).Name; name != protobufUnknownFields || field.Kind() != reflect.Slice {
+			return fmt.Errorf("%v.%s is unexported and not zero, so JSON would lose it", value.Type(), name)
+		} else if field.Len() > 0 {
+			return fmt.Errorf("%v has unknown protobuf fields, which JSON would lose; keep its wire bytes, or unmarshal it with DiscardUnknown", value.Type())
 		}
 	}
 	return errors.ErrUnsupported
@@ -85,8 +92,15 @@ func checkString(_ *jsontext.Encoder, pointer any) error {
 	return errors.ErrUnsupported
 }
 
-// checkTime covers local mean times, such as the zero time in most zones. RFC 3339 has no seconds in an offset.
+// checkTime refuses a location whose offset changes later, because AddDate would give another result after a decoding.
+// The decoder restores time.Local. A local mean time, such as the zero time in most zones, is encoded in UTC, because
+// RFC 3339 has no seconds in an offset.
 func checkTime(encoder *jsontext.Encoder, instant *time.Time) error {
+	if location := instant.Location(); location != time.UTC && location != time.Local && !instant.IsZero() {
+		if _, offsetEnd := instant.ZoneBounds(); !offsetEnd.IsZero() {
+			return fmt.Errorf("the time has the location %v, but JSON keeps only an offset; use its method UTC", location)
+		}
+	}
 	if _, offsetSeconds := instant.Zone(); offsetSeconds%60 != 0 {
 		return json.MarshalEncode(encoder, instant.UTC())
 	}
@@ -127,7 +141,7 @@ func decodeNumber(decoder *jsontext.Decoder, number *stdjson.Number) error {
 	return stdjson.Unmarshal(literal, number)
 }
 
-// decodeLargeNumber decodes an integer that a float64 would round as a json.Number, and any other number as a float64.
+// decodeLargeNumber decodes a number that a float64 would round as a json.Number, and any other number as a float64.
 func decodeLargeNumber(decoder *jsontext.Decoder, target *any) error {
 	if decoder.PeekKind() != '0' {
 		return errors.ErrUnsupported
@@ -137,10 +151,27 @@ func decodeLargeNumber(decoder *jsontext.Decoder, target *any) error {
 		return err
 	}
 	number, err := strconv.ParseFloat(string(literal), 64)
-	if err != nil || !bytes.ContainsAny(literal, ".eE") && strconv.FormatFloat(number, 'f', -1, 64) != string(literal) {
+	if err != nil || !isShortestForm(number, literal) {
 		*target = stdjson.Number(literal)
 	} else {
 		*target = number
 	}
 	return nil
+}
+
+// isShortestForm reports whether the encoding of number, the nearest float64 to literal, has the decimal value of literal.
+func isShortestForm(number float64, literal []byte) bool {
+	var buffer [32]byte
+	if !bytes.ContainsAny(literal, ".eE") {
+		return bytes.Equal(strconv.AppendFloat(buffer[:0], number, 'f', -1, 64), literal)
+	}
+	// The two values are too close to differ only in their exponents.
+	return getSignificantDigits(strconv.AppendFloat(buffer[:0], number, 'e', -1, 64)) == getSignificantDigits(literal)
+}
+
+func getSignificantDigits(literal []byte) string {
+	if index := bytes.IndexAny(literal, "eE"); index >= 0 {
+		literal = literal[:index]
+	}
+	return strings.Trim(strings.Replace(string(literal), ".", "", 1), "-0")
 }

@@ -149,7 +149,7 @@ func (i *typeInspector) visitFields(current reflect.Type, path string, scope obj
 				i.libraryFields = append(i.libraryFields, index)
 			}
 			i.hasLibraryField = true
-			if i.libraryDepth == 0 {
+			if i.libraryDepth == 0 && !(field.Name == protobufUnknownFields && isProtobufMessage(current)) {
 				i.refuseEncoding("%s is unexported, so JSON omits it; export it, or add the tag `json:\"-\"`", fieldPath)
 			}
 		case isEmbeddedStruct && name == "" && (fieldType == current || slices.Contains(scope.embedders, fieldType)):
@@ -193,11 +193,17 @@ func isLibraryType(structType reflect.Type) bool {
 	return path != "" && path != "main" && !strings.HasPrefix(path+"/", getMainModulePath()+"/")
 }
 
+// protobufUnknownFields is the field in which a generated message keeps the wire fields that its schema lacks.
+const protobufUnknownFields = "unknownFields"
+
+func isProtobufMessage(structType reflect.Type) bool {
+	return reflect.PointerTo(structType).Implements(protoMessageType)
+}
+
 // listEncodedFields omits the fields that hold no data, and those that the user has excluded.
 func listEncodedFields(structType reflect.Type) (fields []reflect.StructField) {
 	for field := range structType.Fields() {
-		isProtobufInternal := slices.Contains([]string{"state", "sizeCache", "unknownFields"}, field.Name) &&
-			reflect.PointerTo(structType).Implements(protoMessageType)
+		isProtobufInternal := slices.Contains([]string{"state", "sizeCache"}, field.Name) && isProtobufMessage(structType)
 		if field.Tag.Get("json") != "-" && field.Name != "_" && (field.IsExported() || field.Type.Size() > 0) && !isProtobufInternal {
 			fields = append(fields, field)
 		}

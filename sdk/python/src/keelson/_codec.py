@@ -1,20 +1,16 @@
 """The encoding of inputs, outputs, payloads and states."""
 
 import json
-import math
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
-from keelson._converters import DecodeReport, MismatchError, encode_by_value, format_path, get_converter
+from keelson._converters import DecodeReport, MismatchError, encode_by_value, format_path, get_converter, is_raw
+from keelson._precision import RoundedFloat, parse_float
 
 State = TypeVar("State")
 
-
-def _parse_float(text: str) -> float:
-    number = float(text)
-    if not math.isfinite(number):
-        raise ValueError(f"the number {text:.64} is out of range")
-    return number
+NO_INPUT: Any = b""
+"""The default of an input. Unlike None, it lets the handler's parameter take its own default."""
 
 
 def _make_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
@@ -26,7 +22,7 @@ def _make_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
     return members
 
 
-_DECODER = json.JSONDecoder(parse_float=_parse_float, parse_constant=_parse_float, object_pairs_hook=_make_object)
+_DECODER = json.JSONDecoder(parse_float=parse_float, parse_constant=parse_float, object_pairs_hook=_make_object)
 _ENCODER = json.JSONEncoder(ensure_ascii=False, check_circular=False, separators=(",", ":"))
 
 
@@ -39,6 +35,15 @@ def _parse_json(role: str, data: bytes) -> Any:
         raise ValueError(f"{role} is not valid JSON: {error}") from None
 
 
+def _format_stored(value: Any) -> str:
+    """Is the inverse of _parse_json, also for the numbers that a float rounds."""
+    if isinstance(value, dict):
+        return "{" + ",".join(f"{_ENCODER.encode(name)}:{_format_stored(value[name])}" for name in value) + "}"
+    if isinstance(value, list):
+        return "[" + ",".join(map(_format_stored, value)) + "]"
+    return value.text if isinstance(value, RoundedFloat) else _ENCODER.encode(value)
+
+
 def _convert(role: str, convert: Callable[..., Any], *arguments: Any) -> Any:
     try:
         return convert(*arguments)
@@ -49,15 +54,36 @@ def _convert(role: str, convert: Callable[..., Any], *arguments: Any) -> Any:
 
 
 def encode_value(role: str, value: object) -> bytes:
-    """Encodes None as no bytes, and passes bytes unchanged. role names the value in an error."""
-    if value is None or isinstance(value, bytes):
-        return value or b""
+    """Passes bytes unchanged. role names the value in an error."""
+    if isinstance(value, bytes):
+        return value
     return _ENCODER.encode(_convert(role, encode_by_value, value)).encode()
+
+
+def encode_output(value: object) -> bytes:
+    """Encodes None, the result of a function without one, as no bytes."""
+    return b"" if value is None else encode_value("output", value)
+
+
+def check_output(value: object, annotation: Any) -> object:
+    """Returns value, unless a caller that decodes it by annotation would take raw bytes for JSON, or the reverse."""
+    if isinstance(value, bytes) != is_raw(annotation):
+        raise ValueError(
+            f"output is of type {type(value).__name__}, but the return annotation is {annotation!r}; "
+            "bytes pass unchanged, so a handler returns them if and only if that annotation is bytes"
+        )
+    return value
+
+
+def check_empty_input(data: bytes) -> None:
+    """Accepts what callers send for no input. Go sends {} for a struct{}."""
+    if data and _parse_json("input", data) not in (None, {}):
+        raise ValueError("input is not empty, but the handler has no parameter for it")
 
 
 def decode_value(role: str, data: bytes, annotation: Any, *, ignores_unknown_fields: bool = False) -> Any:
     """Is the inverse of encode_value."""
-    if annotation is bytes:
+    if is_raw(annotation):
         return data
     converter, report = get_converter(annotation), DecodeReport()
     if not data:
@@ -76,12 +102,16 @@ class StoredState(Generic[State]):
 
     def __init__(self, data: bytes, state_type: type[State]) -> None:
         self._converter = get_converter(state_type)
-        self._report = DecodeReport(has_defaults=not data)
+        self._report = DecodeReport()
         self._stored = _parse_json("state", data) if data else None
         self.value: State = (
             _convert("state", self._converter.decode, self._stored, self._report) if data else state_type()
         )
         self._initial = _convert("state", self._converter.encode, self.value)
+        self._has_defaults = not data or bool(self._report.defaults)
+        # A field that keeps its stored form must keep the defaults inside it too.
+        for stored_object, name, converter, default in self._report.defaults if self._report.dropped_paths else ():
+            stored_object[name] = _convert("state", converter.encode, default)
 
     def encode_change(self, state: State, has_other_changes: bool) -> bytes | None:
         """Returns None if the stored state stays.
@@ -90,13 +120,13 @@ class StoredState(Generic[State]):
         """
         final = _convert("state", self._converter.encode, state)
         text = _ENCODER.encode(final)
-        if text == _ENCODER.encode(self._initial) and not (has_other_changes and self._report.has_defaults):
+        if text == _ENCODER.encode(self._initial) and not (has_other_changes and self._has_defaults):
             return None
         if self._report.dropped_paths:
-            text = _ENCODER.encode(self._restore_unknown_fields(final))
+            text = _convert("state", self._restore_unknown_fields, final)
         return text.encode()
 
-    def _restore_unknown_fields(self, final: Any) -> Any:
+    def _restore_unknown_fields(self, final: Any) -> str:
         """Keeps the stored form of each top-level field that is unknown, or has unknown fields and is unchanged."""
         for path in self._report.dropped_paths:
             name = path[0]
@@ -105,7 +135,10 @@ class StoredState(Generic[State]):
                     f"the step would lose the unknown field state{format_path(path)}; "
                     "give its dataclass a field of the type keelson.UnknownFields"
                 )
-        return final | {path[0]: self._stored[path[0]] for path in self._report.dropped_paths}  # type: ignore[index]
+        kept_names = {path[0]: None for path in self._report.dropped_paths}
+        texts = {name: _ENCODER.encode(value) for name, value in final.items()}
+        texts |= {name: _format_stored(self._stored[name]) for name in kept_names}  # type: ignore[index]
+        return "{" + ",".join(f"{_ENCODER.encode(name)}:{text}" for name, text in texts.items()) + "}"
 
     def _is_unchanged(self, final: Any, name: str) -> bool:
         return name in final and _ENCODER.encode(final[name]) == _ENCODER.encode(self._initial[name])

@@ -10,7 +10,9 @@ import typing
 from collections.abc import Callable
 from datetime import datetime
 from decimal import Decimal
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, ClassVar, Literal
+
+from keelson._precision import PreciseDatetime, RoundedFloat, format_time, is_shortest_form, parse_time
 
 _UNKNOWN_FIELDS_MARKER = "keelson.UnknownFields"
 
@@ -36,7 +38,8 @@ class DecodeReport:
     """What the decoded value does not show."""
 
     dropped_paths: list[list[str | int]] = dataclasses.field(default_factory=list)
-    has_defaults: bool = False
+    # For each missing field: its JSON object, its name, its converter and the default that it got.
+    defaults: list[tuple[dict[str, Any], str, "Converter", object]] = dataclasses.field(default_factory=list)
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -45,8 +48,13 @@ class Converter:
     decode: Callable[[Any, DecodeReport], Any]
 
 
+def _get_type(value: object) -> type:
+    return datetime if type(value) is PreciseDatetime else type(value)
+
+
 def _make_mismatch(value: object, expected: str) -> MismatchError:
-    return MismatchError(f"is {'null' if value is None else f'of type {type(value).__name__}'}, expected {expected}")
+    name = "float" if type(value) is RoundedFloat else _get_type(value).__name__
+    return MismatchError(f"is {'null' if value is None else f'of type {name}'}, expected {expected}")
 
 
 def _encode_element(converter: Converter, key: str | int, value: object) -> Any:
@@ -96,20 +104,28 @@ def _check_string(value: object) -> str:
 def _check_float(value: object) -> float:
     if type(value) is int and abs(value) <= 2**53:
         return float(value)
-    if not isinstance(value, float):
+    if type(value) is not float:
         raise _make_mismatch(value, "float, or an int up to 2**53")
     if not math.isfinite(value):
         raise MismatchError(f"is {value}, which JSON does not preserve")
     return value
 
 
+def _decode_float(value: object, _: DecodeReport) -> float:
+    # Go and JavaScript write a float below 1e21 without an exponent.
+    is_large_float = type(value) is int and 2**53 < abs(value) < 1e21 and is_shortest_form(float(value), str(value))
+    return _check_float(float(value) if is_large_float or type(value) is RoundedFloat else value)  # type: ignore[arg-type]
+
+
 def _make_textual(value_type: type, format_text: Callable[[Any], str], parse_text: Callable[[str], Any]) -> Converter:
     def encode(value: object) -> str:
-        if not isinstance(value, value_type):
+        if _get_type(value) is not value_type:
             raise _make_mismatch(value, value_type.__name__)
         return format_text(value)
 
     def decode(value: object, _: DecodeReport) -> Any:
+        if value is None and value_type is bytes:  # Go encodes an empty slice so.
+            return b""
         try:
             return parse_text(_check_string(value))
         except (ValueError, ArithmeticError):
@@ -118,9 +134,11 @@ def _make_textual(value_type: type, format_text: Callable[[Any], str], parse_tex
     return Converter(encode, decode)
 
 
-def _require_zone(time: datetime) -> datetime:
-    if time.utcoffset() is None:
+def _require_fixed_offset(time: datetime) -> datetime:
+    if time.tzinfo is None:
         raise MismatchError("is a datetime without a time zone")
+    if time.tzinfo.utcoffset(None) is None:
+        raise MismatchError(f"has the time zone {time.tzinfo}, but JSON keeps only an offset; use astimezone(UTC)")
     return time
 
 
@@ -146,7 +164,7 @@ def _make_optional(inner: Converter) -> Converter:
 
 def _make_list(element: Converter) -> Converter:
     def encode(value: object) -> list[Any]:
-        if not isinstance(value, list):
+        if type(value) is not list:
             raise _make_mismatch(value, "list")
         return [_encode_element(element, index, member) for index, member in enumerate(value)]
 
@@ -168,7 +186,7 @@ def _check_key(key: object) -> str:
 
 def _make_dict(element: Converter) -> Converter:
     def encode(value: object) -> dict[str, Any]:
-        if not isinstance(value, dict):
+        if type(value) is not dict:
             raise _make_mismatch(value, "dict")
         return {_check_key(key): _encode_element(element, key, member) for key, member in value.items()}
 
@@ -182,26 +200,50 @@ def _make_dict(element: Converter) -> Converter:
     return Converter(encode, decode)
 
 
+def _check_class_attributes(dataclass_type: type, annotations: dict[str, Any]) -> None:
+    """Refuses a class whose instances can have data outside their fields and their __dict__, which encode checks."""
+    field_names = {field.name for field in dataclasses.fields(dataclass_type)}
+    for owner in dataclass_type.__mro__:
+        if issubclass(owner, list | dict | set | frozenset | tuple | str | bytes | int | float):
+            raise TypeError(f"{owner.__name__} inherits from a built-in type, whose content is no field")
+        for name, value in vars(owner).items():
+            annotation = annotations.get(name)
+            is_declared = name in field_names or ClassVar in (annotation, typing.get_origin(annotation))
+            is_internal = name.startswith("__") or name in ("_abc_impl", "_is_protocol", "_is_runtime_protocol")
+            is_code = isinstance(value, type) or hasattr(type(value), "__get__")
+            if isinstance(annotation, dataclasses.InitVar) or is_declared or is_internal:
+                continue
+            if not is_code or isinstance(value, types.MemberDescriptorType):
+                raise TypeError(
+                    f"{owner.__name__}.{name} is no field, so JSON omits it; give it an annotation and its class the "
+                    "decorator @dataclass, or annotate it as a ClassVar"
+                )
+
+
 class _DataclassConverter:
     """It resolves the annotations on first use, because a dataclass may contain itself."""
 
     def __init__(self, dataclass_type: type) -> None:
         self._type = dataclass_type
+        self._attribute_names = {field.name for field in dataclasses.fields(dataclass_type)}
 
     @functools.cached_property
     def layout(self) -> tuple[dict[str, tuple[dataclasses.Field[Any], Converter]], str | None]:
         """The fields by JSON name, and the name of the UnknownFields field."""
         annotations = typing.get_type_hints(self._type, include_extras=True)
+        _check_class_attributes(self._type, annotations)
         fields: dict[str, tuple[dataclasses.Field[Any], Converter]] = {}
         unknown_name = None
         for field in dataclasses.fields(self._type):
             json_name = field.metadata.get("json", field.name)
             if not field.init or json_name in fields:
                 raise TypeError(f"field {self._type.__name__}.{field.name} has init=False or a repeated JSON name")
-            if annotations[field.name] == UnknownFields:
-                unknown_name = field.name
-            else:
+            if annotations[field.name] != UnknownFields:
                 fields[json_name] = field, get_converter(annotations[field.name])
+            elif unknown_name:
+                raise TypeError(f"{self._type.__name__} has two fields of the type keelson.UnknownFields")
+            else:
+                unknown_name = field.name
         return fields, unknown_name
 
     def encode(self, value: object) -> dict[str, Any]:
@@ -209,32 +251,43 @@ class _DataclassConverter:
             raise _make_mismatch(value, self._type.__name__)
         fields, unknown_name = self.layout
         for name in getattr(value, "__dict__", ()):
-            if name not in self._type.__dataclass_fields__ and not hasattr(self._type, name):  # type: ignore[attr-defined]
+            if name not in self._attribute_names and not isinstance(
+                getattr(self._type, name, None), functools.cached_property
+            ):
                 raise MismatchError(f"has the attribute {name!r}, which is no field of {self._type.__name__}")
         encoded = {
             name: _encode_element(converter, name, getattr(value, field.name))
             for name, (field, converter) in fields.items()
         }
-        return _JSON_OBJECT.encode(getattr(value, unknown_name)) | encoded if unknown_name else encoded
+        if not unknown_name:
+            return encoded
+        unknown: dict[str, Any] = _JSON_OBJECT.encode(getattr(value, unknown_name))
+        if repeated_names := unknown.keys() & encoded.keys():
+            raise MismatchError(f"has the field {min(repeated_names)!r} also in {unknown_name}")
+        return unknown | encoded
 
     def decode(self, value: object, report: DecodeReport) -> object:
         if not isinstance(value, dict):
             raise _make_mismatch(value, "an object")
         fields, unknown_name = self.layout
-        arguments = {}
+        arguments, missing_names = {}, []
         for name, (field, converter) in fields.items():
             if name in value:
                 arguments[field.name] = _decode_element(converter, name, value[name], report)
             elif field.default is dataclasses.MISSING and field.default_factory is dataclasses.MISSING:
                 raise MismatchError(f"lacks the field {name!r}")
             else:
-                report.has_defaults = True
+                missing_names.append(name)
         unknown = {name: member for name, member in value.items() if name not in fields}
         if unknown_name:
             arguments[unknown_name] = _JSON_OBJECT.decode(unknown, report)
         else:
             report.dropped_paths.extend([name] for name in unknown)
-        return self._type(**arguments)
+        decoded = self._type(**arguments)
+        for name in missing_names:
+            field, converter = fields[name]
+            report.defaults.append((value, name, converter, getattr(decoded, field.name)))
+        return decoded
 
 
 def _check_json(value: object) -> Any:
@@ -243,21 +296,23 @@ def _check_json(value: object) -> Any:
         return _JSON_ARRAY.encode(value)
     if isinstance(value, dict):
         return _JSON_OBJECT.encode(value)
+    if isinstance(value, RoundedFloat):
+        raise MismatchError(f"is the number {value.text:.64}, which a float rounds to {value}; use a string")
     if type(value) not in (str, int, float, bool, types.NoneType):
         raise _make_mismatch(value, "a JSON value, because its annotation is Any")
     return _SCALARS[type(value)].encode(value)
 
 
 def encode_by_value(value: object) -> Any:
-    """Encodes a value that has no annotation."""
+    """Encodes a value that has no annotation. That of its receiver selects the types of the containers."""
+    value_type: Any = _get_type(value)
+    if value_type in _SCALARS or dataclasses.is_dataclass(value_type) or isinstance(value, enum.Enum):
+        return get_converter(value_type).encode(value)
     if isinstance(value, list | tuple):
         return _ANY_ARRAY.encode(list(value))
     if isinstance(value, dict):
-        return _ANY_OBJECT.encode(value)
-    value_type: Any = type(value)
-    if value_type not in _SCALARS and not dataclasses.is_dataclass(value) and not isinstance(value, enum.Enum):
-        raise _make_mismatch(value, "a JSON value or a dataclass")
-    return get_converter(value_type).encode(value)
+        return _ANY_OBJECT.encode(dict(value.items()))
+    raise _make_mismatch(value, "a JSON value or a dataclass")
 
 
 _JSON = _make_symmetric(_check_json)
@@ -269,16 +324,20 @@ _SCALARS: dict[Any, Converter] = {
     types.NoneType: _make_exact(types.NoneType),
     bool: _make_exact(bool),
     int: _make_exact(int),
-    float: _make_symmetric(_check_float),
+    float: Converter(_check_float, _decode_float),
     str: _make_symmetric(_check_string),
     bytes: _make_textual(
         bytes, lambda data: base64.b64encode(data).decode(), lambda text: base64.b64decode(text, validate=True)
     ),
     Decimal: _make_textual(Decimal, str, Decimal),
     datetime: _make_textual(
-        datetime, lambda time: _require_zone(time).isoformat(), lambda text: _require_zone(datetime.fromisoformat(text))
+        datetime,
+        lambda time: format_time(_require_fixed_offset(time)),
+        lambda text: _require_fixed_offset(parse_time(text)),
     ),
 }
+
+_OPTIONAL_BYTES = _make_optional(_SCALARS[bytes])
 
 _converters: dict[Any, Converter] = {Any: _JSON, object: _JSON, None: _SCALARS[types.NoneType], **_SCALARS}
 
@@ -301,6 +360,14 @@ def get_converter(annotation: Any) -> Converter:
     return converter
 
 
+def is_raw(annotation: Any) -> bool:
+    """Reports whether a whole input, output or payload passes unchanged. Raises TypeError like get_converter."""
+    converter = get_converter(annotation)
+    if converter is _OPTIONAL_BYTES:
+        raise TypeError(f"the type {annotation!r} is not supported outside a dataclass: any bytes pass unchanged")
+    return converter is _SCALARS[bytes]
+
+
 def _make_converter(annotation: Any) -> Converter:
     origin, arguments = typing.get_origin(annotation) or annotation, typing.get_args(annotation)
     if origin is Annotated:
@@ -312,7 +379,8 @@ def _make_converter(annotation: Any) -> Converter:
     if origin is dict and (not arguments or arguments[0] is str):
         return _make_dict(get_converter(arguments[1] if arguments else Any))
     if origin in (typing.Union, types.UnionType) and len(arguments) == 2 and types.NoneType in arguments:
-        return _make_optional(get_converter(arguments[1 - arguments.index(types.NoneType)]))
+        inner = get_converter(arguments[1 - arguments.index(types.NoneType)])
+        return _OPTIONAL_BYTES if inner in (_SCALARS[bytes], _OPTIONAL_BYTES) else _make_optional(inner)
     if origin is Literal:
         return _make_choice([(value, value) for value in arguments])
     if isinstance(annotation, enum.EnumType):

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from keelson import items
-from keelson._codec import decode_value, encode_value
+from keelson._codec import decode_value, encode_output
 from keelson._concurrency import Cancellation, ConcurrencyLimiter, ThreadPool, logger
 from keelson._signature import check_result
 from keelson.errors import FencedError, PermanentError, StepRefusedError
@@ -258,7 +258,7 @@ class Executor:
                 raise FencedError("the request has timed out before its attempt")
             output = check_result(sink(effect))
             if deadline is not None:
-                encoded = encode_value("output", output)
+                encoded = encode_output(output)
                 if len(encoded) > _MAX_OUTPUT_BYTES:
                     raise ValueError(f"output is {len(encoded)} bytes; the limit is {_MAX_OUTPUT_BYTES} bytes")
                 result.output = encoded

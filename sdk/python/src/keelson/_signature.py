@@ -5,7 +5,7 @@ import typing
 from collections.abc import Callable
 from typing import Any
 
-from keelson._converters import get_converter
+from keelson._converters import is_raw
 
 
 def check_function(function: Callable[..., Any]) -> None:
@@ -43,5 +43,5 @@ def read_type_argument(function: Callable[..., Any], parameter_index: int) -> An
         raise TypeError(f"{function!r} cannot take {parameter_index + 1} arguments: {error}") from None
     parameters = list(signature.parameters.values())[: parameter_index + 1]
     (argument,) = typing.get_args(parameters[-1].annotation) or (Any,)
-    get_converter(argument)
+    is_raw(argument)
     return argument

@@ -11,7 +11,7 @@ import grpc
 from google.protobuf.message import Message
 
 from keelson import items
-from keelson._codec import decode_value, encode_value
+from keelson._codec import NO_INPUT, decode_value, encode_value
 from keelson._invoker import Invoker
 from keelson.connection import Connector, Credentials
 from keelson.errors import KeelsonError, OutcomeUnknownError
@@ -212,7 +212,7 @@ class Client:
         self,
         method: Method[Any, Any],
         workflow_id: str,
-        input: Any = None,
+        input: Any = NO_INPUT,
         *,
         request_id: str | None = None,
         read_only: bool = False,
@@ -253,7 +253,7 @@ class Client:
         self,
         method: Method[Input, Any],
         workflow_id: str,
-        input: Input,
+        input: Input = NO_INPUT,
         *,
         delay: timedelta = timedelta(),
         request_id: str | None = None,

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from typing import Any, Generic, TypeVar
 
-from keelson._converters import get_converter
+from keelson._converters import is_raw
 from keelson.items import check_string
 
 Input = TypeVar("Input")
@@ -24,7 +24,7 @@ class Method(Generic[Input, Output]):
         self.workflow_type = check_string("workflow_type", workflow_type)
         self.name = check_string("name", name)
         self.output_type = output_type
-        get_converter(output_type)
+        is_raw(output_type)
 
 
 class ReplyMethod(Generic[Output]):

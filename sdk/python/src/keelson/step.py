@@ -6,7 +6,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Any, Generic, TypeVar
 
 from keelson import items
-from keelson._codec import StoredState, encode_value
+from keelson._codec import NO_INPUT, StoredState, encode_output, encode_value
 from keelson.items import Item, check_delay, check_string
 from keelson.method import Input, Method, Output, ReplyMethod, check_metadata
 from keelson.v1 import store_pb2, worker_pb2
@@ -52,7 +52,7 @@ class Step(Generic[State]):
         """Returns what the node has to commit."""
         result = self._result
         try:
-            result.output = encode_value("output", handler(self))
+            result.output = encode_output(handler(self))
         finally:
             self._has_ended = True
         has_other_changes = bool(result.mutations or result.timers or result.effects)
@@ -148,7 +148,7 @@ class Step(Generic[State]):
         self._get_open_result().effects.append(_make_sink_effect(sink, payload, business_key))
 
     def send(
-        self, method: Method[Input, Any], workflow_id: str, input: Input, *, delay: timedelta = timedelta()
+        self, method: Method[Input, Any], workflow_id: str, input: Input = NO_INPUT, *, delay: timedelta = timedelta()
     ) -> None:
         """Sends a message to a workflow in the same table, exactly once and in order."""
         message = _make_message(method, workflow_id, input)
@@ -172,7 +172,7 @@ class Step(Generic[State]):
         self,
         method: Method[Input, Output],
         workflow_id: str,
-        input: Input,
+        input: Input = NO_INPUT,
         *,
         on_reply: ReplyMethod[Output],
         timeout: timedelta,
@@ -197,7 +197,9 @@ class Step(Generic[State]):
         if method.workflow_type != self._task.type:
             raise ValueError(f"{name} belongs to the type {method.workflow_type!r}, not {self._task.type!r}")
 
-    def set_timer(self, name: str, due: datetime | timedelta, method: Method[Input, Any], input: Input) -> None:
+    def set_timer(
+        self, name: str, due: datetime | timedelta, method: Method[Input, Any], input: Input = NO_INPUT
+    ) -> None:
         """Sets or moves the timer with a name. It invokes method at a time, or after a delay."""
         self._check_own_method("method", method, Method)
         delay = due if isinstance(due, timedelta) else items.check_time("due", due) - self.time

@@ -7,8 +7,8 @@ from collections.abc import Callable, Sequence
 from datetime import timedelta
 from typing import Any, Generic, Protocol, TypeVar, overload
 
-from keelson._codec import StoredState, decode_value
-from keelson._converters import get_converter
+from keelson._codec import StoredState, check_empty_input, check_output, decode_value
+from keelson._converters import is_raw
 from keelson._signature import check_function, check_result, read_signature, read_type_argument
 from keelson.items import check_string
 from keelson.method import Input, Method, Output, ReplyMethod
@@ -113,12 +113,16 @@ class WorkflowType(Generic[State]):
             raise TypeError(f"{handler!r} has {len(signature.parameters)} parameters, expected a step and one input")
         inputs = list(signature.parameters.values())[1:]
         for parameter in inputs:
-            get_converter(parameter.annotation)
+            if is_raw(parameter.annotation) and parameter.default not in (parameter.empty, b""):
+                raise TypeError(f"the default of {parameter.name} in {handler!r} would replace an input of no bytes")
 
         def run_handler(step: Step[State], task: worker_pb2.Task) -> object:
-            if not inputs or (not task.input and inputs[0].default is not inputs[0].empty):
-                return handler(step)
-            return handler(step, decode_value("input", task.input, inputs[0].annotation))
+            arguments = []
+            if not inputs:
+                check_empty_input(task.input)
+            elif task.input or inputs[0].default is inputs[0].empty:
+                arguments.append(decode_value("input", task.input, inputs[0].annotation))
+            return check_output(handler(step, *arguments), signature.return_annotation)
 
         method: Method[Any, Any] = Method(self.name, name or handler.__name__, signature.return_annotation)
         self._add_handler(method.name, run_handler)
