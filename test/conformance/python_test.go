@@ -9,7 +9,9 @@ import (
 )
 
 // TestPythonSDK needs a python3 in which the SDK is installed. sdk/python/check.sh runs it.
-func TestPythonSDK(t *testing.T) {
+func TestPythonSDK(t *testing.T) { runSuite(t, findPythonWorker(t)) }
+
+func findPythonWorker(t *testing.T) (command []string) {
 	script, err := filepath.Abs("../../sdk/python/tests/conformance_worker.py")
 	if err != nil {
 		t.Fatal(err)
@@ -17,5 +19,5 @@ func TestPythonSDK(t *testing.T) {
 	if output, err := exec.CommandContext(t.Context(), "python3", "-c", "import keelson").CombinedOutput(); err != nil {
 		t.Fatalf("install sdk/python first: %v\n%s", err, output)
 	}
-	runSuite(t, []string{"python3", script})
+	return []string{"python3", script}
 }

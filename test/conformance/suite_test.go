@@ -51,17 +51,21 @@ type suite struct {
 	directory string
 }
 
-// runSuite checks the worker program that command starts. It calls t.Parallel.
-func runSuite(t *testing.T, command []string) {
-	t.Parallel()
+// startSuite starts a cluster with one worker for each command. A worker without an entry in names has that of its process.
+func startSuite(t *testing.T, names []string, commands [][]string) suite {
 	directory := t.TempDir()
 	var environment []string
+	remainingCommands := commands
 	cluster := harness.Start(t, harness.Options{
 		Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, RackCount: 3, PartitionCount: 6},
 		Configure: func(spec *devcluster.Spec) {
 			if spec.Role == devcluster.RoleWorker {
-				spec.Command = command
-				spec.Environment = slices.Concat(spec.Environment, environment, []string{"CONFORMANCE_WORKER=" + spec.Name})
+				name := spec.Name
+				if len(names) > 0 {
+					name, names = names[0], names[1:]
+				}
+				spec.Command, remainingCommands = remainingCommands[0], remainingCommands[1:]
+				spec.Environment = slices.Concat(spec.Environment, environment, []string{"CONFORMANCE_WORKER=" + name})
 			}
 		},
 	})
@@ -73,15 +77,22 @@ func runSuite(t *testing.T, command []string) {
 		"KEELSON_ENDPOINTS=" + strings.Join(cluster.ListEndpoints(), ","), "KEELSON_HTTP_ENDPOINTS=" + strings.Join(httpEndpoints, ","),
 		"CONFORMANCE_DIRECTORY=" + directory,
 	}
-	cluster.AddProcesses(devcluster.RoleWorker, 2)
+	cluster.AddProcesses(devcluster.RoleWorker, len(commands))
 	shared := suite{t, cluster, cluster.NewClient(), directory}
-	shared.waitForWorkers(2)
-	shared.startStateWriter()
+	shared.waitForWorkers(len(commands))
+	return shared
+}
+
+// runSuite checks the worker program that command starts. It calls t.Parallel.
+func runSuite(t *testing.T, command []string) {
+	t.Parallel()
+	shared := startSuite(t, nil, [][]string{command, command})
+	shared.startStateWriter(2)
 	t.Run("cases", func(t *testing.T) {
 		for name, check := range independentCases {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				check(suite{t, cluster, shared.client, directory}, name)
+				check(suite{t, shared.cluster, shared.client, shared.directory}, name)
 			})
 		}
 	})

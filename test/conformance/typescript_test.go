@@ -11,7 +11,9 @@ import (
 // TestTypeScriptSDK needs Node.js, which the default tests do not:
 //
 //	npm ci && npm run build && go test -tags typescript -run TypeScript ./test/conformance
-func TestTypeScriptSDK(t *testing.T) {
+func TestTypeScriptSDK(t *testing.T) { runSuite(t, findTypeScriptWorker(t)) }
+
+func findTypeScriptWorker(t *testing.T) (command []string) {
 	script, err := filepath.Abs("../../sdk/typescript/dist/test/conformance-worker.js")
 	if err == nil {
 		_, err = os.Stat(script)
@@ -19,5 +21,5 @@ func TestTypeScriptSDK(t *testing.T) {
 	if err != nil {
 		t.Fatalf(`run "npm ci && npm run build" first: %v`, err)
 	}
-	runSuite(t, []string{"node", script})
+	return []string{"node", script}
 }

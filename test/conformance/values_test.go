@@ -62,18 +62,47 @@ func newValuesType() *workflow.Type[valuesState] {
 	return values
 }
 
-var replaceState = workflow.NewMethod[[]byte, struct{}](valuesType, "replace_state")
+const corpusType = "conformance_corpus"
 
-// startStateWriter runs a third worker, which stands for another version of the code: it stores any state. It also
-// has the type of newRequesterType.
-func (s suite) startStateWriter() {
-	raw := workflow.NewType[[]byte](valuesType)
-	workflow.Handle(raw, replaceState, func(step *workflow.Step[[]byte], state []byte) (struct{}, error) {
+type corpusState struct {
+	Any     any        `json:"any"`
+	Float   float64    `json:"float"`
+	Integer int64      `json:"integer"`
+	Text    string     `json:"text"`
+	Data    []byte     `json:"data"`
+	Time    *time.Time `json:"time"`
+	Visits  int        `json:"visits"`
+}
+
+// newCorpusType returns the Go version of the type in README.md.
+func newCorpusType(workerName string) *workflow.Type[corpusState] {
+	type step = workflow.Step[corpusState]
+	corpus := workflow.NewType[corpusState](corpusType)
+	workflow.Handle(corpus, workflow.NewMethod[struct{}, corpusState](corpusType, "visit_"+workerName), func(step *step, _ struct{}) (corpusState, error) {
+		step.State.Visits++
+		return step.State, nil
+	})
+	workflow.Handle(corpus, workflow.NewMethod[corpusState, corpusState](corpusType, "store_"+workerName), func(step *step, input corpusState) (corpusState, error) {
+		step.State = input
+		return step.State, nil
+	})
+	return corpus
+}
+
+func newRawType(name string) *workflow.Type[[]byte] {
+	raw := workflow.NewType[[]byte](name)
+	workflow.Handle(raw, workflow.NewMethod[[]byte, struct{}](name, "replace_state"), func(step *workflow.Step[[]byte], state []byte) (struct{}, error) {
 		step.State = state
 		return struct{}{}, nil
 	})
+	return raw
+}
+
+// startStateWriter runs a further worker, which stands for another version of the code: it stores any state. It also
+// has the type of newRequesterType.
+func (s suite) startStateWriter(otherWorkerCount int) {
 	worker := workflow.NewWorker(workflow.Config{Endpoints: s.cluster.ListEndpoints(), Logger: slog.New(slog.DiscardHandler)})
-	worker.Register(raw, newRequesterType())
+	worker.Register(newRawType(valuesType), newRawType(corpusType), newRequesterType())
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := worker.Run(s.Context()); err != nil {
@@ -81,19 +110,26 @@ func (s suite) startStateWriter() {
 		}
 	})
 	s.Cleanup(running.Wait)
-	s.waitForWorkers(3)
+	s.waitForWorkers(otherWorkerCount + 1)
 }
 
-// callValues waits for a worker that has method. While those reconnect, the node falls back to the others.
-func (s suite) callValues(workflowID, method, input string) (err error) {
+// callMethod waits for a worker that has method. While those reconnect, the node falls back to the others.
+func (s suite) callMethod(workflowType, workflowID, method, input string) (output []byte, err error) {
 	s.Helper()
+	var result client.CallResult
 	s.waitUntil("a worker has the method "+method, func() error {
-		_, err = s.client.Call(s.Context(), client.Message{Type: valuesType, ID: workflowID, Method: method, Input: []byte(input)})
+		result, err = s.client.Call(s.Context(), client.Message{Type: workflowType, ID: workflowID, Method: method, Input: []byte(input)})
 		if err != nil && strings.Contains(err.Error(), "has no method") {
 			return err
 		}
 		return nil
 	})
+	return result.Output, err
+}
+
+func (s suite) callValues(workflowID, method, input string) error {
+	s.Helper()
+	_, err := s.callMethod(valuesType, workflowID, method, input)
 	return err
 }
 

@@ -7,6 +7,7 @@ import time
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import Any
 
 import keelson
 
@@ -229,10 +230,35 @@ def schedule(step: keelson.Step[Values], year: int) -> None:
     step.set_timer("due", delay, visit, Visit(1))
 
 
+@dataclass
+class Corpus:
+    any: Any = None
+    number: float = field(default=0.0, metadata={"json": "float"})
+    integer: int = 0
+    text: str = ""
+    data: bytes = b""
+    time: datetime | None = None
+    visits: int = 0
+
+
+def visit_corpus(step: keelson.Step[Corpus]) -> Corpus:
+    step.state.visits += 1
+    return step.state
+
+
+def store_corpus(step: keelson.Step[Corpus], state: Corpus) -> Corpus:
+    step.state = state
+    return step.state
+
+
+corpus = keelson.WorkflowType("conformance_corpus", Corpus)
+corpus.handle(visit_corpus, name=f"visit_{NAME}")
+corpus.handle(store_corpus, name=f"store_{NAME}")
+
 worker = keelson.Worker(
     ENDPOINTS,
     name=NAME,
-    workflow_types=[conformance, resident_type, values],
+    workflow_types=[conformance, resident_type, values, corpus],
     sinks={"conformance": record_delivery, "conformance_reply": answer_request},
     subscriptions={
         "conformance": keelson.Subscription(

@@ -186,6 +186,21 @@ const values = defineWorkflow({
   },
 });
 
+const corpus = defineWorkflow({
+  name: "conformance_corpus",
+  createState: () => ({ any: null, float: 0, integer: 0, text: "", data: "", time: null, visits: 0 }),
+  methods: {
+    [`visit_${name}`](step) {
+      step.state.visits++;
+      return step.state;
+    },
+    [`store_${name}`](step, input) {
+      step.state = input;
+      return step.state;
+    },
+  },
+});
+
 function recordDelivery({ workflowId, idempotencyKey, payload, metadata }: SinkEffect<string>): void {
   if (existsSync(join(directory, "sink-down"))) throw new Error("the sink is down");
   if (metadata.trace) recordEvent("traced", workflowId, "", metadata.trace);
@@ -209,7 +224,7 @@ process.once("SIGTERM", () => shutdown.abort());
 await runWorker({
   endpoints,
   name,
-  workflows: [conformance, resident, values],
+  workflows: [conformance, resident, values, corpus],
   sinks: { conformance: recordDelivery, conformance_reply: answerRequest },
   subscriptions: {
     conformance: { handleChanges: recordChanges, handleGap: (reason, table) => recordEvent("gap", table, "", reason) },
