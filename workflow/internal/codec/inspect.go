@@ -149,7 +149,7 @@ func (i *typeInspector) visitFields(current reflect.Type, path string, scope obj
 				i.libraryFields = append(i.libraryFields, index)
 			}
 			i.hasLibraryField = true
-			if i.libraryDepth == 0 && !(field.Name == protobufUnknownFields && isProtobufMessage(current)) {
+			if i.libraryDepth == 0 && (field.Name != protobufUnknownFields || !isProtobufMessage(current)) {
 				i.refuseEncoding("%s is unexported, so JSON omits it; export it, or add the tag `json:\"-\"`", fieldPath)
 			}
 		case isEmbeddedStruct && name == "" && (fieldType == current || slices.Contains(scope.embedders, fieldType)):
