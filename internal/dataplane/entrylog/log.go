@@ -12,8 +12,10 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Log indexes the entries (base.Index, getLastIndex()] of one replica in the shared WAL. It costs 8 bytes an
-// entry, and holds the payloads of a suffix only.
+// IndexBytesPerEntry is the memory of a Log for an entry that is not cached.
+const IndexBytesPerEntry = 8
+
+// Log indexes the entries (base.Index, getLastIndex()] of one replica in the shared WAL. It holds the payloads of a suffix only.
 type Log struct {
 	base *wire.LogBase
 	// positions[i] is the WAL position of entry base.Index+1+i. Positions rise with the index.

@@ -52,6 +52,14 @@ func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewr
 	return rewriter
 }
 
+// CountEntriesFrom returns the number of the logs' entries that start at or after position.
+func (h *Host) CountEntriesFrom(position id.Position) (count int) {
+	for _, r := range h.replicas {
+		count += int(r.log.GetLastIndex() - r.log.FindLastIndexBefore(position))
+	}
+	return count
+}
+
 func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 	l := &r.log
 	if r.role == roleQuarantined {

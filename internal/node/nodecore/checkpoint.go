@@ -130,7 +130,7 @@ func (c checkpoint) truncateLogs() error {
 	oldPosition := c.start - min(c.start, limits.CheckpointBytes/8)
 	released := max(n.eraser.releasedPosition.Load(), n.logReclaimer.releasedPosition.Load())
 	oldPosition = max(oldPosition, min(id.Position(released), c.start))
-	limitPosition := c.start - min(c.start, limits.RetentionBytes)
+	limitPosition := c.limitEntryCount(c.start - min(c.start, limits.RetentionBytes))
 	if n.CountCheckpoints() == 0 {
 		// The WAL of a migrated directory has no stable indexes, so the limit would rewrite all of it.
 		limitPosition = 0
@@ -141,6 +141,31 @@ func (c checkpoint) truncateLogs() error {
 		s.runAction(func() { rewriters[index] = s.FinishCheckpoint(oldPosition, limitPosition) })
 	}
 	return c.rewriteLogs(rewriters, flushEnd)
+}
+
+// limitEntryCount returns a position from first on after which the logs have about Limits.MaxLogEntries at most.
+func (c checkpoint) limitEntryCount(first id.Position) id.Position {
+	const searchStepCount = 12
+	maxCount := c.node.config.Limits.MaxLogEntries
+	isWithinLimit := func(position id.Position) bool {
+		count := 0
+		for _, s := range c.node.shards {
+			s.runAction(func() { count += s.CountEntriesFrom(position) })
+		}
+		return count <= maxCount
+	}
+	if maxCount == 0 || isWithinLimit(first) {
+		return first
+	}
+	low, high := first, c.start
+	for range searchStepCount {
+		if middle := low + (high-low)/2; isWithinLimit(middle) {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	return high
 }
 
 // rewriteLogs reads outside the shards, and rewrites one log in each step.

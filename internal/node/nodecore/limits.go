@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
 
@@ -13,6 +14,8 @@ type Limits struct {
 	CheckpointBytes id.Position
 	// RetentionBytes is the size of the WAL up to which entries are kept for replicas that are down.
 	RetentionBytes id.Position
+	// MaxLogEntries is the number of entries in all logs up to which they are kept for replicas that are down. 0 means no limit.
+	MaxLogEntries int
 	// BatchBytes is the size limit of one sync.
 	BatchBytes uint64
 	// BacklogBytes bounds the records that wait for a sync.
@@ -42,7 +45,9 @@ func ComputeLimits(node id.Node, shardCount int, memoryBytes, retentionBytes uin
 	}
 	return Limits{
 		// The interval differs between nodes, so that the replicas of a partition do not flush at the same time.
-		CheckpointBytes: id.Position(retentionBytes) / 8 * id.Position(40+node%25) / 64,
+		CheckpointBytes: id.Position(min(retentionBytes/8, memoryBytes/2)) * id.Position(40+node%25) / 64,
+		// The logs' indexes get an eighth of the memory. Only a checkpoint shortens them, so the memory bounds its interval too.
+		MaxLogEntries: int(memoryBytes / 8 / entrylog.IndexBytesPerEntry),
 		RetentionBytes:  id.Position(retentionBytes), BatchBytes: wal.MaxBatchSize, BacklogBytes: memoryBytes / 16,
 		ChunkBytes: int(min(chunkBytes, usualChunkBytes)), MaxChunkBytes: int(chunkBytes), CopyBytesPerSecond: copyBytesPerSecond,
 		LoadBytes: int(memoryBytes / 8),

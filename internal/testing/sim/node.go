@@ -98,7 +98,7 @@ func (n *node) startProcess(*process) {
 		Limits: nodecore.Limits{
 			CheckpointBytes: w.checkpointBytes, RetentionBytes: w.retentionBytes, BatchBytes: segmentSize / 4, BacklogBytes: maxBacklogBytes,
 			ChunkBytes: w.chunkBytes, MaxChunkBytes: 8 * w.chunkBytes, CopyBytesPerSecond: w.copyBytesPerSecond,
-			MaxCatchUpBytes: w.maxCatchUpBytes, LoadBytes: w.loadBytes, ErasureDelay: w.getErasureDelay(),
+			MaxCatchUpBytes: w.maxCatchUpBytes, LoadBytes: w.loadBytes, ErasureDelay: w.getErasureDelay(), MaxLogEntries: w.maxLogEntries,
 		},
 		ChecksInvariants: true,
 		ShardCount:       w.shardCount, Driver: nodeDriver{n}, Directory: nodeDirectory{n}, Random: w.random, Logger: n.newLogger(),

@@ -25,3 +25,21 @@ func TestLogIsKeptForOnlyIntactVoter(t *testing.T) {
 		s.waitForDamageRepair(s.nodes...)
 	})
 }
+
+func TestLogsForAnAbsentVoterEndAtTheirEntryLimit(t *testing.T) {
+	const maxEntries = 500
+	runScriptWith(t, 3, func(p *parameters) { p.checkpointBytes, p.maxLogEntries = 32<<10, maxEntries }, func(s *script) {
+		s.stopNodes(s.secondaries[0])
+		stopWorkload := s.startWorkload(5 * time.Millisecond)
+		s.waitUntil("many checkpoints have ended", func() bool { return s.primary.core.CountCheckpoints() > 20 })
+		stopWorkload()
+		count := 0
+		for _, counted := range s.primary.shards {
+			count += counted.CountEntriesFrom(0)
+		}
+		if count < maxEntries/2 || count > 2*maxEntries {
+			t.Errorf("the primary's node has %d entries, expected about %d", count, maxEntries)
+		}
+		s.startNodes(s.secondaries[0])
+	})
+}

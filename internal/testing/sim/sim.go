@@ -47,6 +47,7 @@ type parameters struct {
 	rackCount, partitionCount, replicaCount, shardCount int
 	chunkBytes, managerCheckpointBytes                  int
 	checkpointBytes, retentionBytes                     id.Position
+	maxLogEntries                                       int
 	replaceDelay, balanceDelay                          time.Duration
 	networkDelay, syncDelay, thinkTime                  time.Duration
 	faultDuration, faultInterval                        time.Duration
