@@ -27,11 +27,11 @@ func TestLogIsKeptForOnlyIntactVoter(t *testing.T) {
 }
 
 func TestLogsForAnAbsentVoterEndAtTheirEntryLimit(t *testing.T) {
-	const maxEntries = 500
+	const maxEntries = 100
 	runScriptWith(t, 3, func(p *parameters) { p.checkpointBytes, p.maxLogEntries = 32<<10, maxEntries }, func(s *script) {
 		s.stopNodes(s.secondaries[0])
 		stopWorkload := s.startWorkload(5 * time.Millisecond)
-		s.waitUntil("many checkpoints have ended", func() bool { return s.primary.core.CountCheckpoints() > 20 })
+		s.waitUntil("many checkpoints have ended", func() bool { return s.primary.core.CountCheckpoints() > 100 })
 		stopWorkload()
 		count := 0
 		for _, counted := range s.primary.shards {

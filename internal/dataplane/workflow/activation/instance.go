@@ -1,10 +1,12 @@
 package activation
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
@@ -198,6 +200,10 @@ func (w *Instance) startNextTask() (mayContinue bool) {
 	// The only worker that has the method may lack the Run function.
 	needsRun = needsRun && w.member.Definition.Resident
 	switch budget := w.selectBudget(next, needsRun); {
+	case !needsRun && next.call != nil && w.pool.LacksMethod(w.member, next.call.method):
+		w.calls.popCall().respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE,
+			fmt.Sprintf("no worker has registered the method %q of the workflow type %q", next.call.method, w.Key.Type)))
+		return true
 	case budget.RefusesCalls():
 		refusal := budget.MakeCallRefusal(w.calls.getFirst().method)
 		w.calls.popCall().respond(refusal)

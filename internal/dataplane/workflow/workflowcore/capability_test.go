@@ -74,10 +74,30 @@ func TestNewMethodWaitsForDiscoveryOfWorker(t *testing.T) {
 	callMethod("added")
 	f.addWorker(2, func(registration *keelsonv1.Registration) { registration.Types[0].Methods = []string{"added"} })
 	testutil.RequireValue(t, "the worker", f.takeTask().worker, 2)
-	callMethod("misspelled")
+	request := makeSend("a", "")
+	request.Send.Method = "misspelled"
+	f.submitRequest(request)
+	f.advanceTime(time.Second)
+	testutil.RequireValue(t, "the task count during the discovery", len(f.tasks), 0)
 	isPending = false
 	f.advanceTime(dispatch.SweepInterval)
 	testutil.RequireValue(t, "the method", f.takeTask().Method, "misspelled")
+}
+
+func TestCallOfAMethodWithoutWorkerIsRefusedWithoutAStoredResult(t *testing.T) {
+	f := newFixture(t)
+	f.changeConfig(func(config *Config) { config.DiscoverHandler = func(_, _, _ string) bool { return false } })
+	f.addWorker(1)
+	callMethod := func() *reply {
+		request := makeCall("a", "")
+		request.Call.Method, request.Call.RequestId = "added", "request"
+		return f.submitRequest(request)
+	}
+	f.expectCode(callMethod(), wire.Code_CODE_UNAVAILABLE)
+	f.addWorker(2, func(registration *keelsonv1.Registration) { registration.Types[0].Methods = []string{"added"} })
+	response := callMethod()
+	f.finishTask(f.takeTask(), makeState("1"))
+	f.expectCode(response, wire.Code_CODE_OK)
 }
 
 func TestResidentWithoutRunFunctionIsListedAsStuck(t *testing.T) {
