@@ -47,8 +47,8 @@ func ComputeLimits(node id.Node, shardCount int, memoryBytes, retentionBytes uin
 		// The interval differs between nodes, so that the replicas of a partition do not flush at the same time.
 		CheckpointBytes: id.Position(min(retentionBytes/8, memoryBytes/2)) * id.Position(40+node%25) / 64,
 		// The logs' indexes get an eighth of the memory. Only a checkpoint shortens them, so the memory bounds its interval too.
-		MaxLogEntries: int(memoryBytes / 8 / entrylog.IndexBytesPerEntry),
-		RetentionBytes:  id.Position(retentionBytes), BatchBytes: wal.MaxBatchSize, BacklogBytes: memoryBytes / 16,
+		MaxLogEntries:  int(memoryBytes / 8 / entrylog.IndexBytesPerEntry),
+		RetentionBytes: id.Position(retentionBytes), BatchBytes: wal.MaxBatchSize, BacklogBytes: memoryBytes / 16,
 		ChunkBytes: int(min(chunkBytes, usualChunkBytes)), MaxChunkBytes: int(chunkBytes), CopyBytesPerSecond: copyBytesPerSecond,
 		LoadBytes: int(memoryBytes / 8),
 	}
