@@ -270,7 +270,7 @@ func TestRestartDoesNotWidenGap(t *testing.T) {
 	lagging := c.nodes[2]
 	applied := lagging.getReplica().getApplied()
 	// Without the records of the skipped log, only the flush has kept the rows.
-	lagging.releasedCount = int(lagging.host.FindNeededPosition())
+	lagging.releasedCount = int(lagging.host.GetLogs().FindNeededPosition())
 	lagging.restartHost()
 	testutil.RequireValue(t, "the applied index", lagging.getReplica().getApplied(), applied)
 }
@@ -602,7 +602,7 @@ func TestRepeatedFailoversWithFullVoter(t *testing.T) {
 		c.advanceTime(3 * time.Second)
 		// A checkpoint writes its own records before it releases any.
 		releasedCount := full.releasedCount
-		if full.host.BoundRewriteBytes() == 0 {
+		if full.host.GetLogs().BoundRewriteBytes() == 0 {
 			full.runCheckpoint(false)
 		}
 		if recordCount := len(full.records) - releasedCount; recordCount > capacity {

@@ -52,14 +52,6 @@ func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewr
 	return rewriter
 }
 
-// CountEntriesFrom returns the number of the logs' entries that start at or after position.
-func (h *Host) CountEntriesFrom(position id.Position) (count int) {
-	for _, r := range h.replicas {
-		count += int(r.log.GetLastIndex() - r.log.FindLastIndexBefore(position))
-	}
-	return count
-}
-
 func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 	l := &r.log
 	if r.role == roleQuarantined {
@@ -120,14 +112,4 @@ func (r *replica) getUnneededIndex() id.Index {
 	default:
 		return r.log.GetBaseIndex() // The entries are not applied, and may have holds.
 	}
-}
-
-// BoundRewriteBytes returns the highest size of the entries that a checkpoint below the retention limit would now copy.
-func (h *Host) BoundRewriteBytes() (byteCount uint64) {
-	for _, r := range h.replicas {
-		if r.log.CountEntries() > 0 && r.log.GetLastIndex() > min(r.getTruncationLimit(), r.getUnneededIndex()) {
-			byteCount += maxRewriteBytes
-		}
-	}
-	return byteCount
 }

@@ -193,7 +193,7 @@ func (n *testNode) finishCheckpoint(oldPosition, limitPosition id.Position) (nee
 	for rewriter := n.host.FinishCheckpoint(oldPosition, limitPosition); rewriter.Continue(); {
 		rewriter.ReadEntries()
 	}
-	return n.host.FindNeededPosition()
+	return n.host.GetLogs().FindNeededPosition()
 }
 
 func (n *testNode) runCheckpoint(isForced bool) {

@@ -144,7 +144,7 @@ func TestRewriteIncludesEntriesAppendedDuringItsRead(t *testing.T) {
 	for rewriter.Continue() {
 		rewriter.ReadEntries()
 	}
-	if needed := node.host.FindNeededPosition(); needed < end {
+	if needed := node.host.GetLogs().FindNeededPosition(); needed < end {
 		t.Fatalf("the log needs position %d, expected at least %d", needed, end)
 	}
 	node.releasedCount = int(end)

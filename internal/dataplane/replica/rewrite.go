@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -100,19 +98,4 @@ func (r *replica) rewriteLog(entries []*wire.Entry) {
 	for _, entry := range entries {
 		r.log.MoveEntry(id.Index(entry.Index), r.writeRecord(entry, nil, false, r.log.GetLastIndex()))
 	}
-}
-
-// FindNeededPosition returns the lowest WAL position that the Host still needs.
-func (h *Host) FindNeededPosition() id.Position {
-	needed := id.Position(math.MaxUint64)
-	for _, r := range h.replicas {
-		needed = min(needed, r.statePosition)
-		if r.log.CountEntries() > 0 {
-			needed = min(needed, r.log.GetPosition(r.log.GetBaseIndex()+1))
-		}
-	}
-	for _, dropped := range h.dropped {
-		needed = min(needed, dropped.statePosition)
-	}
-	return needed
 }

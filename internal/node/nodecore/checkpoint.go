@@ -150,7 +150,7 @@ func (c checkpoint) limitEntryCount(first id.Position) id.Position {
 	isWithinLimit := func(position id.Position) bool {
 		count := 0
 		for _, s := range c.node.shards {
-			s.runAction(func() { count += s.CountEntriesFrom(position) })
+			s.runAction(func() { count += s.GetLogs().CountEntriesFrom(position) })
 		}
 		return count <= maxCount
 	}
@@ -185,7 +185,7 @@ func (c checkpoint) rewriteLogs(rewriters []*replica.LogRewriter, flushEnd id.Po
 	}
 	needed := c.start
 	for _, s := range n.shards {
-		s.runAction(func() { needed = min(needed, s.FindNeededPosition()) })
+		s.runAction(func() { needed = min(needed, s.GetLogs().FindNeededPosition()) })
 	}
 	// Rewritten entries must not count towards the next checkpoint, which would rewrite them again.
 	end := n.log.GetEnd()

@@ -39,7 +39,7 @@ func (r *resources) scheduleLog(writeLog func()) {
 // boundRewriteBytes is replica.Host.BoundRewriteBytes for all shards.
 func (r *resources) boundRewriteBytes() (byteCount uint64) {
 	for _, s := range r.shards {
-		s.runAction(func() { byteCount += s.BoundRewriteBytes() })
+		s.runAction(func() { byteCount += s.GetLogs().BoundRewriteBytes() })
 	}
 	return byteCount
 }

@@ -113,7 +113,7 @@ func (h *Host) RunCheckpoint(isForced bool) {
 	for rewriter := h.FinishCheckpoint(end, limit); rewriter.Continue(); {
 		rewriter.ReadEntries()
 	}
-	needed := min(end, h.FindNeededPosition())
+	needed := min(end, h.GetLogs().FindNeededPosition())
 	disk.records = slices.Clone(disk.records[needed-disk.first:])
 	disk.first = needed
 }

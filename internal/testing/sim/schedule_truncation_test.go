@@ -35,7 +35,7 @@ func TestLogsForAnAbsentVoterEndAtTheirEntryLimit(t *testing.T) {
 		stopWorkload()
 		count := 0
 		for _, counted := range s.primary.shards {
-			count += counted.CountEntriesFrom(0)
+			count += counted.GetLogs().CountEntriesFrom(0)
 		}
 		if count < maxEntries/2 || count > 2*maxEntries {
 			t.Errorf("the primary's node has %d entries, expected about %d", count, maxEntries)
