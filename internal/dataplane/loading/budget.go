@@ -6,6 +6,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/fairshare"
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 )
 
 // The size of a load is unknown until it has run. A load therefore reserves an allowance and stops there. If that was
@@ -50,14 +51,14 @@ func (b *Budget) CountWaitingSmallLoads() int { return len(b.small.continued) + 
 // loadQueue admits the loads of one size class.
 type loadQueue struct {
 	limitBytes, usedBytes int
-	runningCount          int
+	running               intrusive.List[*load]
 	// continued is a stack of loads whose events have bytes of this queue. They precede those in waiting.
 	continued, waiting []*load
 	shares             fairshare.Tracker
 }
 
 func (q *loadQueue) hasRoom(candidate *load) bool {
-	return q.runningCount == 0 || q.usedBytes+candidate.allowance <= q.limitBytes
+	return q.running.GetLength() == 0 || q.usedBytes+candidate.allowance <= q.limitBytes
 }
 
 // submitLoad starts the load, or queues it.

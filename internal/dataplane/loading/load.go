@@ -3,6 +3,7 @@ package loading
 import (
 	"slices"
 
+	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
@@ -33,8 +34,13 @@ type load struct {
 	// After allowance bytes the load reads no further row, and the event misses the rest again. nextAllowance is then
 	// that of the next round, and otherwise 0.
 	allowance, nextAllowance int
-	// chargedBytes is the load's part of queue.usedBytes.
-	chargedBytes     int
+	// chargedBytes and mutationBytes are the load's part of queue.usedBytes. mutationBytes is the size of the mutations that
+	// its ranges have recorded, up to maxMutationBytes.
+	chargedBytes, mutationBytes, maxMutationBytes int
+	// clipCount is Loader.clipCount at the load's creation.
+	clipCount int
+	// runningLink is in queue.running from the start of the read to its end.
+	runningLink      intrusive.Link[*load]
 	followsLargeLoad bool
 }
 
@@ -69,8 +75,9 @@ func (l *load) removeCachedParts() {
 }
 
 func (l *load) startLoad() {
-	l.queue.runningCount++
-	l.setCharge(l.allowance)
+	l.queue.running.PushLink(&l.runningLink, l)
+	l.maxMutationBytes = max(l.maxMutationBytes, l.allowance)
+	copiedBytes := 0
 	for index := range l.parts {
 		part := &l.parts[index]
 		part.query.ByteLimit, part.query.MaxRowBytes = min(l.allowance, maxLoadBytes), l.allowance
@@ -78,14 +85,18 @@ func (l *load) startLoad() {
 			part.row = l.loader.pinRow(part.query.Start)
 			part.result.Puts, l.sparePuts = l.sparePuts, nil
 		} else {
-			part.keyRange = l.loader.pinRange(part.query.Range)
+			part.keyRange = l.loader.pinRange(l, &part.query)
 			part.result.Puts = part.keyRange.puts
 			if l.allowance >= maxLoadBytes && part.query.Summarize == nil {
 				part.result.Puts = l.loader.host.GetRangePool().sparePuts.TakeBuffer()
 			}
 		}
 		part.read = l.loader.cache.BeginRead(&part.query)
+		if read, isStepped := part.read.(partition.SteppedRead); isStepped {
+			copiedBytes += read.GetCopiedBytes()
+		}
 	}
+	l.setCharge(l.allowance + copiedBytes)
 	l.loader.host.StartLoad(l)
 }
 
@@ -144,7 +155,7 @@ func (l *load) finishPart() {
 
 // Finish implements partition.Load.
 func (l *load) Finish() {
-	l.queue.runningCount--
+	l.runningLink.Unlink()
 	for index := range l.parts {
 		if read, isStepped := l.parts[index].read.(partition.SteppedRead); isStepped {
 			read.Release()
@@ -189,7 +200,7 @@ func (l *Loader) offerToCache(part *loadPart) {
 	case l.host.CheckIntact(part.query.Start, part.query.End) != nil:
 	case part.row != nil && part.row.pinState == pinComplete:
 		l.cache.AddRow(part.row.key, part.row.value, part.row.found)
-	case part.keyRange != nil && part.keyRange.pinState == pinComplete && !part.result.HasHiddenRows:
+	case part.keyRange != nil && part.keyRange.pinState == pinComplete && !part.result.HasHiddenRows && !part.keyRange.covered.IsEmpty():
 		l.cache.AddRange(part.keyRange.covered, part.keyRange.rows)
 	}
 }
@@ -201,7 +212,7 @@ func (l *load) releaseReference() {
 		if released.referenceCount > 0 {
 			return
 		}
-		released.setCharge(0)
+		released.queue.usedBytes -= released.chargedBytes + released.mutationBytes
 		loader, parent, sparePuts, keyBuffer := released.loader, released.parent, released.sparePuts, released.keyBuffer
 		for index := range released.parts {
 			if part := &released.parts[index]; part.row != nil {

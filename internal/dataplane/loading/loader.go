@@ -5,13 +5,15 @@
 //
 // The invariants:
 //  1. From the start of a load, every applied mutation of its rows is recorded and overrides what the disk returns. A
-//     pinned row is therefore current, however long the load took.
+//     pinned row is therefore current, however long the load took. A range that has no room for a mutation ends before it.
 //  2. A load that starts in the completion of another keeps that one's rows pinned. Each round of an event pins at least
-//     one more row or raises the allowance of the next, so the event finishes however small the cache is.
+//     one more row or raises the allowance of the next, and a shortened range raises the room for mutations. So
+//     the event finishes however small the cache is, and whatever is written.
 //  3. A load pins and reads nothing until the shard's Budget has admitted it.
 package loading
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -52,8 +54,10 @@ type Loader struct {
 	running []*load
 	current *load
 	// rows and ranges hold what any load has pinned.
-	rows      map[string]*pinnedRow
-	ranges    []*pinnedRange
+	rows   map[string]*pinnedRow
+	ranges []*pinnedRange
+	// clipCount counts the ranges that a mutation has shortened.
+	clipCount int
 	isStopped bool
 }
 
@@ -189,7 +193,12 @@ func (l *Loader) LoadMisses(done partition.LoadCompletion) {
 		sparePuts: started.sparePuts, keyBuffer: started.keyBuffer,
 	}
 	started.keyBuffer, l.keyBuffer = l.keyBuffer, started.keyBuffer
-	if started.parent != nil {
+	started.clipCount = l.clipCount
+	if parent := started.parent; parent != nil {
+		started.maxMutationBytes = parent.maxMutationBytes
+		if parent.clipCount != l.clipCount {
+			started.maxMutationBytes = min(allowanceGrowth*parent.maxMutationBytes, math.MaxInt/allowanceGrowth)
+		}
 		started.parent.referenceCount++
 	}
 	if started.err == nil {
@@ -207,9 +216,7 @@ func (l *Loader) ApplyBatch(batch partition.Batch) {
 	}
 	for mutation := range batch.IterateMutations() {
 		l.updateRows(mutation)
-		for _, pinned := range l.ranges {
-			pinned.recordMutation(mutation)
-		}
+		l.updateRanges(mutation)
 	}
 }
 

@@ -99,7 +99,7 @@ func (r *pinnedRow) installResult(result *partition.Rows) {
 // pinnedRange holds all rows of a key range for one load.
 type pinnedRange struct {
 	pinState
-	// covered is the range of the query until the result narrows it.
+	// covered is the range of the query until the result or a mutation narrows it.
 	covered keys.Range
 	// rows is in key order. The load's Read owns it while the range is pending.
 	rows []partition.Mutation
@@ -109,11 +109,16 @@ type pinnedRange struct {
 	mutations []partition.Mutation
 	// index is the position in Loader.ranges.
 	index int
+	// owner is charged for the mutations.
+	owner     *load
+	isReverse bool
+	// isClipped is true while rows may have keys that covered has lost.
+	isClipped bool
 }
 
-func (l *Loader) pinRange(keyRange keys.Range) *pinnedRange {
+func (l *Loader) pinRange(owner *load, query *partition.Query) *pinnedRange {
 	pinned := l.host.GetRangePool().takeRange()
-	pinned.covered = keyRange
+	pinned.covered, pinned.owner, pinned.isReverse = query.Range, owner, query.Reverse
 	pinned.index = len(l.ranges)
 	l.ranges = append(l.ranges, pinned)
 	return pinned
@@ -128,12 +133,36 @@ func (l *Loader) unpinRange(pinned *pinnedRange) {
 	l.host.GetRangePool().releaseRange(pinned)
 }
 
-func (r *pinnedRange) recordMutation(mutation partition.Mutation) {
-	isRange := mutation.Operation == partition.OperationDeleteRange
-	if isRange && r.covered.Overlaps(mutation.GetRange()) || !isRange && r.covered.Contains(mutation.Key) {
-		mutation.Key, mutation.Value = bytes.Clone(mutation.Key), bytes.Clone(mutation.Value)
+// updateRanges copies mutation at most once. A range whose load has no room for it ends before it instead, so a scan keeps
+// the rows that it needs first.
+func (l *Loader) updateRanges(mutation partition.Mutation) {
+	isRange, isCopied := mutation.Operation == partition.OperationDeleteRange, false
+	byteCount := len(mutation.Key) + len(mutation.Value) + rowOverheadBytes
+	for _, r := range l.ranges {
+		if isRange && (r.covered.IsEmpty() || !r.covered.Overlaps(mutation.GetRange())) || !isRange && !r.covered.Contains(mutation.Key) {
+			continue
+		}
+		if r.owner.mutationBytes+byteCount > r.owner.maxMutationBytes {
+			r.clipBefore(mutation)
+			l.clipCount++
+			continue
+		}
+		if !isCopied {
+			mutation.Key, mutation.Value, isCopied = bytes.Clone(mutation.Key), bytes.Clone(mutation.Value), true
+		}
 		r.mutations = append(r.mutations, mutation)
+		r.owner.mutationBytes += byteCount
+		r.owner.queue.usedBytes += byteCount
 	}
+}
+
+// clipBefore may leave covered empty.
+func (r *pinnedRange) clipBefore(mutation partition.Mutation) {
+	kept := partition.ClipBefore(r.covered, mutation.Key, r.isReverse)
+	if r.isReverse && mutation.Operation == partition.OperationDeleteRange {
+		kept.Start = bytes.Clone(mutation.Value)
+	}
+	r.covered, r.isClipped = r.covered.Intersect(kept), true
 }
 
 func (r *pinnedRange) decodeRows(result *partition.Rows, reverse bool) {
@@ -146,7 +175,7 @@ func (r *pinnedRange) decodeRows(result *partition.Rows, reverse bool) {
 
 func (r *pinnedRange) installResult(result *partition.Rows) {
 	r.pinState = getPinState(result)
-	r.covered = result.Covered
+	r.covered = r.covered.Intersect(result.Covered)
 	r.applyMutations()
 }
 
@@ -171,6 +200,9 @@ func (r *pinnedRange) applyMutations() {
 		}
 	}
 	r.mutations = nil
+	if r.isClipped {
+		r.rows, r.isClipped = slices.DeleteFunc(r.rows, func(row partition.Mutation) bool { return !r.covered.Contains(row.Key) }), false
+	}
 }
 
 // canServe reports whether the range holds the beginning of query.

@@ -36,6 +36,8 @@ const (
 // SteppedRead is a Read that a driver's loop can perform. Execute continues after any step whose reads have ended.
 type SteppedRead interface {
 	Advance(rows *Rows, pending *[]DiskRead) Step
+	// GetCopiedBytes returns the size of the rows that Cache.BeginRead has copied.
+	GetCopiedBytes() int
 	// Release ends the use of a read that is complete or has had no step. Its rows stay valid.
 	Release()
 }

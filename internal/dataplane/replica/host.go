@@ -70,6 +70,8 @@ type Config struct {
 	MaxCatchUpBytes int
 	// LoadBytes bounds the memory of the loads of services. 0 selects loading.DefaultBudgetBytes.
 	LoadBytes int
+	// UnappliedBytes lowers the limit of the primaries' unapplied entries, unless it is 0.
+	UnappliedBytes int
 }
 
 // Statistics are the counters and gauges of a Host.

@@ -8,6 +8,7 @@ import (
 
 // AssertInvariants panics if the state of the Host contradicts itself. It is valid after Flush, and visits every replica.
 func (h *Host) AssertInvariants() {
+	h.loadBudget.AssertInvariants()
 	var cachedBytes, unappliedBytes int
 	for _, r := range h.replicas {
 		if violation := r.findViolation(); violation != "" {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,9 +16,8 @@ import (
 
 // Limits of admission control. One partition can take only a part of a Host's capacity.
 const (
-	maxHostUnappliedBytes      = 32 << 20
-	maxPartitionUnappliedBytes = 16 << 20
-	maxWaitingReads            = 16 << 10
+	maxHostUnappliedBytes = 32 << 20
+	maxWaitingReads       = 16 << 10
 	// A congested disk refuses only the tables that have a large part of the last writeShareBytes.
 	writeShareBytes = 4 << 20
 	// Above minShedBytes of unapplied entries, a partition sheds writes while its oldest one exceeds maxReplicationDelay.
@@ -135,7 +135,8 @@ func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 
 // IsAtMemoryLimit implements partition.Primary.
 func (p *Primary) IsAtMemoryLimit() bool {
-	return p.host.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes
+	limitBytes := min(cmp.Or(p.host.config.UnappliedBytes, maxHostUnappliedBytes), maxHostUnappliedBytes)
+	return p.host.unappliedBytes > limitBytes || p.unappliedBytes > limitBytes/2
 }
 
 // isBehind bounds the backlog in time, so that a slow disk sheds writes before it looks like a stall.

@@ -22,6 +22,8 @@ type Limits struct {
 	BacklogBytes uint64
 	// LoadBytes bounds the memory of the loads of all shards. 0 selects a default for each.
 	LoadBytes int
+	// ShardUnappliedBytes is replica.Config.UnappliedBytes.
+	ShardUnappliedBytes int
 	// ChunkBytes, MaxChunkBytes and MaxCatchUpBytes are those of replica.Config.
 	ChunkBytes, MaxChunkBytes, MaxCatchUpBytes int
 	// CopyBytesPerSecond limits the data that all copies to this node transfer. 0 leaves that to the clients' latency.
@@ -31,6 +33,9 @@ type Limits struct {
 	// ErasureDelay, which is positive, is the time for which deletions gather before their bytes are erased.
 	ErasureDelay time.Duration
 }
+
+// minShardUnappliedBytes is the size of the largest write.
+const minShardUnappliedBytes = 4 << 20
 
 // ComputeLimits returns the limits of a server.
 func ComputeLimits(node id.Node, shardCount int, memoryBytes, retentionBytes uint64, copyBytesPerSecond int64) Limits {
@@ -50,6 +55,6 @@ func ComputeLimits(node id.Node, shardCount int, memoryBytes, retentionBytes uin
 		MaxLogEntries:  int(memoryBytes / 8 / entrylog.IndexBytesPerEntry),
 		RetentionBytes: id.Position(retentionBytes), BatchBytes: wal.MaxBatchSize, BacklogBytes: memoryBytes / 16,
 		ChunkBytes: int(min(chunkBytes, usualChunkBytes)), MaxChunkBytes: int(chunkBytes), CopyBytesPerSecond: copyBytesPerSecond,
-		LoadBytes: int(memoryBytes / 8),
+		LoadBytes: int(memoryBytes / 8), ShardUnappliedBytes: max(int(memoryBytes/8)/shardCount, minShardUnappliedBytes),
 	}
 }

@@ -36,7 +36,7 @@ func (r *resources) scheduleLog(writeLog func()) {
 	})
 }
 
-// boundRewriteBytes is replica.Host.BoundRewriteBytes for all shards.
+// boundRewriteBytes is replica.LogSet.BoundRewriteBytes for all shards.
 func (r *resources) boundRewriteBytes() (byteCount uint64) {
 	for _, s := range r.shards {
 		s.runAction(func() { byteCount += s.GetLogs().BoundRewriteBytes() })

@@ -36,6 +36,7 @@ func (n *Node) newShard(index int) *Shard {
 			EncoderPool: &n.encoderPool, MaxLagBytes: n.config.Limits.RetentionBytes / 2,
 			MaxCatchUpBytes: n.config.Limits.MaxCatchUpBytes,
 			LoadBytes:       n.config.Limits.LoadBytes / n.config.ShardCount,
+			UnappliedBytes:  n.config.Limits.ShardUnappliedBytes,
 		},
 		Workflows: workflowcore.Config{ShardIndex: uint8(index)},
 	}

@@ -61,6 +61,9 @@ func (p *partitionStore) BeginRead(query *partition.Query) partition.Read {
 	return read
 }
 
+// GetCopiedBytes implements partition.SteppedRead.
+func (r *layeredRead) GetCopiedBytes() int { return len(r.copied) }
+
 // isPresent is false for a delete and for an expired item. Both hide older rows, and neither counts towards a limit.
 func (r *layeredRead) isPresent(row *partition.Mutation) bool {
 	return row.Operation == partition.OperationPut && !r.horizon.CoversRow(row.Key, row.Value)

@@ -271,3 +271,5 @@ func (r *checkedRead) compareResult(rows []memstore.Row, covered keys.Range, has
 	}
 	return nil
 }
+
+func (r *checkedRead) GetCopiedBytes() int { return r.read.(partition.SteppedRead).GetCopiedBytes() }
