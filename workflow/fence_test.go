@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -47,4 +48,39 @@ type brokenStream struct{ scriptedStream }
 func (s brokenStream) Receive(handle func(*keelsonv1.NodeBatch)) error {
 	_ = s.scriptedStream.Receive(handle) // It always returns errDrained.
 	return io.ErrUnexpectedEOF
+}
+
+func TestCancelledOrExpiredWorkDoesNotStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startCount atomic.Int32
+		definition := NewType[int]("type")
+		Handle(definition, NewMethod[int, int]("type", "method"), func(*Step[int], int) (int, error) { return int(startCount.Add(1)), nil })
+		definition.SetRun(func(context.Context, *Resident[int]) error { startCount.Add(1); return nil })
+		worker := NewWorker(Config{})
+		worker.Register(definition)
+		worker.RegisterSubscription("subscription", Subscription{
+			HandleChanges: func(context.Context, string, []Change) error { startCount.Add(1); return nil },
+		})
+		stream := scriptedStream{make(chan *keelsonv1.NodeBatch), make(chan *keelsonv1.WorkerBatch, 16)}
+		go func() { _ = worker.Serve(t.Context(), stream) }()
+		now := (<-stream.fromWorker).ClockUs
+		stream.toWorker <- &keelsonv1.NodeBatch{
+			Tasks: []*keelsonv1.Task{
+				{Id: 1, Type: "type", Method: "method", Input: []byte("0")},
+				{Id: 2, Type: "type", Kind: keelsonv1.TaskKind_TASK_KIND_RUN},
+				{Id: 3, Type: "type", Method: "method", Input: []byte("0"), RequestDeadlineUs: now},
+			},
+			Deliveries:   []*keelsonv1.Delivery{{Id: 4, Subscription: "subscription", Changes: []*keelsonv1.Change{{}}, RequestDeadlineUs: now}},
+			CancelledIds: []uint64{1, 2},
+		}
+		for range 4 {
+			batch := <-stream.fromWorker
+			for _, result := range batch.Results {
+				testutil.RequireValue(t, "whether the task has failed", result.Error != "", true)
+				testutil.RequireValue(t, "whether it has missed its deadline, with a clock reading", result.MissedDeadline && batch.ClockUs != 0, result.Id == 3)
+			}
+		}
+		testutil.RequireValue(t, "the number of handlers that have started", startCount.Load(), 0)
+		close(stream.toWorker)
+	})
 }

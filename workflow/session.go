@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/limits"
@@ -56,10 +57,11 @@ type execution struct {
 	delivery *keelsonv1.Delivery
 	result   keelsonv1.TaskResult
 
-	// The context is created on demand, because most handlers never use it. session.mutex guards these fields.
+	// The context is created on demand, because most handlers never use it. session.mutex guards these fields,
+	// except for the read of cancelled before each handler.
 	ctx        context.Context //nolint:containedctx // It is the execution's own cancellation signal.
 	cancel     context.CancelCauseFunc
-	cancelled  bool
+	cancelled  atomic.Bool
 	cancelTime time.Time
 }
 
@@ -97,7 +99,7 @@ func (s *streamSession) serveStream(ctx context.Context, registration *keelsonv1
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, running := range s.executions {
-		if !running.cancelled {
+		if !running.cancelled.Load() {
 			running.cancelLocked()
 			retiredCount++
 		}
@@ -107,7 +109,7 @@ func (s *streamSession) serveStream(ctx context.Context, registration *keelsonv1
 
 // isAwaitedLocked reports whether a drain waits for the execution, which has DrainTimeout to return after its cancellation.
 func (e *execution) isAwaitedLocked() bool {
-	return !e.cancelled || time.Since(e.cancelTime) < e.session.worker.config.DrainTimeout
+	return !e.cancelled.Load() || time.Since(e.cancelTime) < e.session.worker.config.DrainTimeout
 }
 
 func (s *streamSession) hasAwaitedExecution() bool {
@@ -209,12 +211,25 @@ func (s *streamSession) exchangeRequest(owner *execution, pending *pendingReques
 
 func (e *execution) getID() uint64 { return e.task.GetId() + e.delivery.GetId() }
 
+var errMissedDeadline = errors.New("the deadline for the handler's start has passed")
+
+// checkStart directly precedes the user's code. It returns an error if the node no longer permits that to start.
+func (e *execution) checkStart() error {
+	if e.cancelled.Load() {
+		return ErrFenced
+	}
+	if deadline := e.task.GetRequestDeadlineUs() + e.delivery.GetRequestDeadlineUs(); deadline != 0 && readClock() >= deadline {
+		return errMissedDeadline
+	}
+	return nil
+}
+
 func (e *execution) getContext() context.Context {
 	e.session.mutex.Lock()
 	defer e.session.mutex.Unlock()
 	if e.ctx == nil {
 		e.ctx, e.cancel = context.WithCancelCause(context.Background())
-		if e.cancelled {
+		if e.cancelled.Load() {
 			e.cancel(ErrFenced)
 		}
 	}
@@ -222,8 +237,8 @@ func (e *execution) getContext() context.Context {
 }
 
 func (e *execution) cancelLocked() {
-	if !e.cancelled {
-		e.cancelled, e.cancelTime = true, time.Now()
+	if !e.cancelled.Swap(true) {
+		e.cancelTime = time.Now()
 	}
 	if e.cancel != nil {
 		e.cancel(ErrFenced)
@@ -289,7 +304,7 @@ func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveryResult *kee
 			message = fmt.Sprintf("error of type %T", err)
 		}
 		message = strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], "?")
-		e.result = keelsonv1.TaskResult{Error: message}
+		e.result = keelsonv1.TaskResult{Error: message, MissedDeadline: err == errMissedDeadline} //nolint:errorlint // A handler's Is method may panic.
 	}
 	s := e.session
 	s.mutex.Lock()
@@ -305,7 +320,9 @@ func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveryResult *kee
 		return
 	}
 	e.result.Id = e.task.Id
-	reply.Results = append(reply.Results[:0], &e.result)
+	if reply.Results, reply.ClockUs = append(reply.Results[:0], &e.result), 0; e.result.MissedDeadline {
+		reply.ClockUs = readClock()
+	}
 	s.stream.Send(reply)
 	clear(reply.Results)
 }

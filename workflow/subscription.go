@@ -76,15 +76,14 @@ func (w *Worker) deliverChanges(current *execution, result *keelsonv1.DeliveryRe
 		}
 		return nil
 	}
-	ctx := current.getContext()
-	if ctx.Err() != nil {
-		return ErrFenced
-	}
 	changes := make([]Change, len(delivery.Changes))
 	for index, change := range delivery.Changes {
 		changes[index] = convertChange(change)
 	}
-	if err := subscription.HandleChanges(ctx, delivery.Table, changes); err != nil {
+	if err := current.checkStart(); err != nil {
+		return err
+	}
+	if err := subscription.HandleChanges(current.getContext(), delivery.Table, changes); err != nil {
 		return err
 	}
 	result.DeliveredCount = uint32(len(changes))

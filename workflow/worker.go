@@ -146,6 +146,9 @@ func (w *Worker) executeTask(current *execution) error {
 	if err := w.limiter.waitForStart(current, current.task.ConcurrencyLimit); err != nil {
 		return err
 	}
+	if err := current.checkStart(); err != nil {
+		return err
+	}
 	if current.task.Kind == keelsonv1.TaskKind_TASK_KIND_RUN {
 		w.runs.Store(current, nil)
 		defer w.runs.Delete(current)

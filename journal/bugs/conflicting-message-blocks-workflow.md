@@ -12,3 +12,15 @@ An independent test of the core updated an item 10 times a second, while a messa
 | Hold the writes during the next run | A handler would delay them for up to its timeout, and deadlock if it writes through a client |
 
 **Test.** `TestConflictingMessageKeepsItsOrderAndAttempts` fails with the undone fix.
+
+## Holding the writes
+
+A later independent test, which followed the manual, had a handler of 150 ms beside 10 writes a second. It made 139 attempts in 21 s, calls timed out behind it, and `--skip-message` was refused. Being listed as stuck had fixed nothing.
+
+**Fix.** After two conflicts, the writes to what the next run has read wait for its result: those of clients, and the steps of other types with the same ID. Both objections above came from waiting for the handler's timeout.
+The wait ends after twice the previous run's duration plus 100 ms, so a handler that hangs, or that writes through a client, only conflicts again. A handler of over 2 s gets a hold after each 16 runs, because writers can time out during it.
+Calls and resident steps get holds too. A message that is stuck by conflicts can be skipped.
+
+**Cost.** A conflicting write can wait for one run of the handler, which is at most every third. A shard holds 8 MiB of writes, and refuses more as in an overload.
+
+**Tests.** `TestStepCommitsBesideSteadyWrites`, `TestStepOfOtherTypeWaitsForHold` and `TestMessageThatIsStuckByConflictsCanBeSkipped` fail without the fix. The test above now writes past the hold, and asserts what it did.

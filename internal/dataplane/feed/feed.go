@@ -92,7 +92,10 @@ func (e *Engine) NewFeed(records *record.Partition, jobs *job.Scope) *Feed {
 	f := &Feed{engine: e, records: records, jobs: jobs, lastVersion: records.GetNextVersion() - 1}
 	f.recent.startVersion = f.lastVersion
 	for _, subscription := range records.GetTable().GetSettings().GetSubscriptions() {
-		f.readers = append(f.readers, &reader{feed: f, subscription: subscription, changeLimit: maxDeliveryChanges})
+		f.readers = append(f.readers, &reader{
+			feed: f, subscription: subscription, changeLimit: maxDeliveryChanges,
+			earliestPurgeTime: jobs.GetTime() + maxConfirmationAge + StartTimeout, uncertainVersion: f.lastVersion,
+		})
 		f.subscriptionID = max(f.subscriptionID, subscription.Id)
 		f.changePrefix = records.MakePrefix(keys.KindChange)
 	}

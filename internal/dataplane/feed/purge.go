@@ -62,6 +62,11 @@ func (f *Feed) RecordPurge(batch *partition.Batch, partitionKey string) {
 	f.appendChange(batch, partitionKey)
 	batch.Put(f.makeStateKey(stateOfPurge, f.lastVersion), []byte(partitionKey))
 	f.purges.addPurge(strings.Clone(partitionKey), f.lastVersion)
+	for _, r := range f.readers {
+		if r.cursor < r.uncertainVersion {
+			r.uncertainVersion = f.lastVersion
+		}
+	}
 }
 
 // startErasure starts a pass for the pending purges, once they and the changes before them have committed.

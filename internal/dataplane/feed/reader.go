@@ -19,6 +19,9 @@ const (
 	maxDeliveryChanges, maxDeliveryBytes = 1024, 1 << 20
 	// DeliveryTimeout is the time after which a delivery without a result has failed.
 	DeliveryTimeout = 30 * time.Second
+	// StartTimeout is the time within which a worker must start a delivery, or DeliveryTimeout if the previous one has failed.
+	// A delivery that the node has given up may hold changes that a purge has hidden since, so that purge waits until then.
+	StartTimeout = 5 * time.Second
 	// deliveryInterval separates the starts of two attempts unless the first was full, so that a busy partition sends batches.
 	deliveryInterval = 20 * time.Millisecond
 	// maxBackoff bounds the wait after failed deliveries, and maxLossBackoff that after deliveries that lost their workers.
@@ -52,6 +55,10 @@ type reader struct {
 	// attempt is nil while the reader has nothing to deliver.
 	attempt      *attempt
 	earliestTime time.Duration
+	// earliestPurgeTime is the time from which no delivery without a result can start, including those of earlier primaries.
+	// The purges up to uncertainVersion may hide a change of such a delivery, and wait until then.
+	earliestPurgeTime time.Duration
+	uncertainVersion  uint64
 	// changeLimit halves after a failure, so that a slow handler progresses and a change that fails blocks no earlier one.
 	changeLimit  int
 	failureCount uint32
@@ -108,6 +115,7 @@ func (r *reader) endAttempt() {
 	}
 	if a.isInFlight {
 		a.Cancel()
+		r.earliestPurgeTime, r.uncertainVersion = max(r.earliestPurgeTime, a.startDeadline), r.feed.lastVersion
 	}
 }
 
@@ -119,6 +127,14 @@ func (r *reader) advanceCursor(version uint64, delay time.Duration) {
 		r.feed.forgetRecentChanges(r.feed.findAcknowledgedVersion())
 	}
 	r.scheduleAttempt(delay)
+}
+
+// computePurgeDelay returns a positive duration if change is a purge that must wait for that long.
+func (r *reader) computePurgeDelay(change *keelsonv1.Change) time.Duration {
+	if !change.Purged || change.Version > r.uncertainVersion {
+		return 0
+	}
+	return r.earliestPurgeTime - r.feed.jobs.GetTime()
 }
 
 // selection holds the changes that follow a cursor.
@@ -149,6 +165,10 @@ func (r *reader) selectChanges(committedVersion uint64, changeLimit int) (select
 				encoded = bytes.Clone(encoded)
 			}
 			if change := decodeChange(encoded); !f.purges.hidesChange(change) {
+				if len(selected.changes) > 0 && r.computePurgeDelay(change) > 0 {
+					selected.endVersion = version - 1
+					return false
+				}
 				if selected.changes = append(selected.changes, change); len(selected.changes) == 1 {
 					selected.firstAge = header.age
 				}
@@ -189,6 +209,8 @@ type attempt struct {
 
 	member     *dispatch.Member
 	isInFlight bool
+	// startDeadline is the time from which the worker does not start the delivery.
+	startDeadline time.Duration
 	// versions holds those of the sent changes, except that the last one is selection.endVersion.
 	versions []uint64
 }
@@ -260,7 +282,15 @@ func (a *attempt) prepareDelivery() {
 	}
 	if r.gap != "" {
 		a.sendDelivery(member, selection{})
-	} else if selected, isUsable := a.selectOrSkip(r.changeLimit); isUsable {
+		return
+	}
+	selected, isUsable := a.selectOrSkip(r.changeLimit)
+	if !isUsable {
+		return
+	}
+	if delay := r.computePurgeDelay(selected.changes[0]); delay > 0 {
+		r.advanceCursor(r.cursor, delay)
+	} else {
 		a.sendDelivery(member, selected)
 	}
 }
@@ -298,10 +328,30 @@ func (a *attempt) sendDelivery(member *dispatch.Member, selected selection) {
 	a.ChargeBudget(&a.reservation, selected.byteCount)
 	a.SetWorker(member.Worker, r.losses.Early)
 	f.engine.dispatcher.StartTask(&a.Task)
+	var workerDeadline int64
+	if len(selected.changes) > 0 {
+		timeout := StartTimeout
+		if r.failureCount > 0 {
+			timeout = DeliveryTimeout
+		}
+		a.startDeadline, workerDeadline = f.jobs.GetTime()+timeout, a.Worker.ComputeDeadline(timeout)
+	}
 	a.Worker.SendBatch(&keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{{
 		Id: a.ID, Table: f.records.GetTable().GetName(), Subscription: r.subscription.Name,
-		Changes: selected.changes, Gap: r.gap, ConcurrencyLimit: a.ConcurrencyLimit,
+		Changes: selected.changes, Gap: r.gap, ConcurrencyLimit: a.ConcurrencyLimit, RequestDeadlineUs: workerDeadline,
 	}}})
+}
+
+// HandleStartRequest implements dispatch.LimitedOwner.
+func (a *attempt) HandleStartRequest(requestID uint64) {
+	r := a.reader
+	a.ConfirmStart(r.feed.records, r.feed.jobs, func(isConfirmed bool) {
+		if isConfirmed {
+			a.GrantStart(requestID)
+		} else {
+			r.advanceCursor(r.cursor, 0)
+		}
+	})
 }
 
 // AbortTask implements dispatch.Owner.

@@ -25,6 +25,8 @@ type ReadSet struct {
 	lateWrites keys.RangeSet
 	refusal    *partition.LoadError
 	lookahead  lookahead
+	// hold is nil without HoldWrites.
+	hold *WriteHold
 }
 
 type readSetOwner struct {
@@ -146,6 +148,10 @@ func (s *Service) ReleasePage() {
 	s.lentValues = nil
 }
 
+func (r *ReadSet) coversKey(key []byte) bool {
+	return slices.ContainsFunc(r.ranges, func(read keys.Range) bool { return read.Contains(key) })
+}
+
 func (s *Service) markStaleReads(primary partition.Primary, partitionKey string, mutations []*keelsonv1.Mutation) {
 	table := primary.GetID().GetTable()
 	for _, set := range s.readSets[readSetOwner{table, partitionKey}] {
@@ -153,7 +159,7 @@ func (s *Service) markStaleReads(primary partition.Primary, partitionKey string,
 		isLate := set.firstExpiring.IsDue(clock.ExpiryTime) || !clock.IsKnown
 		for index := 0; index < len(mutations) && !set.isStale; index++ {
 			key := s.makeItemKey(table, partitionKey, limits.GetSortKey(mutations[index]))
-			set.isStale = slices.ContainsFunc(set.ranges, func(read keys.Range) bool { return read.Contains(key) })
+			set.isStale = set.coversKey(key)
 			if isLate {
 				set.recordLateWrite(key)
 			}

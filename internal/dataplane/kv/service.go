@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -22,7 +23,10 @@ type Service struct {
 	latestPrimary partition.Primary
 	latestState   *deduplicationState
 
-	readSets            map[readSetOwner][]*ReadSet
+	readSets   map[readSetOwner][]*ReadSet
+	writeHolds intrusive.List[*WriteHold]
+	// heldBytes is the sum over writeHolds.
+	heldBytes           int
 	freeReplies         []*reply
 	freeGets, freeScans readPool
 	spareValues         partition.SpareBuffer
@@ -42,6 +46,7 @@ func NewService() *Service {
 func (s *Service) StopPrimary(primary partition.Primary) {
 	delete(s.states, primary.GetID())
 	s.latestPrimary = nil
+	s.refuseHeldWrites(primary)
 }
 
 // MakeError returns a response without a body.
@@ -63,6 +68,10 @@ func RespondAfter(result *wire.Response, respond partition.Responder) partition.
 // HandleWrite executes request.Write at most once. It retains request until the response.
 func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, respond partition.Responder) {
 	write := request.Write
+	if hold := s.findWriteHold(primary, write.PartitionKey, write.Mutations); hold != nil {
+		hold.addWrite(request, respond)
+		return
+	}
 	operation := Operation{PartitionKey: write.PartitionKey, RequestID: write.RequestId, Session: request.Session, Retry: request.Retry}
 	isLoaded := s.TryReadOperation(primary, &operation)
 	if !s.TryReadChanges(primary, write.PartitionKey, write.Conditions, write.Mutations) || !isLoaded {

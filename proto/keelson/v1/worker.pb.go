@@ -139,7 +139,8 @@ type WorkerBatch struct {
 	// The node starts no more tasks, cancels the Run tasks, and sends NodeBatch.drained when the rest have finished.
 	Drain bool `protobuf:"varint,6,opt,name=drain,proto3" json:"drain,omitempty"`
 	// A reading of the worker's monotonic clock in microseconds, from any origin, or 0. It must be taken before the batch is
-	// sent. A worker with sinks sets it at least in its first batch, in each answer to a ping, and with each failed delivery.
+	// sent. A worker sets it in its first batch, in each answer to a ping, and with each failed delivery or missed deadline.
+	// Without it in the first batch, the worker gets no request to a sink and no reply step.
 	ClockUs       int64 `protobuf:"varint,7,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -231,7 +232,8 @@ type NodeBatch struct {
 	ReadResults  []*ItemReadResult      `protobuf:"bytes,2,rep,name=read_results,json=readResults,proto3" json:"read_results,omitempty"`
 	StepOutcomes []*StepOutcome         `protobuf:"bytes,3,rep,name=step_outcomes,json=stepOutcomes,proto3" json:"step_outcomes,omitempty"`
 	Deliveries   []*Delivery            `protobuf:"bytes,4,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
-	// Tasks and deliveries whose results the node will reject. The worker cancels their handlers.
+	// Tasks and deliveries that must not start, and whose handlers the worker cancels. The node rejects their results, except
+	// for that of a request whose workflow has ended.
 	CancelledIds []uint64 `protobuf:"varint,5,rep,packed,name=cancelled_ids,json=cancelledIds,proto3" json:"cancelled_ids,omitempty"`
 	// The first batch of a stream has one. A later one replaces the earlier ones of all streams.
 	Assignment *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
@@ -698,7 +700,7 @@ type Task struct {
 	AcceptsExpiry bool `protobuf:"varint,30,opt,name=accepts_expiry,json=acceptsExpiry,proto3" json:"accepts_expiry,omitempty"`
 	// If not 0, earlier attempts have lost their workers, and the node looks for the cause. Of the uncancelled tasks with one
 	// limit, on all its streams, the worker runs at most that many at once. Before it runs the task, it sends a StepRequest
-	// with the task's ID and waits for the StepOutcome. The handler's timeout begins then. A Run task counts against the
+	// with the task's ID and waits for the StepOutcome or a cancellation. The handler's timeout begins then. A Run task counts against the
 	// limit only for its first 2 s. Under a limit of 1, the worker may count a group of Run tasks and deliveries as one task. The
 	// first group of a process has one member, and the size doubles after each full group.
 	ConcurrencyLimit uint32 `protobuf:"varint,15,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
@@ -707,6 +709,9 @@ type Task struct {
 	Reply *Reply `protobuf:"bytes,18,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The node applies Effect.reply_target. Otherwise the worker must fail a step that sets one.
 	AcceptsRequests bool `protobuf:"varint,19,opt,name=accepts_requests,json=acceptsRequests,proto3" json:"accepts_requests,omitempty"`
+	// If not 0, the task is a request from a workflow, and this is its timeout, as in Delivery.request_deadline_us. From then on
+	// the worker must not call the handler, and sets TaskResult.missed_deadline. The node commits no step after the timeout.
+	RequestDeadlineUs int64 `protobuf:"varint,20,opt,name=request_deadline_us,json=requestDeadlineUs,proto3" json:"request_deadline_us,omitempty"`
 	// That of the call, the message or the timer; see CallRequest.metadata.
 	Metadata      map[string]string `protobuf:"bytes,40,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -869,6 +874,13 @@ func (x *Task) GetAcceptsRequests() bool {
 	return false
 }
 
+func (x *Task) GetRequestDeadlineUs() int64 {
+	if x != nil {
+		return x.RequestDeadlineUs
+	}
+	return 0
+}
+
 func (x *Task) GetMetadata() map[string]string {
 	if x != nil {
 		return x.Metadata
@@ -895,6 +907,8 @@ type TaskResult struct {
 	// Replaces state if the handler's only change is the assignment of a default that is not stored. The node ignores it where a
 	// change would fail: in a call without a request ID on the HTTP port, in an ended workflow, and above the size limit.
 	StateWithDefaults []byte `protobuf:"bytes,10,opt,name=state_with_defaults,json=stateWithDefaults,proto3" json:"state_with_defaults,omitempty"`
+	// The handler has not run, because of Task.request_deadline_us. The node sends the task again if that deadline was early.
+	MissedDeadline bool `protobuf:"varint,11,opt,name=missed_deadline,json=missedDeadline,proto3" json:"missed_deadline,omitempty"`
 	// The step's timers and effects get metadata if replaces_metadata is set, and otherwise Task.metadata.
 	ReplacesMetadata bool              `protobuf:"varint,40,opt,name=replaces_metadata,json=replacesMetadata,proto3" json:"replaces_metadata,omitempty"`
 	Metadata         map[string]string `protobuf:"bytes,41,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1000,6 +1014,13 @@ func (x *TaskResult) GetStateWithDefaults() []byte {
 		return x.StateWithDefaults
 	}
 	return nil
+}
+
+func (x *TaskResult) GetMissedDeadline() bool {
+	if x != nil {
+		return x.MissedDeadline
+	}
+	return false
 }
 
 func (x *TaskResult) GetReplacesMetadata() bool {
@@ -1546,7 +1567,8 @@ type Delivery struct {
 	// has passed since the receipt, or from request_deadline_us on, the worker must not call the sink, and returns an error.
 	RequestTimeoutMs uint64 `protobuf:"varint,9,opt,name=request_timeout_ms,json=requestTimeoutMs,proto3" json:"request_timeout_ms,omitempty"`
 	// The request's timeout on the clock of WorkerBatch.clock_us, or 0 if the worker has sent no reading. It is early by the
-	// transit time of the latest reading, and no delay of this delivery makes it late.
+	// transit time of the latest reading, and no delay of this delivery makes it late. With changes, it is the time from which
+	// the worker must not call the subscription's handler, and returns an error: the node may then deliver a later purge.
 	RequestDeadlineUs int64 `protobuf:"varint,11,opt,name=request_deadline_us,json=requestDeadlineUs,proto3" json:"request_deadline_us,omitempty"`
 	// The number of consecutive failed attempts of the first effect.
 	FailureCount uint32 `protobuf:"varint,10,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
@@ -1967,7 +1989,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelson.v1.NodeAddressR\x05nodes\"J\n" +
 	"\vNodeAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xdd\x05\n" +
+	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\x8d\x06\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.keelson.v1.TaskKindR\x04kind\x12\x12\n" +
@@ -1989,11 +2011,12 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x0eaccepts_expiry\x18\x1e \x01(\bR\racceptsExpiry\x12+\n" +
 	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimit\x12'\n" +
 	"\x05reply\x18\x12 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\x12)\n" +
-	"\x10accepts_requests\x18\x13 \x01(\bR\x0facceptsRequests\x12:\n" +
+	"\x10accepts_requests\x18\x13 \x01(\bR\x0facceptsRequests\x12.\n" +
+	"\x13request_deadline_us\x18\x14 \x01(\x03R\x11requestDeadlineUs\x12:\n" +
 	"\bmetadata\x18( \x03(\v2\x1e.keelson.v1.Task.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xd0\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\xf9\x04\n" +
 	"\n" +
 	"TaskResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2008,7 +2031,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\aeffects\x18\b \x03(\v2\x12.keelson.v1.EffectR\aeffects\x129\n" +
 	"\vdisposition\x18\t \x01(\x0e2\x17.keelson.v1.DispositionR\vdisposition\x12.\n" +
 	"\x13state_with_defaults\x18\n" +
-	" \x01(\fR\x11stateWithDefaults\x12+\n" +
+	" \x01(\fR\x11stateWithDefaults\x12'\n" +
+	"\x0fmissed_deadline\x18\v \x01(\bR\x0emissedDeadline\x12+\n" +
 	"\x11replaces_metadata\x18( \x01(\bR\x10replacesMetadata\x12@\n" +
 	"\bmetadata\x18) \x03(\v2$.keelson.v1.TaskResult.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +

@@ -166,10 +166,7 @@ func (e *Engine) HandleStepRequest(sender *dispatch.Worker, request *keelsonv1.S
 	if !e.dispatcher.IsLocal(request.RunTaskId) || request.Id == 0 {
 		return
 	}
-	owner := e.dispatcher.StartLimitedTask(sender, request)
-	if started, isTask := owner.(*task); isTask {
-		started.scheduleFailureReset()
-	} else if owner == nil {
+	if !e.dispatcher.StartLimitedTask(sender, request) {
 		e.queueResidentStep(sender, request)
 	}
 }

@@ -51,6 +51,7 @@ type failure struct {
 }
 
 // recordFailure starts the backoff after a failure of a message or of Run, or parks the workflow. The message stays.
+// A request parks nothing: Instance.failStep answers it after its last attempt.
 func (f *failureTracker) recordFailure(failed *task, details failure) {
 	w, isRun := f.workflow, details.isOfRun
 	next := w.Control
@@ -72,12 +73,18 @@ func (f *failureTracker) recordFailure(failed *task, details failure) {
 	next.FailureCount++
 	next.LastError = record.TruncateError(details.message)
 	next.RunFailed, *next.SelectLoss(isRun) = isRun, details.isLoss
+	isLastAttempt, isRequest := !details.isLoss && next.FailureCount >= details.maxAttempts, failed.request != nil
 	wakeAge := max(w.Partition.GetAge(), 1)
-	if !details.isLoss {
+	if !details.isLoss && (!isLastAttempt || !isRequest) {
 		wakeAge += clustertime.ConvertDuration(dispatch.ComputeBackoff(next.FailureCount, schedule.MaxMessageBackoff))
 	}
 	next.SetBackoffEnd(isRun, wakeAge)
-	if !details.isLoss && next.FailureCount >= details.maxAttempts {
+	if clocks := w.Partition.ReadClocks(); isRequest && clocks.IsKnown &&
+		f.computeBackoffEnd(&next, false)-clocks.Age >= clustertime.ConvertDuration(clocks.MeasureRemainingTime(failed.request)) {
+		w.inbox.skipFirstMessage() // No further attempt can start before the timeout.
+		return
+	}
+	if isLastAttempt && !isRequest {
 		f.parkWorkflow(&next)
 	} else {
 		w.scheduleEntry(wakeAge, "")
@@ -88,6 +95,34 @@ func (f *failureTracker) recordFailure(failed *task, details failure) {
 		next = parked
 	}
 	w.proposeControl(next)
+}
+
+// findStepFailure returns the reason why the step of next, on the live activation, fails without a task, or an empty string.
+func (w *Instance) findStepFailure(next work) string {
+	switch failureCount := w.Control.GetFailureCount(false); {
+	case next.message.GetReply() != nil && !w.member.Worker.SendsClock():
+		return fmt.Sprintf("worker %q sends no clock_us, so it cannot run a reply step; upgrade its SDK", w.member.Worker.GetName())
+	case record.IsRequest(next.message) && !w.Control.HasMessageLoss && failureCount >= getMaxAttempts(w.member):
+		return fmt.Sprintf("handler %q had no result within its timeout in each of %d attempts", next.message.Method, failureCount)
+	default:
+		return ""
+	}
+}
+
+// failStep ends the step of a message without a task, and reports whether a further task may follow at once.
+func (w *Instance) failStep(next work, reason string) (mayContinue bool) {
+	step := newStep(w, next)
+	if !step.tryReadResult(&keelsonv1.TaskResult{}) {
+		w.suspendForLoad()
+		return false
+	}
+	w.reservation.Release()
+	if step.request != nil {
+		step.failRequest(reason, w.Partition.ReadClock().ExpiryTime)
+	} else {
+		step.failMessage(reason)
+	}
+	return !w.isSuspended
 }
 
 // parkWorkflow ends the Run function only if that has failed, or has no wake entry of its own.
@@ -123,7 +158,7 @@ func (f *failureTracker) clearObsoleteFailures(oldest work) {
 	}
 }
 
-// findMessageToSkip returns the message or timer that has failed.
+// findMessageToSkip returns the message or timer that has failed, or that is stuck by conflicts.
 func (f *failureTracker) findMessageToSkip() (work, error) {
 	w := f.workflow
 	w.timers.hasSkipped = true
@@ -131,6 +166,7 @@ func (f *failureTracker) findMessageToSkip() (work, error) {
 	switch current := &w.Control; {
 	case !isLoaded:
 		return work{}, record.ErrNotLoaded
+	case f.conflictCount >= MaxConflicts && oldest.message != nil && (w.step == nil || w.step.timer == oldest.timer):
 	case current.FailedCause == "" && (current.FailureCount == 0 || current.RunFailed):
 		return work{}, fmt.Errorf("workflow %q has no failed message to skip", w.Key.ID)
 	case current.FailedCause == "":
@@ -147,7 +183,10 @@ func (f *failureTracker) findMessageToSkip() (work, error) {
 // After a loss, the control record holds the age of that loss. Its wake entry is therefore due, and every primary loads
 // the workflow, reports it as stuck and keeps it in memory.
 func (f *failureTracker) getBackoffEnd(isRun bool) id.Time {
-	current := &f.workflow.Control
+	return f.computeBackoffEnd(&f.workflow.Control, isRun)
+}
+
+func (f *failureTracker) computeBackoffEnd(current *record.Control, isRun bool) id.Time {
 	wakeAge := current.GetWakeAge(isRun)
 	if wakeAge == 0 || !*current.SelectLoss(isRun) {
 		return wakeAge

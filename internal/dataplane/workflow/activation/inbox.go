@@ -45,6 +45,9 @@ func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responde
 	}
 	t.sweep.recordTimeOffset()
 	workflow := t.LoadInstance(key)
+	if !workflow.inbox.tryMakeRoom(1) {
+		return record.ErrNotLoaded
+	}
 	batch, next := t.records.BeginBatch(), workflow.Control
 	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: t.records.DrawCause()}
 	message.Metadata = t.filterMetadata(body.Metadata)
@@ -107,6 +110,9 @@ func (t *LiveTable) HandleTransfer(request *wire.TransferRequest, respond partit
 	t.records.EnterCutEpoch(request.CutEpoch)
 	t.sweep.recordTimeOffset()
 	workflow := t.LoadInstance(key)
+	if !workflow.inbox.tryMakeRoom(len(request.Messages)) {
+		return record.ErrNotLoaded
+	}
 	batch, next := t.records.BeginBatch(), workflow.Control
 	result := &wire.TransferResponse{CutEpoch: t.records.Counters.CutMark.Epoch}
 	var refusedRequests []*wire.StoredMessage
@@ -151,6 +157,24 @@ type inbox struct {
 	workflow *Instance
 	// removedCount counts the messages that have left the inbox since the instance was loaded.
 	removedCount uint64
+}
+
+// tryMakeRoom removes the leading requests that have timed out, as far as messageCount further messages need their room.
+// Without a worker, nothing else would. After a miss, it has ended the use of the instance.
+func (i *inbox) tryMakeRoom(messageCount int) (isLoaded bool) {
+	w := i.workflow
+	for w.Control.CountMessagesWithoutReplies()+uint64(messageCount) > record.MaxInboxMessages && w.step == nil && w.Control.FailedCause == "" {
+		first, isLoaded := w.Partition.ReadMessage(w.MakeInboxKey(w.Control.InboxHead), record.SummarizeMessage)
+		if !isLoaded {
+			w.EndInspection()
+			return false
+		}
+		if !w.Partition.ReadClocks().HasTimedOut(first) {
+			break
+		}
+		i.skipFirstMessage()
+	}
+	return true
 }
 
 // receiveMessage stores request.Messages[index] unless it is a repetition.

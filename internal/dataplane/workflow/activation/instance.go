@@ -45,8 +45,9 @@ type Instance struct {
 	tableLink, idleLink   intrusive.Link[*Instance]
 	idleSince             time.Duration
 
-	expiryReruns expiryReruns
-	failures     failureTracker
+	expiryReruns   expiryReruns
+	conflictReruns conflictReruns
+	failures       failureTracker
 }
 
 func newInstance(table *LiveTable, pool *dispatch.Pool, stored record.Workflow) *Instance {
@@ -149,7 +150,7 @@ func (w *Instance) Advance() {
 		return
 	}
 	// A message is loaded only when it can be sent.
-	if w.hasMessageFirst() && (!w.prepareActivation("", false) || !w.reserveBudget(w.selectBudget(work{}, false))) {
+	if w.hasMessageFirst() && (!w.prepareActivation(work{}, false) || !w.reserveBudget(w.selectBudget(work{}, false))) {
 		return
 	}
 	for w.startNextTask() {
@@ -194,11 +195,14 @@ func (w *Instance) startNextTask() (mayContinue bool) {
 			return false
 		}
 	}
-	if !w.prepareActivation(next.getMethod(), w.run == nil) {
+	if !w.prepareActivation(next, w.run == nil) {
 		return false
 	}
 	// The only worker that has the method may lack the Run function.
 	needsRun = needsRun && w.member.Definition.Resident
+	if reason := w.findStepFailure(next); reason != "" && !needsRun {
+		return w.failStep(next, reason)
+	}
 	switch budget := w.selectBudget(next, needsRun); {
 	case !needsRun && next.call != nil && w.pool.LacksMethod(w.member, next.call.method):
 		w.calls.popCall().respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE,
@@ -251,10 +255,10 @@ func (w *Instance) reserveBudget(budget *dispatch.Budget) bool {
 	return budget.Reserve(&w.reservation, &w.waitLink, w)
 }
 
-// prepareActivation reports whether the workflow has a confirmed activation that can run method now. If not, it has
+// prepareActivation reports whether the workflow has a confirmed activation that can run next now. If not, it has
 // arranged another advance.
-func (w *Instance) prepareActivation(method string, mayBalance bool) bool {
-	required := dispatch.Requirement{Method: method, NeedsRun: w.Control.Resident}
+func (w *Instance) prepareActivation(next work, mayBalance bool) bool {
+	required := dispatch.Requirement{Method: next.getMethod(), NeedsRun: w.Control.Resident, NeedsClock: next.message.GetReply() != nil}
 	if !w.Control.Resident {
 		required.FailureCount = w.Control.GetFailureCount(false)
 	}
@@ -271,7 +275,7 @@ func (w *Instance) prepareActivation(method string, mayBalance bool) bool {
 	case w.table.uncommittedBytes > MaxUncommittedBytes:
 		w.reservation.Release()
 		w.Partition.AddBarrier(w.suspend())
-	case w.pool.WaitForMethod(w.member, method, &w.waitLink, w):
+	case w.pool.WaitForMethod(w.member, required.Method, &w.waitLink, w):
 		w.reservation.Release()
 	default:
 		return true

@@ -24,6 +24,7 @@ func (w *Instance) makeEndedError() error {
 func (w *Instance) endWorkflow(
 	batch *partition.Batch, next *record.Control, status keelsonv1.WorkflowStatus, consumedTimer string,
 ) {
+	w.cancelAttempts()
 	w.table.engine.Stats.DiscardedMessages += w.AbandonMessages(batch, next, consumedTimer)
 	next.ClearFailures()
 	next.Status, next.Resident = status, false
@@ -70,6 +71,7 @@ func (w *Instance) Retry(batch *partition.Batch, skipsMessage bool) error {
 			return err
 		}
 		w.fenceActivation(dispatch.ReasonEnded)
+		w.failures.conflictCount, w.conflictReruns = 0, conflictReruns{}
 		w.inbox.storeDeadLetter(batch, &next, failed.message, 0)
 		if failed.timer.Name == "" {
 			w.inbox.removeFirstMessage(batch, &next, failed.message)

@@ -73,6 +73,7 @@ func (r *itemRead) sendResult(result *keelsonv1.ItemReadResult) {
 func (t *task) endReads() {
 	if t.reads != nil {
 		t.instance.table.engine.items.CloseReadSet(t.reads)
+		t.endWriteHold(0)
 	}
 	for pending := range t.pendingReads.IterateValues() {
 		pending.reservation.Release()

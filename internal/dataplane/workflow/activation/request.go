@@ -132,6 +132,19 @@ func (w *Instance) releaseReplies() (mustAdvance bool) {
 	return mustAdvance
 }
 
+// cancelAttempts precedes the end of the workflow. TryReadTimers must have succeeded.
+func (w *Instance) cancelAttempts() {
+	if w.Control.RequestCount == 0 {
+		return
+	}
+	partition.AssertLoaded(w.ScanTimers(func(name string, request *wire.StoredMessage) bool {
+		if sink := request.Reply.GetSink(); sink != "" {
+			w.table.outboxes.CancelAttempt(record.MakeRequestOutboxKey(w.Key, sink, name))
+		}
+		return true
+	}))
+}
+
 // FindRequestDeadline implements outbox.Requesters.
 func (t *LiveTable) FindRequestDeadline(requester record.Key, name string) (deadline id.Time, isLoaded bool) {
 	request, isLoaded := t.records.ReadRequestRecord(requester, name)

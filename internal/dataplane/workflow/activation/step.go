@@ -61,7 +61,7 @@ func (t *task) prepareResult(result *keelsonv1.TaskResult) (isReady bool) {
 		t.loadForResult(result)
 		return false
 	}
-	return !t.waitForOmittedItems(result)
+	return !t.waitForOmittedItems(result) && !t.waitForWriteHold(result)
 }
 
 // acceptsDefaults reports whether the step of a live activation stores result.StateWithDefaults. Otherwise it remains a
@@ -122,6 +122,9 @@ func (t *task) finishStep(result *keelsonv1.TaskResult) {
 	if t.call != nil && w.calls.answerDuplicate(t.call) {
 		return
 	}
+	if t.request != nil && (result.MissedDeadline || !w.Partition.ReadClock().IsKnown || w.Partition.ReadClocks().HasTimedOut(t.request)) {
+		return // The request runs again, or leaves the inbox if it has timed out.
+	}
 	if t.readError != nil {
 		t.refuseStep(t.readError)
 		return
@@ -135,10 +138,11 @@ func (t *task) finishStep(result *keelsonv1.TaskResult) {
 	if !t.hasValidReads(result, evaluationTime) {
 		// The work stays queued, so the step runs again.
 		w.expiryReruns.addInvalidRun(t, evaluationTime)
+		w.conflictReruns.addInvalidRun(t)
 		t.countConflict()
 		return
 	}
-	w.expiryReruns, w.failures.conflictCount = expiryReruns{}, 0
+	w.expiryReruns, w.conflictReruns, w.failures.conflictCount = expiryReruns{}, conflictReruns{}, 0
 	if result.Error != "" {
 		response = makeHandlerError(result.Error)
 	} else if err := record.ValidateResult(w.Key, result); err != nil {

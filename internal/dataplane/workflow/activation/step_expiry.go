@@ -38,6 +38,7 @@ func (t *task) openReadSet() {
 	t.reads = workflow.table.engine.items.OpenReadSet(workflow.Partition.GetID().GetTable(), workflow.Key.ID)
 	t.reads.SetLookahead(workflow.Partition.Primary, workflow.expiryReruns.lookahead)
 	t.firstReadTime = t.instance.table.jobs.GetTime()
+	t.startWriteHold()
 }
 
 // waitForOmittedItems returns true if result is handled again later, because the step's reads are not valid yet.

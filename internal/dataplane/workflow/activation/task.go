@@ -33,6 +33,8 @@ type task struct {
 	reads *kv.ReadSet
 	// pendingReads wait for their budget or for a load.
 	pendingReads intrusive.List[*itemRead]
+	// writeHold is nil unless writes to those items wait for the step.
+	writeHold *kv.WriteHold
 	// readError is that of a load for one of those reads. It replaces the step's result.
 	readError *partition.LoadError
 	// readDuration is the time from firstReadTime to the result, and 0 until then.
@@ -52,7 +54,8 @@ type task struct {
 // isClientCall reports whether the task is a step whose caller can receive a refusal.
 func (t *task) isClientCall() bool { return t.call != nil && t.call.stepRequestID == 0 }
 
-func startStep(workflow *Instance, next work) {
+// newStep returns the task of next, which has not started.
+func newStep(workflow *Instance, next work) *task {
 	step := workflow.table.engine.freeTasks.TakeObject()
 	*step = task{
 		instance: workflow, method: next.getMethod(), call: next.call, timer: next.timer, message: next.message,
@@ -66,6 +69,11 @@ func startStep(workflow *Instance, next work) {
 	if next.call != nil {
 		step.metadata = next.call.options.metadata
 	}
+	return step
+}
+
+func startStep(workflow *Instance, next work) {
+	step := newStep(workflow, next)
 	workflow.step = step
 	switch {
 	case next.call == nil:
@@ -94,6 +102,9 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	message.Type, message.WorkflowId, message.ActivationNumber = w.Key.Type, w.Key.ID, w.number
 	message.Method, message.Input, message.Reply = t.method, input, t.describeReply()
 	message.AcceptsRequests = w.Partition.GetClusterVersion() >= id.ClusterVersion5
+	if message.RequestDeadlineUs = 0; t.request != nil {
+		message.RequestDeadlineUs = t.Worker.ComputeDeadline(t.clocks.MeasureRemainingTime(t.request))
+	}
 	message.State, message.StepCount = state.Data, state.StepCount
 	if t.call != nil {
 		message.StepRequestId, message.FailureCount = t.call.stepRequestID, 0
@@ -103,6 +114,25 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	message.Metadata = t.metadata
 	t.Worker.SendBatch(&engine.taskBatch)
 	message.Input, message.State = nil, nil
+}
+
+// HandleStartRequest implements dispatch.LimitedOwner. A step needs no confirmation, because only its commit has effects.
+func (t *task) HandleStartRequest(requestID uint64) {
+	switch w := t.instance; {
+	case t == w.run:
+		t.ConfirmStart(w.Partition, w.table.jobs, func(isConfirmed bool) {
+			if !isConfirmed {
+				t.MoveActivation()
+				return
+			}
+			t.GrantStart(requestID)
+			t.scheduleFailureReset()
+		})
+	case w.Partition.ReadClocks().HasTimedOut(t.request):
+		t.MoveActivation()
+	default:
+		t.GrantStart(requestID)
+	}
 }
 
 // finish forgets a task whose result has arrived. The results of its reads remain.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -91,15 +93,50 @@ func (t *Task) MayHaveEndedWorker() bool {
 	return !t.IsWaitingToStart && !t.Worker.isDraining && !t.Worker.registration.FollowsLinkFailure
 }
 
-// StartLimitedTask answers a worker's request to start a task that has a concurrency limit, and returns that task's owner.
-// It returns nil if request is another kind.
-func (d *Dispatcher) StartLimitedTask(sender *Worker, request *keelsonv1.StepRequest) Owner {
+// StartConfirmationTimeout bounds the time for which a start that waits for a quorum counts against the worker's concurrency
+// limit, which other partitions share.
+const StartConfirmationTimeout = EarlyLossWindow
+
+// LimitedOwner is the Owner of a task that can have a concurrency limit.
+type LimitedOwner interface {
+	// HandleStartRequest must lead to Task.GrantStart with requestID, or to Task.Cancel. The task may have waited on its worker
+	// for any time, so its permission to start has to be checked again.
+	HandleStartRequest(requestID uint64)
+}
+
+// StartLimitedTask handles a worker's request to start a task that has a concurrency limit. It returns false if request is
+// another kind.
+func (d *Dispatcher) StartLimitedTask(sender *Worker, request *keelsonv1.StepRequest) (isHandled bool) {
 	limited := d.tasks[request.RunTaskId]
 	if limited == nil || limited.Worker != sender || !limited.IsWaitingToStart {
-		return nil
+		return false
 	}
-	limited.IsWaitingToStart = false
-	limited.startTimeout()
-	sender.SendBatch(&keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: request.Id}}})
-	return limited.Owner
+	if !limited.hasStartRequest {
+		limited.hasStartRequest = true
+		limited.Owner.(LimitedOwner).HandleStartRequest(request.Id)
+	}
+	return true
+}
+
+// ConfirmStart runs finish when a quorum has confirmed primary, or after StartConfirmationTimeout, unless the task has started
+// or ended by then. A primary that is cut off does not learn that its successor has paused the table or purged a key.
+func (t *Task) ConfirmStart(primary partition.Proposer, jobs *job.Scope, finish func(isConfirmed bool)) {
+	finishOnce := func(isConfirmed bool) {
+		if t.IsWaitingToStart && t.dispatcher.tasks[t.ID] == t {
+			finish(isConfirmed)
+		}
+	}
+	jobs.DeferWork(StartConfirmationTimeout, func() { finishOnce(false) })
+	primary.Confirm(func(succeeded bool) {
+		if succeeded {
+			finishOnce(true)
+		}
+	})
+}
+
+// GrantStart answers the worker's request with requestID, and starts the task's timeout.
+func (t *Task) GrantStart(requestID uint64) {
+	t.IsWaitingToStart = false
+	t.startTimeout()
+	t.Worker.SendBatch(&keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: requestID}}})
 }

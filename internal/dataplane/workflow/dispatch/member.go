@@ -94,12 +94,17 @@ func (m *Member) supportsMethod(method string) bool {
 type Requirement struct {
 	Method   string
 	NeedsRun bool
+	// NeedsClock selects a worker with Worker.SendsClock. The owner of the task fails it rather than send it to another.
+	NeedsClock bool
 	// FailureCount counts the failures of the next message. It is 0 for a resident, which stays with its Run function.
 	FailureCount uint32
 }
 
-// countShortfall is 0 for a member that meets required. A missing method counts more than a missing Run function.
+// countShortfall is 0 for a member that meets required. A missing clock counts most, and a missing Run function least.
 func (m *Member) countShortfall(required Requirement) (shortfall int) {
+	if required.NeedsClock && !m.Worker.SendsClock() {
+		shortfall += 4
+	}
 	if !m.supportsMethod(required.Method) {
 		shortfall += 2
 	}

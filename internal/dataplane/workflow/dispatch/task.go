@@ -46,6 +46,8 @@ type Task struct {
 	ConcurrencyLimit uint32
 	IsWaitingToStart bool
 
+	// hasStartRequest is true once the worker has asked to start the task.
+	hasStartRequest bool
 	// hasResult is true after HoldResult.
 	hasResult  bool
 	dispatcher *Dispatcher

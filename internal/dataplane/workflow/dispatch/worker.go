@@ -47,6 +47,12 @@ func (w *Worker) ComputeDeadline(timeout time.Duration) (microseconds int64) {
 	return config.GetWorkerTime(w.id, config.Now()+timeout)
 }
 
+// SendsClock reports whether the worker has sent a reading of its clock, which shows that it knows requests and replies. A
+// worker of release 0.4.0 would ignore a request's timeout, and run a reply step as a message.
+func (w *Worker) SendsClock() bool {
+	return w.dispatcher.config.GetWorkerTime == nil || w.ComputeDeadline(0) != 0
+}
+
 // SendReadResult answers an item read, and releases its reservation if it has one.
 func (w *Worker) SendReadResult(held *Reservation, result *keelsonv1.ItemReadResult) {
 	size := result.SizeVT() + taskOverheadBytes

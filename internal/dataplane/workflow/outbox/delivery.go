@@ -11,7 +11,8 @@ import (
 )
 
 // A primary that is cut off does not learn that its successor has paused the workflows or purged a key. A quorum
-// therefore confirms the primary after the last wait of a delivery to a sink, and before its sending.
+// therefore confirms the primary after the last wait of a delivery to a sink, and before its sending, and again
+// before a worker may start a delivery that has a concurrency limit.
 
 const (
 	// SinkTimeout is in effect that of one effect, because a worker answers after about a second with the effects so far.
@@ -55,6 +56,33 @@ func (o *outbox) endDelivery() {
 	o.delivery = nil
 }
 
+// revokeDelivery cancels the delivery that a worker has, and makes the result of any other remove no effect. It neither reads
+// nor proposes, so the outbox continues in a later event.
+func (o *outbox) revokeDelivery() {
+	if o.sentCount = 0; o.delivery == nil || o.delivery.Worker == nil {
+		return
+	}
+	o.delivery.Cancel()
+	o.endDelivery()
+	o.isLoading = true
+	o.sender.jobs.DeferWork(0, func() {
+		o.isLoading = false
+		o.finishDelivery(0, "")
+	})
+}
+
+// HandleStartRequest implements dispatch.LimitedOwner.
+func (d *delivery) HandleStartRequest(requestID uint64) {
+	o := d.outbox
+	d.ConfirmStart(o.sender.records, o.sender.jobs, func(isConfirmed bool) {
+		if isConfirmed && !o.hasTimedOut() {
+			d.GrantStart(requestID)
+		} else {
+			o.revokeDelivery()
+		}
+	})
+}
+
 func (d *delivery) sendTransfer(effects []*wire.StoredMessage) {
 	engine, records, key := d.outbox.sender.engine, d.outbox.sender.records, d.outbox.key
 	d.Timeout = TransferTimeout
@@ -77,7 +105,7 @@ func (d *delivery) confirmPrimary(effects []*wire.StoredMessage) {
 		d.confirmationLink.Unlink()
 		s.schedule.IsConfirmationOverdue = false
 		// A purge or a discard resets sentCount.
-		if succeeded && !d.member.IsRemoved() && o.sentCount > 0 && (!o.key.IsSinkRequest() || o.measureRemainingTime() > 0) {
+		if succeeded && !d.member.IsRemoved() && o.sentCount > 0 && !o.hasTimedOut() {
 			d.sendToSink(effects)
 			return
 		}

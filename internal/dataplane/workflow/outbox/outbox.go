@@ -99,7 +99,7 @@ func (o *outbox) reserveBudget() bool {
 	if o.key.Destination.Kind == record.PoolOfSink {
 		member := o.reservation.GetMember()
 		if member == nil || member.IsRemoved() {
-			member = o.pool.ChooseMember(o.key.Sender.ID, dispatch.Requirement{})
+			member = o.pool.ChooseMember(o.key.Sender.ID, dispatch.Requirement{NeedsClock: o.key.IsSinkRequest()})
 		}
 		budget = &member.Messages
 	}

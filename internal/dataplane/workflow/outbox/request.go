@@ -30,6 +30,7 @@ type Requesters interface {
 }
 
 // admitAttempt reports whether an attempt of the outbox's request may start. If not, it has suspended or unloaded the outbox.
+// The outbox must have reserved a budget.
 func (o *outbox) admitAttempt() bool {
 	s := o.sender
 	if !s.records.ReadClock().IsKnown || s.records.IsDiskFull() {
@@ -46,8 +47,16 @@ func (o *outbox) admitAttempt() bool {
 		s.removeRequest(batch, o.key)
 		s.records.Propose(*batch, nil)
 		o.unload()
+		return false
 	}
-	return o.deadline != 0
+	if worker := o.reservation.GetMember().Worker; !worker.SendsClock() {
+		// A failure takes no permit from the sink's other effects, and the status reports it.
+		o.reservation.Release()
+		o.sentCount = 1
+		o.finishDelivery(0, fmt.Sprintf("worker %q sends no clock_us, so it cannot apply the timeout of a request; upgrade its SDK", worker.GetName()))
+		return false
+	}
+	return true
 }
 
 // postponeAttempt leaves the outbox, whose row is loaded, to the schedule without a write.
@@ -66,6 +75,9 @@ func (o *outbox) measureRemainingTime() time.Duration {
 	}
 	return time.Duration(o.deadline-clocks.GetSteadyTime()) * time.Microsecond
 }
+
+// hasTimedOut reports whether the outbox holds a request to a sink whose attempt must not start.
+func (o *outbox) hasTimedOut() bool { return o.key.IsSinkRequest() && o.measureRemainingTime() <= 0 }
 
 // finishAttempt is finishDelivery for a worker's answer to a request.
 func (o *outbox) finishAttempt(result *keelsonv1.DeliveryResult) {
@@ -150,12 +162,29 @@ func (s *Sender) removeRequest(batch *partition.Batch, key record.OutboxKey) {
 	}
 }
 
+// CancelAttempt keeps the worker from starting the attempt of a request whose workflow ends. The result of an attempt that has
+// started is still accepted. It neither reads nor proposes.
+func (s *Sender) CancelAttempt(key record.OutboxKey) {
+	loaded := s.outboxes[key]
+	if loaded == nil {
+		return
+	}
+	loaded.deadline = 0
+	switch sent := loaded.delivery; {
+	case sent == nil || sent.Worker == nil:
+	case sent.IsWaitingToStart:
+		loaded.revokeDelivery()
+	default:
+		sent.Worker.SendBatch(&keelsonv1.NodeBatch{CancelledIds: []uint64{sent.ID}})
+	}
+}
+
 // WithdrawRequest deletes the outbox of a request that has timed out, so that it waits for no worker. Its row must be loaded.
 func (s *Sender) WithdrawRequest(batch *partition.Batch, key record.OutboxKey) {
 	s.removeRequest(batch, key)
 	s.schedule.RecheckQueues(key.Destination)
 	if loaded := s.outboxes[key]; loaded != nil {
-		if loaded.sentCount = 0; loaded.pool.IsWaitingForWorker(&loaded.waitLink) {
+		if loaded.revokeDelivery(); loaded.pool.IsWaitingForWorker(&loaded.waitLink) {
 			loaded.unload()
 		}
 	}

@@ -256,12 +256,12 @@ func (s *Sender) retryOutboxPage(workflow record.Key, startKey []byte) {
 	}
 }
 
-// InvalidateDeliveries makes the result of a delivery from a deleted outbox remove no effect. The sequence numbers of
-// such an outbox restart at 0, so they name other effects.
+// InvalidateDeliveries cancels the deliveries from deleted outboxes, and makes their results remove no effect. The sequence
+// numbers of such an outbox restart at 0, so they name other effects.
 func (s *Sender) InvalidateDeliveries(deleted keys.RangeSet) {
 	for loaded := range s.outboxList.IterateValues() {
 		if deleted.Contains(s.records.MakeOutboxKey(loaded.key, record.KindOutbox)) {
-			loaded.sentCount = 0
+			loaded.revokeDelivery()
 		}
 	}
 }

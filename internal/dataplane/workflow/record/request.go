@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -64,6 +65,11 @@ func (r Clocks) GetSteadyTime() id.Time { return r.Time - r.StepTotal }
 // HasTimedOut reports whether a message in a transfer or an inbox is a request whose timeout has passed.
 func (r Clocks) HasTimedOut(message *wire.StoredMessage) bool {
 	return IsRequest(message) && r.IsKnown && r.GetSteadyTime() >= id.Time(message.RequestDeadline)
+}
+
+// MeasureRemainingTime returns the time until the timeout of a request in a transfer or an inbox. r must be known.
+func (r Clocks) MeasureRemainingTime(request *wire.StoredMessage) time.Duration {
+	return time.Duration(id.Time(request.RequestDeadline)-r.GetSteadyTime()) * time.Microsecond
 }
 
 // MakeRequestRecords returns the request record, without a due time, of each effect that is a request, and nil for the

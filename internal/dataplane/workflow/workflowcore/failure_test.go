@@ -183,8 +183,7 @@ func TestConflictingMessageKeepsItsOrderAndAttempts(t *testing.T) {
 			f.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{Reads: []*keelsonv1.ItemRead{{TaskId: sent.Id, Scan: &keelsonv1.ScanRequest{}}}})
 			f.finishLoads()
 			put := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: &keelsonv1.Put{SortKey: "position"}}}
-			write := &keelsonv1.WriteRequest{PartitionKey: "a", RequestId: fmt.Sprint(sent.Id), Mutations: []*keelsonv1.Mutation{put}}
-			f.items.HandleWrite(f.primary, &wire.Request{Write: write}, func(*wire.Response) {})
+			f.writePastHold(put)
 			f.advanceTime(stepDuration)
 			f.finishTask(sent, makeState("stale"))
 		}

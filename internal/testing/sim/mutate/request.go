@@ -3,11 +3,11 @@ package main
 // These mutants remove the rules for requests with a reply.
 var _ = registerMutants([]mutant{
 	{name: "attempt-after-timeout", focus: "request", edits: []edit{
-		{outboxPath + "delivery.go", " && (!o.key.IsSinkRequest() || o.measureRemainingTime() > 0)", ""},
+		{outboxPath + "delivery.go", "o.sentCount > 0 && !o.hasTimedOut()", "o.sentCount > 0"},
 		{activationPath + "request.go", " && clocks.FindDueTime(request) > clocks.Time", " && clocks.IsKnown"},
 	}},
 	{name: "timeout-unchecked-after-confirmation", focus: "request", edits: []edit{
-		{outboxPath + "delivery.go", " && (!o.key.IsSinkRequest() || o.measureRemainingTime() > 0)", ""},
+		{outboxPath + "delivery.go", "o.sentCount > 0 && !o.hasTimedOut()", "o.sentCount > 0"},
 	}},
 	{name: "expired-request-leaves-inbox", focus: "request", edits: []edit{
 		{activationPath + "inbox.go", "for isLoaded && record.IsRequest(next.message)", "for false && record.IsRequest(next.message)"},
