@@ -65,6 +65,5 @@ The model of an overloaded link must keep its queue below 250 ms. It had no back
 - A longer path on which TCP has a backlog for several rounds fails some seconds of calls (`TestLongerPathWithBacklogFailsNoCall`). Without a backlog, a round trip of 500 ms fails none since [calls wait longer](../rehearsal-with-balancing.md).
 - While a queue is confirmed, a step of 45 to 120 ms renews the confirmation, and can hold the limit below 1 until TCP's minimum expires (`TestSlightlyLongerPathAfterBacklogEndsPauses`).
   Hundreds of clients at the lowest limit hold a real queue of that size.
-- TypeScript: 500 ms for 1 s fails 0.2 s of calls, because the spike ends before the third ping.
 
 The failure detector is not involved, but it does declare nodes dead in these spikes: 0 to 2 at 300 ms, and 6 to 8 at 1 s. 88f09be had 5 and 6.

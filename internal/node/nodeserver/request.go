@@ -208,7 +208,8 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 	n := r.runner.node
 	if response.Code == wire.Code_CODE_NOT_PRIMARY && r.conn.GetWireVersion() < uint32(id.ClusterVersion5) &&
 		(response.IsSplit || n.isSplitInRouting(id.Partition(r.request.Partition))) {
-		response = kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION,
+		// The request ID was not looked up. With this code, such a client reports the outcome of that ID as unknown.
+		response = kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 			"the partition has been split, which this client cannot follow; upgrade the client to release 0.5.0 or later")
 	}
 	if response.Code == wire.Code_CODE_OVERLOADED {

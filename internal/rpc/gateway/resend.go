@@ -80,7 +80,7 @@ func reportOutcome(ctx context.Context, request any, err error) {
 		field.setValue("")
 	} else if failure, isClientError := errors.AsType[*client.Error](err); !isClientError || mayBeApplied(failure) {
 		field.setValue(outcomeUnknown)
-	} else if routed, isRouted := request.(*wire.Request); isRouted && coversEveryDelivery(routed, failure) {
+	} else if coversEveryDelivery(getCallState(ctx), request, failure) {
 		field.setValue(outcomeNotApplied)
 	}
 }
@@ -91,9 +91,18 @@ func mayBeApplied(failure *client.Error) bool {
 }
 
 // coversEveryDelivery reports whether failure shows that no other delivery of request was applied either.
-func coversEveryDelivery(request *wire.Request, failure *client.Error) bool {
+func coversEveryDelivery(state *callState, request any, failure *client.Error) bool {
+	var requestID string
+	switch typed := request.(type) {
+	case *wire.Request:
+		requestID = typed.GetCallerRequestID()
+	case interface{ GetRequestId() string }:
+		requestID = typed.GetRequestId()
+	default:
+		return false
+	}
 	code := failure.Code
-	isLoggedResult := request.GetCallerRequestID() != "" && (code == client.ErrConditionFailed || code == client.ErrHandlerFailed ||
+	isLoggedResult := requestID != "" && (code == client.ErrConditionFailed || code == client.ErrHandlerFailed ||
 		errors.Is(failure, wire.ReasonError(wire.Reason_REASON_NO_WORKFLOW)))
-	return !request.IsMutation() || request.ReadOnly || isLoggedResult || code == client.ErrInvalidArgument
+	return !state.isMutation || isLoggedResult || code == client.ErrInvalidArgument
 }

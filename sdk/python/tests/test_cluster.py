@@ -150,3 +150,20 @@ def test_steps_run_once_while_a_node_is_killed(cluster: Cluster) -> None:
         assert is_halfway.wait(TIMEOUT_SECONDS)
         os.kill(cluster.node_pids[0], signal.SIGKILL)
         assert list(outputs) == [list(range(1, 61))] * 12
+
+
+def test_refused_change_of_a_workflow_is_not_applied(client: keelson.Client) -> None:
+    client.send(keelson.Method[None, None]("unserved", "get"), "present")
+    for _ in "first", "repeated":
+        with pytest.raises(keelson.NotFoundError):
+            client.cancel_workflow("unserved", "missing", request_id="cancel-1")
+        with pytest.raises(keelson.ConditionFailedError):
+            client.retry_workflow("unserved", "present", skip_message=True, request_id="retry-1")
+    for send_request in (
+        lambda: client.purge(""),
+        lambda: client.delete_dead_letters("unserved", "present", ["1"]),
+        lambda: client.write("key", [keelson.Delete("")] * 20_000),
+    ):
+        with pytest.raises(keelson.KeelsonError) as caught:
+            send_request()
+        assert type(caught.value) is keelson.KeelsonError

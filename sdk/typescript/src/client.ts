@@ -36,6 +36,7 @@ import { prepareStrictWrite } from "./strict-write.js";
 import { createStrictStub, createStub } from "./stub.js";
 import type { InputOf, MethodName, OutputOf, WorkflowReference } from "./workflow.js";
 
+const MAX_WRITE_LIST_LENGTH = 1000;
 const DEFAULT_TIMEOUT_MS = 10_000;
 
 export interface ClientOptions extends ConnectionOptions {
@@ -143,6 +144,14 @@ export class Client {
     mutations: Mutation[],
     options: WriteOptions = {},
   ): Promise<{ version: bigint; counters: bigint[] }> {
+    // A node refuses a far larger write before it decodes it, and then reports only the outcome of that attempt.
+    if (Math.max(mutations.length, options.conditions?.length ?? 0) > MAX_WRITE_LIST_LENGTH) {
+      const counts = `${mutations.length} mutations and ${options.conditions?.length ?? 0} conditions`;
+      throw new ConnectError(
+        `the write has ${counts}; the limit is ${MAX_WRITE_LIST_LENGTH} of each`,
+        Code.InvalidArgument,
+      );
+    }
     const requestId = selectRequestId(options);
     const request = {
       table: this.#table,
@@ -218,6 +227,9 @@ export class Client {
       options,
       ({ workflows }, call) => workflows.call(request, call),
       requestId,
+      readOnly
+        ? ({ store }, call) => store.get({ table: this.#table, partitionKey: id, sortKey: "keelson.probe" }, call)
+        : undefined,
     );
     try {
       return decodeJson("the output", output);

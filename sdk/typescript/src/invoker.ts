@@ -26,7 +26,7 @@ const TRANSIENT_CODES = [Code.Unavailable, Code.DeadlineExceeded, Code.Canceled]
 /** A repetition would get the same refusal, from a node or from a proxy. */
 export const CREDENTIAL_CODES = [Code.Unauthenticated, Code.PermissionDenied];
 /** With "not-applied", these are the logged result of a request ID, whichever attempt produced it. */
-const LOGGED_CODES = [Code.FailedPrecondition, Code.Aborted];
+const LOGGED_CODES = [Code.FailedPrecondition, Code.Aborted, Code.NotFound];
 
 export interface RequestOptions {
   timeoutMs?: number;
@@ -110,6 +110,7 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
   readonly #budget = new RetryBudget();
   #preferredIndex: number;
   #nextHedgeTime = 0;
+  #nextQueryProbeTime = 0;
   /** The calls share this cursor, so that their few further attempts reach every endpoint. */
   #hedgeIndex = 0;
   /** The time of each endpoint's latest success. */
@@ -129,11 +130,15 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
     this.#preferredIndex = randomInt(endpoints.length);
   }
 
-  /** A call that changes state has a requestId. */
+  /**
+   * A call that changes state has a requestId. A query has sendQueryProbe, a small read from the same primary. The primary
+   * would run each attempt of a query, so a late one is repeated only after that read has failed.
+   */
   async invokeMethod<T>(
     { timeoutMs = this.defaultTimeoutMs, signal }: RequestOptions,
     sendRequest: (endpoint: Endpoint, options: AttemptOptions) => Promise<T>,
     requestId?: string,
+    sendQueryProbe?: (endpoint: Endpoint, options: AttemptOptions) => Promise<unknown>,
   ): Promise<T> {
     if (typeof timeoutMs !== "number" || Number.isNaN(timeoutMs))
       throw new RangeError(`timeoutMs is ${timeoutMs}; it must be a number`);
@@ -150,10 +155,23 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
     let attemptTime = 0;
     let hasToken = false;
     let [nextIndex, backoffMs, hedgeDelayMs] = [this.#preferredIndex, MIN_BACKOFF_MS, HEDGE_DELAY_MS];
+    let hasFailedProbe = false;
+    const checkLateness = () => {
+      const isLate = deadline - performance.now() < timeoutMs / 2;
+      const index = [...attempts.keys()].at(-1);
+      if (!isLate || !sendQueryProbe || hasFailedProbe || index === undefined) return isLate;
+      if (performance.now() >= this.#nextQueryProbeTime) {
+        this.#nextQueryProbeTime = performance.now() + HEDGE_INTERVAL_MS;
+        sendQueryProbe(this.endpoints[index] as Endpoint, { timeoutMs: PROBE_TIMEOUT_MS }).catch((error) => {
+          hasFailedProbe ||= isTransient(ConnectError.from(error));
+        });
+      }
+      return false;
+    };
     try {
       for (let result: AttemptResult<T> | undefined; ; ) {
         let delayMs = hedgeDelayMs;
-        if (!result && !this.#admitAttempt([...attempts.keys()], deadline - performance.now() < timeoutMs / 2)) {
+        if (!result && !this.#admitAttempt([...attempts.keys()], checkLateness())) {
           delayMs = HEDGE_INTERVAL_MS / 2;
         } else if (!result) {
           if (previousError && attempts.size === 0) {

@@ -2,7 +2,8 @@ import type { Cancellation } from "./cancellation.js";
 import { WaitQueue } from "./wait-queue.js";
 
 const MIN_LIMIT = 4;
-const MAX_LIMIT = 8192;
+/** A node refuses the calls of one table from 7,168, and a probe takes no slot. */
+const MAX_LIMIT = 7000;
 const MAX_WAITING_COUNT = 8192;
 const ROUND_INTERVAL_MS = 50;
 /** A ping may take this much longer than one and a half times the fastest. */
@@ -26,6 +27,9 @@ export class CallWindow {
   #slowCount = 0;
   /** The delays of the slow pings since the limit left MAX_LIMIT, until a fast ping or the third slow one. */
   #firstDelaysMs: number[] | undefined;
+  /** Whether a ping has been slow again after a fast one since the limit left MAX_LIMIT. A spike of the delay is over by then. */
+  #isQueueConfirmed = false;
+  #wasSlow = false;
   /** The unanswered ping. */
   #ping: { startTime: number } | undefined;
   /** It runs while the limit matters. */
@@ -48,8 +52,8 @@ export class CallWindow {
   /** Follows a failed tryAcquireSlot, and has the same result. */
   async waitForSlot(deadline: number, cancellation: Cancellation): Promise<boolean> {
     const remainingMs = deadline - performance.now();
-    // The wait refuses no call until the first pings have shown that the delay is a queue.
-    const isTooLong = !this.#firstDelaysMs && this.#queue.getAgeMs() > remainingMs * REFUSAL_FRACTION;
+    const isTooLong =
+      (this.#isQueueConfirmed || this.#limit === MAX_LIMIT) && this.#queue.getAgeMs() > remainingMs * REFUSAL_FRACTION;
     if (this.#queue.size >= MAX_WAITING_COUNT || isTooLong) return false;
     return this.#queue.waitForGrant(remainingMs / 2, cancellation);
   }
@@ -86,6 +90,8 @@ export class CallWindow {
     this.#ping = undefined;
     this.#baseDelayMs = Math.min(this.#baseDelayMs, delayMs);
     const isSlow = this.#isSlow(delayMs);
+    this.#isQueueConfirmed ||= isSlow && !this.#wasSlow && !this.#firstDelaysMs && this.#limit < MAX_LIMIT;
+    this.#wasSlow = isSlow;
     if (this.#detectLongerPath(delayMs, isSlow)) {
       this.#baseDelayMs = delayMs;
       this.#setLimit(MAX_LIMIT);
@@ -112,6 +118,7 @@ export class CallWindow {
 
   #setLimit(limit: number): void {
     if (this.#limit === MAX_LIMIT && limit < MAX_LIMIT) this.#firstDelaysMs = [];
+    this.#isQueueConfirmed &&= limit < MAX_LIMIT;
     this.#limit = Math.min(Math.max(limit, MIN_LIMIT), MAX_LIMIT);
     this.#grantSlots();
   }

@@ -10,6 +10,8 @@ import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { StoreService } from "../src/gen/keelson/v1/store_pb.js";
 import { WorkflowService } from "../src/gen/keelson/v1/workflow_pb.js";
 import { Client, Code, ConnectError, declareWorkflow, OutcomeUnknownError } from "../src/index.js";
+import { Invoker } from "../src/invoker.js";
+import { CallWindow } from "../src/window.js";
 import { waitUntil } from "./cluster.js";
 
 /** A bare code is the error of a node. */
@@ -99,7 +101,7 @@ test("a refusal of one delivery is an unknown outcome that keeps its code", asyn
 });
 
 test("a refusal after an unknown outcome is an unknown outcome", async (context) => {
-  const { client } = await startScriptedServer(context, ["reset", Code.NotFound]);
+  const { client } = await startScriptedServer(context, ["reset", Code.InvalidArgument]);
   await assert.rejects(
     client.put("key", "", "value", { requestId: "r1" }),
     (error) => error instanceof OutcomeUnknownError && error.requestId === "r1" && error.code === Code.Unavailable,
@@ -222,6 +224,39 @@ test("a slow call is not repeated while its endpoint answers reads", async (cont
   const { client, requestIds } = await startScriptedServer(context, [{ delayMs: 4000 }], 2, true);
   await client.put("key", "", "value", { timeoutMs: 60_000 });
   assert.equal(requestIds.length, 1);
+});
+
+test("a late query is not repeated while its primary answers reads", async () => {
+  const endpoints = [0, 1].map(() => ({ window: new CallWindow(() => false) }));
+  const invoker = new Invoker(endpoints, 4000, async () => {});
+  let attemptCount = 0;
+  await invoker.invokeMethod(
+    {},
+    () => sleep(3800, attemptCount++),
+    undefined,
+    async () => {},
+  );
+  assert.equal(attemptCount, 1);
+});
+
+test("a late query leaves an endpoint that is cut off from its primary", async () => {
+  const endpoints = [0, 1].map(() => ({ window: new CallWindow(() => false) }));
+  const invoker = new Invoker(endpoints, 60_000, async () => {});
+  const results = [new Promise<string>(() => {}), Promise.resolve("second")];
+  const failProbe = () => Promise.reject(new ConnectError("no primary", Code.DeadlineExceeded));
+  const sendQuery = () => results.shift() as Promise<string>;
+  assert.equal(await invoker.invokeMethod({ timeoutMs: 12_000 }, sendQuery, undefined, failProbe), "second");
+});
+
+test("a missing workflow is the logged result also after an unknown outcome", async (context) => {
+  const { client } = await startScriptedServer(context, [Code.Unavailable, Code.NotFound]);
+  await assert.rejects(client.cancelWorkflow("order", "missing"), { code: Code.NotFound });
+});
+
+test("a write that a node would not decode is not applied", async (context) => {
+  const { client } = await startScriptedServer(context, ["success"]);
+  const mutations = Array(20_000).fill({ delete: "" });
+  await assert.rejects(client.write("key", mutations), { code: Code.InvalidArgument });
 });
 
 test("all calls leave an endpoint that answers none", async (context) => {

@@ -50,7 +50,11 @@ for (const [delayMs, jitterMs, durationMs] of [
   [230, 50, 10_000],
   [300, 0, 1000],
   [300, 0, 10_000],
+  [500, 0, 300],
   [500, 0, 1000],
+  [500, 0, 1500],
+  [700, 0, 1000],
+  [1000, 0, 1000],
   [500, 0, 10_000],
 ] as const) {
   test(`a round trip of ${delayMs} ms with ${jitterMs} ms of jitter for ${durationMs} ms is no queue`, async (context) => {
@@ -76,8 +80,14 @@ for (const [delayMs, jitterMs, durationMs] of [
       await new Promise(setImmediate);
     }
     assert.ok(lastWaitMs < endMs + 1000, `a call waited at ${lastWaitMs} ms`);
-    // A known issue: this spike ends before the third ping, so it looks like a queue that the cuts have drained.
-    const isKnownBug = delayMs === 500 && durationMs === 1000;
-    assert.equal(failureCount > 0, isKnownBug, `${failureCount} calls failed`);
+    assert.equal(failureCount, 0);
   });
 }
+
+test("the calls in flight stay below a table's share of a node", () => {
+  const window = new CallWindow(() => false);
+  let count = 0;
+  while (window.tryAcquireSlot()) count++;
+  assert.ok(count < (8192 / 8) * 7, `${count} calls are in flight`);
+  while (count-- > 0) window.releaseSlot();
+});

@@ -41,7 +41,9 @@ type Partition struct {
 }
 
 func makeNotFound(key record.Key) *wire.Response {
-	return kv.MakeError(wire.Code_CODE_NOT_FOUND, fmt.Sprintf("workflow %q of type %q does not exist", key.ID, key.Type))
+	response := kv.MakeError(wire.Code_CODE_NOT_FOUND, fmt.Sprintf("workflow %q of type %q does not exist", key.ID, key.Type))
+	response.Reason = wire.Reason_REASON_NO_WORKFLOW
+	return response
 }
 
 // respondAfterBarrier answers a request that changed nothing.

@@ -4,10 +4,13 @@ import dataclasses
 import queue
 import random
 import time
+from concurrent.futures import Future
 from typing import Any
 
 import grpc
 
+from keelson._channel import check_process
+from keelson._endpoint import Endpoint
 from keelson.connection import CREDENTIAL_CODES, Connector
 from keelson.errors import ConditionFailedError, HandlerFailedError, KeelsonError, NotFoundError, OutcomeUnknownError
 
@@ -20,8 +23,9 @@ MAX_BACKOFF_SECONDS = 0.5
 HEDGE_DELAY_SECONDS = 2.0
 # The least time between two such attempts of a client, which must not double the load of an overload.
 HEDGE_INTERVAL_SECONDS = 1.0
-# A node limits the deadline to this.
-MAX_ATTEMPT_TIMEOUT_SECONDS = 300.0
+PROBE_TIMEOUT_SECONDS = 1.0
+# The attempts get this time to report the deadline themselves, with their own message.
+DEADLINE_GRACE_SECONDS = 0.1
 
 _TRANSIENT_CODES = (Code.UNAVAILABLE, Code.DEADLINE_EXCEEDED, Code.CANCELLED)
 # With "not-applied", these are the logged result of a request ID, whichever attempt produced it.
@@ -56,50 +60,53 @@ class _Failure:
         return OutcomeUnknownError(self.code if keeps_code else Code.UNAVAILABLE, self.message, request_id)
 
 
-def _read_failure(attempt: Any, previous: _Failure | None) -> _Failure:
+def _read_failure(attempt: Any) -> _Failure:
+    if isinstance(attempt, Future):
+        return _Failure(Code.UNAVAILABLE, str(attempt.exception()), None)
     outcome = next((value for key, value in attempt.trailing_metadata() or () if key == "keelson-outcome"), None)
-    message = attempt.details() or ""
-    # The deadline can end an attempt that would have failed like the previous one.
-    if previous and attempt.code() == Code.DEADLINE_EXCEEDED:
-        message += f"; the previous attempt: {previous.message:.2400}"
-    return _Failure(attempt.code(), message, outcome)
+    return _Failure(attempt.code(), attempt.details() or "", outcome)
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Request:
+    """A request that changes state has a request_id.
+
+    A query has a probe: the path and the body of a small read from the same primary. The primary would run each attempt
+    of a query, so a further one starts only after the probe has failed.
+    """
+
+    path: str
+    body: bytes
+    request_id: str | None
+    probe: tuple[str, bytes] | None = None
 
 
 class Invoker:
     """It is thread-safe: a race on its two hints costs at most one further attempt."""
 
     def __init__(self, connector: Connector) -> None:
-        self.headers = connector.headers
-        self.channels = [connector.open_channel(endpoint) for endpoint in connector.endpoints]
-        self.preferred_index = random.randrange(len(self.channels))
+        self.endpoints = [Endpoint(connector, address) for address in connector.endpoints]
+        self.preferred_index = random.randrange(len(self.endpoints))
         self.next_hedge_time = 0.0
-        self._stubs: dict[tuple[int, str], Any] = {}
 
-    def invoke_method(self, path: str, request: bytes, timeout_seconds: float, request_id: str | None) -> bytes:
-        """A request that changes state has a request_id."""
+    def invoke_method(self, request: Request, timeout_seconds: float) -> bytes:
+        check_process()
         if not timeout_seconds > 0:
             raise ValueError(f"timeout_seconds is {timeout_seconds}; it must be positive")
-        return _Invocation(self, path, request, timeout_seconds, request_id).run_attempts()
-
-    def get_stub(self, endpoint_index: int, path: str) -> Any:
-        stub = self._stubs.get((endpoint_index, path))
-        if stub is None:
-            stub = self._stubs[endpoint_index, path] = self.channels[endpoint_index].unary_unary(path)
-        return stub
+        return _Invocation(self, request, timeout_seconds).run_attempts()
 
     def close(self) -> None:
-        for channel in self.channels:
-            channel.close()
+        for endpoint in self.endpoints:
+            endpoint.close()
 
 
 class _Invocation:
-    def __init__(
-        self, invoker: Invoker, path: str, request: bytes, timeout_seconds: float, request_id: str | None
-    ) -> None:
+    def __init__(self, invoker: Invoker, request: Request, timeout_seconds: float) -> None:
         self._invoker = invoker
-        self._path = path
         self._request = request
-        self._request_id = request_id
+        self._request_id = request.request_id
+        # The latest probe of each endpoint, with its start time.
+        self._probes: dict[int, tuple[Any, float]] = {}
         self._deadline = time.monotonic() + timeout_seconds
         self._attempts: dict[int, Any] = {}
         self._finished_indexes: queue.SimpleQueue[int] = queue.SimpleQueue()
@@ -112,48 +119,78 @@ class _Invocation:
             self._start_attempt(self._last_index)
             hedge_delay_seconds = wait_seconds = HEDGE_DELAY_SECONDS
             while True:
+                remaining_seconds = max(self._deadline + DEADLINE_GRACE_SECONDS - time.monotonic(), 0)
                 try:
-                    index = self._finished_indexes.get(timeout=wait_seconds)
+                    index = self._finished_indexes.get(timeout=min(wait_seconds, remaining_seconds))
                 except queue.Empty:
+                    if remaining_seconds <= wait_seconds:
+                        failure = _Failure(Code.DEADLINE_EXCEEDED, "no endpoint has answered", None)
+                        raise self._explain_timeout(failure).make_error(self._request_id, True) from None
                     if self._try_hedge():
                         wait_seconds = hedge_delay_seconds = 2 * hedge_delay_seconds
                     else:
                         wait_seconds = HEDGE_INTERVAL_SECONDS / 4
                     continue
                 attempt = self._attempts.pop(index)
-                if attempt.code() == Code.OK:
+                if isinstance(attempt, Future):
+                    if attempt.exception() is None:
+                        self._start_attempt(index)
+                        continue
+                elif attempt.code() == Code.OK:
                     self._invoker.preferred_index = index
                     response: bytes = attempt.result()
                     return response
-                self._handle_failure(index, _read_failure(attempt, self._failure))
+                self._handle_failure(index, self._explain_timeout(_read_failure(attempt)))
                 wait_seconds = HEDGE_INTERVAL_SECONDS / 4 if self._last_index == index else HEDGE_DELAY_SECONDS
         finally:
             for attempt in self._attempts.values():
                 attempt.cancel()
 
-    def _start_attempt(self, index: int) -> None:
-        timeout_seconds = min(self._deadline - time.monotonic(), MAX_ATTEMPT_TIMEOUT_SECONDS)
-        stub, finished_indexes = self._invoker.get_stub(index, self._path), self._finished_indexes
+    def _explain_timeout(self, failure: _Failure) -> _Failure:
+        """The deadline can end an attempt that would have failed like the previous one."""
+        if self._failure is None or failure.code != Code.DEADLINE_EXCEEDED:
+            return failure
+        message = f"{failure.message}; the previous attempt: {self._failure.message:.2400}"
+        return dataclasses.replace(failure, message=message)
+
+    def _start_call(self, index: int, path: str, body: bytes, deadline: float) -> Any:
         try:
-            attempt = stub.future(self._request, timeout=timeout_seconds, metadata=self._invoker.headers or None)
+            return self._invoker.endpoints[index].start_call(path, body, deadline)
         except ValueError:
-            # It is how grpcio reports a closed channel. An earlier attempt may have been applied.
+            # The client is closed. An earlier attempt may have been applied.
             if self._failure is None and not self._attempts:
                 raise
             raise _Failure(Code.CANCELLED, "the client is closed", None).make_error(self._request_id, True) from None
-        self._attempts[index], self._last_index = attempt, index
+
+    def _start_attempt(self, index: int) -> None:
+        attempt = self._start_call(index, self._request.path, self._request.body, self._deadline)
+        self._attempts[index], self._last_index, finished_indexes = attempt, index, self._finished_indexes
         attempt.add_done_callback(lambda _: finished_indexes.put(index))
 
     def _select_next_index(self) -> int:
         """Returns an endpoint without a pending attempt, of which there must be one."""
         index = self._last_index
-        while (index := (index + 1) % len(self._invoker.channels)) in self._attempts:
+        while (index := (index + 1) % len(self._invoker.endpoints)) in self._attempts:
             pass
         return index
 
+    def _has_failed_probe(self, index: int, probe: tuple[str, bytes]) -> bool:
+        """Starts a probe unless the endpoint has a recent one."""
+        if isinstance(self._attempts[index], Future):
+            return True
+        call, start_time = self._probes.get(index, (None, float("-inf")))
+        if call is not None and (not call.done() or (call.code() != Code.OK and _read_failure(call).is_transient())):
+            return bool(call.done())
+        if (now := time.monotonic()) >= start_time + HEDGE_DELAY_SECONDS:
+            self._probes[index] = self._start_call(index, *probe, now + PROBE_TIMEOUT_SECONDS), now
+        return False
+
     def _try_hedge(self) -> bool:
         invoker, now = self._invoker, time.monotonic()
-        if len(self._attempts) == len(invoker.channels) or now >= self._deadline:
+        if len(self._attempts) == len(invoker.endpoints) or now >= self._deadline:
+            return False
+        probe = self._request.probe
+        if probe and not all(self._has_failed_probe(index, probe) for index in self._attempts):
             return False
         # Once another endpoint has answered a call, all calls follow without a limit.
         index = invoker.preferred_index
@@ -168,7 +205,9 @@ class _Invocation:
         """Raises the request's error, or ensures that an attempt is pending."""
         invoker = self._invoker
         if (failure.is_transient() or failure.code == Code.UNAUTHENTICATED) and index == invoker.preferred_index:
-            invoker.preferred_index = (index + 1) % len(invoker.channels)
+            invoker.preferred_index = (index + 1) % len(invoker.endpoints)
+        if failure.code == Code.UNAVAILABLE and failure.outcome is None:
+            invoker.endpoints[index].handle_transport_failure()
         has_other_attempts = self._failure is not None or bool(self._attempts)
         is_retryable = (
             failure.is_transient()

@@ -6,13 +6,15 @@ from collections.abc import Iterator
 
 import grpc
 
-from keelson.connection import Connector
+from keelson._channel import Channel
 from keelson.errors import RegistrationError
 from keelson.v1 import worker_pb2
 
 CHECK_INTERVAL_SECONDS = 0.2
 # A node answers a registration at once, and then pings each second.
 _RECEIVE_TIMEOUT_SECONDS = 3
+# The channel limits a dial itself. A lookup needs 5 s to pass each silent name server.
+_CONNECT_TIMEOUT_SECONDS = 60
 # While input arrives, a batch is sent at least this often, because the node's ping can be far behind that input.
 _KEEP_ALIVE_INTERVAL_SECONDS = 0.2
 # A batch has up to this size, or one larger message. That also keeps it within the node's limit of 131,072 fields.
@@ -26,7 +28,13 @@ def _encode_clock() -> bytes:
 class Stream:
     """It has a connection of its own, so that a new stream never inherits a dead one."""
 
-    def __init__(self, connector: Connector, address: str, registration: worker_pb2.Registration) -> None:
+    def __init__(
+        self,
+        channel: Channel,
+        address: str,
+        headers: tuple[tuple[str, str], ...],
+        registration: worker_pb2.Registration,
+    ) -> None:
         self.address = address
         self.is_open = False
         self.has_stalled = False
@@ -35,13 +43,14 @@ class Stream:
         self._outgoing: queue.SimpleQueue[bytes | None] = queue.SimpleQueue()
         self._send_time = self._check_time = time.monotonic()
         self._silent_check_count = 0
+        self.is_connected = False
         self._close_reason: str | None = None
-        self._channel = connector.open_channel(address)
+        self._channel = channel
         attach = self._channel.stream_stream(
             "/keelson.v1.WorkerService/Attach", response_deserializer=worker_pb2.NodeBatch.FromString
         )
         first_batch = worker_pb2.WorkerBatch(registration=registration).SerializeToString()
-        self._call = attach(self._generate_batches(first_batch), metadata=connector.headers)
+        self._call = attach(self._generate_batches(first_batch), metadata=headers)
 
     def send_batch(self, batch: worker_pb2.WorkerBatch) -> None:
         if self._close_reason is None:
@@ -51,6 +60,8 @@ class Stream:
     def _generate_batches(self, first_batch: bytes) -> Iterator[bytes]:
         """Joins the queued batches: the concatenation of protobuf messages appends their lists."""
         yield first_batch + _encode_clock()
+        # grpcio asks for the next batch once it has written the first.
+        self._silent_check_count, self.is_connected = 0, True
         pending = bytearray()
         while (encoded := self._outgoing.get()) is not None:
             if pending and len(pending) + len(encoded) > _MAX_BATCH_BYTES:
@@ -67,7 +78,7 @@ class Stream:
             for batch in self._call:
                 if batch.error:
                     raise RegistrationError(batch.error)
-                self.is_open, self._silent_check_count = True, 0
+                self.is_open, self.is_connected, self._silent_check_count = True, True, 0
                 if batch.ping or time.monotonic() - self._send_time >= _KEEP_ALIVE_INTERVAL_SECONDS:
                     self.send_batch(worker_pb2.WorkerBatch())
                 yield batch
@@ -82,6 +93,8 @@ class Stream:
         self._silent_check_count += 1
         # grpcio shows no progress within a batch, and handlers can starve the receiving thread.
         timeout_seconds = max(_RECEIVE_TIMEOUT_SECONDS, self._ping_timeout_seconds if self.is_open else 0)
+        if not self.is_connected:
+            timeout_seconds = _CONNECT_TIMEOUT_SECONDS
         if self._silent_check_count * CHECK_INTERVAL_SECONDS > timeout_seconds:
             self.cancel(f"the node has sent nothing for {timeout_seconds:g} s")
 

@@ -12,7 +12,7 @@ from google.protobuf.message import Message
 
 from keelson import items
 from keelson._codec import NO_INPUT, decode_value, encode_value
-from keelson._invoker import Invoker
+from keelson._invoker import Invoker, Request
 from keelson.connection import Connector, Credentials
 from keelson.errors import KeelsonError, OutcomeUnknownError
 from keelson.items import Condition, Item, Mutation, check_string
@@ -23,6 +23,7 @@ Response = TypeVar("Response", bound=Message)
 
 _STORE = "/keelson.v1.StoreService/"
 _WORKFLOWS = "/keelson.v1.WorkflowService/"
+_MAX_WRITE_LIST_LENGTH = 1000
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -86,7 +87,13 @@ class Client:
     def _invoke(self, path: str, request: Any, response_type: type[Response]) -> Response:
         request.table = self._table
         request_id = getattr(request, "request_id", "") or None
-        response = self._invoker.invoke_method(path, request.SerializeToString(), self._timeout_seconds, request_id)
+        probe = None
+        if getattr(request, "read_only", False):
+            read = store_pb2.GetRequest(table=self._table, partition_key=request.id, sort_key="keelson.probe")
+            probe = _STORE + "Get", read.SerializeToString()
+        response = self._invoker.invoke_method(
+            Request(path, request.SerializeToString(), request_id, probe), self._timeout_seconds
+        )
         return response_type.FromString(response)
 
     def _fetch_pages(self, path: str, request: Any, response_type: type[Response]) -> Iterator[Response]:
@@ -143,6 +150,11 @@ class Client:
             conditions=map(items.encode_condition, conditions),
             mutations=map(items.encode_mutation, mutations),
         )
+        # A node refuses a far larger write before it decodes it, and then reports only the outcome of that attempt.
+        if max(len(request.mutations), len(request.conditions)) > _MAX_WRITE_LIST_LENGTH:
+            counts = f"{len(request.mutations)} mutations and {len(request.conditions)} conditions"
+            message = f"the write has {counts}; the limit is {_MAX_WRITE_LIST_LENGTH} of each"
+            raise KeelsonError(grpc.StatusCode.INVALID_ARGUMENT, message)
         response = self._invoke(_STORE + "Write", request, store_pb2.WriteResponse)
         return WriteResult(response.version, list(response.counters))
 

@@ -6,26 +6,24 @@ from collections.abc import Sequence
 
 import grpc
 
-_CHANNEL_OPTIONS = (
-    # A batch of tasks can exceed the default of 4 MiB.
-    ("grpc.max_receive_message_length", -1),
-    # By default, channels share their connections, and with them a backoff that grows to 2 minutes.
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 1000),
-)
+from keelson._certificates import NodeCertificates
+from keelson._channel import Channel
 
 CREDENTIAL_CODES = (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class Credentials:
-    """The PEM contents of the authority, and either a certificate with its key or a bearer token."""
+    """The PEM contents of the authority, and either a certificate with its key or a bearer token.
+
+    The server's certificate needs the role "node". Clear checks_role for a proxy that terminates TLS.
+    """
 
     ca: bytes
     certificate: bytes | None = None
     key: bytes | None = dataclasses.field(default=None, repr=False)
     token: str | None = dataclasses.field(default=None, repr=False)
+    checks_role: bool = True
 
     def __post_init__(self) -> None:
         if (self.certificate is None) != (self.key is None):
@@ -51,14 +49,21 @@ class Connector:
             raise ValueError(f"cluster_id is {cluster_id!r}, expected the 16 hexadecimal digits of the status")
         self.endpoints = list(endpoints)
         self._credentials = credentials
+        self.checks_role = credentials is not None and credentials.checks_role
+        self._certificates: dict[str, NodeCertificates] = {}
         self.headers: tuple[tuple[str, str], ...] = (("keelson-cluster-id", cluster_id),) if cluster_id else ()
         if credentials and credentials.token:
             self.headers += (("authorization", f"Bearer {credentials.token}"),)
 
-    def open_channel(self, address: str) -> grpc.Channel:
-        # Without the scheme, a host named "unix" would select another resolver.
-        target = f"dns:///{address}"
-        if self._credentials is None:
-            return grpc.insecure_channel(target, _CHANNEL_OPTIONS)
-        tls = grpc.ssl_channel_credentials(self._credentials.ca, self._credentials.key, self._credentials.certificate)
-        return grpc.secure_channel(target, tls, _CHANNEL_OPTIONS)
+    def fetch_trusted_bundle(self, address: str) -> bytes | None:
+        """Returns the certificates that replace the authority's. It blocks, and raises ConnectionError."""
+        if not (self._credentials and self.checks_role):
+            return None
+        return self._certificates.setdefault(address, NodeCertificates(address, self._credentials.ca)).fetch_bundle()
+
+    def create_channel(self, address: str, trusted_bundle: bytes | None, *, has_keepalive: bool = False) -> Channel:
+        credentials, tls = self._credentials, None
+        if credentials:
+            roots = trusted_bundle or credentials.ca
+            tls = grpc.ssl_channel_credentials(roots, credentials.key, credentials.certificate)
+        return Channel(address, tls, has_keepalive)

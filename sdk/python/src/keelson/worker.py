@@ -12,6 +12,7 @@ from typing import Any
 
 import grpc
 
+from keelson._channel import check_process
 from keelson._concurrency import logger
 from keelson._executor import Executor, Registry
 from keelson._signature import read_type_argument
@@ -93,6 +94,7 @@ class Worker:
 
     def run(self) -> None:
         """Serves until stop or KeyboardInterrupt, and drains. It raises RegistrationError if the cluster refuses."""
+        check_process()
         threading.Thread(target=self._discover_repeatedly, name="keelson-discovery", daemon=True).start()
         try:
             while not self._is_stopping:
@@ -116,6 +118,8 @@ class Worker:
         try:
             for stream in self._list_streams():
                 stream.send_batch(worker_pb2.WorkerBatch(drain=True))
+                if not stream.is_connected:
+                    stream.cancel("the worker is stopping")
             deadline = time.monotonic() + (0 if self._refusal else self._drain_timeout_seconds)
             while (self._list_streams() or self._registry.runs) and time.monotonic() < deadline:
                 self._check_streams()
@@ -128,10 +132,12 @@ class Worker:
         registration = worker_pb2.Registration()
         registration.CopyFrom(self._registration)
         registration.MergeFrom(additions)
+        trusted_bundle = self._connector.fetch_trusted_bundle(address)
         with self._lock:
             if self._is_stopping:
                 raise ConnectionError("the worker is stopping")
-            stream = Stream(self._connector, address, registration)
+            channel = self._connector.create_channel(address, trusted_bundle)
+            stream = Stream(channel, address, self._connector.headers, registration)
             self._streams.add(stream)
         try:
             yield stream
