@@ -103,7 +103,7 @@ func (s *Service) computeClockStepOffset(summary *wire.BackupSummary, manifest *
 	if !clock.IsKnown {
 		return 0, errors.New("the node does not know the cluster's time yet")
 	}
-	offset, originalOffset := summary.StepTotal-int64(clock.StepTotal), manifest.Settings.GetOrigin().GetClockStepOffset()
+	offset, originalOffset := summary.StepTotal-int64(clock.GetRestoreStepTotal()), manifest.Settings.GetOrigin().GetClockStepOffset()
 	switch {
 	case summary.ClusterId != s.config.GetClusterID():
 		return offset, nil

@@ -38,6 +38,9 @@ type Reading struct {
 	ExpiryTime, LifetimeStart id.Time
 	// UnsettledOutage is the part of ExpiryTime that rests only on the wall clocks of a recent reboot.
 	UnsettledOutage id.Time
+	// SuspectedPause is the size of a recent jump forward of the node's wall clock. If that has ended a pause of the machine
+	// which the monotonic clock has omitted, the other times are behind by it.
+	SuspectedPause id.Time
 	// Revision is that of StepTotal.
 	Revision Revision
 }
@@ -49,6 +52,12 @@ func (r Reading) GetDeletionTime() id.Time { return r.ExpiryTime - r.UnsettledOu
 // GetBackupStepTotal returns the StepTotal that a backup stores. It belongs to the latest date that may be right,
 // which the cluster of a restore may have: a sum that is too low ends a delay early.
 func (r Reading) GetBackupStepTotal() id.Time { return r.StepTotal + max(r.LifetimeStart-r.Time, 0) }
+
+// GetRestoreStepTotal returns the StepTotal against which a restore compares that of a backup. It belongs to the earliest
+// date that may be right: a sum that is too high counts a wrong step as time since the backup.
+func (r Reading) GetRestoreStepTotal() id.Time {
+	return r.StepTotal + min(r.ExpiryTime-r.Time, r.PendingStep)
+}
 
 // stepState is the part of the time that only the leader changes. wire.ClusterTime describes its fields.
 type stepState struct {
@@ -91,8 +100,10 @@ func encodeTime(now time.Duration, offset id.Time, steps stepState, isCurrent bo
 type Clock struct {
 	isKnown bool
 	// offset is the steady time minus the monotonic time.
-	offset   id.Time
-	steps    stepState
+	offset id.Time
+	steps  stepState
+	// wallLead is pauseDetector.confirmedLead.
+	wallLead id.Time
 	suspends suspendDetector
 	stored   *wire.ClusterTime
 }
@@ -116,7 +127,7 @@ func (c *Clock) makeReading(now time.Duration, wallTime id.Time, isKnown bool) R
 	return Reading{
 		IsKnown: true, Time: date, StepTotal: c.steps.total, PendingStep: c.steps.pending, Revision: c.steps.revision,
 		ExpiryTime: date - max(c.steps.unsettled, 0), LifetimeStart: date + max(c.steps.pending, -c.steps.unsettled, 0),
-		UnsettledOutage: c.steps.unsettledOutage,
+		UnsettledOutage: c.steps.unsettledOutage, SuspectedPause: computeSuspectedPause(wallTime-(date-c.steps.total), c.wallLead),
 	}
 }
 
@@ -144,7 +155,8 @@ func (r *Reader) Read(current *Clock, now time.Duration, wallTime id.Time) Readi
 
 // HasJumpedSince reports whether c has the time, and deadlines that were computed from previous are outdated.
 func (c *Clock) HasJumpedSince(previous *Clock) bool {
-	return c != nil && c.isKnown && (previous == nil || !previous.isKnown || previous.steps.revision != c.steps.revision)
+	return c != nil && c.isKnown &&
+		(previous == nil || !previous.isKnown || previous.steps.revision != c.steps.revision || c.offset > previous.offset+minPause)
 }
 
 // GetStoredTime returns the message for a WAL record, or nil. It must not be modified.

@@ -164,6 +164,19 @@ func (c *testCluster) sendHeartbeat(index int) {
 	}})
 }
 
+// sendPeerHeartbeats lets each node watch its two predecessors. A frozen node loses the messages.
+func (c *testCluster) sendPeerHeartbeats() {
+	isServing := func(node *testMachine) bool { return !node.isDown && !node.isFrozen }
+	for index, sender := range c.nodes {
+		reported := sender.follower.MakePeerTime(sender.monotonicTime)
+		for distance := 1; distance < min(3, len(c.nodes)) && reported != nil && isServing(sender); distance++ {
+			if watcher := c.nodes[(index+distance)%len(c.nodes)]; isServing(watcher) {
+				watcher.follower.HandlePeerTime(watcher.monotonicTime, watcher.getWallTime(), c.nodeIDs[index], reported)
+			}
+		}
+	}
+}
+
 func (c *testCluster) deliverMessages() {
 	for {
 		index := slices.IndexFunc(c.messages, func(m testMessage) bool { return m.deliveryTime <= c.now && !m.receiver.isFrozen })
@@ -197,6 +210,7 @@ func (c *testCluster) runFor(duration time.Duration) {
 				c.sendHeartbeat(index)
 			}
 		}
+		c.sendPeerHeartbeats()
 		c.deliverMessages()
 		if !c.manager.isDown && !c.manager.isFrozen {
 			c.leader.UpdateTime(c.manager.monotonicTime, c.nodeIDs, c.hasTables)

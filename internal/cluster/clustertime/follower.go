@@ -20,6 +20,7 @@ type Follower struct {
 	// clock is the latest published copy. It is nil until the node has received or recovered any time.
 	clock    *Clock
 	suspends suspendDetector
+	pauses   pauseDetector
 	// offset is the steady time minus the monotonic time. Unless isRunning is true, it is only a lower bound.
 	offset    id.Time
 	isRunning bool
@@ -37,7 +38,7 @@ type Follower struct {
 
 // NewFollower returns a Follower that starts from the last time in the node's WAL, which may be nil.
 func NewFollower(now time.Duration, boot Boot, stored *wire.ClusterTime) *Follower {
-	f := &Follower{suspends: makeSuspendDetector(boot)}
+	f := &Follower{suspends: makeSuspendDetector(boot), pauses: makePauseDetector()}
 	if stored != nil {
 		f.offset, f.steps, f.readingTime, f.isRunning = f.suspends.resumeTime(now, stored)
 		f.isRunning = f.mayVote(now)
@@ -59,7 +60,7 @@ func (f *Follower) mayVote(now time.Duration) bool {
 }
 
 func (f *Follower) publishClock(now time.Duration) {
-	f.clock = &Clock{isKnown: f.hasTime(), offset: f.offset, steps: f.steps, suspends: f.suspends}
+	f.clock = &Clock{isKnown: f.hasTime(), offset: f.offset, steps: f.steps, wallLead: f.pauses.confirmedLead, suspends: f.suspends}
 	if f.mayVote(now) {
 		f.clock.stored = encodeTime(f.readingTime, f.offset, f.steps, true)
 		f.suspends.addAnchor(f.clock.stored, f.readingTime)
@@ -82,6 +83,9 @@ func (f *Follower) MakeSample(now time.Duration, wallTime id.Time) *wire.ClockSa
 	if readState := f.suspends.boot.ReadWallClockState; readState != nil {
 		isSynchronized, uptime := readState()
 		report.IsSynchronized, report.Uptime = isSynchronized, int64(uptime)
+	}
+	if f.isRunning {
+		f.pauses.checkLead(now, f.measureLead(now, wallTime))
 	}
 	if f.clock != nil {
 		f.publishClock(now)
@@ -126,7 +130,7 @@ func (f *Follower) takeReading(now time.Duration, wallTime id.Time, response *wi
 	}
 	if !f.isRunning || !steps.revision.Continues(f.steps.revision) {
 		// The wall clock only chooses within the interval. If it is right, the delay of the response costs no precision.
-		f.offset = wallOffset
+		f.offset, f.pauses = wallOffset, makePauseDetector()
 	}
 	allowed := interval{offset, offset + uncertainty + ConvertDuration(roundTrip)}
 	f.offset, f.steps, f.readingTime = allowed.clampOffset(f.offset), steps, now

@@ -17,6 +17,7 @@ func TestBriefStepOfAllClocksMovesNoTime(t *testing.T) {
 		c.visitReadings(func(reading Reading) {
 			c.requireNear("the start of a time to live", reading.LifetimeStart, max(wallError, 0), 0)
 			testutil.RequireValue(t, "the sum for a backup", reading.GetBackupStepTotal(), ConvertDuration(max(wallError, 0)))
+			testutil.RequireValue(t, "the sum for a restore", reading.GetRestoreStepTotal(), ConvertDuration(min(wallError, 0)))
 		})
 		// Neither a leader change nor a restart of all processes makes the wall clocks vote.
 		for _, node := range c.nodes {
@@ -148,11 +149,11 @@ func TestReadingsOfRelease040KeepTheirMeaning(t *testing.T) {
 	}{
 		"pending outage": {&wire.ClusterTime{HasGap: true, IsGapMeasured: true, PendingStep: step}, Reading{}},
 		"unknown gap":    {&wire.ClusterTime{HasGap: true}, Reading{}},
-		"restart":        {&wire.ClusterTime{HasGap: true, IsGapMeasured: true}, Reading{true, date, 0, 0, date, date, 0, 0}},
+		"restart":        {&wire.ClusterTime{HasGap: true, IsGapMeasured: true}, Reading{true, date, 0, 0, date, date, 0, 0, 0}},
 		"accepted outage": {
-			&wire.ClusterTime{UnsettledStep: step, HasUnsettledOutage: true}, Reading{true, date, 0, 0, date, date, 0, 0},
+			&wire.ClusterTime{UnsettledStep: step, HasUnsettledOutage: true}, Reading{true, date, 0, 0, date, date, 0, 0, 0},
 		},
-		"accepted step": {&wire.ClusterTime{UnsettledStep: step, StepTotal: step}, Reading{true, date, step, 0, date - step, date, 0, 0}},
+		"accepted step": {&wire.ClusterTime{UnsettledStep: step, StepTotal: step}, Reading{true, date, step, 0, date - step, date, 0, 0, 0}},
 	} {
 		follower := NewFollower(time.Second, Boot{}, nil)
 		test.sent.Time = date

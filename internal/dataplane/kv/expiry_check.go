@@ -19,6 +19,12 @@ var ErrTimeUnknown = &partition.LoadError{
 	Message: "the node does not have the cluster's time yet; `keelson status` names the clocks that it waits for",
 }
 
+// errPauseSuspected refuses a time to live that would be too short or too long by over a second.
+var errPauseSuspected = &partition.LoadError{
+	Code:    wire.Code_CODE_UNAVAILABLE,
+	Message: "the node's wall clock has jumped forward, and the node is checking whether its machine has been paused",
+}
+
 // expiryCheck decides for one operation which items have expired. Every read, condition and increment uses it.
 type expiryCheck struct {
 	primary partition.Primary
@@ -68,6 +74,22 @@ func (c *expiryCheck) logExpiry(expiryTime id.Time) {
 	}
 	c.primary.ProposeExpiry(expiryTime)
 }
+
+// ExpiryCheck is expiryCheck for a read of records that have the header of an item. Its result must wait for AddBarrier.
+type ExpiryCheck struct{ check expiryCheck }
+
+// NewExpiryCheck returns the check of one event.
+func NewExpiryCheck(primary partition.Primary) *ExpiryCheck {
+	return &ExpiryCheck{expiryCheck{primary: primary, evaluationTime: primary.ReadClock().ExpiryTime}}
+}
+
+// ExpireRecord reports whether a record counts as absent, and then proposes the entry that keeps it so.
+func (c *ExpiryCheck) ExpireRecord(header partition.ItemHeader) bool {
+	return c.check.expireItem(header)
+}
+
+// GetRefusal returns the error that must replace the result, or nil.
+func (c *ExpiryCheck) GetRefusal() *partition.LoadError { return c.check.refusal }
 
 // beginCommittedRead precedes each attempt of a reader of committed state. The evaluation time stops rising with the
 // first wait. A write stores no item that is due, so the waits end although further items expire or are written.

@@ -73,3 +73,18 @@ func TestItemWithExpiryAgeOfRelease040ExpiresByItsTime(t *testing.T) {
 	p.advanceTime(time.Millisecond)
 	testutil.RequireValue(t, "the result of the get", p.executeRead("get"), "CODE_OK 0")
 }
+
+func TestSuspectedPauseShortensNoTimeToLive(t *testing.T) {
+	const ttl, shortPause = 15 * time.Second, 250 * time.Millisecond
+	p := newTestPrimary()
+	p.SuspectedPause = clustertime.ConvertDuration(8 * time.Second)
+	request := p.makeRequest(addTTL(makePut("a", ""), ttl))
+	testutil.RequireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_UNAVAILABLE)
+	p.SuspectedPause = clustertime.ConvertDuration(shortPause)
+	testutil.RequireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_OK)
+	p.SuspectedPause = 0
+	p.advanceTime(shortPause + ttl - time.Microsecond)
+	testutil.RequireValue(t, "the result before the expiry", p.executeRead("get"), "CODE_OK 1")
+	p.advanceTime(time.Microsecond)
+	testutil.RequireValue(t, "the result at the expiry", p.executeRead("get"), "CODE_OK 0")
+}

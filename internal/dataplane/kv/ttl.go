@@ -79,9 +79,11 @@ func (c *expiryCheck) computeExpiry(ttl *durationpb.Duration) (expireTime, expir
 	clock := c.primary.ReadClock()
 	if !clock.IsKnown {
 		c.refusal = ErrTimeUnknown
+	} else if clock.SuspectedPause > clustertime.ConvertDuration(clustertime.StepThreshold) {
+		c.refusal = errPauseSuspected
 	}
 	lifetime := clustertime.ConvertDuration(ttl.AsDuration() + time.Microsecond - 1)
-	return clock.LifetimeStart + lifetime, partition.ComputeExpireAge(c.primary, lifetime)
+	return clock.LifetimeStart + clock.SuspectedPause + lifetime, partition.ComputeExpireAge(c.primary, lifetime)
 }
 
 // computeCounterExpiry is computePutExpiry for the last of mutations, which increments the item stored.

@@ -218,6 +218,7 @@ func (a *Agent) handleNodeMessage(from id.Node, message *wire.ControlMessage) {
 	switch {
 	case message.PeerHeartbeat != nil:
 		a.watcher.HandlePeerHeartbeat(a.now, from, message.PeerHeartbeat)
+		a.takePeerTime(from, message.PeerHeartbeat.ClusterTime)
 	case message.RoutingRequest != nil:
 		a.routing.subscribers.Add(from, message.RoutingRequest)
 		a.routing.serveSubscribers()
@@ -296,6 +297,9 @@ func newHighWaterMarkResponse(request *wire.HighWaterMarkRequest, position id.Po
 type watcherOutput struct{ agent *Agent }
 
 func (o watcherOutput) SendPeerHeartbeat(to id.Node, peerHeartbeat *wire.PeerHeartbeat) {
+	if o.agent.identity.ClusterVersion >= id.ClusterVersion6 {
+		peerHeartbeat.ClusterTime = o.agent.clock.MakePeerTime(o.agent.now)
+	}
 	o.agent.sendToNode(to, &wire.ControlMessage{PeerHeartbeat: peerHeartbeat})
 }
 

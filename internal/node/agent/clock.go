@@ -1,6 +1,9 @@
 package agent
 
-import wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
 
 // updateClock takes the cluster's time from a message of the leader. It precedes the message's other effects, so that
 // a promoted replica misses no step that its predecessor has followed.
@@ -14,4 +17,12 @@ func (a *Agent) updateClock(message *wire.ControlMessage) {
 		return
 	}
 	a.host.SetClusterClock(a.clock.GetClock())
+}
+
+// takePeerTime takes the time in a peer heartbeat, which may be nil.
+func (a *Agent) takePeerTime(from id.Node, reported *wire.ClusterTime) {
+	if reported != nil {
+		a.clock.HandlePeerTime(a.now, a.host.GetWallTime(), from, reported)
+		a.host.SetClusterClock(a.clock.GetClock())
+	}
 }

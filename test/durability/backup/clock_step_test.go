@@ -115,13 +115,8 @@ func checkRestoredTimerKeepsDelay(t *testing.T, isStepAccepted bool) {
 		near := hop{Token: distant.Token + (1+index)*accountCount, Delay: time.Second}
 		testutil.RequireEqual(t, near.getAccount(), distant.getAccount())
 		callHop(target, near)
-		hasRun := func(timer hop) bool {
-			item, err := target.client.Get(t.Context(), timer.getAccount(), timer.getSortKey())
-			testutil.RequireNoError(t, err)
-			return item.Version != 0
-		}
-		testutil.WaitUntil(t, timeout, "the near timer has run", func() bool { return hasRun(near) })
-		testutil.RequireValue(t, "whether the distant timer has run", hasRun(distant), false)
+		testutil.WaitUntil(t, timeout, "the near timer has run", func() bool { return target.hasRun(near) })
+		testutil.RequireValue(t, "whether the distant timer has run", target.hasRun(distant), false)
 	}
 }
 
@@ -137,36 +132,64 @@ func TestRestoreIntoSameClusterAfterStepBackKeepsDelay(t *testing.T) {
 	callHop(c, distant)
 	c.createBackup(url)
 	c.requireSuccess("table", "pause-workflows", "default")
-	acceptOffset := func(offset time.Duration) {
-		c.WaitUntil(timeout, "the date follows the clocks", func() error {
-			if _, err := c.runCommand("cluster", "accept-time", "--yes"); err != nil {
-				return err
-			}
-			if lead := time.Until(time.UnixMicro(c.GetStatus().ClusterTime)); (lead - offset).Abs() > time.Minute {
-				return fmt.Errorf("the date is ahead by %v, expected %v", lead, offset)
-			}
-			return nil
-		})
-	}
-	for _, node := range c.ListNodes() {
-		c.SetClockOffset(node, step)
-	}
-	acceptOffset(step)
+	c.stepClocks(step)
 	c.Reboot(c.ListProcesses()...)
 	c.StartProcesses(c.ListProcesses()...)
 	c.WaitUntilHealthy()
-	acceptOffset(0)
+	c.acceptOffset(0)
 
 	c.dropDefaultTable()
 	c.requireSuccess("backup", "restore", url)
 	c.client = c.newTableClient("default")
 	r.startWorker(c)
 	c.requireSuccess("table", "resume-workflows", "default")
-	hasRun := func(timer hop) bool {
-		item, err := c.client.Get(t.Context(), timer.getAccount(), timer.getSortKey())
-		testutil.RequireNoError(t, err)
-		return item.Version != 0
+	testutil.WaitUntil(t, timeout, "the timer whose delay has ended has run", func() bool { return c.hasRun(ended) })
+	testutil.RequireValue(t, "whether the distant timer has run", c.hasRun(distant), false)
+}
+
+// The restore precedes the correction of the step, which lowers the target's sum.
+func TestRestoreDuringWrongStepKeepsDelay(t *testing.T) {
+	t.Parallel()
+	url, original, target := openDirectory(t).url, startCluster(t, 1, 3), startCluster(t, 1, 3)
+	r := &relay{t: t, keysByHop: map[hop][]string{}}
+	r.startWorker(original)
+	distant, near := hop{Token: tokenCount, Delay: time.Hour}, hop{Token: tokenCount + accountCount, Delay: time.Second}
+	callHop(original, distant)
+	original.createBackup(url)
+	original.Kill(original.ListProcesses()...)
+	target.stepClocks(2 * time.Hour)
+	target.dropDefaultTable()
+	target.requireSuccess("backup", "restore", url)
+	target.stepClocks(0)
+	target.client = target.newTableClient("default")
+	r.startWorker(target)
+	target.requireSuccess("table", "resume-workflows", "default")
+	callHop(target, near)
+	testutil.WaitUntil(t, timeout, "the near timer has run", func() bool { return target.hasRun(near) })
+	testutil.RequireValue(t, "whether the distant timer has run", target.hasRun(distant), false)
+}
+
+func (c *cluster) hasRun(timer hop) bool {
+	item, err := c.client.Get(c.t.Context(), timer.getAccount(), timer.getSortKey())
+	testutil.RequireNoError(c.t, err)
+	return item.Version != 0
+}
+
+func (c *cluster) stepClocks(offset time.Duration) {
+	for _, node := range c.ListNodes() {
+		c.SetClockOffset(node, offset)
 	}
-	testutil.WaitUntil(t, timeout, "the timer whose delay has ended has run", func() bool { return hasRun(ended) })
-	testutil.RequireValue(t, "whether the distant timer has run", hasRun(distant), false)
+	c.acceptOffset(offset)
+}
+
+func (c *cluster) acceptOffset(offset time.Duration) {
+	c.WaitUntil(timeout, "the date follows the clocks", func() error {
+		if _, err := c.runCommand("cluster", "accept-time", "--yes"); err != nil {
+			return err
+		}
+		if lead := time.Until(time.UnixMicro(c.GetStatus().ClusterTime)); (lead - offset).Abs() > time.Minute {
+			return fmt.Errorf("the date is ahead by %v, expected %v", lead, offset)
+		}
+		return nil
+	})
 }

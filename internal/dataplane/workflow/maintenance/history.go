@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -18,11 +19,17 @@ func (i *Inspector) HandleGetHistory(request *keelsonv1.GetHistoryRequest, respo
 	if i.instances.RefuseWithoutTime(respond) {
 		return nil
 	}
-	page, err := i.records.ReadHistory(request)
-	if err == nil {
+	expiry := kv.NewExpiryCheck(i.records.Primary)
+	page, err := i.records.ReadHistory(request, expiry.ExpireRecord)
+	if err != nil {
+		return err
+	}
+	if refusal := expiry.GetRefusal(); refusal != nil {
+		respond(kv.MakeError(refusal.Code, refusal.Message))
+	} else {
 		respondAfterBarrier(i.records, record.MakeBodyResponse(page), respond)
 	}
-	return err
+	return nil
 }
 
 // HandleListTypes answers with a keelsonv1.ListTypesResponse.

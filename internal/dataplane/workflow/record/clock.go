@@ -21,6 +21,8 @@ import (
 const (
 	// OffsetTolerance is the change of the time offset that is neither recorded nor swept.
 	OffsetTolerance = id.Time(2 * time.Second / time.Microsecond)
+	// driftDivisor lengthens a delay in ages by 690 ppm, because the age follows an uncorrected oscillator.
+	driftDivisor = 1440
 	// dateMarker is the MinAge of a timer whose date is in LatestTime.
 	dateMarker = math.MaxInt64
 	// minTimestamp is the start of the year 1, the earliest valid google.protobuf.Timestamp.
@@ -113,7 +115,9 @@ func (r Clocks) DescribeDueTime(timer *wire.StoredMessage) id.Time {
 
 // SetDelay makes a new timer due at delay after the reading.
 func (r Clocks) SetDelay(primary *Partition, timer *wire.StoredMessage, delay id.Time) {
-	r.encodeCondition(timer, timerCondition{isDelay: true, endTime: r.Time + delay, endAge: r.Age + delay}, r.Time+delay)
+	// If the suspected pause is a step of the node's wall clock, the age ends the delay.
+	condition := timerCondition{isDelay: true, endTime: r.Time + r.SuspectedPause + delay, endAge: r.Age + delay + delay/driftDivisor}
+	r.encodeCondition(timer, condition, r.Time+delay)
 	// The step may have begun before a step back, whose sweep may have ended since.
 	current := primary.ReadClocks()
 	if indexTime, isLate := current.FindEarlierIndex(timer); isLate {

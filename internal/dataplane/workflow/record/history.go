@@ -49,8 +49,9 @@ func (w *Workflow) PutHistory(batch *partition.Batch, step *keelsonv1.HistorySte
 }
 
 // ReadHistory returns one page, ErrNotLoaded, or the reason why request is invalid. A token is the version of the first record
-// of its page.
-func (p *Partition) ReadHistory(request *keelsonv1.GetHistoryRequest) (*keelsonv1.GetHistoryResponse, error) {
+// of its page. The page omits the records for which expireRecord returns true.
+func (p *Partition) ReadHistory(request *keelsonv1.GetHistoryRequest, expireRecord func(partition.ItemHeader) bool,
+) (*keelsonv1.GetHistoryResponse, error) {
 	if request.Limit > MaxHistoryPageSteps {
 		return nil, fmt.Errorf("limit is %d; it must be at most %d", request.Limit, MaxHistoryPageSteps)
 	}
@@ -72,14 +73,14 @@ func (p *Partition) ReadHistory(request *keelsonv1.GetHistoryRequest) (*keelsonv
 	query.Start = slices.Clone(p.makeHistoryKey(workflow, firstVersion))
 	query.End = slices.Clone(p.makeHistoryKey(workflow, endVersion))
 	page := &keelsonv1.GetHistoryResponse{IsRecording: p.GetHistoryRetention() != 0}
-	expiryTime, rowCount, byteCount := p.ReadClock().ExpiryTime, 0, 0
+	rowCount, byteCount := 0, 0
 	isLoaded := p.TryScan(query, func(_, stored []byte) bool {
 		header, value := partition.DecodeItem(stored)
 		if rowCount == limit || byteCount >= historyPageBytes {
 			page.NextPageToken = strconv.FormatUint(header.Version, 10)
 			return false
 		}
-		if rowCount, byteCount = rowCount+1, byteCount+len(stored); !header.IsDue(expiryTime) {
+		if rowCount, byteCount = rowCount+1, byteCount+len(stored); !expireRecord(header) {
 			step := &keelsonv1.HistoryStep{}
 			DecodeRecord(value, step)
 			page.Steps = append(page.Steps, step)

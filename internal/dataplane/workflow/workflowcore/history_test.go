@@ -141,6 +141,15 @@ func TestHistoryExpires(t *testing.T) {
 	testutil.RequireValue(f, "the stored kinds", f.listKinds(), "alw")
 }
 
+func TestExpiredHistoryStaysAbsentAfterStepBack(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.runCall("a", makeState("1"))
+	f.advanceTime(testHistoryRetention)
+	testutil.RequireValue(f, "the history after the retention", f.formatHistory("a"), "")
+	f.stepTime(-time.Minute)
+	testutil.RequireValue(f, "the history after the step", f.formatHistory("a"), "")
+}
+
 func TestHistoryPagesAndLimits(t *testing.T) {
 	f := newHistoryFixture(t)
 	input := strings.Repeat("x", 2*record.MaxHistoryInputBytes)

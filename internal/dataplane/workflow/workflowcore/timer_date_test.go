@@ -76,3 +76,34 @@ func TestDriftOfAgeAdvancesNoTimer(t *testing.T) {
 	}
 	testutil.RequireEqual(t, f.expectTaskAfter(time.Hour).WorkflowId, "a")
 }
+
+// The queue of a paused table does not run, so it sees all the drift at once, like a step back.
+func TestDriftOfAgeDuringPauseAdvancesNoTimer(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.stepTime(time.Hour)
+	f.setTimer("a", 25*time.Hour, true)
+	f.changeSettings(&keelsonv1.TableSettings{WorkflowsPaused: true})
+	f.primary.TimeStep -= clustertime.ConvertDuration(24 * time.Hour / 10_000)
+	f.advanceTime(24 * time.Hour)
+	f.changeSettings(&keelsonv1.TableSettings{})
+	f.advanceTime(time.Minute)
+	testutil.RequireEqual(t, f.expectTaskAfter(time.Hour-time.Minute).WorkflowId, "a")
+}
+
+func TestDelayThatStartsDuringSuspectedPauseKeepsItsLength(t *testing.T) {
+	const pause, delay = 8 * time.Second, 15 * time.Second
+	for _, isReal := range []bool{true, false} {
+		f := newFixture(t)
+		f.addWorker(1)
+		f.primary.SuspectedPause = clustertime.ConvertDuration(pause)
+		f.setTimer("a", delay, true)
+		if f.primary.SuspectedPause = 0; isReal {
+			f.passOutage(pause)
+		}
+		f.advanceTime(delay - time.Millisecond)
+		testutil.RequireValue(t, "the number of early tasks", len(f.tasks), 0)
+		f.advanceTime(delay / 1000)
+		testutil.RequireEqual(t, f.takeTask().WorkflowId, "a")
+	}
+}

@@ -417,7 +417,9 @@ type PeerHeartbeat struct {
 	// The sender has chosen another watcher or is stopping.
 	Last bool `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// The time that packets spend in queues between the sender and this watcher, as the sender's TCP measures it.
-	LinkDelayMs   uint32 `protobuf:"varint,3,opt,name=link_delay_ms,json=linkDelayMs,proto3" json:"link_delay_ms,omitempty"`
+	LinkDelayMs uint32 `protobuf:"varint,3,opt,name=link_delay_ms,json=linkDelayMs,proto3" json:"link_delay_ms,omitempty"`
+	// From cluster version 6 on, the sender's time while no leader answers it.
+	ClusterTime   *ClusterTime `protobuf:"bytes,4,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *PeerHeartbeat) GetLinkDelayMs() uint32 {
 		return x.LinkDelayMs
 	}
 	return 0
+}
+
+func (x *PeerHeartbeat) GetClusterTime() *ClusterTime {
+	if x != nil {
+		return x.ClusterTime
+	}
+	return nil
 }
 
 // Suspicion reports that peer heartbeats have stopped. The leader confirms it with a probe.
@@ -726,7 +735,7 @@ var File_keelson_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/command.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x87\n" +
+	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/command.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x87\n" +
 	"\n" +
 	"\x0eControlMessage\x12\x1d\n" +
 	"\n" +
@@ -770,11 +779,12 @@ const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\rrelay_address\x18\x03 \x01(\tR\frelayAddress\x12'\n" +
 	"\x0frouting_version\x18\x04 \x01(\x04R\x0eroutingVersion\x12/\n" +
 	"\x13heartbeat_requested\x18\x05 \x01(\bR\x12heartbeatRequested\x120\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1a.keelson.wire.v1.NodeRouteR\x05nodes\"^\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1a.keelson.wire.v1.NodeRouteR\x05nodes\"\x9f\x01\n" +
 	"\rPeerHeartbeat\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\rR\x05lagMs\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x12\"\n" +
-	"\rlink_delay_ms\x18\x03 \x01(\rR\vlinkDelayMs\"\x85\x01\n" +
+	"\rlink_delay_ms\x18\x03 \x01(\rR\vlinkDelayMs\x12?\n" +
+	"\fcluster_time\x18\x04 \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\x85\x01\n" +
 	"\tSuspicion\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\x12\"\n" +
@@ -827,7 +837,8 @@ var file_keelson_wire_v1_control_proto_goTypes = []any{
 	(*RoutingUpdate)(nil),         // 14: keelson.wire.v1.RoutingUpdate
 	(*HighWaterMark)(nil),         // 15: keelson.wire.v1.HighWaterMark
 	(*NodeRoute)(nil),             // 16: keelson.wire.v1.NodeRoute
-	(*Invocation)(nil),            // 17: keelson.wire.v1.Invocation
+	(*ClusterTime)(nil),           // 17: keelson.wire.v1.ClusterTime
+	(*Invocation)(nil),            // 18: keelson.wire.v1.Invocation
 }
 var file_keelson_wire_v1_control_proto_depIdxs = []int32{
 	1,  // 0: keelson.wire.v1.ControlMessage.manager:type_name -> keelson.wire.v1.ManagerHeader
@@ -846,13 +857,14 @@ var file_keelson_wire_v1_control_proto_depIdxs = []int32{
 	14, // 13: keelson.wire.v1.ControlMessage.routing_update:type_name -> keelson.wire.v1.RoutingUpdate
 	15, // 14: keelson.wire.v1.ManagerHeader.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
 	16, // 15: keelson.wire.v1.Assignment.nodes:type_name -> keelson.wire.v1.NodeRoute
-	15, // 16: keelson.wire.v1.HighWaterMarkResponse.high_water_mark:type_name -> keelson.wire.v1.HighWaterMark
-	17, // 17: keelson.wire.v1.AdminRequest.invocation:type_name -> keelson.wire.v1.Invocation
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 16: keelson.wire.v1.PeerHeartbeat.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	15, // 17: keelson.wire.v1.HighWaterMarkResponse.high_water_mark:type_name -> keelson.wire.v1.HighWaterMark
+	18, // 18: keelson.wire.v1.AdminRequest.invocation:type_name -> keelson.wire.v1.Invocation
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_control_proto_init() }
@@ -860,6 +872,7 @@ func file_keelson_wire_v1_control_proto_init() {
 	if File_keelson_wire_v1_control_proto != nil {
 		return
 	}
+	file_keelson_wire_v1_clock_proto_init()
 	file_keelson_wire_v1_consensus_proto_init()
 	file_keelson_wire_v1_heartbeat_proto_init()
 	file_keelson_wire_v1_command_proto_init()
