@@ -192,7 +192,11 @@ func TestKilledClustersOpenWhole(t *testing.T) {
 				isSuspected := bytes.Contains(server.ReadLog(), []byte("DOUBT_LEVEL_SUSPECTED"))
 				testutil.RequireValue(t, "whether "+server.Name+" is suspected", isSuspected, false)
 			}
-			testutil.RequireValue(t, "the cluster version", c.GetStatus().ClusterVersion, uint32(id.ClusterVersion4))
+			expectedVersion := id.ClusterVersion4
+			if f.commit == harness.Version5Commit {
+				expectedVersion = id.ClusterVersion5
+			}
+			testutil.RequireValue(t, "the cluster version", c.GetStatus().ClusterVersion, uint32(expectedVersion))
 			c.runCommand("cluster", "finalize-upgrade", "--yes")
 			c.Restart(c.listServers()...)
 			c.requireItems(bulkTable, bulkItemCount, makeBulkItem)

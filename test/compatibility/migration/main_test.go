@@ -15,9 +15,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -35,6 +37,7 @@ const (
 
 	// The entries of an archive, beside a directory for each server.
 	recordName, backupName = "record.json", "backup"
+	boundsName             = "synced-bounds"
 	// quarantinedNodeName is the node whose earlier store is quarantined.
 	quarantinedNodeName = "node-2"
 )
@@ -146,5 +149,32 @@ func (f fixture) extractDirectory(t *testing.T, name, path string) (recorded rec
 	directory, subErr := fs.Sub(archive, name)
 	content, readErr := fs.ReadFile(archive, recordName)
 	testutil.RequireNoError(t, errors.Join(subErr, readErr, os.CopyFS(path, directory), json.Unmarshal(content, &recorded)))
+	testutil.RequireNoError(t, filepath.WalkDir(path, func(filePath string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == boundsName {
+			restoreFileIdentity(t, filePath)
+		}
+		return err
+	}))
 	return recorded
+}
+
+// restoreFileIdentity makes extracted bounds that record their identity count as the original, whose other bytes they keep.
+// As copies, all voters would wait for the one whose store is quarantined.
+func restoreFileIdentity(t *testing.T, path string) {
+	const sectorSize, recordStart, recordEnd = 512, 64, 128
+	content, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	if len(content) < wal.PageSize || slices.Max(content[recordStart:recordEnd]) == 0 {
+		return
+	}
+	directory := path + ".new"
+	log, err := wal.Open(directory, wal.Options{}, nil)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, errors.Join(log.MarkAsOriginal(), log.Close(), os.Rename(filepath.Join(directory, boundsName), path), os.Remove(directory)))
+	replacement, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	for sector := range slices.Chunk(content[:wal.PageSize], sectorSize) {
+		copy(sector[recordStart:], replacement[recordStart:recordEnd])
+	}
+	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
 }
