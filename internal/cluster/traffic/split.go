@@ -26,8 +26,8 @@ type SplitInput struct {
 	MaxBytes               uint64
 	MaxOperationsPerSecond uint32
 	SizeBytes              uint64
-	// MeasureLowerHalf returns the part of SizeBytes that belongs to the first child.
-	MeasureLowerHalf func() uint64
+	// MeasureHalves returns the bytes of the partition keys of each child. The partition's own records count for neither.
+	MeasureHalves func() (lowerBytes, upperBytes uint64)
 }
 
 // partitionLoad counts the samples of the current window.
@@ -138,8 +138,7 @@ func evaluateSize(primary SplitInput) *wire.SplitCandidate {
 		return nil
 	}
 	candidate := makeCandidate(primary, fmt.Sprintf("it holds %d MiB", (primary.SizeBytes+1<<19)>>20))
-	lowerBytes := min(primary.MeasureLowerHalf(), primary.SizeBytes)
-	if min(lowerBytes, primary.SizeBytes-lowerBytes) < primary.SizeBytes/minHalfDivisor {
+	if lowerBytes, upperBytes := primary.MeasureHalves(); min(lowerBytes, upperBytes) <= (lowerBytes+upperBytes)/minHalfDivisor {
 		candidate.Obstacle = "one half of its hashes has more than 90% of the bytes, as with one very large partition key"
 	}
 	return candidate

@@ -73,7 +73,7 @@ func TestSizeThresholdsSpreadAroundTheSetting(t *testing.T) {
 		for index := range uint32(partitionCount) {
 			primary := SplitInput{
 				Partition: id.MakePartition(1, index), MaxBytes: maxBytes, SizeBytes: sizeBytes,
-				MeasureLowerHalf: func() uint64 { return sizeBytes / 2 },
+				MeasureHalves: func() (uint64, uint64) { return sizeBytes / 2, sizeBytes / 2 },
 			}
 			if candidate := evaluateSize(primary); candidate != nil && candidate.Obstacle == "" {
 				count++
@@ -87,7 +87,7 @@ func TestSizeThresholdsSpreadAroundTheSetting(t *testing.T) {
 
 func TestUnevenHalvesAreAnObstacle(t *testing.T) {
 	for lowerBytes, isObstacle := range map[uint64]bool{9 << 20: true, 11 << 20: false, 89 << 20: false, 91 << 20: true} {
-		candidate := evaluateSize(SplitInput{MaxBytes: 1 << 20, SizeBytes: 100 << 20, MeasureLowerHalf: func() uint64 { return lowerBytes }})
+		candidate := evaluateSize(SplitInput{MaxBytes: 1 << 20, SizeBytes: 100 << 20, MeasureHalves: func() (uint64, uint64) { return lowerBytes, 100<<20 - lowerBytes }})
 		if (candidate.Obstacle != "") != isObstacle {
 			t.Errorf("with %d of 100 MiB in the lower half, the candidate is %v", lowerBytes>>20, candidate)
 		}

@@ -51,8 +51,13 @@ func (n *Node) findSplitCandidates() {
 			input := &inputs[first+offset]
 			partitionID, tree := input.Partition, table.GetLayout()
 			input.SizeBytes = s.store.EstimateSize(partitionID, keys.MakePartitionRange(partitionID, tree))
-			input.MeasureLowerHalf = func() uint64 {
-				return s.store.EstimateSize(partitionID, keys.MakeHashRange(partitionID.GetTable(), tree.GetRange(tree.GetChildren(partitionID.GetIndex())[0])))
+			input.MeasureHalves = func() (lowerBytes, upperBytes uint64) {
+				children := tree.GetChildren(partitionID.GetIndex())
+				lower := keys.MakeHashRange(partitionID.GetTable(), tree.GetRange(children[0]))
+				// The own area begins the lower half, but a split divides its records, such as a subscription's backlog.
+				lower.Start = keys.MakeOwnArea(partitionID, tree).GetRange().End
+				upper := keys.MakeHashRange(partitionID.GetTable(), tree.GetRange(children[1]))
+				return s.store.EstimateSize(partitionID, lower), s.store.EstimateSize(partitionID, upper)
 			}
 		}
 	}

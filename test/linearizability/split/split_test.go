@@ -4,11 +4,13 @@
 package split_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/verify"
@@ -63,4 +65,24 @@ func TestTableGrowsUnderLoad(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestBacklogOfSubscriptionBlocksNoSplit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 1}})
+	runCommand(t, cluster, "subscription", "create", "search")
+	store, value := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout)), make([]byte, 64<<10)
+	const keyCount, overwriteCount = 32, 20
+	for index := range keyCount * overwriteCount {
+		_, _ = rand.Read(value) // Read never fails.
+		_, err := store.Put(t.Context(), fmt.Sprint("key-", index%keyCount), "", value)
+		testutil.RequireNoError(t, err)
+	}
+	// A clean stop flushes the rows into files.
+	for _, node := range cluster.ListNodes() {
+		cluster.Terminate(node)
+	}
+	cluster.StartProcesses(cluster.ListNodes()...)
+	runCommand(t, cluster, "table", "set", "default", "--split-bytes", "24MiB")
+	cluster.WaitForStatus(3*harness.RecoveryTimeout, "the partition has split", func(status *keelsonv1.GetStatusResponse) bool { return status.PartitionCount > 1 })
 }
