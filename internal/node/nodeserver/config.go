@@ -113,12 +113,20 @@ func (c *Config) getClientBytes() int64 {
 }
 
 // getStoreBytes returns the store's part of the memory. The rest is for queues, logs, workflows and garbage.
-func (c *Config) getStoreBytes() int64 { return (c.MemoryBytes - baseMemoryBytes) / 2 }
+func (c *Config) getStoreBytes() int64 {
+	return min((c.MemoryBytes-baseMemoryBytes)/2, c.getAllocatedBytes()-baseMemoryBytes)
+}
+
+// getAllocatedBytes returns the budget of the heap and the arena. The rest is for the collector's overshoot, and for the
+// mapped pages of the executable. A budget below minAllocatedBytes would keep the collector running.
+func (c *Config) getAllocatedBytes() int64 {
+	const executableBytes, minAllocatedBytes = 32 << 20, 56 << 20
+	return max(c.MemoryBytes*7/8-executableBytes, minAllocatedBytes)
+}
 
 func (c *Config) getMemoryBudget() tuning.MemoryBudget {
 	return tuning.MemoryBudget{
-		// The rest is for the collector's overshoot, and for the mapped pages of the executable, which take 32 MiB.
-		TotalBytes: c.MemoryBytes*7/8 - min(c.getSpareBytes()/3, 32<<20),
+		TotalBytes: c.getAllocatedBytes(),
 		ArenaBytes: c.getStoreBytes(),
 		// A collection starts well below the heap's limit. On a machine that is short of CPU time, large values allocate
 		// 50 MiB during one.

@@ -1,10 +1,12 @@
 package nodeserver
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -25,4 +27,24 @@ func TestDefaultMemoryFollowsTheCgroupLimit(t *testing.T) {
 		actualBytes := deriveMemoryBytes(test.getCgroupLimit, memlimit.Limit(test.systemBytes))
 		testutil.RequireValue(t, "the budget with "+name, actualBytes, test.expectedBytes)
 	}
+}
+
+// checkResidentBytes adds the measured size of the executable's pages and of the collector's overshoot to the budget.
+func checkResidentBytes(memoryBytes int64) error {
+	const executableBytes, overshootBytes = 34 << 20, 4 << 20
+	config := Config{MemoryBytes: memoryBytes}
+	if residentBytes := config.getMemoryBudget().TotalBytes + executableBytes + overshootBytes; residentBytes > memoryBytes {
+		return fmt.Errorf("a node with a budget of %d bytes can have %d resident bytes", memoryBytes, residentBytes)
+	}
+	return nil
+}
+
+func TestMemoryBudgetCoversTheExecutable(t *testing.T) {
+	for memoryBytes := int64(96 << 20); memoryBytes <= 1<<30; memoryBytes += 8 << 20 {
+		testutil.RequireNoError(t, checkResidentBytes(memoryBytes))
+	}
+}
+
+func TestSmallestMemoryBudgetCoversTheExecutable(t *testing.T) {
+	knownbug.ExpectFailure(t, checkResidentBytes(minMemoryBytes))
 }
