@@ -25,7 +25,7 @@ type Change struct {
 	// Version is that of the items that the change has put.
 	Version             uint64
 	ConfigurationNumber uint64
-	// Time is the cluster's time of the change.
+	// Time is the cluster's time of the change. It is zero if the primary was waiting for that time, as after a reboot.
 	Time      time.Time
 	Mutations []Mutation
 	// Purged means that a purge has erased all items of the key. Mutations is empty then.
@@ -93,7 +93,10 @@ func (w *Worker) deliverChanges(current *execution, result *keelsonv1.DeliveryRe
 func convertChange(message *keelsonv1.Change) Change {
 	change := Change{
 		PartitionKey: message.PartitionKey, Version: message.Version, ConfigurationNumber: message.ConfigurationNumber,
-		Time: time.UnixMicro(message.Time), Mutations: make([]Mutation, len(message.Mutations)), Purged: message.Purged,
+		Mutations: make([]Mutation, len(message.Mutations)), Purged: message.Purged,
+	}
+	if message.Time != 0 {
+		change.Time = time.UnixMicro(message.Time)
 	}
 	for index, mutation := range message.Mutations {
 		converted := Mutation{SortKey: mutation.GetDelete().GetSortKey(), Deleted: true}

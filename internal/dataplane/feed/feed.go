@@ -130,7 +130,7 @@ func (f *Feed) RecordChange(batch *partition.Batch, partitionKey string) {
 func (f *Feed) appendChange(batch *partition.Batch, partitionKey string) {
 	e, version := &f.engine.encoder, f.records.GetNextVersion()
 	e.change.PartitionKey, e.change.Version = partitionKey, version
-	e.change.ConfigurationNumber, e.change.Time = uint64(f.records.GetNumber()), int64(f.records.ReadClock().Time)
+	e.change.ConfigurationNumber, e.change.Time = uint64(f.records.GetNumber()), int64(f.records.GetTimerTime())
 	added := recentChange{version, e.takeValue(changeHeader{f.subscriptionID, f.records.GetAge()})}
 	e.key = appendInteger(appendInteger(append(e.key[:0], f.changePrefix...), version), layout.HashKey(partitionKey))
 	batch.Put(e.key, added.value)

@@ -154,7 +154,7 @@ type changeLine struct {
 	PartitionKey        string         `json:"partition_key"`
 	Version             any            `json:"version"`
 	ConfigurationNumber any            `json:"configuration_number"`
-	Time                time.Time      `json:"time"`
+	Time                time.Time      `json:"time,omitzero"`
 	Mutations           []mutationLine `json:"mutations"`
 	Purged              bool           `json:"purged,omitzero"`
 }

@@ -122,7 +122,7 @@ func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
 				{"Inbox", workflow.InboxCount},
 			}
 			for _, message := range workflow.InboxMessages {
-				rows = append(rows, []any{"  " + message.Method, "received " + message.Time.AsTime().Format(time.RFC3339)})
+				rows = append(rows, []any{"  " + message.Method, "received " + formatArrivalTime(message.Time)})
 			}
 			rows = append(rows, []any{"Timers", workflow.TimerCount})
 			for _, timer := range workflow.Timers {

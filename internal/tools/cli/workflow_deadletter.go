@@ -5,14 +5,23 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
+// formatArrivalTime takes nil for a message that has arrived while its node lacked the cluster's time.
+func formatArrivalTime(arrival *timestamppb.Timestamp) string {
+	if arrival == nil {
+		return "an unknown time"
+	}
+	return arrival.AsTime().Format(time.RFC3339)
+}
+
 func formatDeadLetters(workflow *keelsonv1.DescribeResponse) [][]any {
 	rows := [][]any{{"Dead letters", workflow.DeadLetterCount}}
 	for _, letter := range workflow.DeadLetters {
-		text := letter.Method + " at " + letter.Time.AsTime().Format(time.RFC3339)
+		text := letter.Method + " at " + formatArrivalTime(letter.Time)
 		if letter.Reply != nil {
 			text += ", " + formatReply(letter.Reply)
 		}

@@ -1711,7 +1711,7 @@ type Change struct {
 	// The version of the items that the change has put.
 	Version             uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	ConfigurationNumber uint64 `protobuf:"varint,3,opt,name=configuration_number,json=configurationNumber,proto3" json:"configuration_number,omitempty"`
-	// The cluster's time in Unix microseconds.
+	// The cluster's time in Unix microseconds, or 0 if the primary was waiting for that time.
 	Time int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
 	// Puts and deletes, in order. An increment is a put of its result. A put has expire_time if its item expires, and no ttl.
 	Mutations []*Mutation `protobuf:"bytes,5,rep,name=mutations,proto3" json:"mutations,omitempty"`

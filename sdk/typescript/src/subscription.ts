@@ -11,7 +11,7 @@ export interface Change {
   /** The version of the items that the change has put. */
   version: bigint;
   configurationNumber: bigint;
-  /** The cluster's time of the change. */
+  /** The cluster's time of the change, or `new Date(0)` if the primary was waiting for that time, as after a reboot. */
   time: Date;
   mutations: ChangeMutation[];
   /** A purge has erased all items of the key. `mutations` is empty then. */

@@ -203,7 +203,7 @@ func (i *inbox) receiveMessage(batch *partition.Batch, next *record.Control, req
 func (i *inbox) makeReceivedMessage(request *wire.TransferRequest, message *wire.StoredMessage) *wire.StoredMessage {
 	records := i.workflow.Partition
 	received := &wire.StoredMessage{
-		Method: message.Method, Payload: message.Payload, Time: int64(records.ReadClock().Time), Metadata: message.Metadata,
+		Method: message.Method, Payload: message.Payload, Time: int64(records.GetTimerTime()), Metadata: message.Metadata,
 		Cause: records.FindTransferCause(record.Key{Type: request.SenderType, ID: request.SenderId}, message),
 	}
 	if record.IsRequest(message) || records.GetHistoryRetention() != 0 {

@@ -68,7 +68,7 @@ func describeMessage(timerName string, message *wire.StoredMessage) *keelsonv1.P
 		timerName = ""
 	}
 	return &keelsonv1.PendingMessage{
-		TimerName: timerName, Method: message.Method, Time: timestamppb.New(time.UnixMicro(message.Time)),
+		TimerName: timerName, Method: message.Method, Time: record.DescribeTime(message),
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -38,7 +40,7 @@ type Clocks struct {
 // ReadClocks returns the present readings.
 func (p *Partition) ReadClocks() Clocks { return Clocks{p.ReadClock(), p.GetAge()} }
 
-// GetTimerTime returns the date by which timers are due, or 0 while the node does not have the time.
+// GetTimerTime returns the date, by which timers are due, or 0 while the node does not have the time.
 func (p *Partition) GetTimerTime() id.Time {
 	if clock := p.ReadClock(); clock.IsKnown {
 		return clock.Time
@@ -143,6 +145,15 @@ func (r Clocks) SetArrival(message *wire.StoredMessage) {
 	} else {
 		message.MinAge = int64(r.Age)
 	}
+}
+
+// DescribeTime returns the time of a message or a timer, or nil for a message that has arrived without the time.
+func DescribeTime(message *wire.StoredMessage) *timestamppb.Timestamp {
+	isUnresolved := message.MinAge != 0 && message.MinAge != dateMarker && !message.Relative && message.LatestTime == 0
+	if isUnresolved || message.Time == 0 {
+		return nil
+	}
+	return timestamppb.New(time.UnixMicro(message.Time))
 }
 
 // ResolveArrival replaces the age in an inbox message by a date, which is late by the downtime since the arrival, and

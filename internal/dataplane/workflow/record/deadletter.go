@@ -8,9 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -151,7 +148,7 @@ func (w *Workflow) ListDeadLetters(afterID string) (letters []*keelsonv1.DeadLet
 			}
 			letters = append(letters, &keelsonv1.DeadLetter{
 				Id: letterID, Method: message.Method, Input: message.Payload, Reply: message.Reply,
-				Time: timestamppb.New(time.UnixMicro(message.Time)),
+				Time: DescribeTime(message),
 			})
 			inputBytes += len(message.Payload)
 			return hasRoom()

@@ -146,6 +146,21 @@ func TestFeedLeavesNothingInAnIdlePartition(t *testing.T) {
 	f.expectIdle()
 }
 
+func TestChangeHasNoTimeWhileNodeLacksIt(t *testing.T) {
+	for _, lacksTime := range []bool{false, true} {
+		f := newFeedFixture(t)
+		expected := int64(f.primary.Time)
+		if f.primary.LacksTime = lacksTime; lacksTime {
+			expected = 0
+		}
+		f.putValues("x=1")
+		f.primary.LacksTime = false
+		f.addConsumer()
+		f.advanceTime(0)
+		testutil.RequireValue(t, "the time of the change", f.deliveries[0].Changes[0].Time, expected)
+	}
+}
+
 func TestFeedDeliversOnlyCommittedChanges(t *testing.T) {
 	f := newFeedFixture(t)
 	f.addConsumer()

@@ -188,6 +188,13 @@ func TestMessageWithoutTimeKeepsOrderWithTimers(t *testing.T) {
 	}
 }
 
+func TestMessageThatArrivesWithoutTimeShowsNoEstimate(t *testing.T) {
+	f := newFixture(t)
+	f.primary.LacksTime = true
+	f.expectCode(f.submitRequest(makeSend("a", "message")), wire.Code_CODE_OK)
+	testutil.RequireValue(t, "the time of the message", f.describeWorkflow("a").InboxMessages[0].Time, nil)
+}
+
 // Release 0.4.0 would order the message by the estimate.
 func TestMessageWaitsForTimeBeforeClusterVersion5(t *testing.T) {
 	f := newFixture(t)

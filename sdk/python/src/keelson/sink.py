@@ -44,6 +44,7 @@ class Change:
     """One committed write, step or purge of one partition key.
 
     It can arrive more than once: drop it unless (configuration_number, version) is above that of the key's last one.
+    time is the Unix epoch if the primary was waiting for the cluster's time, as after a reboot.
     """
 
     table: str
