@@ -157,6 +157,9 @@ func (t *Type[S]) runStep(current *execution, body func(*Step[S]) error) error {
 	if err != nil {
 		return fmt.Errorf("encode the state: %w", err)
 	}
+	if result.State == nil && !hasOtherChanges && result.Disposition == keelsonv1.Disposition_DISPOSITION_CONTINUE {
+		result.StateWithDefaults = stored.EncodeDefaults(&step.State)
+	}
 	return nil
 }
 

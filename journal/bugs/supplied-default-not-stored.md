@@ -27,12 +27,9 @@ the library's incomplete text after an error was parsed. Fixed defaults are now 
 
 A step without any change still stores nothing, so that reads stay reads. A generated value beside a nested unknown field fails the step, like any other change of that field.
 
-**What remains.** A handler that assigns a new field the value that it already has cannot be told from one that leaves it alone. If that value is zero, or the
-top-level field also holds unknown or migrated members, nothing is stored, and a later decoder with another default reads that one. Storing every zero value
-fails old workers in each rolling deployment that adds a nested field, which is worse.
+A handler that assigned a new field its zero value still stored nothing. [A later fix](assigned-default-not-stored.md) stores zero values too, and also for a step without a change.
 
 **Cost.** Two more decodings of the state, and 16 of an excerpt, in each changing step while the stored bytes lack a field. Only types with `UnmarshalJSON` pay that.
 
 **Tests.** `TestStepStoresValuesThatDecoderSupplied`, `TestRandomZeroValueIsStored`, `TestGeneratedValueBesideUnknownFieldFailsStep`,
-`TestUnchangedFieldIsNeverHalfMigrated`, `TestUnchangedFieldGainsNoZeroValue`, `TestStepThatOnlyEmitsStoresSuppliedValues`,
-`TestUnchangedFieldWithMarshalMethodGainsNoZeroTime`. `TestAssignedDefaultLastsOnlyWhileDefaultIsUnchanged` shows both sides of what remains, which is now an assumption.
+`TestUnchangedFieldIsNeverHalfMigrated`, `TestStepThatOnlyEmitsStoresSuppliedValues`.

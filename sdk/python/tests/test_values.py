@@ -158,9 +158,9 @@ def test_unsupported_definitions_are_refused_at_registration() -> None:
         keelson.Worker(sinks={"billing": post_charge})
 
 
-def run_step(handler: Callable[..., Any], encoded_input: bytes) -> TaskResult:
+def run_step(handler: Callable[..., Any], encoded_input: bytes, state: bytes = b"") -> TaskResult:
     workflow_type = keelson.WorkflowType("shipment", Shipment)
-    task = Task(type="shipment", method=workflow_type.handle(handler).name, input=encoded_input)
+    task = Task(type="shipment", method=workflow_type.handle(handler).name, input=encoded_input, state=state)
     step = keelson.Step(task, Shipment, lambda _: pytest.fail("the handler has read an item"), threading.Event())
     return step._run_handler(workflow_type._find_handler(task))
 
@@ -310,3 +310,17 @@ def test_random_state_is_restored_or_refused() -> None:
         # Unlike ==, repr shows the types and the time zones.
         assert repr(StoredState(data or b"", Shipment).value) == repr(stored.value)
     assert restored_count > 100
+
+
+@pytest.mark.parametrize(
+    "stored",
+    [b'{"weight":1}', pytest.param(b"", marks=pytest.mark.xfail(strict=True, reason="a read must create no workflow"))],
+)
+def test_assigned_default_is_stored(stored: bytes) -> None:
+    def waive_fee(step: keelson.Step[Shipment]) -> None:
+        step.state.cents = 0
+
+    result = run_step(waive_fee, b"", stored)
+    assert b'"Cents":0' in result.state_with_defaults
+    assert not result.HasField("state")
+    assert not run_step(waive_fee, b"", result.state_with_defaults).state_with_defaults

@@ -37,6 +37,7 @@ func TestValues(t *testing.T) {
 	for name, check := range map[string]func(fixture){
 		"old worker": checkOldWorker, "replaced object": checkReplacedObject,
 		"inputs": checkInputs, "payload": checkPayload, "dynamic state": checkDynamicState, "flags": checkFlags,
+		"assigned default": checkAssignedDefault,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -142,6 +143,35 @@ func checkReplacedObject(f fixture) {
 	description, err := f.client.DescribeWorkflow(f.Context(), &keelsonv1.DescribeRequest{Type: "invoice", Id: "a"})
 	testutil.RequireNoError(f, err)
 	testutil.RequireEqual(f, string(description.State), stored)
+}
+
+// checkAssignedDefault requires that a step stores a new field to which it assigns only the zero value.
+func checkAssignedDefault(f fixture) {
+	type tariff struct{ Name string }
+	type newTariff struct {
+		Name     string
+		FeeCents int
+	}
+	create, waive := workflow.NewMethod[struct{}, struct{}]("tariff", "create"), workflow.NewMethod[struct{}, struct{}]("tariff", "waive")
+	oldCode, newCode := workflow.NewType[tariff]("tariff"), workflow.NewType[newTariff]("tariff")
+	workflow.Handle(oldCode, create, func(step *workflow.Step[tariff], _ struct{}) (struct{}, error) {
+		step.State.Name = "basic"
+		return struct{}{}, nil
+	})
+	workflow.Handle(newCode, waive, func(step *workflow.Step[newTariff], _ struct{}) (struct{}, error) {
+		step.State.FeeCents = 0
+		return struct{}{}, nil
+	})
+	stop := f.startWorker(oldCode, nil)
+	_, err := create.Call(f.Context(), f.client, "a", struct{}{})
+	testutil.RequireNoError(f, err)
+	stop()
+	f.startWorker(newCode, nil)
+	_, err = waive.Call(f.Context(), f.client, "a", struct{}{})
+	testutil.RequireNoError(f, err)
+	description, err := f.client.DescribeWorkflow(f.Context(), &keelsonv1.DescribeRequest{Type: "tariff", Id: "a"})
+	testutil.RequireNoError(f, err)
+	testutil.RequireEqual(f, string(description.State), `{"Name":"basic","FeeCents":0}`)
 }
 
 type amount struct {

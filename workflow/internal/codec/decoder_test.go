@@ -179,7 +179,7 @@ func TestUnchangedFieldIsNeverHalfMigrated(t *testing.T) {
 	expectState(t, `{"Weight":{"Kilos":5}}`, func(s *load) { s.Total++ }, `{"Weight":{"Kilos":5},"Total":1}`)
 }
 
-func TestUnchangedFieldGainsNoZeroValue(t *testing.T) {
+func TestUnchangedFieldGainsZeroValue(t *testing.T) {
 	type route struct {
 		Legs []struct {
 			Hub         string
@@ -187,7 +187,8 @@ func TestUnchangedFieldGainsNoZeroValue(t *testing.T) {
 		}
 		Price *big.Int
 	}
-	expectState(t, `{"Legs":[{"Hub":"a"}]}`, func(s *route) { s.Price = big.NewInt(1) }, `{"Legs":[{"Hub":"a"}],"Price":1}`)
+	expectState(t, `{"Legs":[{"Hub":"a"}]}`, func(s *route) { s.Price = big.NewInt(1) },
+		`{"Legs":[{"Hub":"a","ArrivalTime":"0001-01-01T00:00:00Z"}],"Price":1}`)
 }
 
 // choiceCount belongs to TestRandomZeroValueIsStored.
@@ -213,55 +214,6 @@ func TestRandomZeroValueIsStored(t *testing.T) {
 }
 
 // fee has the default 0.
-type fee struct{ Cents int }
-
-func (f *fee) UnmarshalJSON(data []byte) error {
-	type plain fee
-	return json.Unmarshal(data, (*plain)(f))
-}
-
-type optionalFee struct{ Cents *int }
-
-func (f *optionalFee) UnmarshalJSON(data []byte) error {
-	type plain optionalFee
-	return json.Unmarshal(data, (*plain)(f))
-}
-
-// feeWithDefault is a later version of fee, whose default for a missing field is 5.
-type feeWithDefault struct{ Cents int }
-
-func (f *feeWithDefault) UnmarshalJSON(data []byte) error {
-	type plain feeWithDefault
-	f.Cents = 5
-	return json.Unmarshal(data, (*plain)(f))
-}
-
-// The project assumes that a default never changes. Assigning a field its default leaves the same memory as a read.
-func TestAssignedDefaultLastsOnlyWhileDefaultIsUnchanged(t *testing.T) {
-	type bill[Fee any] struct {
-		Fee   Fee
-		Total int
-	}
-	const stored = `{"Fee":{}}`
-	readCents := func(encoded string) (unchanged, changed int) {
-		_, err := runStep(encoded, func(s *bill[fee]) { unchanged = s.Fee.Cents })
-		testutil.RequireNoError(t, err)
-		_, err = runStep(encoded, func(s *bill[feeWithDefault]) { changed = s.Fee.Cents })
-		testutil.RequireNoError(t, err)
-		return unchanged, changed
-	}
-	encoded, err := runStep(stored, func(s *bill[fee]) { s.Fee.Cents, s.Total = 0, 1 })
-	testutil.RequireNoError(t, err)
-	unchanged, changed := readCents(encoded)
-	testutil.RequireValue(t, "the assigned value under the same default", unchanged, 0)
-	testutil.RequireValue(t, "the assigned value under another default", changed, 5)
-
-	encoded, err = runStep(stored, func(s *bill[optionalFee]) { s.Fee.Cents = new(0) })
-	testutil.RequireNoError(t, err)
-	_, changed = readCents(encoded)
-	testutil.RequireValue(t, "the value that was assigned through a pointer, under another default", changed, 0)
-}
-
 // checkedHistory refuses a state that lacks some of its entries.
 type checkedHistory struct {
 	Count    int
@@ -340,8 +292,8 @@ func (l *leg) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*plain)(l))
 }
 
-func TestUnchangedFieldWithMarshalMethodGainsNoZeroTime(t *testing.T) {
-	expectStateAfterEffect[struct{ Legs []leg }](t, `{"Legs":[{"Hub":"a"}]}`, ``)
+func TestUnchangedFieldWithMarshalMethodGainsZeroTime(t *testing.T) {
+	expectStateAfterEffect[struct{ Legs []leg }](t, `{"Legs":[{"Hub":"a"}]}`, `{"Legs":[{"Hub":"a","ArrivalTime":"0001-01-01T00:00:00Z"}]}`)
 }
 
 // checkedEvents refuses a state that lacks some of its events.

@@ -3,24 +3,22 @@ package codec
 import (
 	"bytes"
 	"cmp"
-	"reflect"
 	"slices"
 	"sync"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 )
 
-// suppliedValues finds the parts of a state in which an unmarshal method has supplied a value that is not stored.
+// suppliedValues finds the parts of a state with a value that is not stored: a zero value, or one of an unmarshal method.
 // The next decoding may supply another one, so a step must store those parts although it has not changed them.
 type suppliedValues struct {
-	isPossible bool
+	canGenerate bool
 	// fitsLimit means that the state may be stored with all its defaults.
 	fitsLimit bool
 	// Each function returns an encoding of the state, split into its parts.
-	getRepeated, getNonZero, getRoundTripped func() objectFields
+	getRepeated, getRoundTripped func() objectFields
 	// listSamples returns further repetitions, of a state with truncated collections.
 	listSamples func() []objectFields
 }
@@ -33,15 +31,43 @@ func splitWholeState(state jsontext.Value) objectFields {
 // hasSuppliedValues reports whether a step with other changes must store a state that it has not changed.
 func (s StoredState) hasSuppliedValues() bool {
 	if s.stored == nil {
-		return s.isOutdated
+		return s.outdated != nil
 	}
-	split := splitWholeState
-	// The state's own decoder can move a value from one top-level field to another.
-	if s.stored.Kind() == '{' && s.baseline.Kind() == '{' && !s.codec.hasRootDecoder() {
-		split = splitObject
-	}
+	split := s.selectSplit()
 	supplied, stored := s.findSuppliedValues(split), split(s.stored)
 	return slices.ContainsFunc(split(s.baseline).members, func(part member) bool { return supplied.mustReplace(stored.getValue(part.name), part) })
+}
+
+func (s StoredState) selectSplit() func(jsontext.Value) objectFields {
+	// The state's own decoder can move a value from one top-level field to another.
+	if s.stored.Kind() == '{' && s.baseline.Kind() == '{' && !s.codec.hasRootDecoder() {
+		return splitObject
+	}
+	return splitWholeState
+}
+
+// EncodeDefaults follows a step without any change. It returns the state with the defaults that are not stored, or nil.
+// The handler may have assigned one of them, which leaves the same memory as a read.
+func (s StoredState) EncodeDefaults(pointer any) []byte {
+	if len(s.baseline) > limits.MaxValueBytes {
+		return nil
+	}
+	if s.stored == nil {
+		if s.outdated == nil || !addsOnlyDefaults(s.outdated, s.baseline) {
+			return nil
+		}
+		return s.baseline
+	}
+	split := s.selectSplit()
+	stored := split(s.stored)
+	if !slices.ContainsFunc(split(s.baseline).members, func(part member) bool { return addsOnlyDefaults(stored.getValue(part.name), part.value) }) {
+		return nil
+	}
+	// A step that is perhaps a read must neither fail nor write the same state again.
+	if encoded, err := s.EncodeChange(pointer, true); err == nil && hasNewValue(s.stored, encoded) {
+		return encoded
+	}
+	return nil
 }
 
 // findSuppliedValues takes the function that defines the parts. It decodes nothing until a part needs it.
@@ -51,19 +77,10 @@ func (s StoredState) findSuppliedValues(split func(jsontext.Value) objectFields)
 		return split(normalized)
 	}
 	return suppliedValues{
-		isPossible:      s.codec.traits.hasCustomDecoder || s.codec.traits.hasTextDecoder,
+		canGenerate:     s.codec.traits.hasCustomDecoder || s.codec.traits.hasTextDecoder,
 		fitsLimit:       len(s.baseline) <= limits.MaxValueBytes,
 		getRepeated:     sync.OnceValue(func() objectFields { return normalize(s.stored) }),
 		getRoundTripped: sync.OnceValue(func() objectFields { return normalize(s.baseline) }),
-		getNonZero: sync.OnceValue(func() objectFields {
-			pointer := reflect.New(s.codec.valueType).Interface()
-			_ = json.Unmarshal(s.stored, pointer, s.codec.lenientOptions) // It has been decoded and encoded before.
-			nonZero, err := json.Marshal(pointer, s.codec.encodeOptions, json.OmitZeroStructFields(true))
-			if err != nil {
-				return objectFields{}
-			}
-			return split(nonZero)
-		}),
 		listSamples: sync.OnceValue(func() []objectFields {
 			sample, samples := truncateCollections(s.stored), make([]objectFields, probeRepetitionCount)
 			for index := range samples {
@@ -76,12 +93,11 @@ func (s StoredState) findSuppliedValues(split func(jsontext.Value) objectFields)
 
 // mustReplace reports whether an unchanged part needs its new encoding, baseline, instead of its stored bytes.
 func (v suppliedValues) mustReplace(stored jsontext.Value, baseline member) bool {
-	if !v.isPossible || bytes.Equal(stored, baseline.value) {
-		return false
-	}
-	// A fixed default is stored unless that would drop or alter anything else.
-	if v.fitsLimit && isPreserved(stored, baseline.value) && hasNewValue(stored, v.getNonZero().getValue(baseline.name)) {
+	if v.fitsLimit && addsOnlyDefaults(stored, baseline.value) {
 		return true
+	}
+	if !v.canGenerate || bytes.Equal(stored, baseline.value) {
+		return false
 	}
 	isGenerated := !isReordering(v.getRepeated().getValue(baseline.name), baseline.value)
 	if !isGenerated && !isPreserved(baseline.value, stored) {
@@ -93,6 +109,11 @@ func (v suppliedValues) mustReplace(stored jsontext.Value, baseline member) bool
 	}
 	// No encoding keeps a value that the decoder always overwrites.
 	return isGenerated && isReordering(v.getRoundTripped().getValue(baseline.name), baseline.value)
+}
+
+// addsOnlyDefaults reports whether baseline adds a value to stored, and drops or alters none.
+func addsOnlyDefaults(stored, baseline jsontext.Value) bool {
+	return !bytes.Equal(stored, baseline) && isPreserved(stored, baseline) && hasNewValue(stored, baseline)
 }
 
 // isReordering reports whether two values differ at most in the order of members and elements, as two encodings of a set may.
@@ -140,8 +161,11 @@ func isPreserved(before, after jsontext.Value) bool {
 		!containsPair(before, after, func(before, after jsontext.Value) bool { return !isPreserved(before, after) })
 }
 
-// hasNewValue reports whether after has a non-zero value where before has none, or a zero value.
+// hasNewValue reports whether after has a value where before has none, or a non-zero value where it has a zero value.
 func hasNewValue(before, after jsontext.Value) bool {
+	if before == nil || bytes.Equal(before, after) {
+		return before == nil && after != nil
+	}
 	if isContainer(after) {
 		return containsPair(after, before, func(after, before jsontext.Value) bool { return hasNewValue(before, after) })
 	}

@@ -71,7 +71,9 @@ func TestSampleThatCannotBeEncodedFailsNoStep(t *testing.T) {
 		Route  stopList
 		Parcel parcel
 	}
-	expectStateAfterEffect[trip](t, `{"Route":[1,2,3,4,5,6,7,8,9],"Parcel":{"id":"a"}}`, ``)
+	expectStateAfterEffect[trip](t, `{"Route":[1,2,3,4,5,6,7,8,9],"Parcel":{"id":"a"}}`, `{"Route":[1,2,3,4,5,6,7,8,9],"Parcel":{"id":"a","n":0}}`)
+	// Only a field that no default explains is sampled.
+	expectStateAfterEffect[trip](t, `{"Route":[1,2,3,4,5,6,7,8,9],"Parcel":{"id":"a","x":1}}`, ``)
 }
 
 // rotationCount belongs to TestEncodingOrderOfSetIsNoChange.

@@ -21,8 +21,8 @@ type StoredState struct {
 	baseline jsontext.Value
 	// stored is nil unless the stored state may have fields that the Go type lacks.
 	stored jsontext.Value
-	// isOutdated means that the type holds the stored state completely, but encodes it differently.
-	isOutdated bool
+	// outdated is the stored state if the type holds it completely, but encodes it differently.
+	outdated jsontext.Value
 }
 
 // DecodeState decodes a stored state into the zero value that pointer points to.
@@ -35,7 +35,7 @@ func (c *Codec) DecodeState(data []byte, pointer any) (StoredState, error) {
 	if err == nil && !c.traits.hasCustomDecoder {
 		// data lacks the fields that the type has gained and what an UnmarshalText method has supplied, and may have another format.
 		if baseline, err := c.Encode(pointer); err == nil && !bytes.Equal(baseline, data) {
-			return StoredState{codec: c, baseline: baseline, isOutdated: true}, nil
+			return StoredState{codec: c, baseline: baseline, outdated: data}, nil
 		}
 		return c.NewState(data), nil
 	}

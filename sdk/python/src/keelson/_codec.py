@@ -1,5 +1,6 @@
 """The encoding of inputs, outputs, payloads and states."""
 
+import contextlib
 import json
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
@@ -8,6 +9,8 @@ from keelson._converters import DecodeReport, MismatchError, encode_by_value, fo
 from keelson._precision import RoundedFloat, parse_float
 
 State = TypeVar("State")
+
+_MAX_STATE_BYTES = 1 << 20
 
 NO_INPUT: Any = b""
 """The default of an input. Unlike None, it lets the handler's parameter take its own default."""
@@ -125,6 +128,17 @@ class StoredState(Generic[State]):
         if self._report.dropped_paths:
             text = _convert("state", self._restore_unknown_fields, final)
         return text.encode()
+
+    def encode_defaults(self, state: State) -> bytes:
+        """Follows a step without any change. Returns the stored state with the fields that it lacks, or no bytes.
+
+        The handler may have assigned one of them its default, which leaves the same objects as a read.
+        """
+        encoded = b""
+        # A step that is perhaps a read must not fail.
+        with contextlib.suppress(ValueError):
+            encoded = (self._report.defaults and self.encode_change(state, True)) or b""
+        return encoded if len(encoded) <= _MAX_STATE_BYTES else b""
 
     def _restore_unknown_fields(self, final: Any) -> str:
         """Keeps the stored form of each top-level field that is unknown, or has unknown fields and is unchanged."""

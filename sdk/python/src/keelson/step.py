@@ -61,6 +61,8 @@ class Step(Generic[State]):
         )
         if state is not None:
             result.state = state
+        elif result.disposition == worker_pb2.DISPOSITION_CONTINUE:
+            result.state_with_defaults = self._stored.encode_defaults(self.state)
         return result
 
     def _get_open_result(self) -> worker_pb2.TaskResult:
