@@ -14,6 +14,6 @@ A failure of the transport repeats the handshake in the background, and a new ce
 | A root with a name constraint for `OU=node` | It matches only a prefix of the subject, and other CAs put other attributes first |
 
 **Cost.** Two more handshakes for each endpoint of a client, and for each stream of a worker. A proxy needs `checks_role=False`.
-It ran with builds of grpcio on OpenSSL, and not with those on BoringSSL.
+It ran with grpcio 1.51 and 1.71 on OpenSSL. BoringSSL, which the wheels use, accepts such a root by its source (`check_trust`), but was not run.
 
 **Test.** `test_tls_refuses_a_server_without_the_role_and_follows_new_nodes`.

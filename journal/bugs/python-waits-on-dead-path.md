@@ -14,7 +14,10 @@ attempt starts at the moment at which the first one ends.
 
 **Cost.** A query leaves a silent endpoint 1 s later. An upload that delays a ping for 5 s loses its connection.
 
-**What remains.** A client whose only endpoint is a load balancer stays with a node that answers pings but is cut off from the cluster, in TypeScript too. The Java example still abandons an attempt after 2, 4 and 8 s.
+A node behind a load balancer can also answer pings while it is cut off from the cluster. A Python or TypeScript client with one endpoint therefore connects again when an attempt fails
+after 2 s without any success. The calls on the old connection continue. Its test is `test_client_leaves_a_node_behind_its_only_endpoint_that_serves_no_call`, with one like it in `retry.test.ts`.
+
+**What remains.** The Java example still abandons an attempt after 2, 4 and 8 s.
 
 **Tests.** `test_forked_process_works_or_is_refused`, `test_deadline_ends_an_attempt_that_grpcio_never_ends`, `test_client_leaves_a_dead_connection_of_its_only_endpoint`,
 `test_time_of_a_worker_stream_starts_with_its_connection`, `test_query_is_repeated_only_if_its_primary_is_silent`, and "a late query is not repeated while its primary answers reads".

@@ -248,6 +248,19 @@ def test_client_leaves_a_dead_connection_of_its_only_endpoint() -> None:
             assert client.put("key", "", "value") == 7
 
 
+def test_client_leaves_a_node_behind_its_only_endpoint_that_serves_no_call() -> None:
+    with (
+        serve_writes(lambda _, context: fail_attempt(context, *UNKNOWN)) as first,
+        serve_writes(lambda *_: None) as second,
+    ):
+        targets = itertools.chain([first], itertools.repeat(second))
+        with (
+            balance_connections(targets.__next__) as balancer,
+            keelson.Client([balancer], timeout_seconds=TIMEOUT_SECONDS) as client,
+        ):
+            assert client.put("key", "", "value") == 7
+
+
 @pytest.mark.parametrize("answers_probes", [True, False])
 def test_query_is_repeated_only_if_its_primary_is_silent(answers_probes: bool, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("keelson._invoker.HEDGE_DELAY_SECONDS", 0.1)

@@ -45,6 +45,7 @@ export class Connection {
     return http2.ping((error) => error || onResponse());
   });
   readonly #baseUrl: string;
+  readonly #retiredSessions = new Set<ClientHttp2Session>();
   #session: { http2: ClientHttp2Session; streamCount: number; silentIntervalCount: number } | undefined;
 
   constructor(
@@ -76,7 +77,17 @@ export class Connection {
   }
 
   close(): void {
-    this.#session?.http2.destroy(new Error("the connection was closed"));
+    for (const http2 of [this.#session?.http2, ...this.#retiredSessions])
+      http2?.destroy(new Error("the connection was closed"));
+  }
+
+  /** Later streams dial again. The open ones continue. */
+  retireSession(): void {
+    const session = this.#session;
+    this.#session = undefined;
+    if (!session || session.http2.destroyed) return;
+    if (session.streamCount === 0) session.http2.destroy();
+    else this.#retiredSessions.add(session.http2);
   }
 
   /** It adds to headers. */
@@ -90,7 +101,9 @@ export class Connection {
     // An idle connection does not keep the process alive.
     if (session.streamCount++ === 0) session.http2.ref();
     stream.on("close", () => {
-      if (--session.streamCount === 0) session.http2.unref();
+      if (--session.streamCount > 0) return;
+      if (this.#retiredSessions.delete(session.http2)) session.http2.destroy();
+      else session.http2.unref();
     });
     return stream;
   }

@@ -106,11 +106,12 @@ function waitForFirst<T>(results: Iterable<Promise<T>>, timeoutMs?: number): Pro
 }
 
 /** Runs the attempts of calls on a set of endpoints, until each has a result or its deadline. */
-export class Invoker<Endpoint extends { window: CallWindow }> {
+export class Invoker<Endpoint extends { window: CallWindow; connection?: { retireSession(): void } }> {
   readonly #budget = new RetryBudget();
   #preferredIndex: number;
   #nextHedgeTime = 0;
   #nextQueryProbeTime = 0;
+  #retireTime = -Infinity;
   /** The calls share this cursor, so that their few further attempts reach every endpoint. */
   #hedgeIndex = 0;
   /** The time of each endpoint's latest success. */
@@ -142,7 +143,8 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
   ): Promise<T> {
     if (typeof timeoutMs !== "number" || Number.isNaN(timeoutMs))
       throw new RangeError(`timeoutMs is ${timeoutMs}; it must be a number`);
-    const deadline = performance.now() + timeoutMs;
+    const startTime = performance.now();
+    const deadline = startTime + timeoutMs;
     const cancellation = new Cancellation();
     // The reason of the caller's signal must not look like the response.
     const handleAbort = () =>
@@ -191,6 +193,7 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
           return result.response;
         } else {
           const { error, endpointIndex } = result;
+          if (isTransient(error) && !signal?.aborted) this.#retireFailingConnection(startTime);
           hasToken &&= !isTransient(error) && error.code !== Code.ResourceExhausted;
           if ((isTransient(error) || error.code === Code.Unauthenticated) && endpointIndex === this.#preferredIndex)
             this.#preferredIndex = this.#getNextIndex(endpointIndex);
@@ -249,6 +252,14 @@ export class Invoker<Endpoint extends { window: CallWindow }> {
       () => {},
     );
     return false;
+  }
+
+  /** The only endpoint may be a load balancer, whose node for this connection is cut off from the cluster. */
+  #retireFailingConnection(callStartTime: number): void {
+    const failingSince = Math.max(callStartTime, this.#successTimes[0] ?? -Infinity, this.#retireTime);
+    if (this.endpoints.length > 1 || performance.now() - failingSince < HEDGE_DELAY_MS) return;
+    this.#retireTime = performance.now();
+    this.endpoints[0]?.connection?.retireSession();
   }
 
   #recordResponse(endpointIndex: number): void {

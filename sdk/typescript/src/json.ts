@@ -104,8 +104,8 @@ export function encodeJson(role: string, value: unknown): Uint8Array {
   return encoder.encode(value === undefined ? "" : stringifyJson(role, value, true));
 }
 
-/** Matches at the start of a number that has 16 characters or an exponent of 3 digits, and also in some strings. */
-const LARGE_NUMBER = /(?:^|[\s:,[])-?(?:[\d.]{16}|[\d.]+[eE][+-]?\d{3})/;
+/** Matches a number that has 16 characters or an exponent of 3 digits, and also parts of some strings. */
+const LARGE_NUMBER = /(?:^|[\s:,[])-?(?:[\d.]{16}|[\d.]+[eE][+-]?\d{3})[\d.eE+-]*/g;
 const TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"(\s*:)?|-?\d[\d.eE+-]*|[{}]/g;
 
 /** Returns the significant digits and the exponent of a number's text. */
@@ -115,6 +115,12 @@ function normalizeNumber(text: string): string {
   let length = digits.length;
   while (digits[length - 1] === "0") length--;
   return length === 0 ? "0" : `${digits.slice(0, length)}e${Number(exponent) + digits.length - fraction.length}`;
+}
+
+/** Takes a match of LARGE_NUMBER, which may start with a separator. */
+function isShortestForm(match: string): boolean {
+  const token = ":,[".includes(match.charAt(0)) ? match.slice(1) : match.trimStart();
+  return String(Number(token)) === token;
 }
 
 function checkNumbers(role: string, text: string): void {
@@ -151,7 +157,8 @@ export function decodeText(role: string, bytes: Uint8Array): string {
 
 export function parseJson(role: string, text: string): unknown {
   const value = JSON.parse(text);
-  if (LARGE_NUMBER.test(text)) checkNumbers(role, text);
+  // Most such numbers are the shortest form of a float, which needs no pass over all tokens.
+  if (text.match(LARGE_NUMBER)?.some((match) => !isShortestForm(match))) checkNumbers(role, text);
   return value;
 }
 

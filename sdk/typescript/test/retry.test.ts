@@ -336,3 +336,22 @@ test("a slow lookup of the endpoint's name is not abandoned", async (context) =>
   await client.put("key", "", "value");
   assert.equal(mocked.mock.callCount(), 1);
 });
+
+test("the only endpoint gets a new connection if its node serves no call", async (context) => {
+  let sessionCount = 0;
+  const answerWrite = () => {
+    if (sessionCount === 1) throw new ConnectError("cut off", Code.Unavailable, { "keelson-outcome": "unknown" });
+    return { version: 7n };
+  };
+  const server = createServer(
+    connectNodeAdapter({ routes: (router) => router.rpc(StoreService.method.write, answerWrite) }),
+  );
+  server.on("session", () => sessionCount++);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const client = new Client({ endpoints: [`127.0.0.1:${(server.address() as AddressInfo).port}`] });
+  context.after(() => {
+    client.close();
+    server.close();
+  });
+  assert.equal(await client.put("key", "", "value", { timeoutMs: 60_000 }), 7n);
+});

@@ -52,7 +52,7 @@ func TestTableGrowsUnderLoad(t *testing.T) {
 
 	putWithRelease := func(table string) (string, error) {
 		output, err := exec.CommandContext(t.Context(), harness.GetReleasedBinary(t), "--endpoints", strings.Join(cluster.ListEndpoints(), ","),
-			"--table", table, "put", "key", "sort-key", "value").CombinedOutput()
+			"--table", table, "put", "key", "sort-key", "value", "--request-id", "request-1").CombinedOutput()
 		return string(output), err
 	}
 	cluster.WaitUntil(harness.RecoveryTimeout, "release 0.4.0 writes to a table without a split", func() error {
@@ -60,7 +60,8 @@ func TestTableGrowsUnderLoad(t *testing.T) {
 		return err
 	})
 	cluster.WaitUntil(harness.RecoveryTimeout, "release 0.4.0 is told to upgrade", func() error {
-		if output, err := putWithRelease("default"); err == nil || !strings.Contains(output, "upgrade the client") {
+		if output, err := putWithRelease("default"); err == nil || !strings.Contains(output, "upgrade the client") ||
+			!strings.Contains(output, "outcome unknown") {
 			return fmt.Errorf("its put printed %q", output)
 		}
 		return nil

@@ -26,6 +26,9 @@ class Endpoint:
         # The running or the latest search for the certificates of nodes.
         self._check: Future[None] | None = None
         self._next_check_time = 0.0
+        # The latest deadline of a call, and the earlier channels with theirs.
+        self._last_deadline = 0.0
+        self._retired_channels: dict[Channel, float] = {}
 
     def start_call(self, path: str, request: bytes, deadline: float) -> Any:
         """Returns a call of grpcio, or a Future after which to try again. Raises ValueError after close."""
@@ -33,11 +36,12 @@ class Endpoint:
             if self._is_closed:
                 raise ValueError("the client is closed")
             if self._channel is None:
-                if self._connector.checks_role:
+                if self._connector.checks_role and self._trusted_bundle is None:
                     return self._start_check()
-                self._channel = self._connector.create_channel(self._address, None, has_keepalive=True)
-            channel = self._channel
-        timeout_seconds = min(deadline - time.monotonic(), _MAX_ATTEMPT_TIMEOUT_SECONDS)
+                self._channel = self._connector.create_channel(self._address, self._trusted_bundle, has_keepalive=True)
+            channel, now = self._channel, time.monotonic()
+            timeout_seconds = min(deadline - now, _MAX_ATTEMPT_TIMEOUT_SECONDS)
+            self._last_deadline = max(self._last_deadline, now + timeout_seconds)
         try:
             stub = channel.get_stub(path)
             return stub.future(request, timeout=timeout_seconds, metadata=self._connector.headers or None)
@@ -63,20 +67,27 @@ class Endpoint:
 
     def _run_check(self, check: Future[None]) -> None:
         try:
-            bundle, previous = self._connector.fetch_trusted_bundle(self._address), None
-            with self._lock:
-                if bundle != self._trusted_bundle and not self._is_closed:
-                    previous, self._trusted_bundle = self._channel, bundle
-                    self._channel = self._connector.create_channel(self._address, bundle, has_keepalive=True)
-            if previous:
-                previous.close()
+            bundle = self._connector.fetch_trusted_bundle(self._address)
+            if bundle != self._trusted_bundle:
+                self._trusted_bundle = bundle
+                self.retire_channel()
         except Exception as error:
             check.set_exception(error)
         else:
             check.set_result(None)
 
-    def close(self) -> None:
+    def retire_channel(self) -> None:
+        """Later calls connect again. The pending ones continue."""
         with self._lock:
-            channel, self._channel, self._is_closed = self._channel, None, True
-        if channel:
+            if self._channel:
+                self._retired_channels[self._channel], self._channel = self._last_deadline, None
+            now = float("inf") if self._is_closed else time.monotonic()
+            unused_channels = [channel for channel, deadline in self._retired_channels.items() if deadline < now]
+            for channel in unused_channels:
+                del self._retired_channels[channel]
+        for channel in unused_channels:
             channel.close()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.retire_channel()

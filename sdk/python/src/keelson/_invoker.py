@@ -82,12 +82,14 @@ class Request:
 
 
 class Invoker:
-    """It is thread-safe: a race on its two hints costs at most one further attempt."""
+    """It is thread-safe: a race on its hints costs at most one further attempt."""
 
     def __init__(self, connector: Connector) -> None:
         self.endpoints = [Endpoint(connector, address) for address in connector.endpoints]
         self.preferred_index = random.randrange(len(self.endpoints))
         self.next_hedge_time = 0.0
+        # That of the latest success, or of the latest new connection for lack of one.
+        self.progress_time = float("-inf")
 
     def invoke_method(self, request: Request, timeout_seconds: float) -> bytes:
         check_process()
@@ -107,7 +109,8 @@ class _Invocation:
         self._request_id = request.request_id
         # The latest probe of each endpoint, with its start time.
         self._probes: dict[int, tuple[Any, float]] = {}
-        self._deadline = time.monotonic() + timeout_seconds
+        self._start_time = time.monotonic()
+        self._deadline = self._start_time + timeout_seconds
         self._attempts: dict[int, Any] = {}
         self._finished_indexes: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._last_index = invoker.preferred_index
@@ -124,6 +127,7 @@ class _Invocation:
                     index = self._finished_indexes.get(timeout=min(wait_seconds, remaining_seconds))
                 except queue.Empty:
                     if remaining_seconds <= wait_seconds:
+                        self._retire_failing_channel()
                         failure = _Failure(Code.DEADLINE_EXCEEDED, "no endpoint has answered", None)
                         raise self._explain_timeout(failure).make_error(self._request_id, True) from None
                     if self._try_hedge():
@@ -137,7 +141,7 @@ class _Invocation:
                         self._start_attempt(index)
                         continue
                 elif attempt.code() == Code.OK:
-                    self._invoker.preferred_index = index
+                    self._invoker.preferred_index, self._invoker.progress_time = index, time.monotonic()
                     response: bytes = attempt.result()
                     return response
                 self._handle_failure(index, self._explain_timeout(_read_failure(attempt)))
@@ -201,11 +205,20 @@ class _Invocation:
         self._start_attempt(index)
         return True
 
+    def _retire_failing_channel(self) -> None:
+        """The only endpoint may be a load balancer, whose node for this connection is cut off from the cluster."""
+        invoker, now = self._invoker, time.monotonic()
+        if len(invoker.endpoints) == 1 and now - max(self._start_time, invoker.progress_time) >= HEDGE_DELAY_SECONDS:
+            invoker.progress_time = now
+            invoker.endpoints[0].retire_channel()
+
     def _handle_failure(self, index: int, failure: _Failure) -> None:
         """Raises the request's error, or ensures that an attempt is pending."""
         invoker = self._invoker
         if (failure.is_transient() or failure.code == Code.UNAUTHENTICATED) and index == invoker.preferred_index:
             invoker.preferred_index = (index + 1) % len(invoker.endpoints)
+        if failure.is_transient():
+            self._retire_failing_channel()
         if failure.code == Code.UNAVAILABLE and failure.outcome is None:
             invoker.endpoints[index].handle_transport_failure()
         has_other_attempts = self._failure is not None or bool(self._attempts)
