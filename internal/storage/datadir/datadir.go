@@ -178,6 +178,9 @@ func (d *Directory) loadIdentity(role Role, name string) error {
 	if _, err := os.Stat(d.GetStorePath()); errors.Is(err, os.ErrNotExist) {
 		return d.QuarantineStore()
 	}
+	if err := d.checkWAL(); err != nil {
+		return err
+	}
 	if !areFilesEqual && d.GetIdentity().FormatVersion >= id.OldestClusterVersion {
 		// The valid file suffices, and a full disk must not prevent the start.
 		if err := d.saveIdentity(d.GetIdentity()); err != nil && !medium.IsFull(err) {
@@ -190,6 +193,28 @@ func (d *Directory) loadIdentity(role Role, name string) error {
 	}
 	_ = d.removeDeletedStores() // What cannot be removed, such as a mount point, is never read again.
 	return nil
+}
+
+// checkWAL quarantines a node's store that has lost its whole WAL, and would otherwise vote as an empty one. A manager member
+// without a log takes a new ID anyway.
+func (d *Directory) checkWAL() error {
+	identity := d.GetIdentity()
+	if identity.Role != RoleNode {
+		return nil
+	}
+	// Release 0.5.0 creates the bounds at the first activation at cluster version 5.
+	hadBounds := identity.FormatVersion >= id.ClusterVersion5
+	isLost, err := wal.IsLost(d.GetWALPath(), hadBounds)
+	switch {
+	case err != nil:
+		return err
+	case isLost && identity.ClusterID != 0:
+		return d.QuarantineStore()
+	case !hadBounds:
+		return wal.CreateEmpty(d.GetWALPath())
+	default:
+		return nil
+	}
 }
 
 // Close releases the lock.
@@ -238,7 +263,11 @@ func (d *Directory) QuarantineStore() error {
 	defer d.writeMutex.Unlock()
 	identity := d.GetIdentity()
 	identity.StoreID = id.Store(max(1, rand.Uint64()))
-	if err := createDirectory(d.GetPathOfStore(identity.StoreID)); err != nil {
+	err := createDirectory(d.GetPathOfStore(identity.StoreID))
+	if err == nil && identity.Role == RoleNode {
+		err = wal.CreateEmpty(d.GetWALPathOf(identity.StoreID))
+	}
+	if err != nil {
 		return fmt.Errorf("create store: %w", err)
 	}
 	return d.saveIdentity(identity)

@@ -32,7 +32,7 @@ func TestEarlierFormatsNeedMigration(t *testing.T) {
 			expected := directory.GetIdentity()
 			expected.FormatVersion, expected.ClusterID = test.version, test.clusterID
 			testutil.RequireNoError(t, errors.Join(directory.saveIdentity(expected), directory.Close(),
-				os.Mkdir(filepath.Join(directory.GetStorePath(), test.storeEntry), 0o700)))
+				os.MkdirAll(filepath.Join(directory.GetStorePath(), test.storeEntry), 0o700)))
 			if test.needsMigration {
 				_, err := Open(path, RoleNode, "node-0")
 				if !errors.Is(err, ErrNeedsMigration) || !strings.Contains(err.Error(), "keelson-migrate "+path) {

@@ -43,6 +43,10 @@ type Evidence struct {
 // JudgeLog compares a log that was just opened with mark, which it maintains from then on.
 func JudgeLog(log *wal.Log, mark *Mark, options Options) (*Evidence, error) {
 	e := &Evidence{log: log, mark: mark, options: options}
+	// A directory stores version 6 only after this call has added a missing record.
+	if err := log.CheckIdentityRecord(options.GetClusterVersion() >= id.ClusterVersion6); err != nil {
+		return nil, err
+	}
 	isBehind := uint64(log.GetDurable()) < mark.position.Load()
 	level := e.GetDoubtLevel()
 	if isBehind || log.IsCopy() {

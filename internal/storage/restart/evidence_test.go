@@ -1,6 +1,9 @@
 package restart
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -147,5 +150,58 @@ func TestOnlyCopyChangesFileIdentity(t *testing.T) {
 			testutil.RequireNoError(t, log.MarkAsCopy())
 			testutil.RequireValue(t, "IsCopy after MarkAsCopy", openLog(test.identity).IsCopy(), true)
 		})
+	}
+}
+
+func TestGenerationRevealsCopyWithoutBirthTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		identity wal.FileIdentity
+		isCopy   bool
+	}{
+		"inode renumbered by resize2fs":   {wal.FileIdentity{Inode: 12, Generation: 7}, false},
+		"generation hidden by a mount":    {wal.FileIdentity{Inode: 20}, false},
+		"statx permitted again":           {wal.FileIdentity{BirthTime: 1000, Inode: 20, Generation: 7}, false},
+		"copy with the same inode number": {wal.FileIdentity{Inode: 20, Generation: 8}, true},
+		"copy on another file system":     {wal.FileIdentity{BirthTime: 1000, Inode: 12}, true},
+	} {
+		disk := memdisk.New()
+		openLog := func(identity wal.FileIdentity) *wal.Log {
+			options := wal.Options{FS: remountedDisk{disk, identity}, SegmentSize: 16 * wal.PageSize}
+			log, err := wal.Open("wal", options, func(id.Position, []byte) error { return nil })
+			testutil.RequireNoError(t, err)
+			return log
+		}
+		testutil.RequireNoError(t, openLog(wal.FileIdentity{Inode: 20, Generation: 7}).MarkAsOriginal())
+		testutil.RequireValue(t, "IsCopy for "+name, openLog(test.identity).IsCopy(), test.isCopy)
+	}
+}
+
+// clearIdentityRecords leaves the bounds as damage does, or as release 0.5.0 does on a file system without birth times.
+func (m *testMachine) clearIdentityRecords() {
+	file, size, err := m.disk.OpenFile("wal/synced-bounds")
+	testutil.RequireNoError(m.t, err)
+	pages := wal.AllocateAligned(int(size))
+	_, err = file.ReadAt(pages, 0)
+	testutil.RequireNoError(m.t, err)
+	for sector := range slices.Chunk(pages, 512) {
+		clear(sector[64:128])
+	}
+	_, err = file.WriteAt(pages, 0)
+	testutil.RequireNoError(m.t, errors.Join(err, file.Sync()))
+}
+
+func TestMissingIdentityRecordIsSuspectedFromVersion6(t *testing.T) {
+	m := newTestMachine(t, id.ClusterVersion5)
+	for _, step := range []struct {
+		version       id.ClusterVersion
+		clearsRecords bool
+		expected      wire.DoubtLevel
+	}{{id.ClusterVersion5, true, unproven}, {id.ClusterVersion6, false, unproven}, {id.ClusterVersion6, true, suspected}} {
+		if m.version = step.version; step.clearsRecords {
+			m.clearIdentityRecords()
+		}
+		m.rebootMachine()
+		m.startProcess()
+		testutil.RequireValue(t, fmt.Sprintf("the level in step %+v", step), m.evidence.GetDoubtLevel(), step.expected)
 	}
 }

@@ -66,6 +66,8 @@ type boundsFile struct {
 	// fileIdentity is that of file, and origin selects what the page records about it.
 	fileIdentity FileIdentity
 	origin       fileOrigin
+	// lacksOriginRecord is true if Open has found no valid record at originOffset. It never changes afterwards.
+	lacksOriginRecord bool
 }
 
 // EnableStartCheck makes a later Open detect the loss of the oldest segment.
