@@ -29,7 +29,7 @@ var purePackages = []string{
 	"backup/coordinator",
 	"base/cpucache", "base/fairshare", "base/fifo", "base/id", "base/intrusive", "base/invariants", "base/keys",
 	"base/layout", "base/limits", "base/quorum",
-	"cluster/clustertime", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
+	"cluster/clustertime", "cluster/forks", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
 	"cluster/problem", "cluster/traffic",
 	"dataplane/feed", "dataplane/job", "dataplane/workflow/activation", "dataplane/workflow/dispatch", "dataplane/workflow/maintenance",
 	"dataplane/workflow/outbox", "dataplane/workflow/record", "dataplane/workflow/schedule", "dataplane/workflow/stuck",

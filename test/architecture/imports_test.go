@@ -18,7 +18,7 @@ type importRule struct {
 
 // importTable omits base, whose packages import only each other, and testing and tools, which no server imports.
 var importTable = map[string]importRule{
-	"cluster": {order: "routing/relay routing clustertime highwater liveness problem quota retry traffic"},
+	"cluster": {order: "routing/relay routing clustertime forks highwater liveness problem quota retry traffic"},
 	"dataplane": {
 		// replica follows the services, which therefore reach it only through the interfaces of partition.
 		order: `partition job kv workflow/record workflow/dispatch feed workflow/schedule workflow/stuck workflow/outbox

@@ -36,6 +36,8 @@ type restartState struct {
 	doubt *doubt
 	// savedDoubtLevel is that of the latest state record.
 	savedDoubtLevel wire.DoubtLevel
+	// restsOnCleanStop is that of a wire.ReplicaResponse.
+	restsOnCleanStop bool
 	// needsAnnouncement is true from the admission after a clean stop until the next tick.
 	needsAnnouncement bool
 	// minimumNumber fences a replica that the admission did not list: a forced recovery may have abandoned it.
@@ -80,6 +82,7 @@ func (h *Host) AdmitReplicas(
 		case level != wire.DoubtLevel_DOUBT_LEVEL_NONE:
 			r.restart.startDoubt(number, level)
 		default:
+			r.restart.setRestsOnCleanStop(r.restart.restsOnCleanStop || storeLevel != wire.DoubtLevel_DOUBT_LEVEL_NONE)
 			r.restart.saveDoubt()
 			r.restart.needsAnnouncement = isListed
 			r.scheduleTick(h.now)
@@ -118,6 +121,26 @@ func (s *restartState) getStorableDoubtLevel() wire.DoubtLevel {
 func (s *restartState) saveDoubt() {
 	if s.savedDoubtLevel != s.getStorableDoubtLevel() {
 		s.replica.writeState(false)
+	}
+}
+
+func (s *restartState) setRestsOnCleanStop(restsOnCleanStop bool) {
+	wasStored := s.isCleanStopStorable()
+	s.restsOnCleanStop = restsOnCleanStop
+	if s.isCleanStopStorable() != wasStored {
+		s.replica.writeState(false)
+	}
+}
+
+// isCleanStopStorable returns wire.ReplicaState.RestsOnCleanStop.
+func (s *restartState) isCleanStopStorable() bool {
+	return s.restsOnCleanStop && s.replica.host.environment.GetClusterVersion() >= id.ClusterVersion6
+}
+
+// noteCurrentTerm follows a contact with the primary of the promised number. Its history has a fork if one was needed.
+func (s *restartState) noteCurrentTerm() {
+	if r := s.replica; s.restsOnCleanStop && r.log.FindNumber(r.commit) == r.promised {
+		s.setRestsOnCleanStop(false)
 	}
 }
 

@@ -2,11 +2,14 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/forks"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -161,10 +164,10 @@ func TestPausedSecondarySavesSuffixBeforeDeletion(t *testing.T) {
 
 func TestSuffixIsSavedAfterItsForkIsDropped(t *testing.T) {
 	c := newClusterWithSuffix(t)
-	for range 2 * maxForkCount {
+	for range 2 * forks.MaxCount {
 		c.promoteInDoubt(0)
 	}
-	testutil.RequireValue(t, "the number of forks", len(c.listForks()), maxForkCount)
+	testutil.RequireValue(t, "the number of forks", len(c.listForks()), forks.MaxCount)
 	c.reconnectNode()
 	c.requireSavedSuffix()
 	c.requireRejoin()
@@ -180,7 +183,7 @@ func TestEntriesBetweenOldForksAreNoEvidence(t *testing.T) {
 			c.requireOutcome(c.putValue(1, "name", "committed"), outcomeSucceeded)
 			c.advanceTime(time.Second)
 			c.nodes[0].isCutOff = true
-			for range maxForkCount {
+			for range forks.MaxCount {
 				c.promoteInDoubt(0)
 			}
 			if oldest := c.nodes[1].getPrimary().configuration.Forks[0]; isMerged {
@@ -256,4 +259,70 @@ func TestFormat2QuarantineStaysWithEvidence(t *testing.T) {
 			c.requireValue(0, "name", "committed")
 		})
 	}
+}
+
+// newClusterWithLostCommit cuts node 0 off with a committed write, which a fork on node 1 then leaves out.
+func newClusterWithLostCommit(t *testing.T) *testCluster {
+	c := newClusterWithSuffix(t)
+	r := c.nodes[0].getReplica()
+	r.leaveTerm()
+	r.commit = r.log.GetLastIndex()
+	return c
+}
+
+func TestCommittedEntryIsKeptAfterItsForkIsDropped(t *testing.T) {
+	for name, discardLog := range map[string]func(*testCluster){
+		"DELETE": func(c *testCluster) { c.deleteReplica(c.listForks()) },
+		"RESET":  (*testCluster).reconnectAfterTruncation,
+	} {
+		for version, forkCount := range map[id.ClusterVersion]int{id.ClusterVersion5: 8, id.ClusterVersion6: forks.MaxCount} {
+			t.Run(fmt.Sprint(name, " at version ", version), func(t *testing.T) {
+				c := newClusterWithLostCommit(t)
+				c.version = version
+				for range forkCount {
+					c.promoteInDoubt(0)
+				}
+				discardLog(c)
+				c.requireQuarantine()
+			})
+		}
+	}
+}
+
+func TestVoterThatHasMissedManyForksIsDeleted(t *testing.T) {
+	c := newTestCluster(t)
+	c.requireOutcome(c.putValue(0, "name", "committed"), outcomeSucceeded)
+	c.advanceTime(time.Second)
+	c.nodes[0].isCutOff = true
+	for range forks.MaxCount - 1 {
+		c.promoteInDoubt(0)
+	}
+	c.deleteReplica(c.listForks())
+	testutil.RequireValue(t, "the tombstone", c.nodes[0].getReplica().role == roleTombstone, true)
+}
+
+// Both histories have a fork with one number, so their logs match by number and index.
+func TestReplicaWithOtherForkOfSameNumberIsQuarantined(t *testing.T) {
+	c := newTestCluster(t)
+	c.promoteInDoubt(0)
+	c.advanceTime(time.Second)
+	c.nodes[0].getReplica().getConfiguration().Forks[0].Id += 2
+	c.reconfigurePartition(1, 1, []int{0, 1, 2}, []int{0, 1, 2})
+	c.advanceTime(time.Second)
+	c.requireQuarantine()
+}
+
+// The sender has a higher number from before a rollback of the manager, and lacks the fork that followed it.
+func TestPrimaryOfLostHistoryChangesNoReplica(t *testing.T) {
+	c := newTestCluster(t)
+	c.promoteInDoubt(0)
+	c.advanceTime(time.Second)
+	n, sender := c.nodes[0], partition.GetAddress(c.nodes[2].member)
+	n.host.HandleMessage(sender.Peer, &wire.PeerMessage{
+		Type: wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, Partition: uint64(testPartition), Number: uint64(c.number) + 1000,
+		FromReplica: uint64(sender.Replica), ToReplica: n.member.ReplicaId, ToStore: n.member.StoreId,
+		Index: 3, IndexNumber: uint64(c.number) + 1000,
+	})
+	testutil.RequireValue(t, "the promised number", n.getReplica().promised, c.number)
+	c.requireRejoin()
 }

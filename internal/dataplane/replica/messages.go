@@ -53,6 +53,12 @@ func (r *replica) handlePrimaryMessage(from partition.Address, message *wire.Pee
 	switch {
 	case number < max(r.promised, r.restart.minimumNumber):
 		r.sendMessage(from, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, from, number))
+	case number > r.promised && message.Type != wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH && r.history.lacksCommittedFork(message):
+		// A primary from before a rollback of the manager can have a higher number. The present manager answers SUPERSEDED
+		// with a SEAL. A CONFIRM has no lineage, so it counts only after an APPEND.
+		if message.Type != wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM {
+			r.sendMessage(from, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, from, number))
+		}
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM:
 		response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED, from, number)
 		response.Round = message.Round

@@ -175,6 +175,7 @@ func (p *Primary) advanceCommit() {
 			r.retain = min(r.retain, f.gapIndex)
 		}
 	}
+	r.restart.noteCurrentTerm()
 	r.applyCommitted()
 	p.evictEntries()
 	if p.state == primaryServing && p.hasConsistentQuorum() {

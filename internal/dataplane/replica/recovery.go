@@ -51,7 +51,7 @@ func (h *Host) restoreReplica(partitionID id.Partition, replayed *entrylog.Repla
 	default:
 		r.setRole(roleSecondary)
 	}
-	r.restart.savedDoubtLevel = state.DoubtLevel
+	r.restart.savedDoubtLevel, r.restart.restsOnCleanStop = state.DoubtLevel, state.RestsOnCleanStop
 	r.statePosition, r.commit, r.stable = replayed.StatePosition, replayed.Commit, replayed.Stable
 	h.replicas[partitionID] = r
 }

@@ -181,7 +181,7 @@ func (r *replica) writeState(clearLog bool) {
 		HasGap:    r.hasGap,
 		Tombstone: r.role == roleTombstone, TableDropped: r.isTableDropped,
 		Quarantine: cmp.Or(r.quarantine, r.history.releasedQuarantine),
-		DoubtLevel: r.restart.savedDoubtLevel,
+		DoubtLevel: r.restart.savedDoubtLevel, RestsOnCleanStop: r.restart.isCleanStopStorable(),
 	}, clearLog, 0)
 }
 

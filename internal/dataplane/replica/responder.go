@@ -49,9 +49,12 @@ func (s *responder) makeResponse(responseType wire.ResponseType, number id.Confi
 		Primary:   r.role == rolePrimary, Finalized: r.role == rolePrimary && r.primary.isFinalized(),
 	}
 	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS
-	if isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_SEALED ||
+	if isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_SEALED || responseType == wire.ResponseType_RESPONSE_TYPE_REFUSED ||
 		responseType == wire.ResponseType_RESPONSE_TYPE_ABSENT || responseType == wire.ResponseType_RESPONSE_TYPE_SPLIT_COMMITTED {
 		response.Configuration = r.getConfiguration()
+		served := r.history.findServedIndex()
+		response.ServedNumber, response.ServedIndex = uint64(r.log.FindNumber(served)), uint64(served)
+		response.RestsOnCleanStop = r.restart.restsOnCleanStop
 	}
 	if r.role == rolePrimary && (isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_STALLED) {
 		response.Followers = r.primary.members.describeFollowers()

@@ -44,6 +44,7 @@ func (s *secondary) followPrimary(from partition.Address, message *wire.PeerMess
 		return
 	}
 	s.handleAppend(message)
+	r.restart.noteCurrentTerm()
 	if r.restart.doubt != nil {
 		r.restart.doubt.recordIndex(message, isNewPrimary)
 		r.restart.resolveDoubt()

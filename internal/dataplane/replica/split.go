@@ -193,6 +193,13 @@ func (s *splitter) appendSplit() {
 		Number: uint64(r.promised), Index: uint64(r.log.GetLastIndex() + 1), Time: int64(p.GetAge()),
 		PreviousNumber: uint64(r.log.GetLastNumber()), Voters: configuration.NewVoters, RecoveryCount: configuration.RecoveryCount,
 	}
+	if split := configuration.Split; p.GetClusterVersion() >= id.ClusterVersion6 {
+		split.DescribedAncestorCount = configuration.Origin.GetDescribedAncestorCount() + 1
+		split.AncestorForks = slices.Clip(configuration.Origin.GetAncestorForks())
+		if len(configuration.Forks) > 0 {
+			split.AncestorForks = append(split.AncestorForks, &wire.PartitionForks{Partition: uint64(r.partition), Forks: configuration.Forks})
+		}
+	}
 	p.appendEntry(wire.EntryKind_ENTRY_KIND_SPLIT, mustMarshal(configuration))
 	p.state = primarySplitting
 }

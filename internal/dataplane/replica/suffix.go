@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/forks"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -26,10 +27,10 @@ type suffixState struct {
 // hold no write. The slice is valid until the log changes. lineage may be nil.
 func (g *historyGuard) findSuffix(lineage *wire.Lineage) []*wire.Entry {
 	r := g.replica
-	forks := lineage.GetForks()
+	list := lineage.GetForks()
 	last := r.log.GetLastIndex()
 	commonIndex := last
-	for _, fork := range listExactForks(lineage) {
+	for _, fork := range forks.ListExact(list) {
 		switch {
 		case !g.endsBeyond(fork):
 		case r.log.ContainsEntry(id.ConfigurationNumber(fork.LastNumber), id.Index(fork.LastIndex)):
@@ -38,11 +39,11 @@ func (g *historyGuard) findSuffix(lineage *wire.Lineage) []*wire.Entry {
 			commonIndex = 0
 		}
 	}
-	if len(forks) >= maxForkCount && uint64(r.log.GetLastNumber()) < forks[0].Number {
+	if forks.MayOmitForkAfter(list, uint64(r.log.GetLastNumber())) {
 		// The log may go beyond a fork that has been dropped.
 		commonIndex = 0
 	}
-	if len(forks) > 0 && uint64(r.promised) >= forks[len(forks)-1].Number {
+	if len(list) > 0 && uint64(r.promised) >= list[len(list)-1].Number {
 		// The match is with a primary of the winning history.
 		commonIndex = max(commonIndex, r.secondary.matched)
 	}

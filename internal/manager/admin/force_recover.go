@@ -26,6 +26,9 @@ import (
 // recoveryCountBits is the width of a recovery count in a version.
 const recoveryCountBits = 16
 
+// recoveryCountsPerGeneration divides the recovery counts among the manager's epochs.
+const recoveryCountsPerGeneration = 1 << (recoveryCountBits - id.EpochBits)
+
 // A recovery of a child without a survivor waits up to cloneTimeout for a clone of its parent.
 const cloneTimeout, cloneRetryInterval = 3 * time.Second, 100 * time.Millisecond
 
@@ -75,6 +78,8 @@ func (rh *RecoveryHandler) handleForceRecover(call *Call, request *keelsonv1.For
 	case request.Source != "" && !request.OnlyIfNeeded &&
 		rh.partitionHandler.findObsoleteReplica(p, rh.nodes.FindNode(request.Source)) != nil:
 		rh.recoverFromObsoleteReplica(call, p, request)
+	case request.Source != "" && !request.OnlyIfNeeded && findAncestorReplica(p, rh.nodes.FindNode(request.Source)) != nil:
+		rh.recoverFromAncestor(call, p, request)
 	case request.Source == "" || rh.nodes.FindNode(request.Source) != nil:
 		if p.Health.IsUnavailable() && p.Sequence <= rh.term.Commands.AppliedSequence {
 			rh.reconfigurer.CreateChildReplicas(p)
@@ -212,11 +217,8 @@ func (rh *RecoveryHandler) recoverFromObsoleteReplica(
 	rh.sender.InspectReplica(p, obsolete)
 	rh.calls.inspectReplicas(call, p, func() {
 		response := call.answers[0].Response
-		switch lost, _ := rh.partitionHandler.findLostRanges(p, call.answers[1:]); {
-		case len(lost) == 0 && p.HasQuorum(func(m state.Member) bool { return rh.nodes.CanVote(p, m) }) &&
-			!rh.partitionHandler.isBlockedByRebuilds(p, call.answers[1:]):
-			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-				"partition %s has lost neither its quorum nor a key range", p.GetName())
+		switch {
+		case !rh.requireLoss(call, p, call.answers[1:]):
 		case response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS || !response.Consistent:
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"the replaced replica of partition %s on node %q is incomplete or did not answer", p.GetName(), request.Source)
@@ -224,6 +226,17 @@ func (rh *RecoveryHandler) recoverFromObsoleteReplica(
 			rh.recoverPartition(call, p, request, call.answers[:1])
 		}
 	})
+}
+
+// requireLoss refuses call unless answers show that p needs an older replica.
+func (rh *RecoveryHandler) requireLoss(call *Call, p *view.Partition, answers []view.Answer) (hasLoss bool) {
+	lost, _ := rh.partitionHandler.findLostRanges(p, answers)
+	hasLoss = len(lost) > 0 || !p.HasQuorum(func(m state.Member) bool { return rh.nodes.CanVote(p, m) }) ||
+		rh.partitionHandler.isBlockedByRebuilds(p, answers)
+	if !hasLoss {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has lost neither its quorum nor a key range", p.GetName())
+	}
+	return hasLoss
 }
 
 // canRecoverFrom reports whether entry is a complete copy of p or of an ancestor.
@@ -310,7 +323,7 @@ func (rh *RecoveryHandler) recoverPartition(
 	call *Call, p *view.Partition, request *keelsonv1.ForceRecoverRequest, survivors []view.Answer,
 ) {
 	// Each generation starts above the counts of the earlier ones, which the survivors may not have seen.
-	firstCount := uint32(rh.term.GetGeneration()>>id.NonceBits) << (recoveryCountBits - id.EpochBits)
+	firstCount := uint32(rh.term.GetGeneration()>>id.NonceBits) * recoveryCountsPerGeneration
 	next := state.PartitionRecord{Counter: p.Counter, Number: p.Number, RecoveryCount: max(p.RecoveryCount, firstCount), Change: state.NoChange}
 	response := &keelsonv1.ForceRecoverResponse{Started: request.Confirm, TableId: p.Table.DescribeTable().Id}
 	for _, s := range survivors {
@@ -320,6 +333,13 @@ func (rh *RecoveryHandler) recoverPartition(
 		response.LastIndex = max(response.LastIndex, s.Response.LastIndex)
 	}
 	next.RecoveryCount++
+	if next.RecoveryCount >= firstCount+recoveryCountsPerGeneration {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"partition %s has had %d forced recoveries since the last manager rebuild, and another could repeat its versions; "+
+				"stop all manager members, start them with empty data directories, and run `keelson manager rebuild` first",
+			p.GetName(), recoveryCountsPerGeneration-1)
+		return
+	}
 	abandoned := slices.DeleteFunc(slices.Clone(listKnownReplicas(p)),
 		func(m state.Member) bool { return slices.Contains(next.Voters, m) })
 	response.SurvivingNodes = rh.nodes.ListNames(next.Voters)
@@ -474,29 +494,12 @@ func (rh *RecoveryHandler) describeOtherSources(p *view.Partition, request *keel
 			}
 		}
 	}
-	obsolete := rh.partitionHandler.describeObsoleteSources(p, request.Source) + rh.describeAncestors(p)
+	obsolete := rh.partitionHandler.describeObsoleteSources(p, request.Source)
 	if len(sources) == 0 {
 		return obsolete
 	}
 	slices.SortFunc(sources, cmp.Compare)
 	return fmt.Sprintf(" Quarantined copies that can be the source instead: %q.", sources) + obsolete
-}
-
-// describeAncestors returns a sentence, after a space, that names the nodes with a replica of an ancestor of p, or "".
-func (rh *RecoveryHandler) describeAncestors(p *view.Partition) string {
-	var names []string
-	for index, parent := range p.Table.Parents {
-		for _, replica := range parent.Replicas {
-			if p.Table.Leaves.GetLayout().IsAncestor(index, p.ID.GetIndex()) && !state.ContainsNode(p.Voters, replica.Node) {
-				names = append(names, rh.nodes.GetNode(replica.Node).GetName())
-			}
-		}
-	}
-	if len(names) == 0 {
-		return ""
-	}
-	return fmt.Sprintf(" These nodes keep a replica from before a split, which is quarantined after the recovery and can "+
-		"then be the source of another: %s.", view.FormatNames(slices.Compact(slices.Sorted(slices.Values(names)))))
 }
 
 // chooseEmptyTarget returns a random node that has no known replica of p.

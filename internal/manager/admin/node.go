@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/dilworth-freight/keelson/internal/manager/promotion"
 	"github.com/dilworth-freight/keelson/internal/manager/scheduler"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -169,6 +170,13 @@ func (nh *NodeHandler) handleRemoveNode(call *Call, request *keelsonv1.RemoveNod
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"partition %s has no quorum without node %q (%s); a removed node can never return its data",
 				p.GetName(), n.GetName(), nh.nodes.DescribeVoters(p))
+			return
+		}
+		if !request.Force && promotion.IsAwaitingHolders(p) && p.Task.Attempt.IsWaitUnbounded &&
+			state.ContainsNode(p.Task.Attempt.AwaitedVoters, n.ID) {
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"partition %s waits for node %q, which may hold the only copy of acknowledged writes; a removal with --force loses them",
+				p.GetName(), n.GetName())
 			return
 		}
 	}

@@ -253,7 +253,7 @@ func (ph *PartitionHandler) findObsoleteReplica(p *view.Partition, n *view.Node)
 func (ph *PartitionHandler) describeObsoleteSources(p *view.Partition, excludedName string) string {
 	var names []string
 	for _, n := range ph.nodes.All {
-		if ph.findObsoleteReplica(p, n) != nil && n.GetName() != excludedName {
+		if (ph.findObsoleteReplica(p, n) != nil || findAncestorReplica(p, n) != nil) && n.GetName() != excludedName {
 			names = append(names, n.GetName())
 		}
 	}

@@ -120,7 +120,8 @@ func (re *Reporter) addDoubtProblems(problems *problem.List) {
 	}
 	if count := partitionCounts[true]; count > 0 {
 		problems.Addf(problem.NodesNeeded, "%d partitions have a voter whose data directory may be an outdated copy, and wait "+
-			"without a timeout for %s. Start those nodes, or run `keelson node remove` for one that is gone for good.",
+			"without a timeout for %s. Start those nodes. For one that is gone for good, run `keelson node remove --force`, which "+
+			"loses the acknowledged writes that only it holds.",
 			count, formatNames(awaitedNames[true]))
 	}
 	if count := partitionCounts[false]; count > 0 {

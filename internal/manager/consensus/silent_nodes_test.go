@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/highwater"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 )
 
 // initWhileNodesAreSilent erases all members, which then hear only empty nodes that forward InitCluster.
@@ -27,11 +29,12 @@ func TestInitCreatesNoSecondClusterWithClusterID(t *testing.T) {
 	}
 }
 
-// The members get the same input as in a first installation, so the guarantees assume one init for each cluster.
-func TestInitCreatesSecondClusterWithoutClusterID(t *testing.T) {
+// The members get the same input as in a first installation. journal/bugs/second-init-creates-empty-cluster.md has the proof.
+func TestInitCreatesNoSecondClusterWithoutClusterID(t *testing.T) {
 	c := startCluster(t, 3)
-	originalID := c.nodeGroup.ClusterId
-	if c.initWhileNodesAreSilent(); c.nodeGroup == nil || c.nodeGroup.ClusterId == originalID {
-		t.Fatalf("the nodes belong to %v, expected a new cluster other than %016x", c.nodeGroup, originalID)
+	var violation error
+	if c.initWhileNodesAreSilent(); c.nodeGroup != nil {
+		violation = fmt.Errorf("the members created cluster %016x, expected none", c.nodeGroup.ClusterId)
 	}
+	knownbug.ExpectFailure(t, violation)
 }

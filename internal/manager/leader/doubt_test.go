@@ -106,7 +106,11 @@ func TestSuspectedReplicaWaitsUntilHolderReturns(t *testing.T) {
 
 func TestRemovalOfHolderEndsWaitOfSuspectedReplica(t *testing.T) {
 	c, holder, _ := startSuspectedWait(t)
-	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: holder.heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
+	refusal := c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: holder.heartbeat.Name}, nil)
+	requireText(t, refusal.Message, "only copy of acknowledged writes")
+	c.runFor(time.Minute)
+	testutil.RequireValue(t, "the count of partitions without a primary", c.getStatus().PartitionsWithoutPrimary, 1)
+	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: holder.heartbeat.Name, Force: true}, &keelsonv1.RemoveNodeResponse{})
 	c.requireWaitEnd(0)
 	testutil.RequireValue(t, "unverified of the PROMOTE", c.findLastCommand(wire.CommandType_COMMAND_TYPE_PROMOTE).Unverified, true)
 }

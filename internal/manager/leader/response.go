@@ -48,7 +48,7 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 func (l *Leader) handleResponse(n *view.Node, p *view.Partition, response *wire.ReplicaResponse) {
 	sender := state.Member{Node: n.ID, Store: n.Condition.Store, Replica: id.Replica(response.ReplicaId)}
 	number := id.ConfigurationNumber(response.Number)
-	l.term.CheckPromise(p, id.ConfigurationNumber(response.Promised))
+	l.reconfigurer.CheckResponse(p, response)
 	l.inventories.TrackQuarantine(n, p, response)
 	l.work.MarkDirty(p)
 	switch {

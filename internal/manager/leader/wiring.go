@@ -45,7 +45,7 @@ func NewLeader(
 	l.balancer = scheduler.NewBalancer(
 		l.term, l.work, l.lists, l.nodes, l.tables, l.window, l.repairQueue, l.reconfigurer, l.repairer,
 	)
-	redundancy := scheduler.NewRedundancyTracker(l.term, l.work, l.nodes)
+	redundancy := scheduler.NewRedundancyTracker(l.term, l.work, l.nodes, l.tables)
 	l.maintainer = scheduler.NewMaintainer(
 		l.term, l.work, l.nodes, l.tables, l.sender, l.window, l.stalls, l.repairQueue, l.reconfigurer, l.repairer,
 		redundancy,

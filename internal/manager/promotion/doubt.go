@@ -20,7 +20,10 @@ import (
 func (se *Selector) decideSourceWait(
 	p *view.Partition, a *view.Attempt, source *view.Answer, voters, jointVoters []state.Member,
 ) Wait {
-	if !slices.ContainsFunc(a.Answers, func(answer view.Answer) bool { return answer.Response.GetInDoubt() }) {
+	isUnproven := func(answer view.Answer) bool {
+		return answer.Response.GetInDoubt() || answer.Response.GetRestsOnCleanStop()
+	}
+	if !slices.ContainsFunc(a.Answers, isUnproven) && !se.IsFirstOfGeneration(p) {
 		return Wait{Deadline: view.Never}
 	}
 	started := p.Task.DoubtWait
@@ -45,6 +48,7 @@ func (se *Selector) observeVoters(
 		switch {
 		case isCovered(m):
 			voter.Log, voter.Doubt, voter.RestartWaitEnd = LogCovered, getDoubtLevel(response), se.getRestartWaitEnd(p, n, m)
+			voter.IsUnconfirmed = response.RestsOnCleanStop || se.IsFirstOfGeneration(p)
 		case n.Condition.IsRemoved:
 			voter.Log = LogRemoved
 		case response.GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT:
@@ -54,6 +58,9 @@ func (se *Selector) observeVoters(
 		case n.HoldsStore(m.Store):
 			// A node that sends heartbeats but executes no commands, such as a starting one, returns with each heartbeat.
 			voter.ReturnTime = n.HeartbeatTime
+		}
+		if voter.Log == LogUnknown {
+			voter.LongerLog = se.findLongerLog(p, m, source)
 		}
 		voters[index] = voter
 	}
@@ -87,6 +94,7 @@ func (se *Selector) getRestartWaitEnd(p *view.Partition, n *view.Node, m state.M
 
 // AwaitHolders makes a wait until the deadline of wait, or until a response or a node changes.
 func (se *Selector) AwaitHolders(p *view.Partition, a *view.Attempt, wait Wait) {
+	se.recordAwaitedLogs(p, wait.LongerLogs)
 	a.AwaitedVoters, a.IsWaitUnbounded = wait.Holders, wait.Deadline == NoDeadline
 	if !a.IsWaitUnbounded {
 		se.work.WakeAt(p, wait.Deadline)
@@ -127,11 +135,17 @@ func (se *Selector) ExplainDoubt(p *view.Partition) (problem, remedy string) {
 		}
 	}
 	doubtedNames, holderNames := se.formatNodeNames(doubted), se.formatNodeNames(a.AwaitedVoters)
+	if a.IsWaitUnbounded && len(doubted) == 0 {
+		return fmt.Sprintf("%s reported entries to the manager rebuild that the other voters lack, so the partition waits for them.",
+				holderNames),
+			fmt.Sprintf("Start %s; there is no timeout. If it is gone for good, run `keelson node remove --force`, which may "+
+				"lose acknowledged writes.", holderNames)
+	}
 	if a.IsWaitUnbounded {
 		return fmt.Sprintf("The data directory of %s may be an outdated copy, so the failover waits for %s.",
 				doubtedNames, holderNames),
 			fmt.Sprintf("Start %s on its own data directory; there is no timeout. If that is gone for good, stop the node "+
-				"and run `keelson node remove`, which may lose the writes since the copy was made.", holderNames)
+				"and run `keelson node remove --force`, which may lose the writes since the copy was made.", holderNames)
 	}
 	return fmt.Sprintf("After a reboot, %s cannot prove that its disk has every write, so the failover waits for %s.",
 			doubtedNames, holderNames),

@@ -107,7 +107,7 @@ func (c *PairChoice) addDelayedSource(source *view.Answer, wait Wait) {
 		c.Delay.Deadline = wait.Deadline
 	}
 	if !c.IsDelayed() || view.CompareLogs(source.Response, c.delayedSource.Response) > 0 {
-		c.delayedSource, c.Delay.Holders = source, wait.Holders
+		c.delayedSource, c.Delay.Holders, c.Delay.LongerLogs = source, wait.Holders, wait.LongerLogs
 	}
 }
 
@@ -147,6 +147,7 @@ func (se *Selector) comparePairs(p *view.Partition, a *view.Attempt, x, y Pair) 
 		view.OrderTrueFirst(!isCutOff(t, x.Source.Node), !isCutOff(t, y.Source.Node)),
 		view.OrderTrueFirst(!isCutOff(t, x.Primary.Node), !isCutOff(t, y.Primary.Node)),
 		safetyOrder,
+		view.OrderTrueFirst(!x.Wait.NeedsFork, !y.Wait.NeedsFork),
 		// A node that has failed as the primary may be cut off from the others.
 		compareFailures(t, x.Source.Node, y.Source.Node),
 		se.compareCandidates(p, a, x.Primary, y.Primary),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/forks"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
@@ -27,8 +28,14 @@ const (
 func MatchCovered(a *view.Attempt, source *view.Answer) func(state.Member) bool {
 	return func(m state.Member) bool {
 		s := view.FindAnswer(a.Answers, m)
-		return s.IsSealed() && view.CompareLogs(s.Response, source.Response) <= 0
+		return s.IsSealed() && view.CompareLogs(s.Response, source.Response) <= 0 && !lacksCommittedFork(source.Response, s.Response)
 	}
+}
+
+// lacksCommittedFork reports whether the log of response lacks a fork that the log of other has committed. A more advanced log
+// then belongs to another history, and its higher numbers prove nothing.
+func lacksCommittedFork(response, other *wire.ReplicaResponse) bool {
+	return forks.LacksAny(response.Configuration.GetForks(), other.Configuration.GetForks(), other.ServedNumber)
 }
 
 // HasUnpromotableVoter reports whether a possible primary had promised the pending number before its process got SEAL.

@@ -44,6 +44,10 @@ type Voter struct {
 	// With LogCovered: the replica's doubt, and the end of the wait after its node's unproven restart.
 	Doubt          wire.DoubtLevel
 	RestartWaitEnd time.Duration
+	// With LogCovered: only the manager's records vouch for the log, and those may be restored or rebuilt. That causes no wait.
+	IsUnconfirmed bool
+	// With LogUnknown: what the voter has reported to a manager rebuild if the source lacks that, and otherwise nil.
+	LongerLog *state.ReportedLog
 	// With LogUnknown: the latest time at which the voter's store has come back, or was starting.
 	ReturnTime time.Duration
 }
@@ -54,6 +58,8 @@ type Wait struct {
 	Deadline time.Duration
 	// Holders lists the voters that the promotion waits for. If it is empty, the source is verified.
 	Holders []state.Member
+	// LongerLogs has the Voter.LongerLog of those that have one.
+	LongerLogs []state.ReportedLog
 	// NeedsFork is true if a voter can return with committed entries that the source lacks.
 	NeedsFork bool
 }
@@ -65,14 +71,15 @@ func DecideWait(startTime time.Duration, voterSets ...[]Voter) Wait {
 	returnTime := view.Never
 	for _, voters := range voterSets {
 		deadline, isInDoubt := findQuorumDeadline(voters)
-		if !isInDoubt {
-			continue
-		}
+		isConfirmed := hasConfirmedQuorum(voters)
 		for _, voter := range voters {
 			// The directory of a removed node can still return as a quarantined store.
-			wait.NeedsFork = wait.NeedsFork || voter.Log == LogUnknown || voter.Log == LogRemoved
-			if voter.Log != LogUnknown {
+			wait.NeedsFork = wait.NeedsFork || !isConfirmed && (voter.Log == LogUnknown || voter.Log == LogRemoved)
+			if voter.Log != LogUnknown || !isInDoubt && voter.LongerLog == nil {
 				continue
+			}
+			if voter.LongerLog != nil {
+				wait.Deadline, wait.LongerLogs = NoDeadline, append(wait.LongerLogs, *voter.LongerLog)
 			}
 			if !slices.Contains(wait.Holders, voter.Member) {
 				wait.Holders = append(wait.Holders, voter.Member)
@@ -86,6 +93,17 @@ func DecideWait(startTime time.Duration, voterSets ...[]Voter) Wait {
 		wait.Deadline = min(returnTime, wait.Deadline) + HolderTimeout
 	}
 	return wait
+}
+
+// hasConfirmedQuorum reports whether a majority of voters has a covered log that needs no fork.
+func hasConfirmedQuorum(voters []Voter) bool {
+	confirmedCount := 0
+	for _, voter := range voters {
+		if voter.Log == LogCovered && voter.Doubt == wire.DoubtLevel_DOUBT_LEVEL_NONE && !voter.IsUnconfirmed {
+			confirmedCount++
+		}
+	}
+	return confirmedCount >= quorum.CountMajority(len(voters))
 }
 
 // findQuorumDeadline returns the deadline of the majority of voters whose wait ends first. The others do not count.

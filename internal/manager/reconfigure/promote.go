@@ -14,9 +14,16 @@ import (
 
 // tryPromotion promotes a replica if the responses allow it and no better choice is expected soon.
 func (rc *Reconfigurer) tryPromotion(p *view.Partition, a *view.Attempt) {
+	if slices.ContainsFunc(a.Answers, func(s view.Answer) bool { return s.IsSealed() && s.Response.LastNumber == uint64(p.PendingNumber) }) {
+		rc.term.MarkOutdated(p, p.PendingNumber)
+		return
+	}
 	choice := rc.selector.ChoosePair(p, a)
 	primary := choice.Primary
-	a.AwaitedVoters = nil
+	if choice.HasSource || !rc.nodes.IsAwaiting(a.Answers) {
+		// Until then, an attempt that follows a skip reports the wait of its predecessor.
+		a.AwaitedVoters = nil
+	}
 	if choice.HasSource && (primary == nil || len(p.Task.FailedPairs) > 0) {
 		rc.selector.PrefetchLogs(p, a)
 	}
@@ -26,6 +33,10 @@ func (rc *Reconfigurer) tryPromotion(p *view.Partition, a *view.Attempt) {
 	}
 	if primary == nil && choice.IsDelayed() {
 		rc.selector.AwaitHolders(p, a, choice.Delay)
+		if rc.term.Now >= p.Task.DoubtWait.StartTime+promotion.SealedWaitDelay {
+			// The second round of SEAL overlaps the wait.
+			rc.proposeAfterSkip(p, a)
+		}
 		return
 	}
 	if rc.isAwaitingAbandoned(p, a) {
@@ -50,7 +61,7 @@ func (rc *Reconfigurer) tryPromotion(p *view.Partition, a *view.Attempt) {
 		return s.Node == a.Preferred && s.Response == nil && rc.nodes.IsReachable(s.Member)
 	})
 	// A further response can verify the source, or permit a pair without the nodes that have failed.
-	needsAllResponses := unconfirmed != nil || !choice.IsVerified || len(p.Task.FailedPairs) > 0
+	needsAllResponses := unconfirmed != nil || !choice.IsVerified || choice.Wait.NeedsFork || len(p.Task.FailedPairs) > 0
 	// Otherwise the choice is final when the preferred replica is sealed; any other response could only name a later
 	// source.
 	isFinal := primary.Node == a.Preferred && !a.Reason.IsPlanned() && !needsAllResponses
@@ -62,6 +73,9 @@ func (rc *Reconfigurer) tryPromotion(p *view.Partition, a *view.Attempt) {
 	}
 	if unconfirmed != nil {
 		rc.failAttempt(p, 0, "a new voter is not sealed or not consistent")
+		return
+	}
+	if choice.Wait.NeedsFork && rc.proposeAfterSkip(p, a) {
 		return
 	}
 	if len(p.SealedWaits) > 0 {
@@ -96,7 +110,8 @@ func (rc *Reconfigurer) promotePair(p *view.Partition, a *view.Attempt, choice p
 	rc.term.LogStep(p, "quorum sealed", "primary", rc.nodes.GetNode(primary.Node).Record.Name, "source",
 		rc.nodes.GetNode(source.Node).Record.Name)
 	a.IsUnverified = choice.Wait.NeedsFork
-	if a.IsUnverified && a.Reason != view.ReasonRecover {
+	if a.IsUnverified && a.Reason != view.ReasonRecover &&
+		slices.ContainsFunc(a.Answers, func(s view.Answer) bool { return s.Response.GetInDoubt() }) {
 		rc.term.Options.Logger.Warn("a failover rests on a replica in doubt", "partition", p.GetName(),
 			"silent_nodes", rc.nodes.ListNames(choice.Wait.Holders))
 	}

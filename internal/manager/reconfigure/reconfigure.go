@@ -64,6 +64,9 @@ type Observer interface {
 
 // ProposeRecord writes next with a new pending number, which supersedes any earlier one.
 func (rc *Reconfigurer) ProposeRecord(p *view.Partition, next state.PartitionRecord, a *view.Attempt) {
+	if a.Reason == view.ReasonRecover && !p.Task.HasSkippedNumbers {
+		rc.skipNumbers(p, &next)
+	}
 	number := rc.term.TakeNumber(&next)
 	next.EditChange().PendingNumber = number
 	t := rc.work.GetTask(p)
@@ -220,6 +223,7 @@ func (rc *Reconfigurer) finalizeConfiguration(p *view.Partition, a *view.Attempt
 	next.Number = p.PendingNumber
 	next.Voters = p.GetNewVoters()
 	next.RecoveryCount = getRecoveryCount(a, p)
+	next.ForkCounter = rc.getForkCounter(p, a)
 	next.Primary = a.Primary.Node
 	next.Incarnation = a.Incarnation
 	next.SettingsRevision = a.Table.SettingsRevision
@@ -228,6 +232,7 @@ func (rc *Reconfigurer) finalizeConfiguration(p *view.Partition, a *view.Attempt
 	c.PendingVoters = nil
 	c.IsJoint = false
 	c.IsRestartingEmpty = false
+	c.AwaitedLogs = nil
 	message := rc.term.Commands.GetOpen().Message
 	message.ReconfigurationCount++
 	if slices.Contains(next.Voters, next.Learner) {
@@ -243,6 +248,7 @@ func (rc *Reconfigurer) finalizeConfiguration(p *view.Partition, a *view.Attempt
 		}
 	}
 	t.IsDeposed = false
+	t.HasSkippedNumbers = false
 	t.FailedPairs = nil
 	t.ConsecutiveFailureCount = 0
 	delete(rc.window.timeoutCounts, getNodePair(a))

@@ -113,7 +113,7 @@ func (sc *InventoryScanner) HandleInventory(n *view.Node, replicaResponses *wire
 // with the primary. A replica that the record does not name never becomes a member again, since its ID is committed
 // before it is created.
 func (sc *InventoryScanner) CheckReplica(p *view.Partition, m state.Member, response *wire.ReplicaResponse) {
-	sc.term.CheckPromise(p, id.ConfigurationNumber(response.Promised))
+	sc.reconfigurer.CheckResponse(p, response)
 	switch {
 	case response.Quarantine != nil:
 		sc.tables.TrackPresence(p, m, response)

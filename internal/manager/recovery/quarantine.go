@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/forks"
 	"github.com/dilworth-freight/keelson/internal/manager/state"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -51,8 +52,11 @@ func (sc *InventoryScanner) TrackQuarantine(n *view.Node, p *view.Partition, res
 }
 
 // isBeyondFork reports whether the log of response may hold committed entries that the winning history lacks.
-func isBeyondFork(response *wire.ReplicaResponse, forks []*wire.Fork) bool {
-	return slices.ContainsFunc(forks, func(fork *wire.Fork) bool {
+func isBeyondFork(response *wire.ReplicaResponse, list []*wire.Fork) bool {
+	if forks.MayOmitForkAfter(list, response.LastNumber) || forks.LacksAny(response.Configuration.GetForks(), list, response.LastNumber) {
+		return true
+	}
+	return slices.ContainsFunc(list, func(fork *wire.Fork) bool {
 		return response.LastNumber < fork.Number &&
 			cmp.Or(cmp.Compare(response.LastNumber, fork.LastNumber),
 				cmp.Compare(response.LastIndex, fork.LastIndex)) > 0

@@ -91,11 +91,11 @@ func (co *StoreCollector) listLeaves(partition id.Partition) []*view.Partition {
 func (co *StoreCollector) explainOperatorQuarantine(replica *wire.ReplicaResponse) string {
 	partition := id.Partition(replica.Partition)
 	promised := id.ConfigurationNumber(replica.Promised)
-	leaves, forks := co.listLeaves(partition), []*wire.Fork(nil)
+	leaves, knownForks := co.listLeaves(partition), []*wire.Fork(nil)
 	if p := co.tables.FindPartition(partition); p != nil {
-		forks = p.GetForks()
+		knownForks = p.GetForks()
 	} else if t := co.tables.ByID[partition.GetTable()]; t != nil && t.Parents[partition.GetIndex()] != nil {
-		forks = t.Parents[partition.GetIndex()].Record.Forks
+		knownForks = t.Parents[partition.GetIndex()].Record.Forks
 	}
 	isOfOtherHistory := func(p *view.Partition) bool { return replica.Configuration.GetRecoveryCount() != p.RecoveryCount }
 	switch {
@@ -109,7 +109,7 @@ func (co *StoreCollector) explainOperatorQuarantine(replica *wire.ReplicaRespons
 		return "it descends from a split that the partition has lost"
 	case slices.ContainsFunc(leaves, isOfOtherHistory):
 		return "a forced recovery may have abandoned its writes"
-	case isBeyondFork(replica, forks):
+	case isBeyondFork(replica, knownForks):
 		return "it may hold acknowledged writes that the partition has lost"
 	case promised != id.InitialNumber && promised.GetGeneration() != co.term.GetGeneration():
 		return "it took no part in the manager rebuild"

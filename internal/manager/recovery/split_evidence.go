@@ -199,8 +199,9 @@ func (sr *SplitResolver) recordReplica(t *view.Table, answer view.Answer) {
 	if p := t.FindLeaf(index); p != nil && len(p.Voters) == 0 && t.IsDiscovered {
 		recordInventoryResponse(sr.work, p, answer.Member, response)
 	} else if t.Leaves.IsSplit(index) && !response.Tombstone {
-		parent := t.GetParent(index)
-		parent.AddReplica(view.MakeParentReplica(answer.Member, response.Configuration))
+		replica := view.MakeParentReplica(answer.Member, response.Configuration)
+		replica.Response = response
+		t.GetParent(index).AddReplica(replica)
 		for _, leaf := range t.ListLeavesBelow(index) {
 			if len(leaf.Voters) == 0 {
 				// This node may complete the quorum of a child that no node has a replica of.
@@ -208,8 +209,8 @@ func (sr *SplitResolver) recordReplica(t *view.Table, answer view.Answer) {
 				sr.work.MarkDirty(leaf)
 			}
 		}
-		if forks := response.Configuration.GetForks(); response.Configuration.GetSplit() != nil && len(forks) > len(parent.Record.Forks) {
-			sr.tables.WriteParent(t, &wire.ParentRecord{Partition: parent.Record.Partition, Split: parent.Record.Split, Forks: forks})
+		if response.Configuration.GetSplit() != nil {
+			sr.tables.RestoreParentForks(t, id.Partition(response.Partition), response.Configuration.Forks)
 		}
 	}
 }

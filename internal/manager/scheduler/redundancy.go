@@ -14,13 +14,14 @@ import (
 
 // RedundancyTracker collects the evidence that a partition's voters have all its data.
 type RedundancyTracker struct {
-	term  *view.Term
-	work  *view.WorkQueue
-	nodes *view.NodeSet
+	term   *view.Term
+	work   *view.WorkQueue
+	nodes  *view.NodeSet
+	tables *view.TableSet
 }
 
-func NewRedundancyTracker(term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet) *RedundancyTracker {
-	return &RedundancyTracker{term: term, work: work, nodes: nodeSet}
+func NewRedundancyTracker(term *view.Term, work *view.WorkQueue, nodeSet *view.NodeSet, tables *view.TableSet) *RedundancyTracker {
+	return &RedundancyTracker{term: term, work: work, nodes: nodeSet, tables: tables}
 }
 
 // recordRedundancy evaluates the status of the finalized primary of the current configuration.
@@ -40,6 +41,7 @@ func (rd *RedundancyTracker) recordRedundancy(p *view.Partition, status *wire.Re
 		IsDataVerified: !status.NeedsVerification,
 	}
 	p.SetForks(status.Configuration.GetForks())
+	rd.tables.RestoreAncestorForks(p, status.Configuration.GetOrigin())
 	stopTime := rd.findLatestStopTime(p)
 	for _, f := range status.Followers {
 		bit := getVoterBit(p, state.DecodeMember(f.Member))

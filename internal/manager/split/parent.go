@@ -32,7 +32,7 @@ func NewParentCollector(
 
 // CollectParents runs at each tick.
 func (pc *ParentCollector) CollectParents() {
-	if pc.term.IsOutdated || pc.term.IsRebuildStarting() {
+	if pc.term.IsOutdated {
 		return
 	}
 	for _, t := range pc.tables.All {
@@ -47,7 +47,11 @@ func (pc *ParentCollector) CollectParents() {
 			case parent.Sequence > pc.term.Commands.AppliedSequence || pc.term.Now < parent.PollTime+parentPollInterval:
 			case len(parent.Replicas) > 0 || parent.Record.Split != nil:
 				parent.PollTime = pc.term.Now
-				pc.collectParent(t, parent, t.ListLeavesBelow(index))
+				leaves := t.ListLeavesBelow(index)
+				pc.sealReplicas(parent, leaves)
+				if !pc.term.IsRebuildStarting() {
+					pc.collectParent(t, parent, leaves)
+				}
 			case len(parent.Record.Forks) == 0:
 				delete(t.Parents, index)
 			default:
@@ -67,7 +71,8 @@ func (pc *ParentCollector) collectParent(t *view.Table, parent *view.Parent, lea
 		isOfOtherHistory := func(p *view.Partition) bool { return p.Incarnation != 0 && p.RecoveryCount != replica.RecoveryCount }
 		mayContinueReplica := func(p *view.Partition) bool { return !isOfOtherHistory(p) }
 		switch {
-		case !slices.ContainsFunc(leaves, mayContinueReplica) || areRedundant && slices.ContainsFunc(leaves, isOfOtherHistory):
+		case !slices.ContainsFunc(leaves, mayContinueReplica),
+			areRedundant && (slices.ContainsFunc(leaves, isOfOtherHistory) || pc.mayPrecedeLostFork(parent, replica, leaves)):
 			// It may still serve, or hold the only copy of what a forced recovery of a leaf has lost.
 			pc.sendCommand(parent, replica, MakeAbandonCommand(leaves[0]))
 		case areRedundant && pc.verifyLeaves(parent, replica, leaves):
@@ -76,6 +81,40 @@ func (pc *ParentCollector) collectParent(t *view.Table, parent *view.Parent, lea
 	}
 	if areRedundant && len(parent.Replicas) == 0 {
 		pc.tables.WriteParent(t, &wire.ParentRecord{Partition: parent.Record.Partition, Forks: parent.Record.Forks})
+	}
+}
+
+// mayPrecedeLostFork reports whether replica may have missed a fork that only an earlier generation has recorded, because the
+// split preceded cluster version 6.
+func (pc *ParentCollector) mayPrecedeLostFork(parent *view.Parent, replica view.ParentReplica, leaves []*view.Partition) bool {
+	if !replica.LacksSplit() || parent.Record.Split != nil || len(parent.Record.Forks) > 0 || !leaves[0].Table.IsDiscovered ||
+		id.ConfigurationNumber(replica.Response.LastNumber).GetGeneration() == pc.term.GetGeneration() {
+		return false
+	}
+	return !slices.ContainsFunc(leaves, func(p *view.Partition) bool {
+		index := p.ID.GetIndex()
+		for range p.Redundancy.DescribedAncestorCount {
+			if index, _ = p.Table.Leaves.GetLayout().GetParent(index); p.Table.Parents[index] == parent {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// sealReplicas deposes an abandoned quorum of parent while no leaf can show that it is abandoned.
+func (pc *ParentCollector) sealReplicas(parent *view.Parent, leaves []*view.Partition) {
+	if !slices.ContainsFunc(leaves, func(p *view.Partition) bool { return p.Incarnation == 0 }) {
+		return
+	}
+	// This number is above those of abandoned configurations, and at most that of a later command for the replicas.
+	number := max(uint64(id.MakeNumber(pc.term.GetGeneration(), 0)), parent.Record.Split.GetNumber(), uint64(leaves[0].Number))
+	for _, replica := range parent.Replicas {
+		if replica.LacksSplit() && replica.Response.Promised < number {
+			pc.sender.QueueCommand(pc.nodes.GetNode(replica.Node), &wire.ReplicaCommand{
+				Type: wire.CommandType_COMMAND_TYPE_SEAL, Partition: parent.Record.Partition, ReplicaId: uint64(replica.Replica), Number: number,
+			})
+		}
 	}
 }
 

@@ -71,6 +71,7 @@ type PartitionRecord struct {
 	Incarnation      uint64
 	Voters           []Member
 	SettingsRevision uint64
+	ForkCounter      uint32
 	*Change
 }
 
@@ -84,6 +85,7 @@ type Change struct {
 	Learner       Member
 	Replaced      id.Replica
 	SealedWaits   []SealedWait
+	AwaitedLogs   []ReportedLog
 	// IsRestartingEmpty is true from a forced recovery without survivors until its finalization.
 	IsRestartingEmpty bool
 }
@@ -137,13 +139,13 @@ func decodeRecord(encoded *wire.PartitionRecord) PartitionRecord {
 	r := PartitionRecord{
 		Counter: encoded.Counter, RecoveryCount: encoded.RecoveryCount, Number: id.ConfigurationNumber(encoded.Number),
 		Primary: id.Node(encoded.PrimaryNodeId), Incarnation: encoded.PrimaryIncarnation,
-		Voters: DecodeMembers(encoded.Voters), SettingsRevision: encoded.SettingsRevision,
+		Voters: DecodeMembers(encoded.Voters), SettingsRevision: encoded.SettingsRevision, ForkCounter: encoded.ForkCounter,
 		Change: &Change{
 			PendingNumber: id.ConfigurationNumber(encoded.PendingNumber),
 			PendingVoters: DecodeMembers(encoded.PendingVoters),
 			IsJoint:       encoded.Joint, IsBalancing: encoded.Balancing, IsRestartingEmpty: encoded.RestartingEmpty,
 			Learner: DecodeMember(encoded.Learner), Replaced: id.Replica(encoded.ReplacedReplica),
-			SealedWaits: decodeSealedWaits(encoded.SealedWaits),
+			SealedWaits: decodeSealedWaits(encoded.SealedWaits), AwaitedLogs: decodeReportedLogs(encoded.AwaitedLogs),
 		},
 	}
 	r.CompactMembers()
@@ -159,6 +161,7 @@ func (r *PartitionRecord) EncodeRecord(partition id.Partition, encoded *wire.Par
 		PendingNumber: uint64(r.PendingNumber), PendingVoters: EncodeMembers(r.PendingVoters), Joint: r.IsJoint,
 		ReplacedReplica: uint64(r.Replaced), Balancing: r.IsBalancing, SettingsRevision: r.SettingsRevision,
 		SealedWaits: encodeSealedWaits(r.SealedWaits), RestartingEmpty: r.IsRestartingEmpty,
+		AwaitedLogs: encodeReportedLogs(r.AwaitedLogs), ForkCounter: r.ForkCounter,
 	}
 	if r.HasLearner() {
 		encoded.Learner = r.Learner.EncodeMember()
@@ -196,6 +199,26 @@ func decodeSealedWaits(encoded []*wire.SealedWait) (waits []SealedWait) {
 		waits = append(waits, SealedWait{DecodeMember(wait.Member), wait.EndContactDuration})
 	}
 	return waits
+}
+
+// ReportedLog is a wire.ReportedLog.
+type ReportedLog struct {
+	Member
+	Number, Index uint64
+}
+
+func encodeReportedLogs(logs []ReportedLog) (encoded []*wire.ReportedLog) {
+	for _, log := range logs {
+		encoded = append(encoded, &wire.ReportedLog{Member: log.EncodeMember(), Number: log.Number, Index: log.Index})
+	}
+	return encoded
+}
+
+func decodeReportedLogs(encoded []*wire.ReportedLog) (logs []ReportedLog) {
+	for _, log := range encoded {
+		logs = append(logs, ReportedLog{DecodeMember(log.Member), log.Number, log.Index})
+	}
+	return logs
 }
 
 func CountMembers(members []Member, matches func(Member) bool) int {

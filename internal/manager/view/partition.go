@@ -20,7 +20,7 @@ const maxPlannedPause = time.Second
 // RedundancyLifetime is the time for which a primary's status counts as evidence.
 const RedundancyLifetime = 3 * time.Second
 
-// Partition is the Leader's view of a partition. Its 144 bytes fill a size class of the allocator; see BenchmarkLeaves.
+// Partition is the Leader's view of a partition. It must stay within 160 bytes, a size class of the allocator; see BenchmarkLeaves.
 type Partition struct {
 	state.PartitionRecord
 	ID    id.Partition
@@ -339,4 +339,6 @@ type Redundancy struct {
 	IdleMask uint8
 	// IsDataVerified is true if the primary had just read all its data, so that it has no undetected damage either.
 	IsDataVerified bool
+	// DescribedAncestorCount is that of the partition's origin. The records of those ancestors have all their forks.
+	DescribedAncestorCount uint8
 }

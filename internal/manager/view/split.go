@@ -40,6 +40,13 @@ type ParentReplica struct {
 	state.Member
 	RecoveryCount uint32
 	OriginNumber  uint64
+	// Response is that of its node's latest inventory. It is nil if only the record of the split has named the replica.
+	Response *wire.ReplicaResponse
+}
+
+// LacksSplit reports whether an inventory has shown that the replica's log ends before the SPLIT entry, or in another history.
+func (r *ParentReplica) LacksSplit() bool {
+	return r.Response != nil && r.Response.Configuration.GetSplit() == nil
 }
 
 // GetParent returns the state of the split partition index, and adds an empty one if necessary.
@@ -113,6 +120,25 @@ func (ts *TableSet) WriteParent(t *Table, record *wire.ParentRecord) {
 	parent.Record, parent.Sequence = record, ts.writeParentRecord(record)
 }
 
+// RestoreAncestorForks takes the origin in the status that p.Redundancy describes. A manager rebuild loses the parents' records.
+func (ts *TableSet) RestoreAncestorForks(p *Partition, origin *wire.Split) {
+	p.Redundancy.DescribedAncestorCount = uint8(origin.GetDescribedAncestorCount())
+	for _, ancestor := range origin.GetAncestorForks() {
+		ts.RestoreParentForks(p.Table, id.Partition(ancestor.Partition), ancestor.Forks)
+	}
+}
+
+// RestoreParentForks records the forks of the split partition of t, which a replica has reported, if its record lacks any.
+func (ts *TableSet) RestoreParentForks(t *Table, partition id.Partition, forks []*wire.Fork) {
+	if len(forks) == 0 || !t.Leaves.IsSplit(partition.GetIndex()) {
+		return
+	}
+	record := t.GetParent(partition.GetIndex()).Record
+	if len(record.Forks) == 0 || record.Forks[len(record.Forks)-1].Number < forks[len(forks)-1].Number {
+		ts.WriteParent(t, &wire.ParentRecord{Partition: record.Partition, Split: record.Split, Forks: forks})
+	}
+}
+
 func (ts *TableSet) writeParentRecord(record *wire.ParentRecord) (sequence uint64) {
 	open := ts.term.Commands.GetOpen()
 	open.Message.Parents = append(open.Message.Parents, record)
@@ -166,5 +192,5 @@ func (sl *StoreLists) GetInheritedRecoveryCount(p *Partition) (count uint32) {
 
 // MakeParentReplica describes the replica m from its response.
 func MakeParentReplica(m state.Member, configuration *wire.Configuration) ParentReplica {
-	return ParentReplica{m, configuration.GetRecoveryCount(), configuration.GetOrigin().GetNumber()}
+	return ParentReplica{Member: m, RecoveryCount: configuration.GetRecoveryCount(), OriginNumber: configuration.GetOrigin().GetNumber()}
 }

@@ -73,6 +73,8 @@ type Task struct {
 	// AbandonedReplicas lists replicas of another history that have yet to confirm their quarantine.
 	AbandonedReplicas []Answer
 	DoubtWait         DoubtWait
+	// HasSkippedNumbers is true if this Leader has prepared the partition's numbers for a fork since the last finalization.
+	HasSkippedNumbers bool
 
 	// OriginNumber is that of the origin in the primary's latest status.
 	OriginNumber uint64

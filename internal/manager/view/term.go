@@ -62,7 +62,14 @@ func (tm *Term) ProposeClusterVersion(version id.ClusterVersion) {
 // CheckPromise detects a promise that this manager cannot have asked for.
 func (tm *Term) CheckPromise(p *Partition, promised id.ConfigurationNumber) {
 	tm.HighestGeneration = max(tm.HighestGeneration, promised.GetGeneration())
-	if promised.GetGeneration() == tm.GetGeneration() && promised.GetCounter() > p.Counter && !tm.IsOutdated {
+	if promised.GetGeneration() == tm.GetGeneration() && promised.GetCounter() > p.Counter {
+		tm.MarkOutdated(p, promised)
+	}
+}
+
+// MarkOutdated takes a number that a replica of p has from another manager state of this generation.
+func (tm *Term) MarkOutdated(p *Partition, promised id.ConfigurationNumber) {
+	if !tm.IsOutdated {
 		tm.IsOutdated = true
 		tm.Options.Logger.Warn(
 			"a replica has promised a number that this leader has not issued; it stops all reconfigurations",

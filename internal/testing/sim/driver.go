@@ -137,6 +137,7 @@ func (d nodeDriver) SendToManager(address string, message *wire.ControlMessage) 
 	}
 	sendMessage(d.machine, receiver.machine, deliverUnreliably, message, func(message *wire.ControlMessage) {
 		getState[forkOracle](d.world).observeHeartbeat(receiver, message.Heartbeat)
+		getState[rebuildFaults](d.world).observeInventory(d.world, message.ReplicaResponses)
 		receiver.member.HandleControl(receiver.process.getTime(), message)
 	})
 }

@@ -33,6 +33,8 @@ type rebuildFaults struct {
 	recoveryCounts map[id.Partition]uint32
 	// finalizedCounts holds the highest one with which a primary has finalized.
 	finalizedCounts map[id.Partition]uint32
+	// reportedEntries holds the last entry after a ConfigChange in each replica's latest inventory for a rebuilt manager.
+	reportedEntries map[copyKey]entryID
 }
 
 func setUpRebuild(w *world) {
@@ -40,6 +42,8 @@ func setUpRebuild(w *world) {
 	state := getState[rebuildFaults](w)
 	state.recoveryCounts = map[id.Partition]uint32{}
 	state.finalizedCounts = map[id.Partition]uint32{}
+	state.reportedEntries = map[copyKey]entryID{}
+	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool { return state.isReportedLogAbsent(w, query) })
 	if slices.Contains(w.selection.Focus, "rebuild") || w.isSelected("rebuild") && w.drawChance(0.3) {
 		state.remainingCount = 1 + w.random.IntN(2)
 	}
@@ -71,6 +75,39 @@ func (r *rebuildFaults) isRecoveryInterrupted(w *world, record *partitionRecord)
 		return slices.ContainsFunc(n.storeList.GetRecoveries(), func(listed *wire.ForcedRecovery) bool {
 			return id.Partition(listed.Partition) == record.id && listed.RecoveryCount > r.finalizedCounts[record.id]
 		})
+	})
+}
+
+// observeInventory follows the delivery of responses, which may be nil, to the leader or its proxy.
+func (r *rebuildFaults) observeInventory(w *world, responses *wire.ReplicaResponses) {
+	if responses.GetInventoryId() == 0 || w.findLeader() == nil {
+		return
+	}
+	generation := w.findLeader().member.GetState().Identity.Generation
+	for _, response := range responses.ReplicaResponses {
+		if number := id.ConfigurationNumber(response.ServedNumber); number.GetGeneration() < generation {
+			r.reportedEntries[copyKey{id.Store(responses.StoreId), id.Partition(response.Partition)}] = entryID{number, id.Index(response.ServedIndex)}
+		}
+	}
+}
+
+// isReportedLogAbsent reports whether a rebuild has promoted no replica of the partition, and only voters outside the majority
+// hold an entry that one of them has reported to it.
+func (r *rebuildFaults) isReportedLogAbsent(w *world, query livenessQuery) bool {
+	record, leader := query.partition, w.findLeader()
+	if leader == nil || id.ConfigurationNumber(record.current.GetNumber()).GetGeneration() >= leader.member.GetState().Identity.Generation {
+		return false
+	}
+	voters := slices.Concat(record.listVoterSets()...)
+	return slices.ContainsFunc(voters, func(reporter *wire.Member) bool {
+		entry := r.reportedEntries[copyKey{id.Store(reporter.StoreId), record.id}]
+		isHeldWithin := func(isInMajority bool) bool {
+			return slices.ContainsFunc(voters, func(voter *wire.Member) bool {
+				n := w.nodesByID[id.Node(voter.NodeId)]
+				return slices.Contains(query.majority, n.machine) == isInMajority && getState[forkOracle](w).holdsEntry(n, voter, record, entry)
+			})
+		}
+		return isHeldWithin(false) && !isHeldWithin(true)
 	})
 }
 

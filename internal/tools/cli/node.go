@@ -149,7 +149,7 @@ func newNodeRemoveCommand(connection *connectionFlags) *cobra.Command {
 		Args:              requireArguments,
 		ValidArgsFunction: connection.completeNames(listNodeNames),
 	}
-	force := command.Flags().Bool("force", false, "remove a dead node even if a partition needs it for a quorum")
+	force := command.Flags().Bool("force", false, "remove a dead node even if a partition needs it for a quorum, or waits for writes that only it may hold")
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *commandSession, names []string) error {
 		if err := confirm(fmt.Sprintf("This removes %s. The data on a removed node is never used again.", strings.Join(names, ", "))); err != nil {

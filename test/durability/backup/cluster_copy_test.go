@@ -212,7 +212,7 @@ func TestRemovedVoterNeitherDiscardsNorKeepsTokens(t *testing.T) {
 		}
 		c.StartProcesses(harness.Exclude(c.ListProcesses(), voters[2])...)
 		c.WaitUntil(timeout, "the third voter is removed", func() error {
-			_, err := c.runCommand("node", "remove", voters[2].Name, "--yes")
+			_, err := c.runCommand("node", "remove", voters[2].Name, "--yes", "--force")
 			return err
 		})
 		if copyCount == 1 {

@@ -102,7 +102,7 @@ func TestRemovalOfHolderEndsWaitForRestoredDirectory(t *testing.T) {
 	f.Kill(f.holder)
 	f.startOthers()
 	f.WaitUntil(stepTimeout, "the holder is removed", func() error {
-		_, err := f.RunCommand(t.Context(), "node", "remove", f.holder.Name, "--yes")
+		_, err := f.RunCommand(t.Context(), "node", "remove", f.holder.Name, "--yes", "--force")
 		return err
 	})
 	f.requireWriteWithinPromise()

@@ -500,7 +500,7 @@ type ReplicaResponse struct {
 	// The number of the entry at base_index. Release 0.4.0 does not set it.
 	BaseNumber uint64 `protobuf:"fixed64,190,opt,name=base_number,json=baseNumber,proto3" json:"base_number,omitempty"`
 	// The latest configuration entry: ConfigChange if old_voters is not empty, otherwise ConfigFinal.
-	// Set in SEALED, STATUS and ABSENT.
+	// Set in SEALED, STATUS and ABSENT, and from release 0.6.0 on in REFUSED.
 	Configuration *Configuration `protobuf:"bytes,9,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// False while the replica's copy is incomplete.
 	Consistent bool `protobuf:"varint,10,opt,name=consistent,proto3" json:"consistent,omitempty"`
@@ -521,6 +521,13 @@ type ReplicaResponse struct {
 	InDoubt bool `protobuf:"varint,19,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// With in_doubt: the level is DOUBT_LEVEL_SUSPECTED. Release 0.4.0 never sets it.
 	Suspected bool `protobuf:"varint,50,opt,name=suspected,proto3" json:"suspected,omitempty"`
+	// Only the manager's record of a clean stop has kept the replica from being in doubt, and it has not met a primary since.
+	// That record may have been restored together with the node.
+	RestsOnCleanStop bool `protobuf:"varint,51,opt,name=rests_on_clean_stop,json=restsOnCleanStop,proto3" json:"rests_on_clean_stop,omitempty"`
+	// The last entry that can be committed or be a write. Only ConfigChange entries follow it, and that of its own term is
+	// committed. Releases before 0.6.0 set neither field.
+	ServedNumber uint64 `protobuf:"fixed64,52,opt,name=served_number,json=servedNumber,proto3" json:"served_number,omitempty"`
+	ServedIndex  uint64 `protobuf:"varint,53,opt,name=served_index,json=servedIndex,proto3" json:"served_index,omitempty"`
 	// Set in ABSENT, with the other fields as in STATUS. A quarantined replica answers every command with ABSENT.
 	Quarantine *Quarantine `protobuf:"bytes,20,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	// STATUS: the ranges that the replica has yet to fetch again.
@@ -718,6 +725,27 @@ func (x *ReplicaResponse) GetSuspected() bool {
 		return x.Suspected
 	}
 	return false
+}
+
+func (x *ReplicaResponse) GetRestsOnCleanStop() bool {
+	if x != nil {
+		return x.RestsOnCleanStop
+	}
+	return false
+}
+
+func (x *ReplicaResponse) GetServedNumber() uint64 {
+	if x != nil {
+		return x.ServedNumber
+	}
+	return 0
+}
+
+func (x *ReplicaResponse) GetServedIndex() uint64 {
+	if x != nil {
+		return x.ServedIndex
+	}
+	return 0
 }
 
 func (x *ReplicaResponse) GetQuarantine() *Quarantine {
@@ -1261,7 +1289,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\bancestor\x18F \x01(\x06R\bancestorJ\x04\b \x10!\"V\n" +
 	"\x0eStoreAdmission\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12)\n" +
-	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xf1\b\n" +
+	"\x10admission_number\x18\x02 \x01(\x06R\x0fadmissionNumber\"\xe8\t\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1294,7 +1322,10 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"totalBytes\x12!\n" +
 	"\fcopied_bytes\x18\x12 \x01(\x04R\vcopiedBytes\x12\x19\n" +
 	"\bin_doubt\x18\x13 \x01(\bR\ainDoubt\x12\x1c\n" +
-	"\tsuspected\x182 \x01(\bR\tsuspected\x12;\n" +
+	"\tsuspected\x182 \x01(\bR\tsuspected\x12-\n" +
+	"\x13rests_on_clean_stop\x183 \x01(\bR\x10restsOnCleanStop\x12#\n" +
+	"\rserved_number\x184 \x01(\x06R\fservedNumber\x12!\n" +
+	"\fserved_index\x185 \x01(\x04R\vservedIndex\x12;\n" +
 	"\n" +
 	"quarantine\x18\x14 \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
 	"quarantine\x12@\n" +

@@ -987,8 +987,12 @@ type PartitionRecord struct {
 	SealedWaits []*SealedWait `protobuf:"bytes,15,rep,name=sealed_waits,json=sealedWaits,proto3" json:"sealed_waits,omitempty"`
 	// The pending configuration is a forced recovery without survivors, whose voter may replace a tombstone.
 	RestartingEmpty bool `protobuf:"varint,16,opt,name=restarting_empty,json=restartingEmpty,proto3" json:"restarting_empty,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 6 on: the logs for which the first promotion after a manager rebuild waits.
+	AwaitedLogs []*ReportedLog `protobuf:"bytes,17,rep,name=awaited_logs,json=awaitedLogs,proto3" json:"awaited_logs,omitempty"`
+	// From cluster version 6 on: the counter of the latest fork of the current configuration, or 0 if this generation has none.
+	ForkCounter   uint32 `protobuf:"varint,18,opt,name=fork_counter,json=forkCounter,proto3" json:"fork_counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -1133,6 +1137,81 @@ func (x *PartitionRecord) GetRestartingEmpty() bool {
 	return false
 }
 
+func (x *PartitionRecord) GetAwaitedLogs() []*ReportedLog {
+	if x != nil {
+		return x.AwaitedLogs
+	}
+	return nil
+}
+
+func (x *PartitionRecord) GetForkCounter() uint32 {
+	if x != nil {
+		return x.ForkCounter
+	}
+	return 0
+}
+
+// ReportedLog is the ReplicaResponse.served_number and served_index in a voter's inventory.
+type ReportedLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Number        uint64                 `protobuf:"fixed64,2,opt,name=number,proto3" json:"number,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportedLog) Reset() {
+	*x = ReportedLog{}
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportedLog) ProtoMessage() {}
+
+func (x *ReportedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportedLog.ProtoReflect.Descriptor instead.
+func (*ReportedLog) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReportedLog) GetMember() *Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *ReportedLog) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ReportedLog) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // AdminCallRecord makes the attempts of one admin call take effect once.
 type AdminCallRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1154,7 +1233,7 @@ type AdminCallRecord struct {
 
 func (x *AdminCallRecord) Reset() {
 	*x = AdminCallRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1245,7 @@ func (x *AdminCallRecord) String() string {
 func (*AdminCallRecord) ProtoMessage() {}
 
 func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1258,7 @@ func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCallRecord.ProtoReflect.Descriptor instead.
 func (*AdminCallRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminCallRecord) GetSessionId() uint64 {
@@ -1323,7 +1402,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"discovered\x18\x02 \x01(\bR\n" +
 	"discovered\x12\x1a\n" +
 	"\bdropping\x18\x03 \x01(\bR\bdropping\x12+\n" +
-	"\x11uncreated_indexes\x18\x04 \x03(\rR\x10uncreatedIndexes\"\xa3\x05\n" +
+	"\x11uncreated_indexes\x18\x04 \x03(\rR\x10uncreatedIndexes\"\x87\x06\n" +
 	"\x0fPartitionRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\rR\acounter\x12\x16\n" +
@@ -1341,7 +1420,13 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\tbalancing\x18\r \x01(\bR\tbalancing\x12+\n" +
 	"\x11settings_revision\x18\x0e \x01(\x04R\x10settingsRevision\x12>\n" +
 	"\fsealed_waits\x18\x0f \x03(\v2\x1b.keelson.wire.v1.SealedWaitR\vsealedWaits\x12)\n" +
-	"\x10restarting_empty\x18\x10 \x01(\bR\x0frestartingEmpty\"\xcb\x01\n" +
+	"\x10restarting_empty\x18\x10 \x01(\bR\x0frestartingEmpty\x12?\n" +
+	"\fawaited_logs\x18\x11 \x03(\v2\x1c.keelson.wire.v1.ReportedLogR\vawaitedLogs\x12!\n" +
+	"\ffork_counter\x18\x12 \x01(\rR\vforkCounter\"l\n" +
+	"\vReportedLog\x12/\n" +
+	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xcb\x01\n" +
 	"\x0fAdminCallRecord\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
@@ -1369,7 +1454,7 @@ func file_keelson_wire_v1_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(DrainMode)(0),             // 0: keelson.wire.v1.DrainMode
 	(*ManagerCommand)(nil),     // 1: keelson.wire.v1.ManagerCommand
@@ -1382,43 +1467,46 @@ var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(*StoreHighWaterMark)(nil), // 8: keelson.wire.v1.StoreHighWaterMark
 	(*TableRecord)(nil),        // 9: keelson.wire.v1.TableRecord
 	(*PartitionRecord)(nil),    // 10: keelson.wire.v1.PartitionRecord
-	(*AdminCallRecord)(nil),    // 11: keelson.wire.v1.AdminCallRecord
-	(*ClusterTime)(nil),        // 12: keelson.wire.v1.ClusterTime
-	(*StoreListRecord)(nil),    // 13: keelson.wire.v1.StoreListRecord
-	(*Split)(nil),              // 14: keelson.wire.v1.Split
-	(*Fork)(nil),               // 15: keelson.wire.v1.Fork
-	(*CleanStop)(nil),          // 16: keelson.wire.v1.CleanStop
-	(*Member)(nil),             // 17: keelson.wire.v1.Member
-	(*Table)(nil),              // 18: keelson.wire.v1.Table
+	(*ReportedLog)(nil),        // 11: keelson.wire.v1.ReportedLog
+	(*AdminCallRecord)(nil),    // 12: keelson.wire.v1.AdminCallRecord
+	(*ClusterTime)(nil),        // 13: keelson.wire.v1.ClusterTime
+	(*StoreListRecord)(nil),    // 14: keelson.wire.v1.StoreListRecord
+	(*Split)(nil),              // 15: keelson.wire.v1.Split
+	(*Fork)(nil),               // 16: keelson.wire.v1.Fork
+	(*CleanStop)(nil),          // 17: keelson.wire.v1.CleanStop
+	(*Member)(nil),             // 18: keelson.wire.v1.Member
+	(*Table)(nil),              // 19: keelson.wire.v1.Table
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	3,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
 	8,  // 1: keelson.wire.v1.ManagerCommand.high_water_marks:type_name -> keelson.wire.v1.StoreHighWaterMark
 	9,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
 	10, // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
-	12, // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	11, // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
-	13, // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
+	13, // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	12, // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
+	14, // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
 	2,  // 7: keelson.wire.v1.ManagerCommand.parents:type_name -> keelson.wire.v1.ParentRecord
-	14, // 8: keelson.wire.v1.ParentRecord.split:type_name -> keelson.wire.v1.Split
-	15, // 9: keelson.wire.v1.ParentRecord.forks:type_name -> keelson.wire.v1.Fork
+	15, // 8: keelson.wire.v1.ParentRecord.split:type_name -> keelson.wire.v1.Split
+	16, // 9: keelson.wire.v1.ParentRecord.forks:type_name -> keelson.wire.v1.Fork
 	0,  // 10: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
 	6,  // 11: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
-	16, // 12: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	17, // 12: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
 	4,  // 13: keelson.wire.v1.NodeRecord.restart_wait:type_name -> keelson.wire.v1.RestartWait
-	17, // 14: keelson.wire.v1.SealedWait.member:type_name -> keelson.wire.v1.Member
+	18, // 14: keelson.wire.v1.SealedWait.member:type_name -> keelson.wire.v1.Member
 	7,  // 15: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
 	4,  // 16: keelson.wire.v1.StoreHighWaterMark.restart_wait:type_name -> keelson.wire.v1.RestartWait
-	18, // 17: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	17, // 18: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	17, // 19: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	17, // 20: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	19, // 17: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	18, // 18: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	18, // 19: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	18, // 20: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
 	5,  // 21: keelson.wire.v1.PartitionRecord.sealed_waits:type_name -> keelson.wire.v1.SealedWait
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	11, // 22: keelson.wire.v1.PartitionRecord.awaited_logs:type_name -> keelson.wire.v1.ReportedLog
+	18, // 23: keelson.wire.v1.ReportedLog.member:type_name -> keelson.wire.v1.Member
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -1437,7 +1525,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_manager_proto_rawDesc), len(file_keelson_wire_v1_manager_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

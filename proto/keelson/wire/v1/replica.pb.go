@@ -507,6 +507,10 @@ type Split struct {
 	// The parent's voters with their replica IDs in the parent. voters[i] has the replica ID i+1 in both children.
 	Voters        []*Member `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`
 	RecoveryCount uint32    `protobuf:"varint,6,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// From cluster version 6 on: the number of consecutive ancestors, from the parent upwards, that ancestor_forks describes.
+	DescribedAncestorCount uint32 `protobuf:"varint,7,opt,name=described_ancestor_count,json=describedAncestorCount,proto3" json:"described_ancestor_count,omitempty"`
+	// Those of them that had a fork. The replicas of an ancestor are deleted, but one that was down can return with lost writes.
+	AncestorForks []*PartitionForks `protobuf:"bytes,8,rep,name=ancestor_forks,json=ancestorForks,proto3" json:"ancestor_forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,20 +587,88 @@ func (x *Split) GetRecoveryCount() uint32 {
 	return 0
 }
 
+func (x *Split) GetDescribedAncestorCount() uint32 {
+	if x != nil {
+		return x.DescribedAncestorCount
+	}
+	return 0
+}
+
+func (x *Split) GetAncestorForks() []*PartitionForks {
+	if x != nil {
+		return x.AncestorForks
+	}
+	return nil
+}
+
+type PartitionForks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Forks         []*Fork                `protobuf:"bytes,2,rep,name=forks,proto3" json:"forks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionForks) Reset() {
+	*x = PartitionForks{}
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionForks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionForks) ProtoMessage() {}
+
+func (x *PartitionForks) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionForks.ProtoReflect.Descriptor instead.
+func (*PartitionForks) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PartitionForks) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *PartitionForks) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
 // Fork records a promotion whose log may lack committed entries: a forced recovery, or a failover that rested on
 // replicas in doubt. A log whose last entry is above (last_number, last_index) and below number may hold such entries.
 type Fork struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
-	LastNumber    uint64                 `protobuf:"fixed64,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Number     uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	LastNumber uint64                 `protobuf:"fixed64,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	LastIndex  uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// From cluster version 6 on: the random token of the promoted process. A manager that was rolled back can issue number again.
+	Id            uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +680,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +693,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fork) GetNumber() uint64 {
@@ -645,6 +717,13 @@ func (x *Fork) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *Fork) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // Lineage holds the fields of a Configuration from which a replica tells whether its log belongs to another history.
 type Lineage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -658,7 +737,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +749,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +762,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lineage) GetRecoveryCount() uint32 {
@@ -721,7 +800,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +812,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +825,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Quarantine) GetReason() QuarantineReason {
@@ -785,7 +864,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +876,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +889,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetNumber() uint64 {
@@ -862,7 +941,7 @@ type LogHold struct {
 
 func (x *LogHold) Reset() {
 	*x = LogHold{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +953,7 @@ func (x *LogHold) String() string {
 func (*LogHold) ProtoMessage() {}
 
 func (x *LogHold) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +966,7 @@ func (x *LogHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHold.ProtoReflect.Descriptor instead.
 func (*LogHold) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogHold) GetHolderId() uint64 {
@@ -927,7 +1006,7 @@ type ScrubRange struct {
 
 func (x *ScrubRange) Reset() {
 	*x = ScrubRange{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1018,7 @@ func (x *ScrubRange) String() string {
 func (*ScrubRange) ProtoMessage() {}
 
 func (x *ScrubRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1031,7 @@ func (x *ScrubRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRange.ProtoReflect.Descriptor instead.
 func (*ScrubRange) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScrubRange) GetStartKey() []byte {
@@ -976,7 +1055,7 @@ type LogBase struct {
 
 func (x *LogBase) Reset() {
 	*x = LogBase{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1067,7 @@ func (x *LogBase) String() string {
 func (*LogBase) ProtoMessage() {}
 
 func (x *LogBase) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1080,7 @@ func (x *LogBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBase.ProtoReflect.Descriptor instead.
 func (*LogBase) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogBase) GetIndex() uint64 {
@@ -1054,7 +1133,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1145,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1158,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogRecord) GetPartition() uint64 {
@@ -1153,14 +1232,16 @@ type ReplicaState struct {
 	// From cluster version 5 on: the log has skipped entries, so the applied index may precede base.
 	HasGap bool `protobuf:"varint,8,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
 	// From cluster version 5 on.
-	DoubtLevel    DoubtLevel `protobuf:"varint,20,opt,name=doubt_level,json=doubtLevel,proto3,enum=keelson.wire.v1.DoubtLevel" json:"doubt_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DoubtLevel DoubtLevel `protobuf:"varint,20,opt,name=doubt_level,json=doubtLevel,proto3,enum=keelson.wire.v1.DoubtLevel" json:"doubt_level,omitempty"`
+	// From cluster version 6 on: ReplicaResponse.rests_on_clean_stop.
+	RestsOnCleanStop bool `protobuf:"varint,21,opt,name=rests_on_clean_stop,json=restsOnCleanStop,proto3" json:"rests_on_clean_stop,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1253,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1266,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaState) GetReplicaId() uint64 {
@@ -1251,6 +1332,13 @@ func (x *ReplicaState) GetDoubtLevel() DoubtLevel {
 	return DoubtLevel_DOUBT_LEVEL_NONE
 }
 
+func (x *ReplicaState) GetRestsOnCleanStop() bool {
+	if x != nil {
+		return x.RestsOnCleanStop
+	}
+	return false
+}
+
 // Progress is stored atomically with a replica's data.
 type Progress struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1282,7 +1370,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1382,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1395,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetCopyEpoch() uint64 {
@@ -1412,7 +1500,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1512,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1525,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyRange) GetStartKey() []byte {
@@ -1520,7 +1608,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1620,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1633,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerMessage) GetType() PeerMessageType {
@@ -1794,7 +1882,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1894,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[15]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1907,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Chunk) GetStartKey() []byte {
@@ -1921,20 +2009,26 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x05forks\x18\a \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\x12)\n" +
 	"\x10suspected_number\x18\b \x01(\x06R\x0fsuspectedNumber\x12,\n" +
 	"\x05split\x18\x14 \x01(\v2\x16.keelson.wire.v1.SplitR\x05split\x12.\n" +
-	"\x06origin\x18\x15 \x01(\v2\x16.keelson.wire.v1.SplitR\x06origin\"\xca\x01\n" +
+	"\x06origin\x18\x15 \x01(\v2\x16.keelson.wire.v1.SplitR\x06origin\"\xcc\x02\n" +
 	"\x05Split\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x10R\x04time\x12'\n" +
 	"\x0fprevious_number\x18\x04 \x01(\x06R\x0epreviousNumber\x12/\n" +
 	"\x06voters\x18\x05 \x03(\v2\x17.keelson.wire.v1.MemberR\x06voters\x12%\n" +
-	"\x0erecovery_count\x18\x06 \x01(\rR\rrecoveryCount\"d\n" +
+	"\x0erecovery_count\x18\x06 \x01(\rR\rrecoveryCount\x128\n" +
+	"\x18described_ancestor_count\x18\a \x01(\rR\x16describedAncestorCount\x12F\n" +
+	"\x0eancestor_forks\x18\b \x03(\v2\x1f.keelson.wire.v1.PartitionForksR\rancestorForks\"[\n" +
+	"\x0ePartitionForks\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12+\n" +
+	"\x05forks\x18\x02 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"t\n" +
 	"\x04Fork\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x06R\n" +
 	"lastNumber\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndexJ\x04\b\x04\x10\x05\"\x82\x01\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x06R\x02idJ\x04\b\x04\x10\x05\"\x82\x01\n" +
 	"\aLineage\x12%\n" +
 	"\x0erecovery_count\x18\x01 \x01(\rR\rrecoveryCount\x12+\n" +
 	"\x05forks\x18\x02 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\x12#\n" +
@@ -1973,7 +2067,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\tclear_log\x18\x05 \x01(\bR\bclearLog\x12,\n" +
 	"\x12rewrite_last_index\x18\x06 \x01(\x04R\x10rewriteLastIndex\x12!\n" +
 	"\fstable_index\x18\a \x01(\x04R\vstableIndex\x12?\n" +
-	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xed\x02\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\x9c\x03\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +
@@ -1988,7 +2082,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"quarantine\x12\x17\n" +
 	"\ahas_gap\x18\b \x01(\bR\x06hasGap\x12<\n" +
 	"\vdoubt_level\x18\x14 \x01(\x0e2\x1b.keelson.wire.v1.DoubtLevelR\n" +
-	"doubtLevel\"\x80\x04\n" +
+	"doubtLevel\x12-\n" +
+	"\x13rests_on_clean_stop\x18\x15 \x01(\bR\x10restsOnCleanStop\"\x80\x04\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -2119,61 +2214,64 @@ func file_keelson_wire_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_keelson_wire_v1_replica_proto_goTypes = []any{
-	(QuarantineReason)(0), // 0: keelson.wire.v1.QuarantineReason
-	(EntryKind)(0),        // 1: keelson.wire.v1.EntryKind
-	(DoubtLevel)(0),       // 2: keelson.wire.v1.DoubtLevel
-	(PeerMessageType)(0),  // 3: keelson.wire.v1.PeerMessageType
-	(*Member)(nil),        // 4: keelson.wire.v1.Member
-	(*Configuration)(nil), // 5: keelson.wire.v1.Configuration
-	(*Split)(nil),         // 6: keelson.wire.v1.Split
-	(*Fork)(nil),          // 7: keelson.wire.v1.Fork
-	(*Lineage)(nil),       // 8: keelson.wire.v1.Lineage
-	(*Quarantine)(nil),    // 9: keelson.wire.v1.Quarantine
-	(*Entry)(nil),         // 10: keelson.wire.v1.Entry
-	(*LogHold)(nil),       // 11: keelson.wire.v1.LogHold
-	(*ScrubRange)(nil),    // 12: keelson.wire.v1.ScrubRange
-	(*LogBase)(nil),       // 13: keelson.wire.v1.LogBase
-	(*LogRecord)(nil),     // 14: keelson.wire.v1.LogRecord
-	(*ReplicaState)(nil),  // 15: keelson.wire.v1.ReplicaState
-	(*Progress)(nil),      // 16: keelson.wire.v1.Progress
-	(*KeyRange)(nil),      // 17: keelson.wire.v1.KeyRange
-	(*PeerMessage)(nil),   // 18: keelson.wire.v1.PeerMessage
-	(*Chunk)(nil),         // 19: keelson.wire.v1.Chunk
-	(*Table)(nil),         // 20: keelson.wire.v1.Table
-	(*ClusterTime)(nil),   // 21: keelson.wire.v1.ClusterTime
+	(QuarantineReason)(0),  // 0: keelson.wire.v1.QuarantineReason
+	(EntryKind)(0),         // 1: keelson.wire.v1.EntryKind
+	(DoubtLevel)(0),        // 2: keelson.wire.v1.DoubtLevel
+	(PeerMessageType)(0),   // 3: keelson.wire.v1.PeerMessageType
+	(*Member)(nil),         // 4: keelson.wire.v1.Member
+	(*Configuration)(nil),  // 5: keelson.wire.v1.Configuration
+	(*Split)(nil),          // 6: keelson.wire.v1.Split
+	(*PartitionForks)(nil), // 7: keelson.wire.v1.PartitionForks
+	(*Fork)(nil),           // 8: keelson.wire.v1.Fork
+	(*Lineage)(nil),        // 9: keelson.wire.v1.Lineage
+	(*Quarantine)(nil),     // 10: keelson.wire.v1.Quarantine
+	(*Entry)(nil),          // 11: keelson.wire.v1.Entry
+	(*LogHold)(nil),        // 12: keelson.wire.v1.LogHold
+	(*ScrubRange)(nil),     // 13: keelson.wire.v1.ScrubRange
+	(*LogBase)(nil),        // 14: keelson.wire.v1.LogBase
+	(*LogRecord)(nil),      // 15: keelson.wire.v1.LogRecord
+	(*ReplicaState)(nil),   // 16: keelson.wire.v1.ReplicaState
+	(*Progress)(nil),       // 17: keelson.wire.v1.Progress
+	(*KeyRange)(nil),       // 18: keelson.wire.v1.KeyRange
+	(*PeerMessage)(nil),    // 19: keelson.wire.v1.PeerMessage
+	(*Chunk)(nil),          // 20: keelson.wire.v1.Chunk
+	(*Table)(nil),          // 21: keelson.wire.v1.Table
+	(*ClusterTime)(nil),    // 22: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
 	4,  // 0: keelson.wire.v1.Configuration.old_voters:type_name -> keelson.wire.v1.Member
 	4,  // 1: keelson.wire.v1.Configuration.new_voters:type_name -> keelson.wire.v1.Member
-	20, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
-	7,  // 3: keelson.wire.v1.Configuration.forks:type_name -> keelson.wire.v1.Fork
+	21, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
+	8,  // 3: keelson.wire.v1.Configuration.forks:type_name -> keelson.wire.v1.Fork
 	6,  // 4: keelson.wire.v1.Configuration.split:type_name -> keelson.wire.v1.Split
 	6,  // 5: keelson.wire.v1.Configuration.origin:type_name -> keelson.wire.v1.Split
 	4,  // 6: keelson.wire.v1.Split.voters:type_name -> keelson.wire.v1.Member
-	7,  // 7: keelson.wire.v1.Lineage.forks:type_name -> keelson.wire.v1.Fork
-	0,  // 8: keelson.wire.v1.Quarantine.reason:type_name -> keelson.wire.v1.QuarantineReason
-	1,  // 9: keelson.wire.v1.Entry.kind:type_name -> keelson.wire.v1.EntryKind
-	5,  // 10: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
-	10, // 11: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
-	15, // 12: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
-	21, // 13: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	13, // 14: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
-	9,  // 15: keelson.wire.v1.ReplicaState.quarantine:type_name -> keelson.wire.v1.Quarantine
-	2,  // 16: keelson.wire.v1.ReplicaState.doubt_level:type_name -> keelson.wire.v1.DoubtLevel
-	11, // 17: keelson.wire.v1.Progress.log_holds:type_name -> keelson.wire.v1.LogHold
-	17, // 18: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
-	3,  // 19: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
-	10, // 20: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
-	13, // 21: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
-	19, // 22: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
-	8,  // 23: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 7: keelson.wire.v1.Split.ancestor_forks:type_name -> keelson.wire.v1.PartitionForks
+	8,  // 8: keelson.wire.v1.PartitionForks.forks:type_name -> keelson.wire.v1.Fork
+	8,  // 9: keelson.wire.v1.Lineage.forks:type_name -> keelson.wire.v1.Fork
+	0,  // 10: keelson.wire.v1.Quarantine.reason:type_name -> keelson.wire.v1.QuarantineReason
+	1,  // 11: keelson.wire.v1.Entry.kind:type_name -> keelson.wire.v1.EntryKind
+	5,  // 12: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
+	11, // 13: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
+	16, // 14: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
+	22, // 15: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	14, // 16: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
+	10, // 17: keelson.wire.v1.ReplicaState.quarantine:type_name -> keelson.wire.v1.Quarantine
+	2,  // 18: keelson.wire.v1.ReplicaState.doubt_level:type_name -> keelson.wire.v1.DoubtLevel
+	12, // 19: keelson.wire.v1.Progress.log_holds:type_name -> keelson.wire.v1.LogHold
+	18, // 20: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
+	3,  // 21: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
+	11, // 22: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
+	14, // 23: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
+	20, // 24: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
+	9,  // 25: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_replica_proto_init() }
@@ -2189,7 +2287,7 @@ func file_keelson_wire_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_replica_proto_rawDesc), len(file_keelson_wire_v1_replica_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

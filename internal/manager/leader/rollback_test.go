@@ -1,0 +1,50 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A replica with the manager's latest fork continues its history, so only a rollback of the manager explains its promise.
+func TestHigherPromiseNeedsRebuildOnlyInSameHistory(t *testing.T) {
+	for name, hasFork := range map[string]bool{"same history": true, "lost history": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, 3, 1, view.Options{})
+			voters := c.listVoters(0)
+			c.rebootWithLeader(voters[0], voters[1:]...)
+			c.requireWaitEnd(20 * time.Second)
+			c.runFor(time.Second)
+			c.replaceLeader()
+			c.runFor(time.Second)
+			p := c.getPartition(0)
+			promised, configuration := p.Number+1000, &wire.Configuration{}
+			if hasFork {
+				configuration.Forks = []*wire.Fork{{Number: uint64(p.Number), Id: 1}}
+			}
+			c.sendResponse(voters[1], &wire.ReplicaResponse{
+				Type: wire.ResponseType_RESPONSE_TYPE_REFUSED, Partition: uint64(p.ID), Promised: uint64(promised), Configuration: configuration,
+			})
+			c.runFor(time.Second)
+			testutil.RequireValue(t, "rebuild_required", c.getStatus().RebuildRequired, hasFork)
+			testutil.RequireValue(t, "whether the number is above the promise", p.Number > promised, !hasFork)
+		})
+	}
+}
+
+func TestForcedRecoveryIsRefusedBeforeVersionsRepeat(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	p, voters := c.getPartition(0), c.listVoters(0)
+	c.killNodes(voters[1:]...)
+	c.runFor(time.Second)
+	firstCount := uint32(p.Number.GetGeneration()>>id.NonceBits) * 64
+	p.RecoveryCount = firstCount + 62
+	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{}, &keelsonv1.ForceRecoverResponse{})
+	p.RecoveryCount++
+	requireText(t, c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, nil).Message, "has had 63 forced recoveries")
+}

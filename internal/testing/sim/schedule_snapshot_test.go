@@ -1,0 +1,264 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// These schedules roll the manager back together with a node, and combine rollbacks with rebuilds and splits.
+
+// requireQuarantineOfHolder also requires that the manager needs no rebuild.
+func (s *script) requireQuarantineOfHolder(holder *node) {
+	s.startNodes(holder)
+	s.waitUntil("the holder is quarantined", func() bool { return s.isQuarantined(holder) })
+	s.runFor(2 * time.Second)
+	s.requireCounter("path: restored manager erased for a rebuild", 0)
+	s.commitWrite()
+}
+
+func TestRestoredManagerReusesNoNumber(t *testing.T) {
+	for _, failoverCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(failoverCount, " lost failovers"), func(t *testing.T) {
+			runScript(t, 3, func(s *script) {
+				holder, restored, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+				s.stopNodes(lagging)
+				snapshot := captureSnapshot(s.world, restored)
+				for range failoverCount {
+					s.findLatestPrimary().restartAfter(0, false)
+					s.runFor(time.Second)
+					s.commitWrite()
+				}
+				s.runFor(time.Second)
+				restoreSnapshot(s.world, snapshot)
+				s.startWithManager(restored, lagging)
+				s.commitWrite()
+				s.requireQuarantineOfHolder(holder)
+			})
+		})
+	}
+}
+
+// The holder returns after the skip and within the wait. The lost manager may have changed the voters.
+func TestSkipHidesNoRollbackOfManager(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, restored, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+		s.stopNodes(lagging)
+		snapshot := captureSnapshot(s.world, restored)
+		holder.restartAfter(0, false)
+		s.runFor(time.Second)
+		s.commitWrite()
+		restoreSnapshot(s.world, snapshot)
+		s.startWithManager(restored, lagging)
+		s.runFor(10 * time.Second)
+		s.startNodes(holder)
+		s.waitUntil("the status asks for a rebuild", func() bool { return s.injector.hasLostManager })
+		s.commitWrite()
+	})
+}
+
+// The restored record of the clean stops ends every wait. A crash of both processes afterwards leaves exact restarts.
+func TestRestoredCleanStopRecordsFork(t *testing.T) {
+	for name, crashes := range map[string]bool{"first start": false, "crash before the promotion": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 3, func(s *script) {
+				holder, restored, second := s.primary, s.secondaries[0], s.secondaries[1]
+				s.stopNodes(holder)
+				for _, stopped := range s.secondaries {
+					stopped.process.runAction(func() { stopped.agent.BeginHandover(stopped.process.getTime()) })
+					s.waitUntil("the handover is complete", stopped.agent.IsHandoverComplete)
+				}
+				snapshot, secondImage := captureSnapshot(s.world, restored), second.captureImage()
+				s.stopNodes(restored, second)
+				s.startNodes(s.nodes...)
+				s.commitWrite()
+				s.commitWrite()
+				s.runFor(time.Second)
+				restoreSnapshot(s.world, snapshot)
+				s.restoreImageUnseen(second, secondImage, restoreBlocks)
+				// The operator has restored the whole cluster but one node, and so has given up the later writes.
+				s.oracle.getStore(restored.storeID).rollback.time -= minRestartWait
+				s.runFor(minHolderWait)
+				if crashes {
+					s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
+					s.startWithManager(restored, second)
+					s.runFor(time.Second)
+					s.stopNodes(restored, second)
+					s.network.filter = nil
+				}
+				s.startWithManager(restored, second)
+				s.requirePromptWrite()
+				s.requireQuarantineOfHolder(holder)
+			})
+		})
+	}
+}
+
+// The voters hold the next number of a manager that was rolled back alone.
+func TestRestoredManagerPromotesNoUsedNumber(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		manager := s.managers[0]
+		files := manager.device.files.Clone()
+		s.stopNodes(s.secondaries[1])
+		// The term is never finalized.
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_FINALIZE))
+		s.primary.restartAfter(0, false)
+		s.runFor(time.Second)
+		s.commitWrite()
+		s.stopNodes(s.nodes...)
+		manager.device.restoreLog(files, restoreBlocks)
+		getState[snapshotFaults](s.world).isManagerRestored = true
+		// The inventories come after the proposal, so only the answers to its SEAL show the rollback.
+		s.dropMessages(func(_, _ *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			return control.GetReplicaResponses().GetInventoryId() != 0 && !s.injector.hasLostManager
+		})
+		s.startWithManager(s.nodes...)
+		s.waitUntil("the status asks for a rebuild", func() bool { return s.injector.hasLostManager })
+		s.commitWrite()
+	})
+}
+
+// startRebuildWithReport leaves a write of a copy on holder alone, which answers the rebuild and is then stopped.
+func (s *script) startRebuildWithReport() (holder *node) {
+	holder, copied, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+	s.stopNodes(lagging)
+	s.runFor(time.Second)
+	original, image := copied.captureImage(), copied.captureImage()
+	image.hostPrefix = "copy"
+	copied.restoreImage(image, restoreMethod{copiesFiles: true})
+	s.startWithManager(copied)
+	s.commitWrite()
+	s.stopNodes(s.nodes...)
+	copied.restoreImage(original, restoreInPlace)
+	loseAllMemberDisks(&s.injector)
+	var inventory capturedMessage
+	s.dropMessages(inventory.captureMatch(func(from, _ *machine, message any) bool {
+		control, _ := message.(*wire.ControlMessage)
+		return from == holder.machine && control.GetReplicaResponses().GetInventoryId() != 0
+	}, false))
+	s.startNodes(holder, copied, lagging)
+	s.waitUntil("the holder answers the rebuild", inventory.isCaptured)
+	s.runFor(100 * time.Millisecond)
+	s.stopNodes(holder)
+	s.startNodes(s.spares...)
+	return holder
+}
+
+func TestRebuildWaitsForLongerLogThatVoterHasReported(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		holder := s.startRebuildWithReport()
+		s.requireNoNewPrimary(func() {
+			s.runFor(40 * time.Second)
+			// The next leader gets no inventory from the holder.
+			s.managers[0].restartAfter(0, false)
+			s.runFor(40 * time.Second)
+		})
+		s.startNodes(holder)
+		s.requirePromptWrite()
+	})
+}
+
+// No voter is in doubt, but the rebuilt manager cannot know whether a copy has run in the place of one.
+func TestFirstPromotionAfterRebuildRecordsForkForSilentVoter(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		hasFork := false
+		s.hooks.onCommand.subscribe(func(event commandEvent) { hasFork = hasFork || event.command.Unverified })
+		s.rebuildManagerWith(s.secondaries...)
+		if s.commitWrite(); !hasFork {
+			s.reportViolation("no fork: the rebuild has promoted a replica without one, although %s is silent", s.primary.name)
+		}
+	})
+}
+
+// replaceHolderOfLostWrites returns the node that is down with committed writes that the root has lost.
+func (s *script) replaceHolderOfLostWrites() *node {
+	holder, rolledBack, lagging := s.rollBackWrites(2)
+	s.startWithManager(rolledBack, lagging)
+	s.commitWrite()
+	s.replaceVoter(holder)
+	return holder
+}
+
+func TestLostWriteIsKeptAfterManyForks(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		holder, rolledBack, lagging := s.rollBackWrites(2)
+		for range 9 {
+			s.startWithManager(rolledBack, lagging)
+			s.commitWrite()
+			s.findLatestPrimary().stopProcess(true)
+		}
+		s.startNodes(rolledBack, lagging)
+		s.commitWrite()
+		s.replaceVoter(holder)
+		s.requireQuarantineOfHolder(holder)
+	})
+}
+
+func TestLostWriteIsKeptAfterSplitsAndRebuild(t *testing.T) {
+	for _, version := range []id.ClusterVersion{id.ClusterVersion5, id.NewestClusterVersion} {
+		t.Run(fmt.Sprint("cluster version ", version), func(t *testing.T) {
+			runScriptWith(t, 4, func(p *parameters) { p.creationVersion = version }, func(s *script) {
+				holder, root := s.replaceHolderOfLostWrites(), s.getRoot()
+				s.splitLeaf(root)
+				s.splitLeaf(s.oracle.partitions[0])
+				s.runFor(10 * time.Second)
+				s.managers[0].stopProcess(false)
+				s.rebuildManagerWith(s.nodes...)
+				s.waitUntil("the holder is quarantined", func() bool {
+					return getState[quarantineOracle](s.world).quarantined[copyKey{holder.storeID, root.id}]
+				})
+			})
+		})
+	}
+}
+
+func TestRebuildDeposesAbandonedPrimaryOfSplitPartition(t *testing.T) {
+	runScript(t, 7, func(s *script) {
+		abandoned, root := s.recoverFromSecondary(), s.getRoot()
+		s.waitUntil("the partition is repaired", func() bool { return len(s.getCurrentVoters()) == 3 })
+		s.splitLeaf(root)
+		s.runFor(5 * time.Second)
+		// One voter of the children proves the split, and is no quorum.
+		voters := s.getCurrentVoters()
+		running := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return listsStore(voters[1:], n.storeID) })
+		s.rebuildManagerWith(running...)
+		s.runFor(15 * time.Second)
+		s.network.filter = nil
+		s.runFor(6 * time.Second)
+		if primary, _ := abandoned[0].core.FindShard(root.id).FindPrimary(root.id); primary != nil {
+			s.reportViolation("stale primary: %s still serves the abandoned partition %v", abandoned[0].name, root.id)
+		}
+	})
+}
+
+// The first recovery quarantines the root's replica, and the second finds it by the same name.
+func TestForcedRecoveryFromVoterThatWasReplacedBeforeSplit(t *testing.T) {
+	runScriptWith(t, 4, func(p *parameters) { p.replaceDelay = time.Second }, func(s *script) {
+		root, former := s.getRoot(), s.secondaries[0]
+		s.stopNodes(former)
+		s.waitUntil("the voter is replaced", func() bool { return !listsStore(s.getCurrentVoters(), former.storeID) })
+		s.splitLeaf(root)
+		s.stopNodes(s.primary, s.secondaries[1])
+		s.runFor(2 * time.Second)
+		s.startNodes(former)
+		var remedy string
+		s.repeatUntil("the description names the replaced voter", func() {
+			s.operator.callAdmin("DescribePartition", &keelsonv1.DescribePartitionRequest{Partition: s.oracle.partitions[0].id.GetIndex()}, func(body []byte) {
+				var description keelsonv1.DescribePartitionResponse
+				mustSucceed(description.UnmarshalVT(body))
+				remedy = description.Remedy
+			})
+		}, func() bool { return strings.Contains(remedy, "can use: "+former.name) })
+		for _, leaf := range s.oracle.partitions {
+			s.recoverLeaf(leaf, former.name, false)
+		}
+		s.writeAllLeaves()
+	})
+}
