@@ -51,12 +51,18 @@ func checkErrors(s suite, workflowID string) {
 	}
 	result := s.callWorkflow(workflowID, action{Op: "scan"})
 	s.expectStrings(append(result.Log, result.Reads...), "kept")
-	for _, message := range []client.Message{{Method: "absent"}, {Method: "execute", Input: []byte("{")}} {
-		message.Type, message.ID = "conformance", workflowID
-		if _, err := s.client.Call(s.Context(), message); !errors.Is(err, client.ErrHandlerFailed) {
-			s.Fatalf("call of method %q with input %q returned %v, expected a handler error", message.Method, message.Input, err)
-		}
+	message := client.Message{Type: "conformance", ID: workflowID, Method: "execute", Input: []byte("{")}
+	if _, err := s.client.Call(s.Context(), message); !errors.Is(err, client.ErrHandlerFailed) {
+		s.Fatalf("call with input %q returned %v, expected a handler error", message.Input, err)
 	}
+	// The node itself refuses a call of a method that no worker has, so only a message reaches the SDK.
+	message = client.Message{Type: "conformance", ID: workflowID + "-absent", Method: "absent"}
+	if err := s.client.Send(s.Context(), message); err != nil {
+		s.Fatal(err)
+	}
+	s.waitForDescription(message.Type, message.ID, func(description *keelsonv1.DescribeResponse) bool {
+		return strings.Contains(description.LastError, "has no method")
+	})
 	s.waitForDescription("conformance", workflowID, func(description *keelsonv1.DescribeResponse) bool { return description.UndeliveredEffectCount == 0 })
 	if events := s.listEvents("delivered", workflowID); len(events) > 0 {
 		s.Fatalf("effects of failed steps were delivered: %v", events)
