@@ -21,6 +21,7 @@ Only committed forks are evidence. Crashes alone can leave a fork on one replica
 
 - The skip seemed free of side effects. It hid the rollback from the check for higher promises: a holder that returned within the wait had a finalized configuration, perhaps with other voters, below the new counter. The manager now also checks for finalized numbers above its own.
 - A rebuild seemed an acceptable answer to a lost history that has skipped further. That has a chance of one half for each partition after an ordinary cold start, and stops all reconfigurations. The record therefore names its latest fork, and the partition continues above the foreign promise.
+- The attempt after the skip first took a new slot of the window for a second. With three windows of partitions, the last one began its wait after 4.1 s instead of under 3 s, and that delay grows with the cluster. It now continues its predecessor's slot (`TestSkipTakesNoSecondSlot`).
 
 ## Cost
 

@@ -1,10 +1,13 @@
 package leader
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/promotion"
+	"github.com/dilworth-freight/keelson/internal/manager/reconfigure"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -47,4 +50,16 @@ func TestForcedRecoveryIsRefusedBeforeVersionsRepeat(t *testing.T) {
 	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{}, &keelsonv1.ForceRecoverResponse{})
 	p.RecoveryCount++
 	requireText(t, c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, nil).Message, "has had 63 forced recoveries")
+}
+
+// Each window of partitions starts its wait when the previous one has held its slots for a second.
+func TestSkipTakesNoSecondSlot(t *testing.T) {
+	c := startCluster(t, 3, 3, 3*reconfigure.MinWindowCapacity, view.Options{})
+	c.rebootWithLeader(c.nodes[0], c.nodes[1:]...)
+	elapsed := c.runUntil(20*time.Second, "every partition waits for the holder", func() bool {
+		return !slices.ContainsFunc(c.getPartition(0).Table.Partitions, func(p *view.Partition) bool { return !promotion.IsAwaitingHolders(p) })
+	})
+	if elapsed > 3*time.Second {
+		t.Fatalf("the last partition began its wait after %v, expected at most 3s", elapsed)
+	}
 }

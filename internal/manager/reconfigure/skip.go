@@ -40,6 +40,8 @@ func (rc *Reconfigurer) proposeAfterSkip(p *view.Partition, a *view.Attempt) (is
 		Reason: a.Reason, Preferred: a.Preferred, ClearedWaits: a.ClearedWaits,
 		AwaitedVoters: a.AwaitedVoters, IsWaitUnbounded: a.IsWaitUnbounded,
 	})
+	// An attempt that waits for a holder must not take a slot of the window for a second time.
+	p.Task.Attempt.StartTime = a.StartTime
 	return true
 }
 
