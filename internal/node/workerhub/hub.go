@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -173,7 +174,11 @@ func (h *Hub) refreshStuckHandlers() {
 	go func() {
 		defer h.isRefreshing.Store(false)
 		var descriptions []string
+		retryCounts := map[dispatch.DelayedRetries]int{}
 		h.config.RunOnShards(allShards, func(service *workflowcore.Service) {
+			for _, delayed := range service.ListDelayedRetries() {
+				retryCounts[dispatch.DelayedRetries{Table: delayed.Table, Type: delayed.Type}] += delayed.Count
+			}
 			for _, stuck := range service.ListStuckHandlers(stuckDuration) {
 				if len(descriptions) < maxStuckHandlers {
 					descriptions = append(descriptions, fmt.Sprintf("Handler %q of workflow %.128q (type %q) on worker %q was fenced and has not returned.",
@@ -181,8 +186,18 @@ func (h *Hub) refreshStuckHandlers() {
 				}
 			}
 		})
+		descriptions = append(describeDelayedRetries(retryCounts), descriptions...)
 		h.stuckHandlers.Store(&descriptions)
 	}()
+}
+
+func describeDelayedRetries(counts map[dispatch.DelayedRetries]int) (descriptions []string) {
+	for key, count := range counts {
+		descriptions = append(descriptions, fmt.Sprintf(
+			"Handlers of type %q in table %q keep timing out, and at least %d messages wait for their retries.", key.Type, key.Table, count))
+	}
+	slices.Sort(descriptions)
+	return descriptions[:min(len(descriptions), maxStuckHandlers)]
 }
 
 // output is the workflowcore.Output of one shard. Its methods run under that shard's lock.

@@ -3,6 +3,8 @@ package activation
 import (
 	"cmp"
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -95,6 +97,26 @@ func (f *failureTracker) recordFailure(failed *task, details failure) {
 		next = parked
 	}
 	w.proposeControl(next)
+}
+
+// hasTimedOut reports whether the last attempt of the next message has timed out.
+func (f *failureTracker) hasTimedOut() bool {
+	current := &f.workflow.Control
+	return current.FailureCount > 0 && !current.RunFailed && strings.Contains(current.LastError, dispatch.TimeoutText)
+}
+
+// postponeRetry returns the message to the schedule for 30 to 60 s, without a further failure.
+func (f *failureTracker) postponeRetry() {
+	w := f.workflow
+	const minDelay = schedule.MaxMessageBackoff / 2
+	next, wakeAge := w.Control, w.Partition.GetAge()
+	wakeAge += clustertime.ConvertDuration(minDelay + time.Duration(xxh3.HashStringSeed(w.Key.ID, uint64(wakeAge))%uint64(minDelay)))
+	next.SetBackoffEnd(false, wakeAge)
+	w.scheduleEntry(wakeAge, "")
+	w.proposeControl(next)
+	if w.run == nil {
+		w.fenceActivation(dispatch.ReasonIdle)
+	}
 }
 
 // findStepFailure returns the reason why the step of next, on the live activation, fails without a task, or an empty string.

@@ -137,7 +137,13 @@ func (w *Instance) RefuseWaitingCalls(now time.Duration) {
 // Advance starts the workflow's next step, or leaves the instance waiting or idle.
 func (w *Instance) Advance() {
 	w.failures.trackStuckWork()
-	if w.step != nil || w.isSuspended || w.isWaitingForNextBudget() {
+	if w.step != nil || w.isSuspended {
+		return
+	}
+	if w.isWaitingForNextBudget() {
+		if w.member.Retries.HasWaiter(&w.waitLink) {
+			w.pool.ReleasePermit(&w.permit)
+		}
 		return
 	}
 	w.idleLink.Unlink()
@@ -246,13 +252,25 @@ func (w *Instance) selectBudget(next work, isRun bool) *dispatch.Budget {
 		return w.member.GetCallBudget(next.call.method)
 	case first != nil:
 		return w.member.GetPrecedingBudget(first.method)
+	case w.failures.hasTimedOut():
+		return &w.member.Retries
 	default:
 		return &w.member.Messages
 	}
 }
 
 func (w *Instance) reserveBudget(budget *dispatch.Budget) bool {
-	return budget.Reserve(&w.reservation, &w.waitLink, w)
+	if budget.Reserve(&w.reservation, &w.waitLink, w) {
+		return true
+	}
+	if budget == &w.member.Retries {
+		// Messages that hang must not keep the permits from first attempts. So the queue needs a limit of its own.
+		if w.pool.ReleasePermit(&w.permit); budget.CountWaiters() > dispatch.MaxWaitingRetries {
+			w.failures.postponeRetry()
+			w.Advance()
+		}
+	}
+	return false
 }
 
 // prepareActivation reports whether the workflow has a confirmed activation that can run next now. If not, it has

@@ -29,9 +29,12 @@ const (
 func (e *Engine) handleResult(sender *dispatch.Worker, result *keelsonv1.TaskResult) {
 	finished := e.findTask(sender, result.Id)
 	if finished == nil {
-		e.Stats.RejectedResults++
+		if e.Stats.RejectedResults++; result.Error == "" {
+			sender.RecordForgottenAnswer()
+		}
 		return
 	}
+	finished.RecordAnswer()
 	workflow := finished.instance
 	if finished.number == workflow.number && !finished.prepareResult(result) {
 		return

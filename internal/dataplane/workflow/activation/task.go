@@ -3,6 +3,7 @@ package activation
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -17,6 +18,9 @@ import (
 
 // DefaultHandlerTimeout applies without WorkflowType.handler_timeout_ms.
 const DefaultHandlerTimeout = 30 * time.Second
+
+// lateRetryFailureCount failures make a dispatch.Task.IsLateRetry. Earlier retries never wait for those of other types.
+const lateRetryFailureCount = 3
 
 // task is a step or a Run function in progress. It implements dispatch.Handler.
 type task struct {
@@ -97,6 +101,7 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	t.SetWorker(w.member.Worker, w.failures.getLossCount(t))
 	t.ChargeBudget(&w.reservation, max(len(state.Data)+len(input)+len(w.Key.ID), w.discardedBytes))
 	w.discardedBytes = 0
+	t.IsLateRetry = w.Control.FailureCount >= min(lateRetryFailureCount, getMaxAttempts(w.member)-1)
 	engine.dispatcher.StartTask(&t.Task)
 	message.Id, message.Kind, message.ConcurrencyLimit = t.ID, kind, t.ConcurrencyLimit
 	message.Type, message.WorkflowId, message.ActivationNumber = w.Key.Type, w.Key.ID, w.number
@@ -158,6 +163,9 @@ func (t *task) AbortTask(reason dispatch.Reason, message string) {
 	message = fmt.Sprintf("handler %q on worker %q was fenced: %s", t.method, t.Worker.GetName(), message)
 	// The fence ends the Run function before it can return the error of its step.
 	details := failure{message: message, maxAttempts: getMaxAttempts(w.member), isOfRun: t.call != nil}
+	if t.MayHaveQueued {
+		details.maxAttempts = math.MaxUint32
+	}
 	isClientCall := t.isClientCall()
 	if t.call != nil {
 		w.calls.failCall(makeHandlerError(message))

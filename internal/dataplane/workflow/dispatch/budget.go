@@ -37,6 +37,9 @@ type Budget struct {
 	member                   *Member
 	isForCalls               bool
 	taskBytes, reservedBytes int
+	taskCount, reservedCount int
+	window                   window
+	outcomes                 outcomeCounts
 	// estimateBytes rises at once and falls slowly. It is 0 while no size is known.
 	estimateBytes int
 	waiters       intrusive.List[Waiter]
@@ -66,6 +69,7 @@ func (r *Reservation) GetMember() *Member {
 func (r *Reservation) Release() {
 	if r.budget != nil {
 		r.budget.reservedBytes -= r.byteCount
+		r.budget.reservedCount--
 		r.budget.requestResume()
 		*r = Reservation{}
 	}
@@ -86,11 +90,15 @@ func (b *Budget) Reserve(held *Reservation, link *intrusive.Link[Waiter], work W
 	if held.budget == b && b.getBlockingBytes() < MaxBudgetBytes && !b.isCongested(MaxQueuedBytesToSend) {
 		return true
 	}
+	if b.window.size != b.getDefaultWindow() && !b.isResuming {
+		b.expireWindow(b.pool.dispatcher.config.Now())
+	}
 	hadTurn := held.budget == b
 	held.Release()
 	if (b.waiters.GetLength() == 0 || b.isResuming) && b.hasRoom() {
 		*held = Reservation{b, cmp.Or(b.estimateBytes, initialEstimateBytes)}
 		b.reservedBytes += held.byteCount
+		b.reservedCount++
 		if !b.isForCalls {
 			b.pool.ChargeWork(Usage{TaskCount: 1})
 		}
@@ -118,7 +126,12 @@ func (b *Budget) getBlockingBytes() int {
 	return b.taskBytes
 }
 
-func (b *Budget) isFull() bool { return b.getBlockingBytes()+b.reservedBytes >= MaxBudgetBytes }
+// CountWaiters returns the length of the budget's queue.
+func (b *Budget) CountWaiters() int { return b.waiters.GetLength() }
+
+func (b *Budget) isFull() bool {
+	return b.getBlockingBytes()+b.reservedBytes >= MaxBudgetBytes || b.window.size != 0 && b.taskCount+b.reservedCount >= b.window.size
+}
 
 // isCongested reports whether at least limitBytes wait for the connection of the budget's worker.
 func (b *Budget) isCongested(limitBytes int) bool {
@@ -180,7 +193,7 @@ func (d *Dispatcher) ResumeBudgets() {
 			continue
 		}
 		skippedCount = 0
-		budget.isResuming = true
+		budget.isResuming, budget.window.fullTime = true, d.config.Now()
 		budget.waiters.PopFirst().ResumeWork()
 		budget.isResuming = false
 	}

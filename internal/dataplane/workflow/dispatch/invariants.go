@@ -12,30 +12,32 @@ type Audit struct {
 	// OwnerCount is the number of calls of its methods.
 	OwnerCount int
 
-	taskBytes, reservedBytes map[*Budget]int
-	callCount, callBytes     int
+	tasks, reservations  map[*Budget]usageSum
+	callCount, callBytes int
 }
 
-func addBytes(sums *map[*Budget]int, budget *Budget, byteCount int) {
+type usageSum struct{ count, byteCount int }
+
+func addUsage(sums *map[*Budget]usageSum, budget *Budget, byteCount int) {
 	if budget == nil {
 		return
 	}
 	if *sums == nil {
-		*sums = map[*Budget]int{}
+		*sums = map[*Budget]usageSum{}
 	}
-	(*sums)[budget] += byteCount
+	(*sums)[budget] = usageSum{(*sums)[budget].count + 1, (*sums)[budget].byteCount + byteCount}
 }
 
 // AddReservation takes the reservation of live work, which may be the zero value.
 func (a *Audit) AddReservation(held *Reservation) {
 	a.OwnerCount++
-	addBytes(&a.reservedBytes, held.budget, held.byteCount)
+	addUsage(&a.reservations, held.budget, held.byteCount)
 }
 
 // AddTask takes a task whose owner waits for its result.
 func (a *Audit) AddTask(running *Task) {
 	a.OwnerCount++
-	addBytes(&a.taskBytes, running.budget, running.size)
+	addUsage(&a.tasks, running.budget, running.size)
 }
 
 // AddCall takes a call that Pool.CountCall has counted.
@@ -83,10 +85,10 @@ func (d *Dispatcher) AssertInvariants(audit *Audit) {
 
 // findViolation returns the first invariant that does not hold, or "".
 func (b *Budget) findViolation(audit *Audit) string {
-	switch {
-	case b.taskBytes != audit.taskBytes[b] || b.reservedBytes != audit.reservedBytes[b]:
-		return fmt.Sprintf("a budget has %d bytes of tasks and %d reserved bytes, but their owners hold %d and %d bytes",
-			b.taskBytes, b.reservedBytes, audit.taskBytes[b], audit.reservedBytes[b])
+	switch tasks, reservations := (usageSum{b.taskCount, b.taskBytes}), (usageSum{b.reservedCount, b.reservedBytes}); {
+	case tasks != audit.tasks[b] || reservations != audit.reservations[b]:
+		return fmt.Sprintf("a budget has the tasks %+v and the reservations %+v, but their owners hold %+v and %+v",
+			tasks, reservations, audit.tasks[b], audit.reservations[b])
 	case b.waiters.GetLength() == 0:
 		return ""
 	case !b.link.IsLinked():

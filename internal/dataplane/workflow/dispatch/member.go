@@ -13,8 +13,8 @@ type Member struct {
 	Worker *Worker
 	// Definition is nil for a sink.
 	Definition *keelsonv1.WorkflowType
-	// A sink uses Messages only.
-	Messages, Reads Budget
+	// Retries is for the messages whose last attempt has timed out. A sink uses Messages only.
+	Messages, Retries, Reads Budget
 
 	pool *Pool
 	// load counts the live activations, or the deliveries in progress.
@@ -24,11 +24,13 @@ type Member struct {
 	calls []Budget
 	// precedingMessages is for the messages that a call waits for.
 	precedingMessages Budget
+	slowAnswer        slowAnswer
 }
 
 func newMember(worker *Worker, pool *Pool, definition *keelsonv1.WorkflowType) *Member {
 	m := &Member{Worker: worker, pool: pool, Definition: definition, calls: make([]Budget, 1+len(definition.GetMethods()))}
 	m.Messages, m.Reads = Budget{member: m, pool: pool}, Budget{member: m, pool: pool}
+	m.Retries = Budget{member: m, pool: pool, window: window{size: RetryWindow}}
 	m.precedingMessages = Budget{member: m, pool: pool, isForCalls: true}
 	for index := range m.calls {
 		m.calls[index] = Budget{member: m, pool: pool, isForCalls: index > 0}
@@ -42,7 +44,7 @@ func (m *Member) listTaskBudgets() []*Budget {
 	for index := range m.calls {
 		budgets = append(budgets, &m.calls[index])
 	}
-	return append(budgets, &m.Messages)
+	return append(budgets, &m.Messages, &m.Retries)
 }
 
 // IsRemoved reports whether the worker drains or is lost.

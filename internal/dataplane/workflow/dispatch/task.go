@@ -45,7 +45,13 @@ type Task struct {
 	// A task with a ConcurrencyLimit has no timeout while IsWaitingToStart.
 	ConcurrencyLimit uint32
 	IsWaitingToStart bool
+	// IsLateRetry is set by the owner if several attempts have failed, or this one is the last.
+	IsLateRetry bool
+	// MayHaveQueued is set before a timeout that a lower concurrency may avoid.
+	MayHaveQueued bool
 
+	// isAtMinimum is true if the task has started under a window of 1.
+	isAtMinimum, hasTimedOut bool
 	// hasStartRequest is true once the worker has asked to start the task.
 	hasStartRequest bool
 	// hasResult is true after HoldResult.
@@ -59,6 +65,9 @@ type Task struct {
 	// size is charged to budget, unless that is nil.
 	size   int
 	budget *Budget
+	// member is that of budget, and outlasts it. startOutcomes are those of budget at the start.
+	member        *Member
+	startOutcomes outcomeCounts
 }
 
 // GetShardIndex returns the Config.ShardIndex of the Dispatcher that issued a task ID.
@@ -86,6 +95,9 @@ func (d *Dispatcher) StartTask(started *Task) {
 		worker.unmeasuredBytes += started.size
 		worker.tasks.PushLink(&started.workerLink, started)
 	}
+	if started.budget != nil {
+		started.applyWindow()
+	}
 	if !started.IsWaitingToStart {
 		started.startTimeout()
 	}
@@ -105,7 +117,9 @@ func (t *Task) GetRunTime() time.Duration { return t.dispatcher.config.Now() - t
 // ChargeBudget turns a reservation into the size of the task.
 func (t *Task) ChargeBudget(held *Reservation, byteCount int) {
 	t.budget, t.size = held.budget, byteCount+taskOverheadBytes
+	t.member = t.budget.member
 	t.budget.taskBytes += t.size
+	t.budget.taskCount++
 	t.budget.progressTime = t.budget.pool.dispatcher.config.Now()
 	t.budget.chargeOutput(0, t.size)
 	held.Release()
@@ -118,6 +132,7 @@ func (t *Task) GetChargedBytes() int { return t.size - taskOverheadBytes }
 func (t *Task) ReleaseBudget() {
 	if t.budget != nil {
 		t.budget.taskBytes -= t.size
+		t.budget.taskCount--
 		t.budget.progressTime = t.budget.pool.dispatcher.config.Now()
 		t.budget.requestResume()
 		t.budget = nil
@@ -177,7 +192,8 @@ func (d *Dispatcher) sweepTasks(now time.Duration) {
 		}
 	}
 	for _, running := range expired {
-		running.Owner.AbortTask(ReasonTimeout, fmt.Sprintf("no result within the timeout of %v", running.Timeout))
+		running.recordTimeout(now)
+		running.Owner.AbortTask(ReasonTimeout, fmt.Sprintf("%s %v", TimeoutText, running.Timeout))
 	}
 	if d.timedTasks.GetLength() > 0 {
 		d.requestSweep()

@@ -26,6 +26,8 @@ type Worker struct {
 	// queuedBytes is the last result of Config.MeasureWorkerQueue, and unmeasuredBytes the size of the work sent since.
 	queuedBytes, unmeasuredBytes int
 	isDraining, isRemoved        bool
+	// slowAnswer is of any member, and forgottenAnswer of an unknown one.
+	slowAnswer, forgottenAnswer slowAnswer
 }
 
 // GetName returns the name that the worker has registered.

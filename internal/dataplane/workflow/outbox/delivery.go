@@ -156,6 +156,7 @@ func (d *delivery) AbortTask(reason dispatch.Reason, message string) {
 }
 
 func (d *delivery) handleResult(result *keelsonv1.DeliveryResult) {
+	d.RecordAnswer()
 	d.Finish()
 	if d.outbox.delivery != d {
 		return

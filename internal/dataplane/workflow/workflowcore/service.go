@@ -147,6 +147,11 @@ func (s *Service) ListStuckHandlers(minDuration time.Duration) []dispatch.StuckH
 	return s.dispatcher.ListStuckHandlers(minDuration)
 }
 
+// ListDelayedRetries is dispatch.Dispatcher.ListDelayedRetries.
+func (s *Service) ListDelayedRetries() []dispatch.DelayedRetries {
+	return s.dispatcher.ListDelayedRetries()
+}
+
 // HandleWorkerBatch handles the parts of batch whose task IDs this service issued. It ignores batch.Registration and
 // batch.Drain, and retains only batch.Reads.
 func (s *Service) HandleWorkerBatch(workerID dispatch.WorkerID, batch *keelsonv1.WorkerBatch) {

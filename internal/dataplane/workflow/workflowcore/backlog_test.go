@@ -1,0 +1,212 @@
+package workflowcore
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const (
+	hangingPrefix  = "hanging"
+	backlogTimeout = 30 * time.Second
+)
+
+// queuedTask is a task in a finiteWorker.
+type queuedTask struct {
+	sentTask
+	shard                  *fixture
+	endTime                time.Duration
+	hasPermit, isCancelled bool
+}
+
+// finiteWorker is connected to several shards. Its handlers wait for one of slotCount slots in the order of their start, and
+// hold it for serviceTime. Those of workflows with hangingPrefix take no slot, and never return.
+type finiteWorker struct {
+	shards              []*fixture
+	slotCount           int
+	serviceTime         time.Duration
+	ignoresCancellation bool
+
+	now                       time.Duration
+	tasks                     map[*fixture]map[uint64]*queuedTask
+	limited, waiting, running []*queuedTask
+	// permitCounts is indexed by the concurrency limit.
+	permitCounts [dispatch.RetryLimit + 1]uint32
+}
+
+// connectShards starts shardCount shards with messageCount messages each, and then the worker.
+func (w *finiteWorker) connectShards(t *testing.T, shardCount, messageCount int, prefix string, maxAttempts uint32) {
+	w.tasks = map[*fixture]map[uint64]*queuedTask{}
+	for range shardCount {
+		f := newFixture(t)
+		f.primary.SetCold(false)
+		for index := range messageCount {
+			f.submitRequest(makeSend(fmt.Sprint(prefix, index), ""))
+			f.primary.Commit()
+		}
+		f.addWorker(1, enableLimits, func(registration *keelsonv1.Registration) {
+			registration.Types[0].HandlerTimeoutMs, registration.Types[0].MaxAttempts = uint32(backlogTimeout.Milliseconds()), maxAttempts
+		})
+		w.shards, w.tasks[f] = append(w.shards, f), map[uint64]*queuedTask{}
+	}
+}
+
+func (w *finiteWorker) startHandler(started *queuedTask) {
+	if !strings.HasPrefix(started.WorkflowId, hangingPrefix) {
+		w.waiting = append(w.waiting, started)
+	}
+}
+
+func (w *finiteWorker) releasePermit(holder *queuedTask) {
+	if holder.hasPermit {
+		holder.hasPermit = false
+		w.permitCounts[holder.ConcurrencyLimit]--
+	}
+}
+
+func (w *finiteWorker) answerTask(answered *queuedTask, result *keelsonv1.TaskResult) {
+	w.releasePermit(answered)
+	delete(w.tasks[answered.shard], answered.Id)
+	result.Id = answered.Id
+	answered.shard.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{Results: []*keelsonv1.TaskResult{result}})
+}
+
+func (w *finiteWorker) receiveBatches(f *fixture) {
+	for _, sent := range f.tasks {
+		received := &queuedTask{sentTask: sent, shard: f}
+		if w.tasks[f][sent.Id] = received; sent.ConcurrencyLimit != 0 {
+			w.limited = append(w.limited, received)
+		} else {
+			w.startHandler(received)
+		}
+	}
+	cancelledIDs := f.cancelledIDs
+	f.tasks, f.cancelledIDs, f.outcomes = nil, nil, nil
+	for _, taskID := range cancelledIDs {
+		if cancelled := w.tasks[f][taskID]; cancelled != nil && w.ignoresCancellation {
+			w.releasePermit(cancelled)
+		} else if cancelled != nil {
+			cancelled.isCancelled = true
+			w.answerTask(cancelled, &keelsonv1.TaskResult{Error: "cancelled"})
+		}
+	}
+}
+
+// runRound lasts for a quarter of serviceTime.
+func (w *finiteWorker) runRound() {
+	w.now += w.serviceTime / 4
+	for _, f := range w.shards {
+		f.advanceTime(w.serviceTime / 4)
+		w.receiveBatches(f)
+	}
+	w.limited = slices.DeleteFunc(w.limited, func(next *queuedTask) bool {
+		if next.hasPermit = w.permitCounts[next.ConcurrencyLimit] < next.ConcurrencyLimit; next.hasPermit {
+			w.permitCounts[next.ConcurrencyLimit]++
+			next.shard.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 1, RunTaskId: next.Id}}})
+			w.startHandler(next)
+		}
+		return next.hasPermit
+	})
+	w.running = slices.DeleteFunc(w.running, func(holder *queuedTask) bool {
+		if !holder.isCancelled && w.now >= holder.endTime {
+			w.answerTask(holder, makeState("1"))
+		}
+		return holder.isCancelled || w.now >= holder.endTime
+	})
+	for ; len(w.waiting) > 0 && len(w.running) < w.slotCount; w.waiting = w.waiting[1:] {
+		if first := w.waiting[0]; !first.isCancelled {
+			first.endTime, w.running = w.now+w.serviceTime, append(w.running, first)
+		}
+	}
+}
+
+func (w *finiteWorker) countOutcomes() (stepCount, parkedCount int) {
+	for _, f := range w.shards {
+		stats := f.service.activations.Stats
+		stepCount, parkedCount = stepCount+int(stats.Steps), parkedCount+int(stats.ParkedWorkflows)
+	}
+	return stepCount, parkedCount
+}
+
+func TestBacklogParksNoWorkflowAndKeepsTheWorkerBusy(t *testing.T) {
+	for name, test := range map[string]struct {
+		shardCount, messageCount, slotCount int
+		ignoresCancellation                 bool
+		maxAttempts                         uint32
+		// minPercent is the least share of the worker's time that goes to steps that commit.
+		minPercent int
+	}{
+		"a pool of connections": {12, 250, 40, false, 0, 80},
+		"one attempt":           {4, 500, 20, false, 1, 80},
+		"one slot":              {48, 10, 1, false, 0, 50},
+		"cancellation ignored":  {12, 125, 20, true, 0, 40},
+		"beyond the permits":    {2, 8000, 40, false, 0, 80},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := &finiteWorker{slotCount: test.slotCount, serviceTime: time.Second, ignoresCancellation: test.ignoresCancellation}
+			w.connectShards(t, test.shardCount, test.messageCount, "", test.maxAttempts)
+			totalCount := test.shardCount * test.messageCount
+			minDuration := time.Duration(totalCount) * w.serviceTime / time.Duration(test.slotCount)
+			stepCount, parkedCount := 0, 0
+			for ; stepCount+parkedCount < totalCount && w.now < 10*minDuration; stepCount, parkedCount = w.countOutcomes() {
+				w.runRound()
+			}
+			percent := int(100 * minDuration / w.now)
+			t.Logf("%d steps and %d parked workflows after %v, at %d%% of the capacity", stepCount, parkedCount, w.now, percent)
+			testutil.RequireValue(t, "the count of parked workflows", parkedCount, 0)
+			testutil.RequireValue(t, "whether the throughput is reached", percent >= test.minPercent, true)
+		})
+	}
+}
+
+func TestHangingHandlersDelayNoOtherMessageAndPark(t *testing.T) {
+	const hangingCount = 100
+	w := &finiteWorker{slotCount: 1, serviceTime: time.Second, ignoresCancellation: true}
+	w.connectShards(t, 1, hangingCount, hangingPrefix, 3)
+	f, isListed := w.shards[0], false
+	for index := 0; w.now < 3*hangingCount*backlogTimeout/dispatch.RetryWindow; index++ {
+		f.submitRequest(makeSend(fmt.Sprint("healthy", index), ""))
+		for range 8 {
+			w.runRound()
+		}
+		stepCount, _ := w.countOutcomes()
+		testutil.RequireValue(t, "the count of healthy steps", stepCount, index+1)
+		isListed = isListed || len(f.service.ListDelayedRetries()) > 0
+	}
+	testutil.RequireValue(t, "whether the waiting retries were listed", isListed, true)
+	testutil.RequireValue(t, "the count of parked workflows", f.service.GetStats().ParkedWorkflows, hangingCount)
+}
+
+func TestWaitingRetriesHoldNoPermitsAndBoundedMemory(t *testing.T) {
+	const hangingCount = 3 * dispatch.MaxPermits
+	w := &finiteWorker{slotCount: 1, serviceTime: time.Second, ignoresCancellation: true}
+	w.connectShards(t, 1, hangingCount, hangingPrefix, 0)
+	for w.now < 5*backlogTimeout {
+		w.runRound()
+	}
+	f := w.shards[0]
+	if count := f.countInstances(); count > dispatch.MaxWaitingRetries+2*dispatch.RetryWindow {
+		t.Errorf("%d instances are in memory, expected about %d", count, dispatch.MaxWaitingRetries)
+	}
+	f.submitRequest(makeSend("healthy", ""))
+	for range 8 {
+		w.runRound()
+	}
+	testutil.RequireValue(t, "the count of steps", f.service.GetStats().Steps, 1)
+}
+
+func TestHandlerThatIsAlwaysTooSlowParks(t *testing.T) {
+	w := &finiteWorker{slotCount: 100, serviceTime: backlogTimeout * 3 / 2, ignoresCancellation: true}
+	w.connectShards(t, 1, 3, "", 3)
+	for w.now < 30*backlogTimeout {
+		w.runRound()
+	}
+	testutil.RequireValue(t, "the count of parked workflows", w.shards[0].service.GetStats().ParkedWorkflows, 3)
+}
