@@ -76,6 +76,9 @@ func (nh *NodeHandler) handleDrainNode(call *Call, request *keelsonv1.DrainNodeR
 	}
 	nh.setDrainMode(n, mode)
 	response := &keelsonv1.DrainNodeResponse{ReplicaCount: uint32(len(n.Partitions)), PrimaryCount: uint32(nh.nodes.CountPrimaries(n))}
+	if blocker := nh.explainRebuildBlocker(); blocker != "" {
+		response.Blockers = append(response.Blockers, blocker)
+	}
 	for _, p := range n.Partitions {
 		if blocker := nh.explainDrainBlocker(p, n); blocker != "" {
 			response.Blockers = append(response.Blockers, blocker)
@@ -88,13 +91,26 @@ func (nh *NodeHandler) handleDrainNode(call *Call, request *keelsonv1.DrainNodeR
 	call.respondWithResult(response)
 }
 
+// explainRebuildBlocker returns "" unless a node can hold replicas that its Partitions omit.
+func (nh *NodeHandler) explainRebuildBlocker() string {
+	if count := nh.tables.CountRebuilding(); count > 0 {
+		return fmt.Sprintf("a manager rebuild has not recovered the configuration of %d partitions, which may need any node", count)
+	} else if nh.term.IsRebuildStarting() {
+		return "a manager rebuild has not found all partitions yet"
+	}
+	return ""
+}
+
 func (nh *NodeHandler) isDrainComplete(n *view.Node, mode wire.DrainMode) bool {
+	if mode == wire.DrainMode_DRAIN_MODE_NONE || nh.explainRebuildBlocker() != "" {
+		return false
+	}
 	if mode == wire.DrainMode_DRAIN_MODE_PRIMARIES && n.PrimaryCount == 0 && nh.nodes.CountPrimaries(n) == 0 {
 		return !slices.ContainsFunc(n.Partitions, func(p *view.Partition) bool {
 			return p.Table.Info.ReplicaCount == 1 && n.Condition.IsReachable || nh.explainDrainBlocker(p, n) != ""
 		})
 	}
-	return mode != wire.DrainMode_DRAIN_MODE_NONE && len(n.Partitions) == 0
+	return len(n.Partitions) == 0
 }
 
 func (nh *NodeHandler) setDrainMode(n *view.Node, mode wire.DrainMode) {
@@ -120,7 +136,7 @@ func (nh *NodeHandler) explainDrainBlocker(p *view.Partition, n *view.Node) stri
 		isStaying := func(m state.Member) bool {
 			other := nh.nodes.GetNode(m.Node)
 			isLater := n.Record.DrainRank != 0 && other.Record.DrainRank > n.Record.DrainRank
-			return other != n && nh.nodes.IsComplete(p, m) && !other.IsStopping &&
+			return other != n && nh.nodes.IsKnownComplete(p, m) && !other.IsStopping &&
 				(!other.Condition.IsDraining || isLater)
 		}
 		if !n.Condition.IsReachable || p.HasQuorum(isStaying) {
@@ -152,14 +168,14 @@ func (nh *NodeHandler) handleRemoveNode(call *Call, request *keelsonv1.RemoveNod
 	if n == nil {
 		return
 	}
-	if n.IsRegistered() && !n.Record.Down && !n.IsStalled && len(n.Partitions) > 0 {
+	isRunning := n.IsRegistered() && !n.Record.Down && !n.IsStalled
+	if isRunning && len(n.Partitions) > 0 {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q is %s and holds %d replicas; drain it first",
 			n.GetName(), n.GetState(), len(n.Partitions))
 		return
 	}
-	if nh.tables.CountRebuilding() > 0 && !request.Force {
-		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-			"%d partitions have an unknown configuration and may need node %q", nh.tables.CountRebuilding(), n.GetName())
+	if blocker := nh.explainRebuildBlocker(); blocker != "" && (isRunning || !request.Force) {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q is %s, and %s", n.GetName(), n.GetState(), blocker)
 		return
 	}
 	for _, p := range n.Partitions {
@@ -170,6 +186,15 @@ func (nh *NodeHandler) handleRemoveNode(call *Call, request *keelsonv1.RemoveNod
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"partition %s has no quorum without node %q (%s); a removed node can never return its data",
 				p.GetName(), n.GetName(), nh.nodes.DescribeVoters(p))
+			return
+		}
+		if !request.Force && isNeeded && !p.HasQuorum(func(m state.Member) bool {
+			return m.Node != n.ID && nh.nodes.CanVote(p, m) && nh.nodes.GetNode(m.Node).Inventory.IsReceived
+		}) {
+			call.poll = func() { nh.handleRemoveNode(call, request) }
+			if nh.term.Now >= call.startTime+inspectionTimeout {
+				call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the other voters of partition %s have not listed their replicas yet", p.GetName())
+			}
 			return
 		}
 		if !request.Force && promotion.IsAwaitingHolders(p) && p.Task.Attempt.IsWaitUnbounded &&

@@ -71,6 +71,9 @@ func (re *Reporter) MakeStatus() *keelsonv1.GetStatusResponse {
 			continue
 		}
 		status.NodeCount++
+		if n.Condition.IsReachable && !n.Inventory.IsReceived {
+			status.NodesUninspected++
+		}
 		if !n.Condition.IsReachable {
 			status.NodesDown++
 		} else if weight := n.PrimaryWeight; weight.GetValue() < 1 {

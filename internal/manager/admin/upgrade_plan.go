@@ -23,6 +23,10 @@ func (nh *NodeHandler) handlePlanUpgrade(call *Call, request *keelsonv1.PlanUpgr
 			request.BatchPercent)
 		return
 	}
+	if blocker := nh.explainRebuildBlocker(); blocker != "" {
+		call.respondWithResult(&keelsonv1.PlanUpgradeResponse{Blockers: []string{blocker}})
+		return
+	}
 	nodes := slices.DeleteFunc(slices.Clone(nh.nodes.All), func(n *view.Node) bool { return !n.IsRegistered() })
 	// One node outside the batch takes the replicas of tables with one replica.
 	sizeLimit := max(1, min(len(nodes)*int(cmp.Or(request.BatchPercent, defaultBatchPercent))/100,
@@ -96,7 +100,7 @@ func (nh *NodeHandler) findRestartBlocker(n *view.Node, batch map[id.Node]bool) 
 			if !slices.ContainsFunc(nh.nodes.All, func(other *view.Node) bool { return other != n && other.Eligible }) {
 				return p
 			}
-		} else if !p.HasQuorum(func(m state.Member) bool { return m.Node != n.ID && nh.nodes.IsComplete(p, m) && !batch[m.Node] }) {
+		} else if !p.HasQuorum(func(m state.Member) bool { return m.Node != n.ID && nh.nodes.IsKnownComplete(p, m) && !batch[m.Node] }) {
 			return p
 		}
 	}

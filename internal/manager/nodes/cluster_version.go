@@ -27,6 +27,14 @@ func (rg *Registry) ListRunningNodesBelow(version id.ClusterVersion) (names []st
 func (rg *Registry) ListNeededVotersBelow(version id.ClusterVersion) []string {
 	isBelow := func(m state.Member) bool { return rg.nodes.GetNode(m.Node).MaxClusterVersion < version }
 	needed := map[string]bool{}
+	// A partition whose configuration is unknown may need any node.
+	if rg.tables.CountRebuilding() > 0 {
+		for _, n := range rg.nodes.All {
+			if n.MaxClusterVersion < version && !n.Condition.IsRemoved {
+				needed[n.GetName()] = true
+			}
+		}
+	}
 	for _, t := range rg.tables.All {
 		for _, p := range t.Partitions {
 			if p.HasQuorum(func(m state.Member) bool { return rg.nodes.CanVote(p, m) && !isBelow(m) }) {

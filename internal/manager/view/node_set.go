@@ -205,6 +205,12 @@ func (ns *NodeSet) IsComplete(p *Partition, m state.Member) bool {
 	return ns.IsReachable(m) && !p.isCopying(m)
 }
 
+// IsKnownComplete is IsComplete for a decision that gives up another replica. Only the inventory of the node of m tells a
+// new leader that m is copying or missing.
+func (ns *NodeSet) IsKnownComplete(p *Partition, m state.Member) bool {
+	return ns.IsComplete(p, m) && ns.GetNode(m.Node).Inventory.IsReceived
+}
+
 func (ns *NodeSet) CountComplete(p *Partition) int {
 	return state.CountMembers(p.Voters, func(m state.Member) bool { return ns.IsComplete(p, m) })
 }

@@ -59,7 +59,7 @@ func (s *commandSession) checkFullyReplicated() (waitState, error) {
 		return problem.Kind(found.Kind) == problem.ManagerState || problem.Kind(found.Kind) == problem.NodesNeeded
 	})
 	return waitState{
-		done: !awaitsTable && pendingCount == 0, description: "Healthy partitions",
+		done: !awaitsTable && pendingCount == 0 && status.NodesUninspected == 0, description: "Healthy partitions",
 		doneCount: int(status.PartitionCount) - int(pendingCount), totalCount: int(status.PartitionCount),
 	}, nil
 }

@@ -183,9 +183,11 @@ type GetStatusResponse struct {
 	// Those of nodes_draining whose drain is complete.
 	NodesDrained uint32 `protobuf:"varint,53,opt,name=nodes_drained,json=nodesDrained,proto3" json:"nodes_drained,omitempty"`
 	// The running nodes whose primary weight is below 1.
-	Outliers      []*Outlier `protobuf:"bytes,130,rep,name=outliers,proto3" json:"outliers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outliers []*Outlier `protobuf:"bytes,130,rep,name=outliers,proto3" json:"outliers,omitempty"`
+	// The running nodes that have not listed their replicas to this leader yet. Their partitions may be under-replicated.
+	NodesUninspected uint32 `protobuf:"varint,160,opt,name=nodes_uninspected,json=nodesUninspected,proto3" json:"nodes_uninspected,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -475,6 +477,13 @@ func (x *GetStatusResponse) GetOutliers() []*Outlier {
 		return x.Outliers
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetNodesUninspected() uint32 {
+	if x != nil {
+		return x.NodesUninspected
+	}
+	return 0
 }
 
 // Outlier has the fields of NodeInfo that tell why a node has fewer primaries than its peers.
@@ -5089,7 +5098,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1bkeelson/v1/monitoring.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa2\r\n" +
+	"\x10GetStatusRequest\"\xd0\r\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -5134,7 +5143,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x1bpartitions_on_too_few_zones\x18n \x01(\rR\x17partitionsOnTooFewZones\x123\n" +
 	"\bmanagers\x184 \x03(\v2\x17.keelson.v1.ManagerInfoR\bmanagers\x12#\n" +
 	"\rnodes_drained\x185 \x01(\rR\fnodesDrained\x120\n" +
-	"\boutliers\x18\x82\x01 \x03(\v2\x13.keelson.v1.OutlierR\boutliers\"i\n" +
+	"\boutliers\x18\x82\x01 \x03(\v2\x13.keelson.v1.OutlierR\boutliers\x12,\n" +
+	"\x11nodes_uninspected\x18\xa0\x01 \x01(\rR\x10nodesUninspected\"i\n" +
 	"\aOutlier\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x0eprimary_weight\x18\x02 \x01(\x01R\rprimaryWeight\x12#\n" +
