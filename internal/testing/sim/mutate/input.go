@@ -21,7 +21,7 @@ var _ = registerMutants([]mutant{
 		{activationPath + "timer.go", "dueTime > max(clocks.Time, w.Partition.GetTimerTime())+clustertime.ConvertDuration(record.MaxDelay)", "clustertime.ConvertDuration(0) > 0"},
 	}},
 	{name: "resent-refusal-is-not-applied", testPackage: "rpc/gateway", test: "TestHTTPRequests", edits: []edit{
-		{"rpc/gateway/resend.go", "isRouted && coversEveryDelivery(routed, failure)", "isRouted && routed != nil"},
+		{"rpc/gateway/resend.go", "coversEveryDelivery(getCallState(ctx), request, failure) {", "request != nil {"},
 	}},
 	{name: "unreadable-tokens-file-keeps-tokens", testPackage: "rpc/security", test: "TestEditedTokensFileRevokes", edits: []edit{
 		{"rpc/security/reload.go", `addWarning("All tokens are refused", err)`, `addWarning("All tokens are refused", err); next.tokens = previous.tokens`},
