@@ -141,3 +141,25 @@ def test_limiter_doubles_its_groups_and_isolates_steps() -> None:
         for permit in running:
             limiter.release_permit(permit)
     assert groups == [[0], [1, 2], [3], [4, 5, 6, 7]]
+
+
+def test_cancelled_or_expired_work_does_not_start() -> None:
+    started: list[object] = []
+    counter = keelson.WorkflowType("counter", int)
+    counter.set_run(started.append)
+
+    @counter.handle
+    def count_start(step: keelson.Step[int]) -> None:
+        started.append(step)
+
+    node = ScriptedNode(Registry({"counter": counter}, {}, {"search": keelson.Subscription(started.append)}))
+    for task in Task(id=1, type="counter", method="count_start"), Task(id=1, type="counter", kind=TASK_KIND_RUN):
+        (result,) = node.exchange_batches(tasks=[task], cancelled_ids=[1]).results
+        assert result.error
+        assert not result.missed_deadline
+    expired = Task(id=2, type="counter", method="count_start", request_deadline_us=1)
+    assert node.exchange_batches(tasks=[expired]).results[0].missed_deadline
+    delivery = Delivery(id=3, subscription="search", changes=[Change()])
+    assert node.exchange_batches(deliveries=[delivery], cancelled_ids=[3]).delivery_results[0].error
+    assert node.deliver(subscription="search", changes=[Change()], request_deadline_us=1).error
+    assert started == []

@@ -44,6 +44,15 @@ export interface Registry {
   limiter: ConcurrencyLimiter;
 }
 
+class MissedDeadlineError extends Error {}
+
+/** Directly precedes the user's code, and throws if the node no longer permits that to start. */
+function checkStart(work: Task | Delivery, signal: AbortSignal): void {
+  signal.throwIfAborted();
+  if (work.requestDeadlineUs !== 0n && performance.now() * 1000 >= work.requestDeadlineUs)
+    throw new MissedDeadlineError("the deadline for the handler's start has passed");
+}
+
 /** Runs the tasks and deliveries of one stream. */
 export class Executor {
   readonly #running = new Map<bigint, AbortController>();
@@ -59,13 +68,16 @@ export class Executor {
   ) {}
 
   handleBatch(batch: NodeBatch): void {
-    for (const task of batch.tasks) void this.#trackWork(task.id, (signal) => this.#answerTask(task, signal));
+    // Work starts at once, so it must see a cancellation that has arrived with it.
+    const cancelledIds = new Set(batch.cancelledIds);
+    for (const task of batch.tasks)
+      void this.#trackWork(task.id, cancelledIds, (signal) => this.#answerTask(task, signal));
     for (const answer of [...batch.readResults, ...batch.stepOutcomes]) this.#awaitedAnswers.get(answer.id)?.(answer);
     for (const delivery of batch.deliveries)
-      void this.#trackWork(delivery.id, (signal) =>
+      void this.#trackWork(delivery.id, cancelledIds, (signal) =>
         delivery.subscription ? this.#answerChanges(delivery, signal) : this.#answerDelivery(delivery, signal),
       );
-    for (const id of batch.cancelledIds) this.#running.get(id)?.abort(new FencedError("the node cancelled the task"));
+    for (const id of cancelledIds) this.#cancelWork(id);
   }
 
   /** Cancels everything that is running, and returns how many tasks and deliveries that was. */
@@ -78,9 +90,14 @@ export class Executor {
     await Promise.allSettled(this.#runs);
   }
 
-  async #trackWork(id: bigint, work: (signal: AbortSignal) => Promise<void>): Promise<void> {
+  #cancelWork(id: bigint): void {
+    this.#running.get(id)?.abort(new FencedError("the node cancelled the task"));
+  }
+
+  async #trackWork(id: bigint, cancelledIds: Set<bigint>, work: (signal: AbortSignal) => Promise<void>): Promise<void> {
     const controller = new AbortController();
     this.#running.set(id, controller);
+    if (cancelledIds.has(id)) this.#cancelWork(id);
     await work(controller.signal);
     this.#running.delete(id);
     controller.abort(new Error("the task has ended"));
@@ -101,7 +118,8 @@ export class Executor {
         throw new RangeError(`the step's result has ${byteCount} bytes; the limit is ${MAX_RESULT_BYTES} bytes`);
       this.stream.send({ results: [result] });
     } catch (error) {
-      this.stream.send({ results: [{ id: task.id, error: formatError(error) }] });
+      const missedDeadline = error instanceof MissedDeadlineError;
+      this.stream.send({ results: [{ id: task.id, error: formatError(error), missedDeadline }] });
     }
   }
 
@@ -109,6 +127,7 @@ export class Executor {
     const workflow = this.registry.workflows.get(task.type);
     if (!workflow) throw new Error(`workflow type "${task.type}" is not registered`);
     if (task.concurrencyLimit > 0) await this.#waitForStart(task, task.kind === TaskKind.RUN, signal);
+    checkStart(task, signal);
     if (task.kind === TaskKind.RUN) {
       if (!workflow.run) throw new Error(`workflow type "${task.type}" has no run function`);
       const run = Promise.resolve(workflow.run(this.#createResident(task, signal)));
@@ -203,6 +222,7 @@ export class Executor {
       const subscription = this.registry.subscriptions?.get(name);
       if (!subscription) throw new Error(`subscription "${name}" is not registered`);
       if (delivery.concurrencyLimit > 0) await this.#waitForStart(delivery, true, signal);
+      checkStart(delivery, signal);
       if (gap) {
         this.registry.warn?.(`keelson worker: subscription "${name}" of table "${table}" has lost changes: ${gap}`);
         checkResult(await subscription.handleGap?.(gap, table));

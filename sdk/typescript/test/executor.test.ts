@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { Executor, type Registry } from "../src/executor.js";
-import { NodeBatchSchema, type WorkerBatch, WorkerBatchSchema } from "../src/gen/keelson/v1/worker_pb.js";
+import { NodeBatchSchema, TaskKind, type WorkerBatch, WorkerBatchSchema } from "../src/gen/keelson/v1/worker_pb.js";
 import { ConcurrencyLimiter } from "../src/limiter.js";
 import type { AnyWorkflow } from "../src/workflow.js";
 
@@ -106,4 +106,33 @@ test("a delivery fails if its function returns a generator", async () => {
   });
   while (sent.length < 2) await setTimeout(10);
   for (const { deliveryResults } of sent) assert.match(deliveryResults[0]?.error ?? "", /has returned a generator/);
+});
+
+test("cancelled or expired work does not start", async () => {
+  let startCount = 0;
+  const countStart = async () => void startCount++;
+  const workflow: AnyWorkflow = { name: "type", createState: () => ({}), methods: { countStart }, run: countStart };
+  const { sent, deliverBatch } = startExecutor({
+    workflows: new Map([["type", workflow]]),
+    sinks: new Map([["sink", countStart]]),
+    subscriptions: new Map([["subscription", { handleChanges: countStart }]]),
+    limiter: new ConcurrencyLimiter(),
+  });
+  const task = { type: "type", method: "countStart" };
+  const delivery = { subscription: "subscription", changes: [{}] };
+  await deliverBatch({
+    tasks: [
+      { ...task, id: 1n },
+      { ...task, id: 2n, kind: TaskKind.RUN },
+      { ...task, id: 3n, requestDeadlineUs: 1n },
+    ],
+    deliveries: [
+      { ...delivery, id: 4n },
+      { ...delivery, id: 5n, requestDeadlineUs: 1n },
+      { id: 6n, sink: "sink", effects: [{ payload: new TextEncoder().encode("1") }] },
+    ],
+    cancelledIds: [1n, 2n, 4n, 6n],
+  });
+  const expired = sent.flatMap((batch) => batch.results).filter((result) => result.missedDeadline);
+  assert.deepEqual([startCount, sent.length, expired.map((result) => result.id)], [0, 6, [3n]]);
 });

@@ -65,6 +65,18 @@ def _compute_deadline(delivery: Delivery) -> float | None:
     return min(time.monotonic() + delivery.request_timeout_ms / 1000, delivery.request_deadline_us / 1e6 or math.inf)
 
 
+class _MissedDeadlineError(FencedError):
+    """The deadline of a task or of a delivery of changes has passed before its start."""
+
+
+def _check_start(work: Task | Delivery, cancellation: Cancellation) -> None:
+    """Directly precedes the user's code, and raises if the node no longer permits that to start."""
+    if cancellation.event.is_set():
+        raise FencedError("the node has cancelled the task")
+    if work.request_deadline_us and time.monotonic_ns() // 1000 >= work.request_deadline_us:
+        raise _MissedDeadlineError("the deadline for the handler's start has passed")
+
+
 class Executor:
     def __init__(self, send_batch: Callable[[WorkerBatch], None], registry: Registry) -> None:
         self._send_batch = send_batch
@@ -76,15 +88,17 @@ class Executor:
 
     def handle_batch(self, batch: worker_pb2.NodeBatch) -> None:
         """It never blocks."""
+        # Work starts at once, so it must see a cancellation that has arrived with it.
+        cancelled_ids = set(batch.cancelled_ids)
         for task in batch.tasks:
-            self._start_work(task.id, functools.partial(self._answer_task, task))
+            self._start_work(task.id, task.id in cancelled_ids, functools.partial(self._answer_task, task))
         for answers in batch.read_results, batch.step_outcomes:
             for answer in answers:
                 if waiter := self._answers.get(answer.id):
                     waiter.put(answer)
         for delivery in batch.deliveries:
-            deadline = _compute_deadline(delivery)
-            self._start_work(delivery.id, functools.partial(self._answer_delivery, delivery, deadline))
+            make_answer = functools.partial(self._answer_delivery, delivery, _compute_deadline(delivery))
+            self._start_work(delivery.id, delivery.id in cancelled_ids, make_answer)
         for work_id in batch.cancelled_ids:
             if cancellation := self._running.get(work_id):
                 cancellation.cancel()
@@ -96,8 +110,10 @@ class Executor:
             cancellation.cancel()
         return len(live)
 
-    def _start_work(self, work_id: int, make_answer: Callable[[Cancellation], WorkerBatch]) -> None:
+    def _start_work(self, work_id: int, is_cancelled: bool, make_answer: Callable[[Cancellation], WorkerBatch]) -> None:
         cancellation = self._running[work_id] = Cancellation()
+        if is_cancelled:
+            cancellation.cancel()
 
         def run_work() -> None:
             answer = make_answer(cancellation)
@@ -120,12 +136,14 @@ class Executor:
         except BaseException as error:
             subject = f"method {task.method!r} of workflow {task.workflow_id!r} of type {task.type!r}"
             result = TaskResult(id=task.id, error=_report_error(subject, error))
+            result.missed_deadline = isinstance(error, _MissedDeadlineError)
         return WorkerBatch(results=[result])
 
     def _execute_task(self, task: Task, cancellation: Cancellation) -> TaskResult:
         workflow_type = self._registry.workflow_types[task.type]
         is_run = task.kind == worker_pb2.TASK_KIND_RUN
         self._wait_for_start(task, is_run, cancellation)
+        _check_start(task, cancellation)
         if is_run:
             self._run_resident(workflow_type, task, cancellation)
             return TaskResult(id=task.id)
@@ -226,6 +244,7 @@ class Executor:
         try:
             self._wait_for_start(delivery, True, cancellation)
             if delivery.subscription:
+                _check_start(delivery, cancellation)
                 _deliver_changes(self._registry.subscriptions[delivery.subscription], delivery)
                 result.delivered_count = len(delivery.changes)
             else:

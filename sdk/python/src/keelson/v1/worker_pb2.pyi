@@ -226,7 +226,7 @@ class StepRequest(_message.Message):
     def __init__(self, id: _Optional[int] = ..., run_task_id: _Optional[int] = ...) -> None: ...
 
 class Task(_message.Message):
-    __slots__ = ["accepts_business_keys", "accepts_expiry", "accepts_requests", "activation_number", "concurrency_limit", "failure_count", "id", "input", "kind", "metadata", "method", "reply", "state", "step_count", "step_request_id", "table", "time", "type", "workflow_id"]
+    __slots__ = ["accepts_business_keys", "accepts_expiry", "accepts_requests", "activation_number", "concurrency_limit", "failure_count", "id", "input", "kind", "metadata", "method", "reply", "request_deadline_us", "state", "step_count", "step_request_id", "table", "time", "type", "workflow_id"]
     class MetadataEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -246,6 +246,7 @@ class Task(_message.Message):
     METADATA_FIELD_NUMBER: _ClassVar[int]
     METHOD_FIELD_NUMBER: _ClassVar[int]
     REPLY_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_DEADLINE_US_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     STEP_COUNT_FIELD_NUMBER: _ClassVar[int]
     STEP_REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
@@ -265,6 +266,7 @@ class Task(_message.Message):
     metadata: _containers.ScalarMap[str, str]
     method: str
     reply: _workflow_pb2.Reply
+    request_deadline_us: int
     state: bytes
     step_count: int
     step_request_id: int
@@ -272,10 +274,10 @@ class Task(_message.Message):
     time: int
     type: str
     workflow_id: str
-    def __init__(self, id: _Optional[int] = ..., kind: _Optional[_Union[TaskKind, str]] = ..., type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., activation_number: _Optional[int] = ..., method: _Optional[str] = ..., input: _Optional[bytes] = ..., state: _Optional[bytes] = ..., step_count: _Optional[int] = ..., time: _Optional[int] = ..., failure_count: _Optional[int] = ..., step_request_id: _Optional[int] = ..., table: _Optional[str] = ..., accepts_business_keys: bool = ..., accepts_expiry: bool = ..., concurrency_limit: _Optional[int] = ..., reply: _Optional[_Union[_workflow_pb2.Reply, _Mapping]] = ..., accepts_requests: bool = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., kind: _Optional[_Union[TaskKind, str]] = ..., type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., activation_number: _Optional[int] = ..., method: _Optional[str] = ..., input: _Optional[bytes] = ..., state: _Optional[bytes] = ..., step_count: _Optional[int] = ..., time: _Optional[int] = ..., failure_count: _Optional[int] = ..., step_request_id: _Optional[int] = ..., table: _Optional[str] = ..., accepts_business_keys: bool = ..., accepts_expiry: bool = ..., concurrency_limit: _Optional[int] = ..., reply: _Optional[_Union[_workflow_pb2.Reply, _Mapping]] = ..., accepts_requests: bool = ..., request_deadline_us: _Optional[int] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class TaskResult(_message.Message):
-    __slots__ = ["conditions", "disposition", "effects", "error", "id", "metadata", "mutations", "output", "replaces_metadata", "state", "state_with_defaults", "timers"]
+    __slots__ = ["conditions", "disposition", "effects", "error", "id", "metadata", "missed_deadline", "mutations", "output", "replaces_metadata", "state", "state_with_defaults", "timers"]
     class MetadataEntry(_message.Message):
         __slots__ = ["key", "value"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -289,6 +291,7 @@ class TaskResult(_message.Message):
     ERROR_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
+    MISSED_DEADLINE_FIELD_NUMBER: _ClassVar[int]
     MUTATIONS_FIELD_NUMBER: _ClassVar[int]
     OUTPUT_FIELD_NUMBER: _ClassVar[int]
     REPLACES_METADATA_FIELD_NUMBER: _ClassVar[int]
@@ -301,13 +304,14 @@ class TaskResult(_message.Message):
     error: str
     id: int
     metadata: _containers.ScalarMap[str, str]
+    missed_deadline: bool
     mutations: _containers.RepeatedCompositeFieldContainer[_store_pb2.Mutation]
     output: bytes
     replaces_metadata: bool
     state: bytes
     state_with_defaults: bytes
     timers: _containers.RepeatedCompositeFieldContainer[TimerChange]
-    def __init__(self, id: _Optional[int] = ..., error: _Optional[str] = ..., output: _Optional[bytes] = ..., state: _Optional[bytes] = ..., conditions: _Optional[_Iterable[_Union[_store_pb2.Condition, _Mapping]]] = ..., mutations: _Optional[_Iterable[_Union[_store_pb2.Mutation, _Mapping]]] = ..., timers: _Optional[_Iterable[_Union[TimerChange, _Mapping]]] = ..., effects: _Optional[_Iterable[_Union[Effect, _Mapping]]] = ..., disposition: _Optional[_Union[Disposition, str]] = ..., state_with_defaults: _Optional[bytes] = ..., replaces_metadata: bool = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., error: _Optional[str] = ..., output: _Optional[bytes] = ..., state: _Optional[bytes] = ..., conditions: _Optional[_Iterable[_Union[_store_pb2.Condition, _Mapping]]] = ..., mutations: _Optional[_Iterable[_Union[_store_pb2.Mutation, _Mapping]]] = ..., timers: _Optional[_Iterable[_Union[TimerChange, _Mapping]]] = ..., effects: _Optional[_Iterable[_Union[Effect, _Mapping]]] = ..., disposition: _Optional[_Union[Disposition, str]] = ..., state_with_defaults: _Optional[bytes] = ..., missed_deadline: bool = ..., replaces_metadata: bool = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class TimerChange(_message.Message):
     __slots__ = ["cancel", "due_time", "input", "method", "name", "relative"]
