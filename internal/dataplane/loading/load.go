@@ -42,6 +42,8 @@ type load struct {
 	// runningLink is in queue.running from the start of the read to its end.
 	runningLink      intrusive.Link[*load]
 	followsLargeLoad bool
+	// hasProgress is true after a Loader.RecordProgress during done.
+	hasProgress bool
 }
 
 // loadPart is one miss. Read uses only query, read and result, which the shard does not change meanwhile.

@@ -8,7 +8,8 @@
 //     pinned row is therefore current, however long the load took. A range that has no room for a mutation ends before it.
 //  2. A load that starts in the completion of another keeps that one's rows pinned. Each round of an event pins at least
 //     one more row or raises the allowance of the next, and a shortened range raises the room for mutations. So
-//     the event finishes however small the cache is, and whatever is written.
+//     the event finishes however small the cache is, and whatever is written. A round with RecordProgress keeps nothing
+//     pinned, so a loop over many rows holds only those of one iteration.
 //  3. A load pins and reads nothing until the shard's Budget has admitted it.
 package loading
 
@@ -175,6 +176,13 @@ func (l *Loader) HasMisses() bool { return len(l.misses) > 0 || l.missError != n
 // IsRetrying reports whether the running event has already waited for a load.
 func (l *Loader) IsRetrying() bool { return l.current != nil }
 
+// RecordProgress tells that the running event has finished a part of its work that it will not repeat.
+func (l *Loader) RecordProgress() {
+	if l.current != nil {
+		l.current.hasProgress = true
+	}
+}
+
 // DiscardMisses forgets the misses of an event that will not run again.
 func (l *Loader) DiscardMisses() {
 	clear(l.misses)
@@ -189,11 +197,14 @@ func (l *Loader) LoadMisses(done partition.LoadCompletion) {
 	}
 	started := l.host.GetRangePool().loads.TakeObject()
 	*started = load{
-		loader: l, done: done, err: l.missError, parent: l.current, referenceCount: 1, runningIndex: len(l.running),
+		loader: l, done: done, err: l.missError, referenceCount: 1, runningIndex: len(l.running),
 		sparePuts: started.sparePuts, keyBuffer: started.keyBuffer,
 	}
 	started.keyBuffer, l.keyBuffer = l.keyBuffer, started.keyBuffer
 	started.clipCount = l.clipCount
+	if l.current != nil && !l.current.hasProgress {
+		started.parent = l.current
+	}
 	if parent := started.parent; parent != nil {
 		started.maxMutationBytes = parent.maxMutationBytes
 		if parent.clipCount != l.clipCount {

@@ -92,7 +92,7 @@ type LoadingReader interface {
 	// one that is read in the completion of a Confirm.
 	GetCommitted() Reader
 	// LoadMisses reads the rows that the event has missed, outside the shard. They are loaded while done runs, and during
-	// the completions of any loads that done starts.
+	// the completions of any loads that done starts before a Propose or an AddBarrier.
 	LoadMisses(done LoadCompletion)
 	// ShedMisses returns nil if the node has room for the load of a client's request. Otherwise it discards the misses.
 	ShedMisses() *LoadError

@@ -63,6 +63,7 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 	if len(batch) > partition.MaxBatchBytes {
 		panic(fmt.Sprintf("partition %v: proposal of %d bytes; the caller must limit it to %d", p.GetID(), len(batch), partition.MaxBatchBytes))
 	}
+	p.loader.RecordProgress()
 	p.host.writeShares.AddUsage(p.GetID().GetTable(), len(batch), writeShareBytes)
 	var copies partition.Batch
 	if p.splitter.staging != nil {
@@ -82,6 +83,7 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 
 // AddBarrier implements partition.Primary.
 func (p *Primary) AddBarrier(done partition.Completion) {
+	p.loader.RecordProgress()
 	index := p.replica.log.GetLastIndex()
 	p.Confirm(func(succeeded bool) {
 		if !succeeded || p.replica.getApplied() >= index {
@@ -97,6 +99,9 @@ func (p *Primary) AddBarrier(done partition.Completion) {
 		p.completions = slices.Insert(p.completions, position, indexedCompletion{index, done})
 	})
 }
+
+// GetLoadBytes returns the memory of the loads of all primaries of the Host.
+func (p *Primary) GetLoadBytes() int { return p.host.loadBudget.GetUsedBytes() }
 
 // GetClusterVersion implements partition.Primary.
 func (p *Primary) GetClusterVersion() id.ClusterVersion {
