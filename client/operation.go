@@ -129,6 +129,10 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 	if connected == nil {
 		return o.connectTarget(target)
 	}
+	if o.request.Call.GetRequireExisting() && connected.conn.GetWireVersion() < uint32(id.ClusterVersion5) {
+		// That node would ignore the field. A later one refuses it with this error.
+		return true, o.makeError(ErrInvalidArgument, "require_existing needs cluster version 5, but the node at "+target.address+" runs release 0.4.0")
+	}
 	if o.resend.token == tokenDue && !o.tryAcquireToken() {
 		if !o.waitForToken(target) {
 			return true, o.makeShedError()

@@ -19,7 +19,7 @@ import pytest
 
 import keelson
 from keelson._stream import CHECK_INTERVAL_SECONDS, Stream
-from keelson.v1 import store_pb2, worker_pb2
+from keelson.v1 import store_pb2, worker_pb2, workflow_pb2
 
 Code = grpc.StatusCode
 TIMEOUT_SECONDS = 60
@@ -341,3 +341,24 @@ def test_time_of_a_worker_stream_starts_with_its_connection() -> None:
     for _ in range(round(4 / CHECK_INTERVAL_SECONDS)):
         stream.check_liveness()
     attach.return_value.cancel.assert_called()
+
+
+@pytest.mark.parametrize("is_old_node", [False, True])
+def test_require_existing_reaches_no_node_that_ignores_it(is_old_node: bool) -> None:
+    called_types: list[str] = []
+
+    def answer_call(data: bytes, context: Any) -> bytes:
+        called_types.append(called_type := workflow_pb2.CallRequest.FromString(data).type)
+        if called_type != "order" and not is_old_node:
+            context.set_trailing_metadata([("keelson-outcome", "not-applied")])
+            context.abort(Code.NOT_FOUND, f'workflow "id" of type "{called_type}" does not exist')
+        return b""
+
+    method: keelson.Method[None, None] = keelson.Method("order", "get", None)
+    with serve_methods({"Call": answer_call}) as endpoint, keelson.Client([endpoint]) as client:
+        for _ in range(2):
+            with pytest.raises(keelson.KeelsonError, match="version 5") if is_old_node else contextlib.nullcontext():
+                client.call(method, "id", require_existing=True)
+    assert [called_type == "order" for called_type in called_types] == (
+        [False, False] if is_old_node else [False, True, True]
+    )

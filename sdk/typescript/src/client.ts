@@ -88,6 +88,8 @@ type Stubs = ReturnType<typeof createStubs>;
 export class Client {
   readonly #invoker: Invoker<Stubs>;
   readonly #table: string;
+  /** A call with requireExisting has succeeded, which takes a cluster version at which no node can ignore that field. */
+  #acceptsRequireExisting = false;
 
   constructor(options: ClientOptions = {}) {
     const stubs = getEndpoints(options).map((endpoint) => createStubs(new Connection(endpoint, options)));
@@ -223,14 +225,16 @@ export class Client {
       requireExisting,
       metadata: checkMetadata(options.metadata),
     };
+    const stubName = requireExisting && !this.#acceptsRequireExisting ? "strictWorkflows" : "workflows";
     const { output } = await this.#invoker.invokeMethod(
       options,
-      ({ workflows }, call) => workflows.call(request, call),
+      (stubs, call) => stubs[stubName].call(request, call),
       requestId,
       readOnly
         ? ({ store }, call) => store.get({ table: this.#table, partitionKey: id, sortKey: "keelson.probe" }, call)
         : undefined,
     );
+    if (requireExisting) this.#acceptsRequireExisting = true;
     try {
       return decodeJson("the output", output);
     } catch (cause) {

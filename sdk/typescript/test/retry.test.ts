@@ -206,6 +206,17 @@ test("a write with an expiry is JSON, whose unknown fields every release refuses
   await assert.rejects(client.put("key", "", "value", { expireTime: new Date(8.64e15) }), RangeError);
 });
 
+test("a call with requireExisting is JSON until one has succeeded", async (context) => {
+  const { client, contentTypes } = await startScriptedServer(context, [Code.InvalidArgument, "success"]);
+  const workflow = declareWorkflow<{ get(input: null): unknown }>("type");
+  const call = () => client.call(workflow, "id", "get", null, { requireExisting: true });
+  await assert.rejects(call(), { code: Code.InvalidArgument });
+  // The scripted output cannot be decoded.
+  await assert.rejects(call(), OutcomeUnknownError);
+  await assert.rejects(call(), OutcomeUnknownError);
+  assert.deepEqual(contentTypes, ["application/grpc+json", "application/grpc+json", "application/grpc+proto"]);
+});
+
 test("a timeout may exceed the range of the gRPC header", async (context) => {
   const { client } = await startScriptedServer(context, ["success"]);
   for (const timeoutMs of [Infinity, 2 ** 40])

@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/loading/loader.go", "pinned.recordMutation(mutation)", "_ = pinned",
 	}}},
 	{name: "earlier-round-not-pinned", test: "TestPinnedRowsFollowWritesAcrossRounds", testPackage: "dataplane/replica", edits: []edit{{
-		"dataplane/loading/loader.go", "parent: l.current, ", "",
+		"dataplane/loading/loader.go", "started.parent = l.current", "",
 	}}},
 	{name: "load-outlives-primary", test: "TestLoadEndsWithItsPrimary", testPackage: "dataplane/replica", edits: []edit{{
 		"dataplane/replica/primary.go", "p.loader.Stop()", "",

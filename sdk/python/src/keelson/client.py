@@ -3,6 +3,8 @@
 import copy
 import dataclasses
 import secrets
+import threading
+import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import Any, Self, TypeVar, overload
@@ -14,7 +16,7 @@ from keelson import items
 from keelson._codec import NO_INPUT, decode_value, encode_value
 from keelson._invoker import Invoker, Request
 from keelson.connection import Connector, Credentials
-from keelson.errors import KeelsonError, OutcomeUnknownError
+from keelson.errors import KeelsonError, NotFoundError, OutcomeUnknownError
 from keelson.items import Condition, Item, Mutation, check_string
 from keelson.method import Input, Method, Output, check_metadata
 from keelson.v1 import store_pb2, workflow_pb2
@@ -24,6 +26,7 @@ Response = TypeVar("Response", bound=Message)
 _STORE = "/keelson.v1.StoreService/"
 _WORKFLOWS = "/keelson.v1.WorkflowService/"
 _MAX_WRITE_LIST_LENGTH = 1000
+_PROBE_TYPE = "keelson.require-existing-probe"
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -66,6 +69,7 @@ class Client:
         self._table = check_string("table", table)
         self._timeout_seconds = timeout_seconds
         self._invoker = Invoker(Connector(endpoints, credentials, cluster_id))
+        self._accepts_require_existing = threading.Event()
 
     def with_options(self, *, table: str | None = None, timeout_seconds: float | None = None) -> Self:
         """Returns a client that shares the connections of this one."""
@@ -95,6 +99,25 @@ class Client:
             Request(path, request.SerializeToString(), request_id, probe), self._timeout_seconds
         )
         return response_type.FromString(response)
+
+    def _probe_require_existing(self, workflow_id: str) -> None:
+        """Raises unless the cluster has version 5, from which no node can ignore require_existing as 0.4.0 does."""
+        request = workflow_pb2.CallRequest(
+            type=_PROBE_TYPE, id=workflow_id, method="get", read_only=True, require_existing=True
+        )
+        try:
+            self._invoke(_WORKFLOWS + "Call", request, workflow_pb2.CallResponse)
+        except NotFoundError as error:
+            if _PROBE_TYPE not in str(error):
+                raise
+            self._accepts_require_existing.set()
+            return
+        except KeelsonError as error:
+            # A node of 0.4.0 waits for a worker of the type.
+            if _PROBE_TYPE not in str(error):
+                raise
+        message = "require_existing needs cluster version 5, but a node has ignored it"
+        raise KeelsonError(grpc.StatusCode.INVALID_ARGUMENT, message)
 
     def _fetch_pages(self, path: str, request: Any, response_type: type[Response]) -> Iterator[Response]:
         while True:
@@ -250,7 +273,12 @@ class Client:
             require_existing=require_existing,
             metadata=check_metadata(metadata),
         )
-        output = self._invoke(_WORKFLOWS + "Call", request, workflow_pb2.CallResponse).output
+        client = self
+        if require_existing and not self._accepts_require_existing.is_set():
+            deadline = time.monotonic() + self._timeout_seconds
+            self._probe_require_existing(workflow_id)
+            client = self.with_options(timeout_seconds=max(deadline - time.monotonic(), 0.001))
+        output = client._invoke(_WORKFLOWS + "Call", request, workflow_pb2.CallResponse).output
         if method.output_type in (None, type(None)):
             return None
         try:
