@@ -9,7 +9,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/loading/pinned.go", "state > r.pinState", "true",
 	}}},
 	{name: "loaded-range-ignores-writes", focus: "load", edits: []edit{{
-		"dataplane/loading/loader.go", "pinned.recordMutation(mutation)", "_ = pinned",
+		"dataplane/loading/loader.go", "l.updateRanges(mutation)", "",
 	}}},
 	{name: "earlier-round-not-pinned", test: "TestPinnedRowsFollowWritesAcrossRounds", testPackage: "dataplane/replica", edits: []edit{{
 		"dataplane/loading/loader.go", "started.parent = l.current", "",
