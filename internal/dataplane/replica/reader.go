@@ -106,3 +106,6 @@ func (p *primaryReader) ShedMisses() *partition.LoadError {
 	p.loader.DiscardMisses()
 	return errTooManyLoads
 }
+
+// GetLoadBytes returns the memory of the loads of all primaries.
+func (h *Host) GetLoadBytes() int { return h.loadBudget.GetUsedBytes() }

@@ -100,9 +100,6 @@ func (p *Primary) AddBarrier(done partition.Completion) {
 	})
 }
 
-// GetLoadBytes returns the memory of the loads of all primaries of the Host.
-func (p *Primary) GetLoadBytes() int { return p.host.loadBudget.GetUsedBytes() }
-
 // GetClusterVersion implements partition.Primary.
 func (p *Primary) GetClusterVersion() id.ClusterVersion {
 	return p.host.environment.GetClusterVersion()

@@ -100,6 +100,9 @@ func (p *Primary) Stop(keepUncommitted bool) *Primary {
 	return next
 }
 
+// GetLoadBytes is replica.Host.GetLoadBytes.
+func (p *Primary) GetLoadBytes() int { return p.host.GetLoadBytes() }
+
 // CountLoads returns the number of pending loads.
 func (p *Primary) CountLoads() int { return len(p.host.Loads) }
 
