@@ -52,9 +52,14 @@ type Estimator struct {
 	// isRebuilt is true if the manager has lost the committed time, which only the nodes can tell.
 	isRebuilt bool
 	candidate candidate
+	// inherited is the time that an earlier leader has committed, or nil. Its candidate counts until hasOwnCandidate is true.
+	inherited       *wire.ClusterTime
+	hasOwnCandidate bool
 	// proposed is the latest result of TakeProposal, at proposalTime.
 	proposed     *wire.ClusterTime
 	proposalTime time.Duration
+	// hasProposedTime is false if proposed only repeats the stored time.
+	hasProposedTime bool
 }
 
 // NewEstimator returns the Estimator of a leader's term. leaderID is random and odd. committed may be nil.
@@ -63,7 +68,7 @@ func NewEstimator(now time.Duration, config Config, leaderID uint64, committed *
 	e.dropTime(now)
 	if committed != nil {
 		e.bounds.lower, e.steps, _, e.isStoredTimeCurrent = e.suspends.resumeTime(now, committed)
-		e.hasStoredTime = true
+		e.hasStoredTime, e.inherited = true, committed
 	}
 	return e
 }
@@ -153,7 +158,7 @@ func (e *Estimator) UpdateTime(now time.Duration, nodes []id.Node, hasTables boo
 		e.startClock(now, trusted, votes)
 	case found && (!hasTables || !e.hasStoredTime && !e.isRebuilt):
 		e.startClock(now, median, votes)
-	case found && e.candidate.addMedian(median, elapsed) >= e.config.StepDelay:
+	case found && e.confirmCandidate(now, elapsed, median) >= e.config.StepDelay:
 		e.acceptOutage(now, median, votes)
 	default:
 		return
@@ -206,7 +211,7 @@ func (e *Estimator) followWallClocks(now, elapsed time.Duration, votes ballot, n
 	switch {
 	case !found:
 	case median.isNear(e.bounds.lower):
-		e.steps.pending, e.candidate = 0, candidate{}
+		e.steps.pending, e.candidate, e.hasOwnCandidate = 0, candidate{}, true
 		limit := ConvertDuration(elapsed / slewDivisor)
 		e.bounds = e.bounds.addOffset(interval{-limit, limit}.clampOffset(difference))
 		if e.getDate(now) >= e.steps.settleTime {
@@ -214,7 +219,7 @@ func (e *Estimator) followWallClocks(now, elapsed time.Duration, votes ballot, n
 		}
 	case !hasTables:
 		e.moveDate(difference)
-	case e.candidate.addMedian(median, elapsed) >= e.config.StepDelay:
+	case e.confirmCandidate(now, elapsed, median) >= e.config.StepDelay:
 		e.applyStep(now, difference)
 	default:
 		e.steps.pending = difference
@@ -228,7 +233,7 @@ func (e *Estimator) getDate(now time.Duration) id.Time {
 func (e *Estimator) moveDate(step id.Time) {
 	e.steps.revision++
 	e.steps.total += step
-	e.steps.pending, e.candidate = 0, candidate{}
+	e.steps.pending, e.candidate, e.hasOwnCandidate = 0, candidate{}, true
 }
 
 // applyStep is moveDate for a step that expiry follows later. A correction cancels the unsettled step that it reverses.

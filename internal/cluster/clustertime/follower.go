@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// MaxRoundTrip is the longest round trip of a heartbeat whose response is a reading.
+	// MaxRoundTrip is the longest round trip of a heartbeat whose response is a reading whatever the node's wall clock
+	// shows. Up to StepThreshold, a response that the wall clock confirms is one too.
 	MaxRoundTrip = StepThreshold / 2
 	// runningLifetime is the time after a reading for which a running clock votes and survives a restart. An oscillator
 	// that is off by 500 ppm drifts by half of StepThreshold in it.
@@ -125,14 +126,22 @@ func (f *Follower) takeReading(now time.Duration, wallTime id.Time, response *wi
 		isCurrent = 0 < outage && outage <= ConvertDuration(MaxOutage) && f.suspends.boot.isWallClockSettled(StepDelay) &&
 			interval{offset, offset}.isNear(wallOffset)
 	}
-	if !isCurrent || steps.revision < f.steps.revision || roundTrip > MaxRoundTrip {
+	if !isCurrent || steps.revision < f.steps.revision {
 		return
 	}
-	if !f.isRunning || !steps.revision.Continues(f.steps.revision) {
+	allowed := interval{offset, offset + uncertainty + ConvertDuration(roundTrip)}
+	isContinued := f.isRunning && steps.revision.Continues(f.steps.revision)
+	if roundTrip > MaxRoundTrip && (roundTrip > StepThreshold || allowed.clampOffset(wallOffset) != wallOffset) {
+		// A running clock needs no reading to follow a step.
+		if isContinued && allowed.isNear(f.offset) {
+			f.steps, f.isOutdated = steps, false
+		}
+		return
+	}
+	if !isContinued {
 		// The wall clock only chooses within the interval. If it is right, the delay of the response costs no precision.
 		f.offset, f.pauses = wallOffset, makePauseDetector()
 	}
-	allowed := interval{offset, offset + uncertainty + ConvertDuration(roundTrip)}
 	f.offset, f.steps, f.readingTime = allowed.clampOffset(f.offset), steps, now
 	f.isRunning, f.isOutdated = true, false
 }

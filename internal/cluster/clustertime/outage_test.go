@@ -240,6 +240,17 @@ func TestSlowRoundTripStartsNoClock(t *testing.T) {
 	c.requireOffset(0)
 }
 
+func TestWallClocksConfirmSlowResponsesAfterReboot(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.forbidWrongTime(0)
+	for _, node := range c.nodes {
+		node.delay = 300 * time.Millisecond
+	}
+	c.rebootAll(time.Hour)
+	c.runFor(5 * time.Second)
+	c.requireOffset(0)
+}
+
 func TestDelaysBelowLimitCostNoPrecision(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.forbidWrongTime(0)

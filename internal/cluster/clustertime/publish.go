@@ -1,20 +1,30 @@
 package clustertime
 
 import (
+	"cmp"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // TakeProposal returns the time that the leader must commit now, or nil: each change of the steps at once, and
-// otherwise the time at an interval.
+// otherwise the time at an interval. A leader without the time repeats the stored one with its candidate.
 func (e *Estimator) TakeProposal(now time.Duration) *wire.ClusterTime {
-	if !e.hasTime || e.matchesSteps(e.proposed) && now < e.proposalTime+commitInterval {
+	isCandidateDue := e.hasLastingCandidate() && now >= e.proposalTime+candidateCommitInterval
+	switch stored := cmp.Or(e.proposed, e.inherited); {
+	case e.hasTime && (isCandidateDue || !e.hasProposedTime || !e.matchesSteps(e.proposed) || now >= e.proposalTime+commitInterval):
+		e.proposed, e.hasProposedTime = encodeTime(now, e.bounds.lower, e.steps, true), true
+		e.suspends.addAnchor(e.proposed, now)
+	case isCandidateDue && stored != nil:
+		e.proposed, e.hasProposedTime = proto.CloneOf(stored), false
+	default:
 		return nil
 	}
-	e.proposed, e.proposalTime = encodeTime(now, e.bounds.lower, e.steps, true), now
-	e.suspends.addAnchor(e.proposed, now)
+	e.proposalTime = now
+	e.addCandidate(now, e.proposed)
 	return e.proposed
 }
 

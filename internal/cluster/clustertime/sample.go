@@ -151,20 +151,3 @@ func (e *Estimator) confirmsOldNode(now time.Duration, latest sample, vote inter
 	return latest.report.Uptime == 0 && boot.ReadWallTime != nil && boot.isWallClockSettled(e.config.StepDelay) &&
 		vote.isNear(id.Time(boot.ReadWallTime().UnixMicro())-e.steps.total-ConvertDuration(now))
 }
-
-// candidate is a median that the time does not follow until it has persisted.
-type candidate struct {
-	offset   id.Time
-	isSet    bool
-	duration time.Duration
-}
-
-// addMedian returns the time for which majorities have confirmed median.
-func (c *candidate) addMedian(median interval, elapsed time.Duration) time.Duration {
-	if c.isSet && median.isNear(c.offset) {
-		c.duration += elapsed
-	} else {
-		*c = candidate{offset: median.lower, isSet: true}
-	}
-	return c.duration
-}

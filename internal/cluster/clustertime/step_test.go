@@ -13,7 +13,7 @@ func TestBriefStepOfAllClocksMovesNoTime(t *testing.T) {
 		c := newTestCluster(t, 3)
 		c.forbidWrongTime(0)
 		setWallErrors(wallError, c.nodes...)
-		c.runFor(StepDelay - time.Second)
+		c.runFor(StepDelay - time.Minute - time.Second)
 		c.visitReadings(func(reading Reading) {
 			c.requireNear("the start of a time to live", reading.LifetimeStart, max(wallError, 0), 0)
 			testutil.RequireValue(t, "the sum for a backup", reading.GetBackupStepTotal(), ConvertDuration(max(wallError, 0)))
@@ -195,5 +195,41 @@ func TestTieOfRunningAndWallClocksEndsAsStep(t *testing.T) {
 			c.requireOffset(step)
 			c.visitReadings(func(reading Reading) { c.requireNear("the expiry time", reading.ExpiryTime, min(step, 0), 0) })
 		}
+	}
+}
+
+func TestRunningClockFollowsStepAtAnyRoundTrip(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.nodes[0].delay = 2 * time.Second
+	setWallErrors(time.Hour, c.nodes...)
+	c.runFor(StepDelay + 10*time.Second)
+	c.requireOffset(time.Hour)
+}
+
+func TestLeaderChangesPostponeNoStepOrOutage(t *testing.T) {
+	const wallError, termDuration = 2 * MaxOutage, time.Minute
+	for _, isReboot := range []bool{false, true} {
+		c := newTestCluster(t, 3)
+		if setWallErrors(wallError, c.nodes...); isReboot {
+			c.rebootAll(0)
+		}
+		c.forbidWrongTime(0)
+		for range StepDelay / termDuration {
+			c.runFor(termDuration)
+			c.startLeader(false)
+		}
+		c.checkReading = nil
+		c.runFor(termDuration)
+		c.requireOffset(wallError)
+	}
+}
+
+func TestOtherStepAfterLeaderChangeWaitsForWholeDelay(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.forbidWrongTime(0)
+	for _, wallError := range []time.Duration{time.Hour, 2 * time.Hour, time.Hour} {
+		setWallErrors(wallError, c.nodes...)
+		c.startLeader(false)
+		c.runFor(StepDelay - time.Second)
 	}
 }

@@ -60,8 +60,11 @@ type deduplicationState struct {
 	retryBound id.Time
 	// lossBound is 0 unless the operator has discarded records. See discard.go.
 	lossBound id.Time
-	expiry    requestExpiry
-	clock     sessionClock
+	// issueBound exceeds the issue time of each session record whose reply no purge has erased or is erasing.
+	// It is unknownIssueBound until the first purge at id.ClusterVersion6.
+	issueBound id.Time
+	expiry     requestExpiry
+	clock      sessionClock
 }
 
 // loadDeduplicationState returns nil if the stored bounds are not loaded.
@@ -204,12 +207,13 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 	age := primary.GetAge()
 	key := s.makeRecordKey(primary, operation)
 	horizon := state.horizon
-	retryBound := state.retryBound
+	retryBound, issueBound := state.retryBound, state.issueBound
 	if operation.RequestID != "" {
 		batch.Put(key, binary.BigEndian.AppendUint64(nil, operation.BodyHash), s.valueBuffer)
 		batch.Put(append(appendTimeKey(nil, primary, keys.KindRequestExpiry, age+RequestRetention), key...))
 	} else {
 		batch.Put(key, s.valueBuffer)
+		state.raiseIssueBound(id.Time(operation.Session.IssueTime))
 		if operation.Retry {
 			state.retryBound = max(retryBound, id.Time(operation.Session.IssueTime))
 		}
@@ -219,7 +223,7 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 		state.horizon = nextHorizon
 		batch.DeleteRange(keys.AppendPartitionPrefix(nil, primary.GetOwnArea(), keys.KindSession), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
 	}
-	if state.horizon != horizon || state.retryBound != retryBound {
+	if state.horizon != horizon || state.retryBound != retryBound || state.issueBound != issueBound {
 		batch.Put(makeBoundsKey(primary), state.encodeBounds())
 	}
 	state.expiry.removeExpiredRequests(primary, batch, age)

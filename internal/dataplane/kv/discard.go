@@ -56,28 +56,36 @@ func (state *deduplicationState) mayLackRecords() bool {
 }
 
 func newDeduplicationState(primary partition.Primary, horizon id.Time) *deduplicationState {
-	state := &deduplicationState{horizon: horizon, clock: makeSessionClock(primary, horizon)}
+	state := &deduplicationState{horizon: horizon, issueBound: unknownIssueBound, clock: makeSessionClock(primary, horizon)}
 	state.expiry.cursor = keys.AppendPartitionPrefix(nil, primary.GetOwnArea(), keys.KindRequestExpiry)
 	return state
 }
 
 // decodeBounds takes the value of the keys.KindSessionBounds record, or nil.
 func decodeBounds(primary partition.Primary, stored []byte) *deduplicationState {
-	var fields [3]id.Time
+	fields := [4]id.Time{3: unknownIssueBound}
 	for index := range min(len(stored)/8, len(fields)) {
 		fields[index] = id.Time(binary.BigEndian.Uint64(stored[8*index:]))
 	}
 	state := newDeduplicationState(primary, fields[0])
 	state.retryBound = fields[1]
 	state.lossBound = fields[2]
+	state.issueBound = fields[3]
 	return state
 }
 
 func (state *deduplicationState) encodeBounds() []byte {
-	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 24), uint64(state.horizon))
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(state.horizon))
 	encoded = binary.BigEndian.AppendUint64(encoded, uint64(state.retryBound))
+	var lossBound id.Time
 	if state.mayLackRecords() {
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(state.lossBound))
+		lossBound = state.lossBound
+	}
+	switch {
+	case state.issueBound != unknownIssueBound:
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(lossBound)), uint64(state.issueBound))
+	case lossBound != 0:
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(lossBound))
 	}
 	return encoded
 }

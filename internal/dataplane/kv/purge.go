@@ -1,7 +1,10 @@
 package kv
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -17,6 +20,8 @@ const (
 	// Bounds on the request records of one call of EraseReplies.
 	maxErasedReplyCount, maxErasedReplyBytes = 1024, 1 << 20
 
+	unknownIssueBound = id.Time(math.MaxInt64)
+
 	erasedResultMessage = "the request was applied, and a purge has erased its result"
 	erasedErrorMessage  = "the request failed, and a purge has erased the reason"
 )
@@ -26,25 +31,31 @@ const (
 // keep their replies.
 func EraseReplies(primary partition.Primary, partitionKey, firstRequestID string, purgeVersion uint64,
 ) (batch partition.Batch, nextRequestID string, isLoaded bool) {
+	const bodyHashBytes = 8
 	prefix := keys.AppendKeyPrefix(nil, primary.GetID().GetTable(), partitionKey, keys.KindRequest)
-	erased := keys.Range{Start: append(slices.Clip(prefix), firstRequestID...), End: keys.MakePrefixEnd(prefix)}
+	return rewriteReplies(primary, prefix, firstRequestID, bodyHashBytes, purgeVersion)
+}
+
+// rewriteReplies is EraseReplies for the records under prefix, whose replies follow headerBytes.
+func rewriteReplies(primary partition.Primary, prefix []byte, firstSuffix string, headerBytes int, purgeVersion uint64,
+) (batch partition.Batch, nextSuffix string, isLoaded bool) {
+	erased := keys.Range{Start: append(slices.Clip(prefix), firstSuffix...), End: keys.MakePrefixEnd(prefix)}
 	query := partition.Query{Range: erased, RowLimit: maxErasedReplyCount, ByteLimit: maxErasedReplyBytes}
 	var puts partition.Batch
 	var rowCount, byteCount int
 	isLoaded = primary.TryScan(query, func(key, stored []byte) bool {
-		const bodyHashBytes = 8
-		puts.Put(key, stored[:bodyHashBytes], eraseReply(stored[bodyHashBytes:], purgeVersion))
+		puts.Put(key, stored[:headerBytes], eraseReply(stored[headerBytes:], purgeVersion))
 		rowCount++
 		if byteCount += len(key) + len(stored); rowCount < maxErasedReplyCount && byteCount < maxErasedReplyBytes {
 			return true
 		}
 		erased.End = keys.MakeSuccessor(key)
-		nextRequestID = string(erased.End[len(prefix):])
+		nextSuffix = string(erased.End[len(prefix):])
 		return false
 	})
 	// Only a range deletion makes the store erase the bytes of the earlier records.
 	batch.DeleteRange(erased.Start, erased.End)
-	return append(batch, puts...), nextRequestID, isLoaded
+	return append(batch, puts...), nextSuffix, isLoaded
 }
 
 // eraseReply keeps a reply without any user's data, such as the version of a put, and the code of an error.
@@ -64,8 +75,8 @@ func eraseReply(encoded []byte, purgeVersion uint64) []byte {
 	return encoded
 }
 
-// GetSessionBound returns an issue time above that of every first attempt so far. It is rounded up, so that purges share
-// it. TryReadOperation must have succeeded.
+// GetSessionBound returns an issue time above that of every first attempt since the latest step back. It is rounded up, so
+// that purges share it. TryReadOperation must have succeeded.
 func (s *Service) GetSessionBound(primary partition.Primary) id.Time {
 	return (s.loadDeduplicationState(primary).clock.getIssueTime(primary)/maxClockSkew + 2) * maxClockSkew
 }
@@ -81,4 +92,29 @@ func (s *Service) EraseSessions(primary partition.Primary, bound id.Time) (batch
 	batch.DeleteRange(keys.MakeSessionErasureStart(primary.GetOwnArea()), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
 	batch.Put(makeBoundsKey(primary), state.encodeBounds())
 	return batch, true
+}
+
+// raiseIssueBound rounds as GetSessionBound does, so that only a step back or a retry takes issueBound above that.
+func (state *deduplicationState) raiseIssueBound(issueTime id.Time) {
+	if issueTime >= state.issueBound {
+		state.issueBound = (min(issueTime, unknownIssueBound/2)/maxClockSkew + 1) * maxClockSkew
+	}
+}
+
+// ClaimLaterSessions reports whether session records may exist from bound on, whose retention may never end. The caller
+// must then add a job of EraseLaterSessions to batch, which is the next one that the primary proposes.
+func (s *Service) ClaimLaterSessions(primary partition.Primary, batch *partition.Batch, bound id.Time) bool {
+	state := s.loadDeduplicationState(primary)
+	if state.issueBound <= bound || primary.GetClusterVersion() < id.ClusterVersion6 {
+		return false
+	}
+	state.issueBound = bound
+	batch.Put(makeBoundsKey(primary), state.encodeBounds())
+	return true
+}
+
+// EraseLaterSessions is EraseReplies for the session records of all keys from bound on. cursor is empty at first.
+func EraseLaterSessions(primary partition.Primary, bound id.Time, cursor string) (batch partition.Batch, nextCursor string, isLoaded bool) {
+	prefix := keys.AppendPartitionPrefix(nil, primary.GetOwnArea(), keys.KindSession)
+	return rewriteReplies(primary, prefix, cmp.Or(cursor, string(binary.BigEndian.AppendUint64(nil, uint64(bound)))), 0, 0)
 }

@@ -53,6 +53,9 @@ func (e *Erasure) storeJobs(batch *partition.Batch, partitionKey, nextRequestID,
 	}
 	bound := e.items.GetSessionBound(e.records.Primary)
 	batch.Put(binary.BigEndian.AppendUint64(makeJobPrefix(e.records, record.JobOfSessions), uint64(bound)))
+	if e.items.ClaimLaterSessions(e.records.Primary, batch, bound) {
+		batch.Put(binary.BigEndian.AppendUint64(makeJobPrefix(e.records, record.JobOfLaterSessions), uint64(bound)))
+	}
 }
 
 func (e *Erasure) waitForReplies(done partition.Completion) {
@@ -105,6 +108,8 @@ func (e *Erasure) prepareSlice() (batch partition.Batch, hasJob, isLoaded bool) 
 	}
 	var header []byte
 	switch subject := jobKey[len(prefix)+1:]; record.JobKind(jobKey[len(prefix)]) {
+	case record.JobOfLaterSessions:
+		batch, cursor, isLoaded = kv.EraseLaterSessions(primary.Primary, id.Time(binary.BigEndian.Uint64(subject)), cursor)
 	case record.JobOfSenderList:
 		if batch, cursor, isLoaded = makeSenderJobs(primary, string(subject), cursor); batch == nil {
 			batch = partition.Batch{} // The page is empty, and the job ends.

@@ -50,6 +50,8 @@ type JobKind byte
 
 // The kinds of jobs, in the order in which they run.
 const (
+	// JobOfLaterSessions + the bound of kv.EraseLaterSessions holds its cursor. It needs id.ClusterVersion6.
+	JobOfLaterSessions JobKind = 'o'
 	// JobOfSenderList + partition key holds the suffix of the first KindSender record that has no JobOfSender.
 	JobOfSenderList JobKind = 'p'
 	// JobOfEarlierRequests + partition key holds the version of the purge, and the first request ID whose reply is not

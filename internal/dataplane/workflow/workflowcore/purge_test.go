@@ -110,6 +110,25 @@ func TestRepeatedRequestAfterPurgeNeitherExecutesNorTells(t *testing.T) {
 	testutil.RequireValue(t, "the state after a repeated purge", string(f.describeWorkflow("a").State), "new")
 }
 
+func TestPurgeErasesRepliesFromBeforeStepBack(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	for index, step := range []time.Duration{year, 90 * time.Second, year} {
+		f.stepTime(step)
+		call := makeCall("a", "1")
+		f.submitRequest(call)
+		f.finishTask(f.takeTask(), &keelsonv1.TaskResult{State: secret, Output: secret})
+		f.stepTime(-step)
+		f.failOver(true)
+		purge := f.invokeMethod(MethodPurge, &keelsonv1.PurgeRequest{PartitionKey: "a", RequestId: fmt.Sprint(index)})
+		f.advanceTime(0)
+		f.expectCode(purge, wire.Code_CODE_OK)
+		testutil.RequireValue(t, fmt.Sprint("the rows with the secret after a step of ", step), f.countRowsWith(secret), 0)
+		call.Retry = true
+		f.expectCode(f.submitRequest(call), wire.Code_CODE_ALREADY_EXISTS)
+	}
+}
+
 func TestPurgeOfManyRepliesContinuesAfterFailover(t *testing.T) {
 	const requestCount = 2500
 	f := newFixture(t)

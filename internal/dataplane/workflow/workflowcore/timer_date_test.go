@@ -101,6 +101,7 @@ func TestDelayThatStartsDuringSuspectedPauseKeepsItsLength(t *testing.T) {
 		if f.primary.SuspectedPause = 0; isReal {
 			f.passOutage(pause)
 		}
+		f.failOver(true)
 		f.advanceTime(delay - time.Millisecond)
 		testutil.RequireValue(t, "the number of early tasks", len(f.tasks), 0)
 		f.advanceTime(delay / 1000)

@@ -58,7 +58,7 @@ var _ = registerMutants([]mutant{
 		{bootPath, " + uint64(d.suspendedTime.Round(time.Second)/time.Second)", ""},
 	}},
 	{name: "no-round-trip-limit", test: "TestSlowRoundTripStartsNoClock", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, " || roundTrip > MaxRoundTrip", ""},
+		{followerPath, "if roundTrip > MaxRoundTrip &&", "if false &&"},
 	}},
 	{name: "votes-never-expire", test: "TestWallClocksVoteAfterLongManagerOutage", testPackage: "cluster/clustertime", edits: []edit{
 		{followerPath, " && now-f.readingTime <= runningLifetime", ""},
@@ -106,7 +106,7 @@ var _ = registerMutants([]mutant{
 		{samplePath, " && steps.revision.getStepCount() == leaderSteps.revision.getStepCount()", " && true"},
 	}},
 	{name: "node-keeps-clock-of-other-timeline", test: "TestRestoredStepMovesNoDate", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, " || !steps.revision.Continues(f.steps.revision)", ""},
+		{followerPath, " && steps.revision.Continues(f.steps.revision)", ""},
 	}},
 	{name: "message-ordered-by-estimate", test: "TestMessageWithoutTimeKeepsOrderWithTimers", testPackage: workflowTests, edits: []edit{
 		{timeStepPath, "message.MinAge = int64(r.Age)", ""},
@@ -124,7 +124,7 @@ var _ = registerMutants([]mutant{
 		{"node/nodecore/clock.go", "c.stored = record.ClusterTime", "c.stored = nil"},
 	}},
 	{name: "time-committed-once", test: "TestShortOutageOfOldClusterDoesNotWait", edits: []edit{
-		{publishPath, " && now < e.proposalTime+commitInterval", ""},
+		{publishPath, " || now >= e.proposalTime+commitInterval", ""},
 	}},
 	{name: "step-precedes-commit", test: "TestNodeLearnsStepOnlyAfterItsCommit", testPackage: "cluster/clustertime", edits: []edit{
 		{publishPath, " || !e.matchesSteps(committed)", ""},

@@ -45,6 +45,10 @@ type ClusterTime struct {
 	// The sum of the outages, in microseconds, that only wall clocks have measured. Expiry hides the items that are due
 	// because of it, and deletes them once the manager has reset it with unsettled_step. It is 0 before cluster version 6.
 	UnsettledOutage int64 `protobuf:"varint,19,opt,name=unsettled_outage,json=unsettledOutage,proto3" json:"unsettled_outage,omitempty"`
+	// In the manager's log, from cluster version 6 on: the date of a median that waits for the step delay, and the
+	// microseconds for which it has persisted.
+	CandidateDate     int64 `protobuf:"fixed64,20,opt,name=candidate_date,json=candidateDate,proto3" json:"candidate_date,omitempty"`
+	CandidateDuration int64 `protobuf:"varint,21,opt,name=candidate_duration,json=candidateDuration,proto3" json:"candidate_duration,omitempty"`
 	// unsettled_step is an outage.
 	HasUnsettledOutage bool `protobuf:"varint,8,opt,name=has_unsettled_outage,json=hasUnsettledOutage,proto3" json:"has_unsettled_outage,omitempty"`
 	// Despite has_gap, time plus pending_step is at most 1 s behind.
@@ -157,6 +161,20 @@ func (x *ClusterTime) GetBootTime() int64 {
 func (x *ClusterTime) GetUnsettledOutage() int64 {
 	if x != nil {
 		return x.UnsettledOutage
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetCandidateDate() int64 {
+	if x != nil {
+		return x.CandidateDate
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetCandidateDuration() int64 {
+	if x != nil {
+		return x.CandidateDuration
 	}
 	return 0
 }
@@ -402,7 +420,7 @@ var File_keelson_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\xa5\x05\n" +
+	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\xfb\x05\n" +
 	"\vClusterTime\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
@@ -416,7 +434,9 @@ const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"step_total\x18\f \x01(\x03R\tstepTotal\x12\x17\n" +
 	"\aboot_id\x18\x0e \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tboot_time\x18\x0f \x01(\x03R\bbootTime\x12)\n" +
-	"\x10unsettled_outage\x18\x13 \x01(\x03R\x0funsettledOutage\x120\n" +
+	"\x10unsettled_outage\x18\x13 \x01(\x03R\x0funsettledOutage\x12%\n" +
+	"\x0ecandidate_date\x18\x14 \x01(\x10R\rcandidateDate\x12-\n" +
+	"\x12candidate_duration\x18\x15 \x01(\x03R\x11candidateDuration\x120\n" +
 	"\x14has_unsettled_outage\x18\b \x01(\bR\x12hasUnsettledOutage\x12&\n" +
 	"\x0fis_gap_measured\x18\t \x01(\bR\risGapMeasured\x12#\n" +
 	"\rsuspected_lag\x18\x04 \x01(\x03R\fsuspectedLag\x12!\n" +

@@ -49,6 +49,21 @@ func (m *ClusterTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CandidateDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CandidateDuration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.CandidateDate != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CandidateDate))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.UnsettledOutage != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsettledOutage))
 		i--
@@ -384,6 +399,12 @@ func (m *ClusterTime) SizeVT() (n int) {
 	}
 	if m.UnsettledOutage != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsettledOutage))
+	}
+	if m.CandidateDate != 0 {
+		n += 10
+	}
+	if m.CandidateDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CandidateDuration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -803,6 +824,35 @@ func (m *ClusterTime) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnsettledOutage |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateDate", wireType)
+			}
+			m.CandidateDate = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CandidateDate = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateDuration", wireType)
+			}
+			m.CandidateDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CandidateDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1516,6 +1566,35 @@ func (m *ClusterTime) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnsettledOutage |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateDate", wireType)
+			}
+			m.CandidateDate = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CandidateDate = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateDuration", wireType)
+			}
+			m.CandidateDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CandidateDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
