@@ -17,5 +17,8 @@ so a cluster with one table has the same keys in every release.
 **What remains.** The tables of earlier releases still share their keys. Sinks have recorded those, and Keelson keeps no list of the business keys that were used,
 so it cannot tell a repetition, which needs the old key, from a first use.
 
+Refusing business keys in a second table without a scope was considered later, and not built. It would park the workflows of two upgraded tables whose IDs never overlap,
+and their only remedy, a scope, gives each used business key a second idempotency key.
+
 **Tests.** `TestBusinessKeyAppliesWithinOneTable`. What remains is now an assumption. The status names such tables, and `table set` gives one a scope
 (`TestOldTablesShareBusinessKeysUntilOneGetsScope`).

@@ -24,8 +24,8 @@ type Worker struct {
 	// tasks are unanswered and not fenced.
 	tasks intrusive.List[*Task]
 	// queuedBytes is the last result of Config.MeasureWorkerQueue, and unmeasuredBytes the size of the work sent since.
-	queuedBytes, unmeasuredBytes int
-	isDraining, isRemoved        bool
+	queuedBytes, unmeasuredBytes    int
+	hasClock, isDraining, isRemoved bool
 	// slowAnswer is of any member, and forgottenAnswer of an unknown one.
 	slowAnswer, forgottenAnswer slowAnswer
 }
@@ -49,11 +49,9 @@ func (w *Worker) ComputeDeadline(timeout time.Duration) (microseconds int64) {
 	return config.GetWorkerTime(w.id, config.Now()+timeout)
 }
 
-// SendsClock reports whether the worker has sent a reading of its clock, which shows that it knows requests and replies. A
+// SendsClock reports whether the worker has registered with a reading of its clock, which shows that it knows requests and replies. A
 // worker of release 0.4.0 would ignore a request's timeout, and run a reply step as a message.
-func (w *Worker) SendsClock() bool {
-	return w.dispatcher.config.GetWorkerTime == nil || w.ComputeDeadline(0) != 0
-}
+func (w *Worker) SendsClock() bool { return w.hasClock }
 
 // SendReadResult answers an item read, and releases its reservation if it has one.
 func (w *Worker) SendReadResult(held *Reservation, result *keelsonv1.ItemReadResult) {
@@ -128,6 +126,8 @@ func (d *Dispatcher) ListResidents(table string) (residents []record.Key) {
 // AddWorker makes a worker eligible for tasks. It retains registration, which must have passed record.ValidateRegistration.
 func (d *Dispatcher) AddWorker(workerID WorkerID, registration *keelsonv1.Registration) {
 	added := &Worker{dispatcher: d, id: workerID, registration: registration}
+	// GetWorkerTime forgets a connection that has ended before RemoveWorker follows.
+	added.hasClock = d.config.GetWorkerTime == nil || added.ComputeDeadline(0) != 0
 	added.definitions = map[record.PoolKey]*keelsonv1.WorkflowType{}
 	for _, definition := range registration.Types {
 		added.definitions[record.PoolKey{Kind: record.PoolOfType, Name: definition.Name}] = definition
