@@ -85,6 +85,7 @@ type Feed struct {
 
 	// The stored state is read after the first change or the marker. hasMarker is true if this term has stored the marker.
 	isLoading, isLoaded, hasMarker, isMaintaining bool
+	isStopped                                     bool
 }
 
 // NewFeed returns the feed of a primary that has started.
@@ -104,6 +105,7 @@ func (e *Engine) NewFeed(records *record.Partition, jobs *job.Scope) *Feed {
 
 // StopFeed follows the end of the primary.
 func (f *Feed) StopFeed() {
+	f.isStopped = true
 	for _, r := range f.readers {
 		r.endAttempt()
 		r.reportStatus(Status{})

@@ -26,6 +26,9 @@ const (
 	deliveryInterval = 20 * time.Millisecond
 	// maxBackoff bounds the wait after failed deliveries, and maxLossBackoff that after deliveries that lost their workers.
 	maxBackoff, maxLossBackoff = 10 * time.Second, time.Minute
+	// A delivery that has timed out twice is repeated for the same worker only after its answer, which is polled at
+	// answerPollInterval, or after a wait that doubles from DeliveryTimeout to maxAnswerWait.
+	answerPollInterval, maxAnswerWait = time.Second, 16 * DeliveryTimeout
 	// gapInterval separates two notices of a gap.
 	gapInterval = 5 * time.Second
 	// maxConfirmationAge bounds the wait for a worker after which a quorum must confirm the primary again. A primary that is
@@ -59,6 +62,10 @@ type reader struct {
 	// The purges up to uncertainVersion may hide a change of such a delivery, and wait until then.
 	earliestPurgeTime time.Duration
 	uncertainVersion  uint64
+	// overdue is the last attempt that has timed out, or nil after any answer. It is awaited until answerDeadline, and the
+	// next one for answerWait.
+	overdue                    *attempt
+	answerWait, answerDeadline time.Duration
 	// changeLimit halves after a failure, so that a slow handler progresses and a change that fails blocks no earlier one.
 	changeLimit  int
 	failureCount uint32
@@ -284,6 +291,10 @@ func (a *attempt) prepareDelivery() {
 		a.sendDelivery(member, selection{})
 		return
 	}
+	if r.overdue != nil && r.overdue.Worker == member.Worker && r.feed.jobs.GetTime() < r.answerDeadline {
+		r.advanceCursor(r.cursor, answerPollInterval)
+		return
+	}
 	selected, isUsable := a.selectOrSkip(r.changeLimit)
 	if !isUsable {
 		return
@@ -358,6 +369,8 @@ func (a *attempt) HandleStartRequest(requestID uint64) {
 func (a *attempt) AbortTask(reason dispatch.Reason, message string) {
 	if r := a.reader; reason != dispatch.ReasonWorkerLost {
 		r.losses = dispatch.LossCounts{}
+		r.overdue, r.answerDeadline = a, r.feed.jobs.GetTime()+r.answerWait
+		r.answerWait = min(max(2*r.answerWait, DeliveryTimeout), maxAnswerWait)
 	} else if a.MayHaveEndedWorker() {
 		r.losses = r.losses.AddLoss(a.GetRunTime())
 	}
@@ -365,10 +378,14 @@ func (a *attempt) AbortTask(reason dispatch.Reason, message string) {
 }
 
 func (a *attempt) handleResult(result *keelsonv1.DeliveryResult) {
+	a.RecordAnswer()
 	a.Finish()
-	if a.isInFlight = false; a.reader.attempt == a {
-		a.reader.losses = dispatch.LossCounts{}
-		a.finishDelivery(min(int(result.DeliveredCount), len(a.versions)), result.Error)
+	r, deliveredCount := a.reader, min(int(result.DeliveredCount), len(a.versions))
+	a.isInFlight, r.overdue, r.answerWait = false, nil, 0
+	// A late success counts too, or a consumer that is slower than the timeout would get the same changes for ever.
+	if r.attempt == a || deliveredCount > 0 && a.versions[deliveredCount-1] > r.cursor && r.gap == "" && !r.feed.isStopped {
+		r.losses = dispatch.LossCounts{}
+		a.finishDelivery(deliveredCount, result.Error)
 	}
 }
 

@@ -8,8 +8,20 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// The worker family breaks the workers' connections during consecutive tasks of one workflow, until that starts a backoff.
-var _ = registerFamily(family{name: "worker", faults: []fault{{"workers lost repeatedly", 1, loseWorkersRepeatedly}}})
+// The worker family breaks the workers' connections during consecutive tasks of one workflow, until that starts a backoff. It
+// also slows the workers, so that tasks queue in them.
+var _ = registerFamily(family{name: "worker", faults: []fault{
+	{"workers lost repeatedly", 1, loseWorkersRepeatedly}, {"workers slowed", 1, slowWorkers},
+}})
+
+func slowWorkers(i *injector) bool {
+	w := i.world
+	endTime := w.now + w.drawDelay(10*handlerTimeout)
+	for _, slowed := range w.workers {
+		slowed.slowEndTime = endTime
+	}
+	return len(w.workers) > 0
+}
 
 func loseWorkersRepeatedly(i *injector) bool {
 	w := i.world

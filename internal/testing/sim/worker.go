@@ -25,14 +25,21 @@ const (
 	methodForward  = "forward"
 	billingSink    = "billing"
 
-	handlerTimeout = 200 * time.Millisecond
+	workerSlotCount = 2
+	handlerTimeout  = 200 * time.Millisecond
 	// sessionTimeout is the time after which a node notices that a worker's connection is broken.
 	sessionTimeout = 800 * time.Millisecond
 	reconnectDelay = 250 * time.Millisecond
 )
 
 // worker runs handlers. It ignores cancellations, so that the nodes have to reject its stale results.
-type worker struct{ *machine }
+type worker struct {
+	*machine
+	// slotEndTimes holds the time from which each slot is free. A handler waits for one.
+	slotEndTimes [workerSlotCount]time.Duration
+	// Until slowEndTime, each handler takes a third of its timeout.
+	slowEndTime time.Duration
+}
 
 func newWorker(w *world, index int) *worker {
 	added := &worker{}
@@ -40,7 +47,21 @@ func newWorker(w *world, index int) *worker {
 	return added
 }
 
-func (k *worker) startProcess(*process)       {}
+// reserveSlot returns the delay until the end of a handler that runs for duration.
+func (k *worker) reserveSlot(duration time.Duration) time.Duration {
+	now := k.world.now
+	if now < k.slowEndTime {
+		duration = max(duration, handlerTimeout/3)
+	}
+	endTime := &k.slotEndTimes[slices.Index(k.slotEndTimes[:], slices.Min(k.slotEndTimes[:]))]
+	if *endTime > now+handlerTimeout {
+		k.world.counters["path: task timed out in a worker's queue"]++
+	}
+	*endTime = max(*endTime, now) + duration
+	return *endTime - now
+}
+
+func (k *worker) startProcess(*process)       { clear(k.slotEndTimes[:]) }
 func (k *worker) handleStop(bool)             {}
 func (k *worker) flushProcess() time.Duration { return 0 }
 func (k *worker) handleDisconnect(*machine)   {}
@@ -117,7 +138,7 @@ func (s *workerSession) handleBatch(batch *keelsonv1.NodeBatch) {
 		if w.injector.isEnabled && w.drawChance(0.03) {
 			duration = w.drawDelay(2 * handlerTimeout)
 		}
-		s.workerProcess.runAfter(duration, func() {
+		s.workerProcess.runAfter(s.worker.reserveSlot(duration), func() {
 			s.sendToNode(&keelsonv1.WorkerBatch{Results: []*keelsonv1.TaskResult{runHandler(w, task)}})
 		})
 	}

@@ -124,7 +124,7 @@ func (s *commandSession) tailSubscription(worker *workflow.Worker, name string) 
 	defer stop(nil)
 	var mutex sync.Mutex
 	worker.RegisterSubscription(name, workflow.Subscription{
-		HandleChanges: func(_ context.Context, _ string, changes []workflow.Change) error {
+		HandleChanges: func(deliveryCtx context.Context, _ string, changes []workflow.Change) error {
 			var lines bytes.Buffer
 			var err error
 			for _, change := range changes {
@@ -132,6 +132,9 @@ func (s *commandSession) tailSubscription(worker *workflow.Worker, name string) 
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if deliveryCtx.Err() != nil {
+				return deliveryCtx.Err() // The node sends the changes again, unless a purge has hidden them.
+			}
 			if err == nil {
 				_, err = s.writer.Write(lines.Bytes())
 			}

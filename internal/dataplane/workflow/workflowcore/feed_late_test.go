@@ -1,0 +1,52 @@
+package workflowcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/feed"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+// sendOverdueDelivery returns a delivery of "x=1" whose repetition has just timed out too.
+func (f *feedFixture) sendOverdueDelivery() sentDelivery {
+	f.addConsumer()
+	f.putValues("x=1")
+	f.advanceTime(2*feed.DeliveryTimeout + time.Second)
+	sent := f.deliveries[0]
+	f.deliveries = f.deliveries[2:]
+	return sent
+}
+
+func TestLateSuccessOfAConsumerAcknowledgesItsChanges(t *testing.T) {
+	f := newFeedFixture(t)
+	sent := f.sendOverdueDelivery()
+	f.putValues("x=2")
+	f.advanceTime(feed.DeliveryTimeout / 2)
+	testutil.RequireValue(t, "the count of repetitions before the answer", len(f.deliveries), 0)
+	f.finishDelivery(sent, 1)
+	f.expectChanges("x=2")
+}
+
+func TestDeliveryWithoutAnswerIsRepeatedAtGrowingIntervals(t *testing.T) {
+	f := newFeedFixture(t)
+	f.sendOverdueDelivery()
+	for _, wait := range []time.Duration{feed.DeliveryTimeout, 2 * feed.DeliveryTimeout} {
+		f.advanceTime(wait - 3*time.Second)
+		testutil.RequireValue(t, "the count of early repetitions", len(f.deliveries), 0)
+		f.advanceTime(feed.DeliveryTimeout + 3*time.Second)
+		testutil.RequireValue(t, "the count of repetitions", len(f.deliveries), 1)
+		f.deliveries = nil
+	}
+}
+
+func TestLateSuccessAfterTheEndOfItsPrimaryIsIgnored(t *testing.T) {
+	f := newFeedFixture(t)
+	sent := f.sendOverdueDelivery()
+	f.putValues("x=2")
+	f.startTerm(true)
+	f.finishDelivery(sent, 1)
+	f.expectChanges("x=1 x=2")
+	f.advanceTime(time.Minute)
+	f.expectIdle()
+}
