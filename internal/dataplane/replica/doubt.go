@@ -50,9 +50,15 @@ func (h *Host) AdmitReplicas(
 	admission *wire.ReplicaAdmission, storeLevel wire.DoubtLevel, token uint64, isLocal func(id.Partition) bool,
 ) {
 	h.doubtToken = token
+	// A listed doubt can have ended between the clean stop and the exit, so only the local evidence decides about it.
+	hasCleanStop := func(partitionID id.Partition) bool {
+		cleanStop := admission.GetCleanStop()
+		return cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))
+	}
+	// The record of a clean stop may have been restored together with a copy.
+	isCopy := storeLevel == wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED
 	getLevel := func(partitionID id.Partition, savedLevel wire.DoubtLevel) wire.DoubtLevel {
-		// A listed doubt can have ended between the clean stop and the exit, so only the local evidence decides about it.
-		if cleanStop := admission.GetCleanStop(); cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID)) {
+		if hasCleanStop(partitionID) && !isCopy {
 			return wire.DoubtLevel_DOUBT_LEVEL_NONE
 		}
 		return max(storeLevel, savedLevel)
@@ -81,6 +87,9 @@ func (h *Host) AdmitReplicas(
 		case r.role == roleQuarantined:
 		case level != wire.DoubtLevel_DOUBT_LEVEL_NONE:
 			r.restart.startDoubt(number, level)
+			if isCopy {
+				r.restart.setRestsOnCleanStop(hasCleanStop(r.partition))
+			}
 		default:
 			r.restart.setRestsOnCleanStop(r.restart.restsOnCleanStop || storeLevel != wire.DoubtLevel_DOUBT_LEVEL_NONE)
 			r.restart.saveDoubt()

@@ -49,6 +49,7 @@ func (se *Selector) observeVoters(
 		case isCovered(m):
 			voter.Log, voter.Doubt, voter.RestartWaitEnd = LogCovered, getDoubtLevel(response), se.getRestartWaitEnd(p, n, m)
 			voter.IsUnconfirmed = response.RestsOnCleanStop || se.IsFirstOfGeneration(p)
+			voter.IsCopyOfCleanStop = response.Suspected && response.RestsOnCleanStop
 		case n.Condition.IsRemoved:
 			voter.Log = LogRemoved
 		case response.GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT:

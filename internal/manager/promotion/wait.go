@@ -46,6 +46,8 @@ type Voter struct {
 	RestartWaitEnd time.Duration
 	// With LogCovered: only the manager's records vouch for the log, and those may be restored or rebuilt. That causes no wait.
 	IsUnconfirmed bool
+	// With LogCovered: the replica is suspected, and the manager's records end with its clean stop.
+	IsCopyOfCleanStop bool
 	// With LogUnknown: what the voter has reported to a manager rebuild if the source lacks that, and otherwise nil.
 	LongerLog *state.ReportedLog
 	// With LogUnknown: the latest time at which the voter's store has come back, or was starting.
@@ -108,11 +110,13 @@ func hasConfirmedQuorum(voters []Voter) bool {
 
 // findQuorumDeadline returns the deadline of the majority of voters whose wait ends first. The others do not count.
 func findQuorumDeadline(voters []Voter) (deadline time.Duration, isInDoubt bool) {
-	trustedCount, neededCount := 0, quorum.CountMajority(len(voters))
+	trustedCount, copyCount, neededCount := 0, 0, quorum.CountMajority(len(voters))
 	var restartWaitEnds []time.Duration
 	for _, voter := range voters {
 		switch {
 		case voter.Log != LogCovered:
+		case voter.IsCopyOfCleanStop:
+			copyCount++
 		case voter.Doubt == wire.DoubtLevel_DOUBT_LEVEL_NONE:
 			trustedCount++
 		case voter.Doubt == wire.DoubtLevel_DOUBT_LEVEL_UNPROVEN:
@@ -120,7 +124,8 @@ func findQuorumDeadline(voters []Voter) (deadline time.Duration, isInDoubt bool)
 		}
 	}
 	switch {
-	case len(voters) == 0 || trustedCount >= neededCount:
+	// A whole quorum of such copies is a cluster that the operator has moved, or has returned to that stop.
+	case len(voters) == 0 || max(trustedCount, copyCount) >= neededCount:
 		return view.Never, false
 	case trustedCount+len(restartWaitEnds) >= neededCount:
 		slices.Sort(restartWaitEnds)

@@ -100,6 +100,28 @@ func TestRestoredCleanStopRecordsFork(t *testing.T) {
 	}
 }
 
+// The manager's restored log vouches for the copy. The other voter of the quorum has missed the writes.
+func TestRestoredCleanStopEndsNoSuspicion(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, restored, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+		s.stopNodes(lagging)
+		restored.process.runAction(func() { restored.agent.BeginHandover(restored.process.getTime()) })
+		s.waitUntil("the handover is complete", restored.agent.IsHandoverComplete)
+		snapshot := captureSnapshot(s.world, restored)
+		s.stopNodes(restored)
+		s.startNodes(restored)
+		s.commitWrite()
+		restoreSnapshot(s.world, snapshot)
+		restored.device.files.CopyCount++
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(restored, lagging)
+			s.runFor(time.Minute)
+		})
+		s.startNodes(holder)
+		s.commitWrite()
+	})
+}
+
 // The voters hold the next number of a manager that was rolled back alone.
 func TestRestoredManagerPromotesNoUsedNumber(t *testing.T) {
 	runScript(t, 3, func(s *script) {
