@@ -23,17 +23,21 @@ func (sc *InventoryScanner) recordQuarantinedReplicas(n *view.Node, inventory []
 		if response.Quarantine == nil {
 			continue
 		}
-		if n.Quarantine.Replicas == nil {
-			n.Quarantine.Replicas = map[id.Partition]*wire.ReplicaResponse{}
-		}
+		recordQuarantinedReplica(n, response)
 		partition := id.Partition(response.Partition)
-		n.Quarantine.Replicas[partition] = response
 		if p := sc.tables.FindPartition(partition); p != nil && previous[partition] == nil {
 			sc.term.Options.Logger.Warn("a replica is quarantined", "node", n.GetName(), "partition", p.GetName(),
 				"reason", ExplainQuarantine(response))
 			sc.work.MarkDirty(p)
 		}
 	}
+}
+
+func recordQuarantinedReplica(n *view.Node, response *wire.ReplicaResponse) {
+	if n.Quarantine.Replicas == nil {
+		n.Quarantine.Replicas = map[id.Partition]*wire.ReplicaResponse{}
+	}
+	n.Quarantine.Replicas[id.Partition(response.Partition)] = response
 }
 
 // TrackQuarantine handles the parts of a response that concern quarantine.

@@ -56,6 +56,10 @@ func (sr *SplitResolver) AddResponse(n *view.Node, response *wire.ReplicaRespons
 	}
 	if !isLeaf && (response.Quarantine != nil) != (n.ListQuarantinedReplicas()[partition] != nil) {
 		n.Inventory = view.Inventory{IsReceived: n.Inventory.IsReceived}
+		if response.Quarantine != nil && n.Quarantine.Store == n.Condition.Store {
+			// The replica leaves its parent's list now, and a forced recovery from it must find it before that inventory.
+			recordQuarantinedReplica(n, response)
+		}
 	}
 	if isSplit && (response.Tombstone || response.Quarantine != nil || response.ReplicaId == 0) {
 		if parent := t.Parents[index]; parent != nil {

@@ -91,23 +91,22 @@ func (r *rebuildFaults) observeInventory(w *world, responses *wire.ReplicaRespon
 	}
 }
 
-// isReportedLogAbsent reports whether a rebuild has promoted no replica of the partition, and only voters outside the majority
-// hold an entry that one of them has reported to it.
+// isReportedLogAbsent reports whether the partition has committed nothing since a rebuild, and the majority lacks an entry that
+// a voter outside it has reported to that rebuild.
 func (r *rebuildFaults) isReportedLogAbsent(w *world, query livenessQuery) bool {
 	record, leader := query.partition, w.findLeader()
-	if leader == nil || id.ConfigurationNumber(record.current.GetNumber()).GetGeneration() >= leader.member.GetState().Identity.Generation {
+	if leader == nil || record.entries[record.lastIndex].number.GetGeneration() >= leader.member.GetState().Identity.Generation {
 		return false
 	}
 	voters := slices.Concat(record.listVoterSets()...)
+	isInMajority := func(voter *wire.Member) bool {
+		return slices.Contains(query.majority, w.nodesByID[id.Node(voter.NodeId)].machine)
+	}
 	return slices.ContainsFunc(voters, func(reporter *wire.Member) bool {
 		entry := r.reportedEntries[copyKey{id.Store(reporter.StoreId), record.id}]
-		isHeldWithin := func(isInMajority bool) bool {
-			return slices.ContainsFunc(voters, func(voter *wire.Member) bool {
-				n := w.nodesByID[id.Node(voter.NodeId)]
-				return slices.Contains(query.majority, n.machine) == isInMajority && getState[forkOracle](w).holdsEntry(n, voter, record, entry)
-			})
-		}
-		return isHeldWithin(false) && !isHeldWithin(true)
+		return entry.index != 0 && !isInMajority(reporter) && !slices.ContainsFunc(voters, func(voter *wire.Member) bool {
+			return isInMajority(voter) && getState[forkOracle](w).holdsEntry(w.nodesByID[id.Node(voter.NodeId)], voter, record, entry)
+		})
 	})
 }
 

@@ -14,6 +14,11 @@ import (
 
 // These schedules roll the manager back together with a node, and combine rollbacks with rebuilds and splits.
 
+func matchInventory(_, _ *machine, message any) bool {
+	control, _ := message.(*wire.ControlMessage)
+	return control.GetReplicaResponses().GetInventoryId() != 0
+}
+
 // requireQuarantineOfHolder also requires that the manager needs no rebuild.
 func (s *script) requireQuarantineOfHolder(holder *node) {
 	s.startNodes(holder)
@@ -37,6 +42,7 @@ func TestRestoredManagerReusesNoNumber(t *testing.T) {
 				}
 				s.runFor(time.Second)
 				restoreSnapshot(s.world, snapshot)
+				s.runFor(time.Second)
 				s.startWithManager(restored, lagging)
 				s.commitWrite()
 				s.requireQuarantineOfHolder(holder)
@@ -55,6 +61,7 @@ func TestSkipHidesNoRollbackOfManager(t *testing.T) {
 		s.runFor(time.Second)
 		s.commitWrite()
 		restoreSnapshot(s.world, snapshot)
+		s.runFor(time.Second)
 		s.startWithManager(restored, lagging)
 		s.runFor(10 * time.Second)
 		s.startNodes(holder)
@@ -135,11 +142,11 @@ func TestRestoredManagerPromotesNoUsedNumber(t *testing.T) {
 		s.commitWrite()
 		s.stopNodes(s.nodes...)
 		manager.device.restoreLog(files, restoreBlocks)
+		s.runFor(time.Second)
 		getState[snapshotFaults](s.world).isManagerRestored = true
 		// The inventories come after the proposal, so only the answers to its SEAL show the rollback.
-		s.dropMessages(func(_, _ *machine, message any) bool {
-			control, _ := message.(*wire.ControlMessage)
-			return control.GetReplicaResponses().GetInventoryId() != 0 && !s.injector.hasLostManager
+		s.dropMessages(func(from, to *machine, message any) bool {
+			return matchInventory(from, to, message) && !s.injector.hasLostManager
 		})
 		s.startWithManager(s.nodes...)
 		s.waitUntil("the status asks for a rebuild", func() bool { return s.injector.hasLostManager })
@@ -161,9 +168,8 @@ func (s *script) startRebuildWithReport() (holder *node) {
 	copied.restoreImage(original, restoreInPlace)
 	loseAllMemberDisks(&s.injector)
 	var inventory capturedMessage
-	s.dropMessages(inventory.captureMatch(func(from, _ *machine, message any) bool {
-		control, _ := message.(*wire.ControlMessage)
-		return from == holder.machine && control.GetReplicaResponses().GetInventoryId() != 0
+	s.dropMessages(inventory.captureMatch(func(from, to *machine, message any) bool {
+		return from == holder.machine && matchInventory(from, to, message)
 	}, false))
 	s.startNodes(holder, copied, lagging)
 	s.waitUntil("the holder answers the rebuild", inventory.isCaptured)
@@ -278,6 +284,17 @@ func TestForcedRecoveryFromVoterThatWasReplacedBeforeSplit(t *testing.T) {
 				remedy = description.Remedy
 			})
 		}, func() bool { return strings.Contains(remedy, "can use: "+former.name) })
+		// The next call follows the replica's quarantine, and precedes the inventory that lists it.
+		var quarantine capturedMessage
+		s.dropMessages(matchInventory, quarantine.captureMatch(matchResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT), false))
+		first := s.oracle.partitions[0]
+		s.repeatUntil("the replica is quarantined", func() { s.recoveries.requestRecovery(first, former.name, false) }, quarantine.isCaptured)
+		s.runFor(time.Millisecond)
+		isPlanned := false
+		s.operator.callAdminThrough(former, "ForceRecover", &keelsonv1.ForceRecoverRequest{Partition: first.id.GetIndex(), Source: former.name},
+			func([]byte) { isPlanned = true })
+		s.waitUntil("the recovery is planned", func() bool { return isPlanned })
+		s.network.filter = nil
 		for _, leaf := range s.oracle.partitions {
 			s.recoverLeaf(leaf, former.name, false)
 		}
