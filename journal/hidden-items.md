@@ -25,7 +25,7 @@ These came from reading the code, before the first run.
 | An item with 1 s to live is written under the wrong date, and expires. The correction would restore it for the whole error | Such an item stores an expiry age, and a second bound deletes by it. Release 0.4.0 had left that format |
 | A put with an expiry time that is past only by the wrong date was logged as a delete | It is stored. The hiding bound covers every version, so a waiting read still meets no new due item |
 | A scan pins every row that it passes, and a long outage can hide any number | The load omits them, and its result is not cached |
-| A rebuild takes the steps of the first node, which may have missed the outage | The outage with the latest settling time counts |
+| A rebuild takes the steps of the first node, which may have missed the outage. So may a restored manager | The outage with the latest settling time counts |
 | A wrong outage of over an hour settled an earlier step at once | Each outage restarts the hour |
 
 A correction does not cancel the unsettled outage. The deletion time is then early by the error for another hour, which only delays the freeing of space.

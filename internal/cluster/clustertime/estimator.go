@@ -130,10 +130,10 @@ func (e *Estimator) AddStoredTime(now time.Duration, reported *wire.ClusterTime)
 		e.steps.revision = steps.revision + 1
 	case e.isRebuilt && steps.revision == own:
 		e.bounds.lower = max(e.bounds.lower, offset)
-		if steps.unsettledOutage > 0 && steps.settleTime > e.steps.settleTime {
-			// An outage changes no revision, and the first node may have stored its time before it.
-			e.steps.unsettledOutage, e.steps.settleTime = steps.unsettledOutage, steps.settleTime
-		}
+	}
+	if !e.hasTime && steps.revision == e.steps.revision && steps.unsettledOutage > 0 && steps.settleTime > e.steps.settleTime {
+		// An outage changes no revision. A restored log can lack it, and so can the first node of a rebuild.
+		e.steps.unsettledOutage, e.steps.settleTime = steps.unsettledOutage, steps.settleTime
 	}
 }
 

@@ -76,6 +76,19 @@ func TestCorrectionOfWrongOutageWithinSettleDelayDeletesNothing(t *testing.T) {
 	}
 }
 
+func TestRestoreOfManagerSettlesNoOutage(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.forbidEarlyDeletion()
+	restored := c.committed
+	setWallErrors(20*time.Hour, c.nodes...)
+	c.rebootAll(0)
+	c.runFor(3 * time.Second)
+	c.committed = restored
+	c.startLeader(false)
+	c.runFor(time.Minute)
+	c.requireOffset(20 * time.Hour)
+}
+
 func TestOutageIsNotStoredBelowClusterVersion6(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.version = id.ClusterVersion5

@@ -20,9 +20,9 @@ type Primary struct {
 	*replica.Primary
 	// Time is the date, and Time minus TimeStep is the age.
 	Time, TimeStep id.Time
-	// StepTotal, PendingStep and SuspectedPause are as in clustertime.Reading.
-	StepTotal, PendingStep, SuspectedPause id.Time
-	LacksTime                              bool
+	// These are as in clustertime.Reading.
+	StepTotal, PendingStep, SuspectedPause, UnsettledOutage id.Time
+	LacksTime                                               bool
 	// Capacity is the result of CheckCapacity.
 	Capacity wire.Code
 	// ClusterVersion is the result of GetClusterVersion. 0 selects the newest.
@@ -135,7 +135,7 @@ func (p *Primary) ReadClock() clustertime.Reading {
 	}
 	return clustertime.Reading{
 		IsKnown: true, Time: p.Time, StepTotal: p.StepTotal, PendingStep: p.PendingStep, SuspectedPause: p.SuspectedPause,
-		ExpiryTime: p.Time, LifetimeStart: p.Time + max(p.PendingStep, 0),
+		ExpiryTime: p.Time, LifetimeStart: p.Time + max(p.PendingStep, 0), UnsettledOutage: p.UnsettledOutage,
 	}
 }
 

@@ -49,6 +49,20 @@ func TestRetentionDeletesEndedWorkflowsAndThenCostsNothing(t *testing.T) {
 	f.expectIdle()
 }
 
+func TestRetentionOmitsUnsettledOutage(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.changeSettings(&keelsonv1.TableSettings{WorkflowRetention: durationpb.New(testRetention)})
+	f.completeWorkflow("a")
+	f.primary.UnsettledOutage = clustertime.ConvertDuration(2 * testRetention)
+	f.passOutage(2 * testRetention)
+	f.advanceTime(testRetention / 4)
+	testutil.RequireValue(t, "the workflows during the unsettled outage", f.countWorkflows(), 1)
+	f.primary.UnsettledOutage = 0
+	f.advanceTime(testRetention / 4)
+	testutil.RequireValue(t, "the workflows after the outage has settled", f.countWorkflows(), 0)
+}
+
 func TestDeadLetterRestartsRetention(t *testing.T) {
 	f := newFixture(t)
 	f.changeSettings(&keelsonv1.TableSettings{WorkflowRetention: durationpb.New(testRetention)})
