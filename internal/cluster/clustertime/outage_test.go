@@ -1,11 +1,13 @@
 package clustertime
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -37,6 +39,19 @@ func TestSynchronizedMajorityThatIsAheadAtRebootIsOutage(t *testing.T) {
 	c.rebootAll(0)
 	c.runFor(3 * time.Second)
 	c.requireOffset(MaxOutage - time.Minute)
+}
+
+// The inputs equal those of TestOutageCountsAsElapsed, which requires the opposite.
+func TestClocksThatAreAheadAtRebootShortenNoDelay(t *testing.T) {
+	c := newTestCluster(t, 3)
+	setWallErrors(time.Hour, c.nodes...)
+	c.rebootAll(0)
+	c.runFor(3 * time.Second)
+	var violation error
+	if reading := c.nodes[0].readClock(); reading.IsKnown && reading.Time-reading.StepTotal > testEpoch+ConvertDuration(c.now) {
+		violation = errors.New("the steady time has counted the error of the clocks as elapsed")
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 // forbidEarlyDeletion requires from now on that no node may delete an item before the true time.
