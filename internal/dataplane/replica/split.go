@@ -19,8 +19,8 @@ import (
 const (
 	// preparationTimeout ends a preparation for which the manager has stopped asking.
 	preparationTimeout = time.Minute
-	// drainTimeout, plus the allowance for a slow disk, ends a term whose voters do not all take its last entry.
-	drainTimeout = 200 * time.Millisecond
+	// drainTimeout, plus the allowances for a slow disk and a distant voter, ends a term whose voters do not all take its last entry.
+	drainTimeout, maxDistanceAllowance = 200 * time.Millisecond, time.Second
 	// maxMirroredBytes is the size above which the staged copies of a batch take an entry of their own.
 	maxMirroredBytes = 1 << 20
 )
@@ -33,6 +33,8 @@ type splitter struct {
 	// stagedIndex is the last index at the end of the staging, or 0. isReported is true once PREPARED has been sent.
 	stagedIndex id.Index
 	isReported  bool
+	// stagedTime is when stagedIndex was set, and replicationDelay the time until every voter had that entry.
+	stagedTime, replicationDelay time.Duration
 	// deadline is the timeout of the preparation or of the drain.
 	deadline time.Duration
 	copies   partition.Batch
@@ -123,7 +125,7 @@ func (s *splitter) prepareSplit() {
 // handleStagingResult can follow the end of an earlier staging.
 func (s *splitter) handleStagingResult() {
 	if s.checkStaging() && s.stagedIndex == 0 {
-		s.stagedIndex = s.primary.replica.log.GetLastIndex()
+		s.stagedIndex, s.stagedTime = s.primary.replica.log.GetLastIndex(), s.primary.host.now
 		s.advanceSplit()
 	}
 }
@@ -167,8 +169,9 @@ func (s *splitter) mirrorBatch(batch partition.Batch) (extended, separateCopies 
 
 func (s *splitter) startDrain() {
 	p := s.primary
+	distanceAllowance := min(s.replicationDelay, maxDistanceAllowance)
 	s.endPreparation()
-	s.deadline = p.host.now + drainTimeout + p.host.getSyncAllowance()
+	s.deadline = p.host.now + drainTimeout + p.host.getSyncAllowance() + distanceAllowance
 	p.replica.scheduleTick(s.deadline)
 	p.stopServices(primaryDraining)
 	s.advanceSplit()
@@ -180,7 +183,7 @@ func (s *splitter) advanceSplit() {
 	case p.state == primaryDraining && s.isHeldByAll(p.replica.log.GetLastIndex()):
 		s.appendSplit()
 	case s.stagedIndex != 0 && !s.isReported && s.isPrepared():
-		s.isReported = true
+		s.isReported, s.replicationDelay = true, p.host.now-s.stagedTime
 		p.replica.responder.sendResponse(wire.ResponseType_RESPONSE_TYPE_PREPARED, p.replica.promised)
 	}
 }

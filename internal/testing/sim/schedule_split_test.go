@@ -405,3 +405,29 @@ func TestFeedDeliversChangesOfTwoSplitsThatItsConsumerMissed(t *testing.T) {
 		})
 	})
 }
+
+func TestDrainWaitsForDistantVoter(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		isToDistantVoter, root := matchPeerMessageTo(s.secondaries[0]), s.getRoot()
+		s.dropMessages(func(from, to *machine, message any) bool {
+			if isToDistantVoter(from, to, message) {
+				s.network.links[from.index][to.index].lastArrival = s.now + 280*time.Millisecond
+			}
+			return false
+		})
+		var writeSteadily func()
+		writeSteadily = func() {
+			if !root.isSplit() {
+				s.phases.probePartition(root.id, new(bool), func() {})
+				s.runAfter(20*time.Millisecond, writeSteadily)
+			}
+		}
+		writeSteadily()
+		s.runFor(time.Second)
+		startTime := s.now
+		s.requestSplitUntil(root, "a child is sealed", root.isSplit)
+		if s.now-startTime > 2*time.Second {
+			s.reportViolation("the split took %v, expected one attempt", s.now-startTime)
+		}
+	})
+}
