@@ -2,10 +2,11 @@
 
 import contextlib
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Generic, TypeVar
 
 from keelson._converters import DecodeReport, MismatchError, encode_by_value, format_path, get_converter, is_raw
+from keelson._dataclasses import contains_initializer, copy_value
 from keelson._precision import RoundedFloat, parse_float
 
 State = TypeVar("State")
@@ -100,6 +101,21 @@ def decode_value(role: str, data: bytes, annotation: Any, *, ignores_unknown_fie
     return value
 
 
+def _find_replaced_path(stored: Any, decoded: Any) -> list[str | int] | None:
+    """Returns the path of a part of the JSON value stored that differs in decoded. A null may be replaced."""
+    keys: Iterable[str | int]
+    if isinstance(stored, dict) and isinstance(decoded, dict) and stored.keys() == decoded.keys():
+        keys = stored
+    elif isinstance(stored, list) and isinstance(decoded, list) and len(stored) == len(decoded):
+        keys = range(len(stored))
+    else:
+        return None if stored is None or stored == decoded else []
+    for key in keys:
+        if (path := _find_replaced_path(stored[key], decoded[key])) is not None:
+            return [key, *path]
+    return None
+
+
 class StoredState(Generic[State]):
     """The state that a step begins with."""
 
@@ -108,13 +124,25 @@ class StoredState(Generic[State]):
         self._report = DecodeReport()
         self._stored = _parse_json("state", data) if data else None
         self.value: State = (
-            _convert("state", self._converter.decode, self._stored, self._report) if data else state_type()
+            _convert("state", self._converter.decode, self._stored, self._report)
+            if data
+            else _convert("state", copy_value, state_type())
         )
         self._initial = _convert("state", self._converter.encode, self.value)
-        self._has_defaults = not data or bool(self._report.defaults)
+        self._has_initializer = contains_initializer(state_type)  # type: ignore[arg-type]
         # A field that keeps its stored form must keep the defaults inside it too.
         for stored_object, name, converter, default in self._report.defaults if self._report.dropped_paths else ():
             stored_object[name] = _convert("state", converter.encode, default)
+        # It differs from _initial in what an initializer has changed.
+        self._normalized = self._initial
+        if data and self._has_initializer and (self._report.dropped_paths or not self._report.defaults):
+            self._normalized = self._convert_again(self._stored, DecodeReport(skips_initializers=True))
+        self._has_defaults = bool(self._report.defaults) or (
+            self._normalized is not self._initial and self._normalized != self._initial
+        )
+
+    def _convert_again(self, encoded: Any, report: DecodeReport) -> Any:
+        return _convert("state", self._converter.encode, _convert("state", self._converter.decode, encoded, report))
 
     def encode_change(self, state: State, has_other_changes: bool) -> bytes | None:
         """Returns None if the stored state stays.
@@ -123,8 +151,11 @@ class StoredState(Generic[State]):
         """
         final = _convert("state", self._converter.encode, state)
         text = _ENCODER.encode(final)
-        if text == _ENCODER.encode(self._initial) and not (has_other_changes and self._has_defaults):
+        stores_defaults = has_other_changes and (self._has_defaults or self._stored is None)
+        if text == _ENCODER.encode(self._initial) and not stores_defaults:
             return None
+        if self._has_initializer:
+            self._check_initializers(final)
         if self._report.dropped_paths:
             text = _convert("state", self._restore_unknown_fields, final)
         return text.encode()
@@ -137,8 +168,16 @@ class StoredState(Generic[State]):
         encoded = b""
         # A step that is perhaps a read must not fail.
         with contextlib.suppress(ValueError):
-            encoded = (self._report.defaults and self.encode_change(state, True)) or b""
+            encoded = (self._has_defaults and self.encode_change(state, True)) or b""
         return encoded if len(encoded) <= _MAX_STATE_BYTES else b""
+
+    def _check_initializers(self, final: Any) -> None:
+        """Refuses a state that the next step would not get."""
+        if (path := _find_replaced_path(final, self._convert_again(final, DecodeReport()))) is not None:
+            raise ValueError(
+                f"__post_init__ would replace state{format_path(path)} before the next step; "
+                "it must keep the values that a step stores, so compute a derived value in a property"
+            )
 
     def _restore_unknown_fields(self, final: Any) -> str:
         """Keeps the stored form of each top-level field that is unknown, or has unknown fields and is unchanged."""
@@ -155,4 +194,4 @@ class StoredState(Generic[State]):
         return "{" + ",".join(f"{_ENCODER.encode(name)}:{text}" for name, text in texts.items()) + "}"
 
     def _is_unchanged(self, final: Any, name: str) -> bool:
-        return name in final and _ENCODER.encode(final[name]) == _ENCODER.encode(self._initial[name])
+        return name in final and _ENCODER.encode(final[name]) == _ENCODER.encode(self._normalized[name])

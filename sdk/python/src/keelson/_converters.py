@@ -12,6 +12,7 @@ from datetime import datetime
 from decimal import Decimal
 from typing import Annotated, Any, ClassVar, Literal
 
+from keelson._dataclasses import copy_value, has_initializer, make_default
 from keelson._precision import PreciseDatetime, RoundedFloat, format_time, is_shortest_form, parse_time
 
 _UNKNOWN_FIELDS_MARKER = "keelson.UnknownFields"
@@ -40,6 +41,8 @@ class DecodeReport:
     dropped_paths: list[list[str | int]] = dataclasses.field(default_factory=list)
     # For each missing field: its JSON object, its name, its converter and the default that it got.
     defaults: list[tuple[dict[str, Any], str, "Converter", object]] = dataclasses.field(default_factory=list)
+    # Decodes the values as they are stored, without a call of __init__ or __post_init__.
+    skips_initializers: bool = False
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -226,6 +229,7 @@ class _DataclassConverter:
     def __init__(self, dataclass_type: type) -> None:
         self._type = dataclass_type
         self._attribute_names = {field.name for field in dataclasses.fields(dataclass_type)}
+        self._has_initializer = has_initializer(dataclass_type)
 
     @functools.cached_property
     def layout(self) -> tuple[dict[str, tuple[dataclasses.Field[Any], Converter]], str | None]:
@@ -277,17 +281,28 @@ class _DataclassConverter:
             elif field.default is dataclasses.MISSING and field.default_factory is dataclasses.MISSING:
                 raise MismatchError(f"lacks the field {name!r}")
             else:
+                arguments[field.name] = make_default(field)
                 missing_names.append(name)
         unknown = {name: member for name, member in value.items() if name not in fields}
         if unknown_name:
             arguments[unknown_name] = _JSON_OBJECT.decode(unknown, report)
         else:
             report.dropped_paths.extend([name] for name in unknown)
-        decoded = self._type(**arguments)
+        decoded = self._create_instance(arguments, report)
         for name in missing_names:
             field, converter = fields[name]
             report.defaults.append((value, name, converter, getattr(decoded, field.name)))
         return decoded
+
+    def _create_instance(self, arguments: dict[str, Any], report: DecodeReport) -> object:
+        if not self._has_initializer:
+            return self._type(**arguments)
+        if not report.skips_initializers:
+            return copy_value(self._type(**arguments))  # The initializer may assign a shared object.
+        instance: object = object.__new__(self._type)
+        for name, argument in arguments.items():
+            object.__setattr__(instance, name, argument)
+        return instance
 
 
 def _check_json(value: object) -> Any:

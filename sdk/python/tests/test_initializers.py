@@ -1,0 +1,86 @@
+"""Defaults and __post_init__ in a state."""
+
+import json
+import uuid
+from dataclasses import dataclass, field
+from typing import Any
+
+import pytest
+
+from keelson._codec import StoredState, decode_value
+
+SHARED_FEES = ["base"]
+
+
+@dataclass(frozen=True, slots=True)
+class Terms:
+    fees: list[str] = field(default_factory=lambda: SHARED_FEES)
+
+
+@dataclass
+class Contract:
+    fees: list[str] = field(default_factory=lambda: SHARED_FEES)
+    terms: Terms = Terms()
+
+
+@dataclass
+class Quote:
+    fees: list[str] | None = None
+
+    def __post_init__(self) -> None:
+        self.fees = self.fees or SHARED_FEES
+
+
+@dataclass
+class Invoice:
+    id: str | None = None
+    currency: str = "USD"
+
+    def __post_init__(self) -> None:
+        self.id = self.id or uuid.uuid4().hex
+        self.currency = self.currency.upper()
+
+
+@dataclass
+class Order:
+    cents: int = 0
+    invoices: list[Invoice] = field(default_factory=list)
+
+
+@pytest.mark.parametrize("data", [b"", b"{}", b'{"terms":{}}'])
+def test_step_gets_a_copy_of_each_default(data: bytes) -> None:
+    state = StoredState(data, Contract).value
+    state.fees.append("customs")
+    state.terms.fees.append("fuel")
+    decode_value("input", b"{}", Contract).fees.append("input")
+    StoredState(data and b'{"fees":null}', Quote).value.fees.append("quote")  # type: ignore[union-attr]
+    assert (SHARED_FEES, state.fees, state.terms.fees) == (["base"], ["base", "customs"], ["base", "fuel"])
+
+
+@pytest.mark.parametrize("invoice", [{"id": None, "currency": "USD"}, {"id": "1", "currency": "usd"}])
+def test_step_stores_what_an_initializer_has_changed(invoice: dict[str, Any]) -> None:
+    stored = StoredState(json.dumps({"cents": 1, "invoices": [invoice]}).encode(), Order)
+    assert stored.encode_change(stored.value, False) is None
+    data = stored.encode_defaults(stored.value)
+    assert stored.encode_change(stored.value, True) == data
+    following = StoredState(data, Order)
+    assert following.value == stored.value
+    assert following.encode_change(following.value, True) is None
+
+
+def test_step_fails_if_an_initializer_would_replace_its_value() -> None:
+    stored = StoredState(b"", Order)
+    stored.value.invoices.append(Invoice())
+    stored.value.invoices[0].id = None
+    assert stored.encode_change(stored.value, False)
+    stored.value.invoices[0].currency = "eur"
+    with pytest.raises(ValueError, match=r"__post_init__ would replace state.invoices\[0\].currency"):
+        stored.encode_change(stored.value, False)
+
+
+def test_generated_value_is_not_dropped_beside_an_unknown_field() -> None:
+    stored = StoredState(b'{"cents":1,"invoices":[{"id":"1","fax":"2"}]}', Order)
+    assert b'"fax"' in (stored.encode_change(stored.value, True) or b"")
+    stored = StoredState(b'{"cents":1,"invoices":[{"id":null,"fax":"2"}]}', Order)
+    with pytest.raises(ValueError, match="would lose the unknown field"):
+        stored.encode_change(stored.value, True)
