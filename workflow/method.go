@@ -81,6 +81,10 @@ func (m Method[I, O]) Call(ctx context.Context, caller Caller, workflowID string
 		return output, err
 	}
 	if err := codec.For[O]().DecodeKnownFields(result.Output, &output); err != nil {
+		if request.ReadOnly {
+			message := fmt.Sprintf("the output of method %q cannot be decoded: %v", m.name, err)
+			return output, &client.Error{Code: client.ErrInvalidArgument, Message: message}
+		}
 		message := fmt.Sprintf("method %q has committed, but its output cannot be decoded: %v", m.name, err)
 		return output, &client.Error{Code: client.ErrAlreadyExists, Message: message, OutcomeUnknown: true}
 	}

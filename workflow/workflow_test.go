@@ -90,6 +90,14 @@ func TestUndecodableOutputIsNotReportedAsNotApplied(t *testing.T) {
 	expectTotal(t, harness, 1)
 }
 
+func TestUndecodableOutputOfReadOnlyCallIsDefiniteError(t *testing.T) {
+	harness := startCounter(t, func(*workflow.Step[counter]) error { return nil })
+	_, err := workflow.NewMethod[struct{}, string]("counter", "run").Call(t.Context(), harness, "a", struct{}{}, workflow.WithReadOnly())
+	if client.IsOutcomeUnknown(err) || !errors.Is(err, client.ErrInvalidArgument) {
+		t.Errorf("the error of the read-only call is %v, expected %v with a known outcome", err, client.ErrInvalidArgument)
+	}
+}
+
 func TestPeriodicTimerSurvivesFailover(t *testing.T) {
 	harness := startCounter(t, func(step *workflow.Step[counter]) error {
 		step.State.Total++

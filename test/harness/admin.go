@@ -127,6 +127,17 @@ func CreateTable(c *Cluster, request *keelsonv1.CreateTableRequest) {
 	})
 }
 
+// DropTable drops a table that exists. It sets request.TableId, which the HTTP port requires.
+func DropTable(c *Cluster, request *keelsonv1.DropTableRequest) {
+	c.t.Helper()
+	for _, table := range CallAdmin(c, keelsonv1connect.AdminServiceClient.ListTables, &keelsonv1.ListTablesRequest{}).Tables {
+		if table.Name == request.Table {
+			request.TableId = table.Id
+		}
+	}
+	CallAdmin(c, keelsonv1connect.AdminServiceClient.DropTable, request)
+}
+
 // GetStatus returns the cluster's status.
 func (c *Cluster) GetStatus() *keelsonv1.GetStatusResponse {
 	c.t.Helper()

@@ -8,7 +8,6 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
-	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -40,7 +39,7 @@ func checkMessageOfDroppedTableMissesItsSuccessor(t *testing.T) {
 	_, err := applyToAccount.Call(t.Context(), table, sender, command{Receiver: receiver})
 	f.requireNoError(err)
 	f.WaitForStatus(recoveryLimit, "the node is down", func(status *keelsonv1.GetStatusResponse) bool { return status.PartitionsWithoutPrimary > 0 })
-	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.DropTable, &keelsonv1.DropTableRequest{Table: tableName, Force: true})
+	harness.DropTable(f.Cluster, &keelsonv1.DropTableRequest{Table: tableName, Force: true})
 	harness.CreateTable(f.Cluster, creation)
 	time.Sleep(transferTime)
 

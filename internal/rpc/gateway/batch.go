@@ -66,7 +66,9 @@ func (g *gateway) Execute(ctx context.Context, request *keelsonv1.BatchRequest, 
 	finished := make(chan *batchedCall, callCount)
 	for index, call := range request.Calls {
 		started := &batchedCall{
-			state:  callState{remoteAddress: batch.remoteAddress, budget: batch.budget, holdsConnection: batch.holdsConnection},
+			state: callState{
+				remoteAddress: batch.remoteAddress, budget: batch.budget, holdsConnection: batch.holdsConnection, header: batch.header,
+			},
 			result: keelsonv1.BatchedResult{Index: uint32(index)},
 		}
 		go func() {

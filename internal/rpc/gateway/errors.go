@@ -11,12 +11,12 @@ import (
 const maxErrorBytes = 2400
 
 // shortenError makes the message of err valid UTF-8, and removes the middle of a long one. Messages quote the input, and
-// state the cause before or after it.
+// state the cause before or after it. It also removes outer spaces: HTTP/2 forbids them in a header, and Node.js drops that.
 func shortenError(err error) error {
 	if err == nil {
 		return nil
 	}
-	message := err.Error()
+	message := strings.Trim(err.Error(), " ")
 	if omittedBytes := len(message) - maxErrorBytes; omittedBytes > 0 {
 		message = fmt.Sprintf("%s[%d bytes omitted]%s", message[:maxErrorBytes/2], omittedBytes, message[len(message)-maxErrorBytes/2:])
 	}

@@ -7,7 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -39,4 +42,15 @@ func TestCallOptions(t *testing.T) {
 			t.Errorf("the response to %.40s is %s, expected %q", test.members, actual, test.expected)
 		}
 	}
+}
+
+func TestBatchedCallGetsTheTraceHeader(t *testing.T) {
+	g := startGatewayWith(t, 0, func(_ int, request *wire.Request) *wire.Response {
+		return &wire.Response{Code: wire.Code_CODE_HANDLER_FAILED, Message: fmt.Sprint(request.Call.Metadata)}
+	})
+	ctx, call := connect.NewClientContext(t.Context())
+	call.RequestHeader().Set("Traceparent", "00-1-2-01")
+	results, err := g.executeBatch(ctx, 1, makeBatchedCall("Call", &keelsonv1.CallRequest{Id: "a", RequestId: "r"}))
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the metadata", results[0].Message, "map[traceparent:00-1-2-01]")
 }

@@ -68,9 +68,22 @@ func describeRepeatableChange(request *wire.Request) string {
 }
 
 func (g *gateway) refuseWithoutRequestID(ctx context.Context, change string) error {
+	return g.refuseEveryDelivery(ctx, fmt.Errorf("%s requires a requestId on the HTTP port, because a resent request would be applied twice", change))
+}
+
+// checkTableID refuses a DropTable that names its table only by name. A node cannot tell a resent one from a new one.
+func (g *gateway) checkTableID(ctx context.Context, invocation *wire.Invocation) error {
+	request := &keelsonv1.DropTableRequest{}
+	if invocation.Method != "DropTable" || request.UnmarshalVT(invocation.Body) != nil || request.TableId != "" {
+		return nil
+	}
+	return g.refuseEveryDelivery(ctx, errors.New("DropTable requires a tableId on the HTTP port, because a resent request would drop a "+
+		"later table with that name; ListTables returns the ID"))
+}
+
+func (g *gateway) refuseEveryDelivery(ctx context.Context, reason error) error {
 	getCallState(ctx).outcome.setValue(outcomeNotApplied)
-	return g.countError(connect.NewError(connect.CodeInvalidArgument,
-		fmt.Errorf("%s requires a requestId on the HTTP port, because a resent request would be applied twice", change)))
+	return g.countError(connect.NewError(connect.CodeInvalidArgument, reason))
 }
 
 // reportOutcome updates the outcome, which limitCall has set for a refusal, with the result of the client.

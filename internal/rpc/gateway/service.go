@@ -72,6 +72,11 @@ func (g *gateway) makeAdminHandler(method protoreflect.MethodDescriptor, options
 		invocation := &wire.Invocation{Method: name, Body: body}
 		getCallState(ctx).isMutation = !wire.IsReadOnlyMethod(name)
 		denial := g.auditor.AuditAdmin(security.Caller{Identity: security.GetIdentity(ctx), RemoteAddress: getCallState(ctx).remoteAddress}, invocation)
+		if denial == nil {
+			if err := g.checkTableID(ctx, invocation); err != nil {
+				return nil, err
+			}
+		}
 		return executeCall(ctx, g, denial, request, func(c *client.Client, ctx context.Context, request *dynamicpb.Message) (*dynamicpb.Message, error) {
 			response := dynamicpb.NewMessage(method.Output())
 			return response, c.InvokeAdmin(ctx, name, request, response)

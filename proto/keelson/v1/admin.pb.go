@@ -1659,7 +1659,7 @@ type DropTableRequest struct {
 	// Required.
 	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The call acts only on the table with this TableInfo.id. The default is the table that has the name when the Go client
-	// or the HTTP port starts the call. Set it if you or a proxy may repeat the call.
+	// or the HTTP port starts the call. Set it if you or a proxy may repeat the call. The HTTP port requires it for a drop.
 	TableId string `protobuf:"bytes,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// Skips partitions that have lost their quorum. If their nodes are only cut off, they serve until they reconnect.
 	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`

@@ -75,7 +75,7 @@ func TestManagerRebuildRecoversEveryTable(t *testing.T) {
 		harness.CreateTable(cluster, &keelsonv1.CreateTableRequest{Name: name, PartitionCount: 4})
 	}
 	harness.CallAdmin(cluster, admin.SetReplicas, &keelsonv1.SetReplicasRequest{Table: "resized", ReplicaCount: 5})
-	harness.CallAdmin(cluster, admin.DropTable, &keelsonv1.DropTableRequest{Table: "dropped"})
+	harness.DropTable(cluster, &keelsonv1.DropTableRequest{Table: "dropped"})
 	waitUntilIdle(cluster)
 	waitUntilNoObsoleteReplicas(cluster)
 	tables := listTables(cluster)

@@ -28,9 +28,11 @@ func (t *LiveTable) parseCallOptions(body *keelsonv1.CallRequest) (callOptions, 
 	return callOptions{body.Metadata, body.RequireExisting, body.ReadOnly}, limits.ValidateMetadata(body.Metadata)
 }
 
-// isCreated reports whether the workflow has more than the dead letters of a deleted one.
+// isCreated reports whether the workflow has more than what a deletion leaves: dead letters, delayed messages, requests and
+// their replies. A message in the inbox creates it.
 func (w *Instance) isCreated() bool {
-	return w.Control.IsStored() && w.Control.GetVisibleStatus() != record.StatusDeleted
+	c := &w.Control
+	return c.HasState || c.Resident || c.Status != record.StatusRunning || c.CountMessagesWithoutReplies() > 0
 }
 
 func makeNoWorkflowError(key record.Key) *wire.Response {

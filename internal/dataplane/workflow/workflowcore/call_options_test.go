@@ -126,6 +126,15 @@ func TestRequireExistingIsEvaluatedInCallOrder(t *testing.T) {
 	testutil.RequireValue(f, "the reason", repeated.Reason, wire.Reason_REASON_NO_WORKFLOW)
 }
 
+func TestDelayedMessageKeepsNoDeletedWorkflowInExistence(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("a", makeState("created"))
+	f.sendDelayed("later", time.Hour)
+	f.runCall("a", &keelsonv1.TaskResult{Disposition: keelsonv1.Disposition_DISPOSITION_DELETE})
+	f.expectCode(f.submitCall("a", func(call *keelsonv1.CallRequest) { call.RequireExisting = true }), wire.Code_CODE_NOT_FOUND)
+}
+
 func TestDeclaredReadOnlyCall(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
