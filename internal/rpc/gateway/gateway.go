@@ -73,10 +73,11 @@ type Config struct {
 type gateway struct {
 	Config
 	// lifetime ends the streams, which would otherwise delay the shutdown.
-	lifetime              context.Context
-	callSlots, bodyMemory *semaphore.Weighted
+	lifetime   context.Context
+	callSlots  *semaphore.Weighted
+	bodyMemory *security.SharedMemory
 	// streamMemory is for the messages of workers.
-	streamMemory *semaphore.Weighted
+	streamMemory *security.SharedMemory
 	connections  *connectionLimiter
 	shares       tableShares
 	auditor      *security.CallAuditor
@@ -92,8 +93,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	g := &gateway{
 		Config: config, lifetime: ctx, auditor: security.NewCallAuditor(config.Logger),
 		connections: newConnectionLimiter(descriptors.GetBudget().HTTPConnections),
-		callSlots:   semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: semaphore.NewWeighted(config.BodyMemoryBytes),
-		streamMemory: semaphore.NewWeighted(config.BodyMemoryBytes),
+		callSlots:   semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: security.NewSharedMemory(config.BodyMemoryBytes, maxBodyBytes),
+		streamMemory: security.NewSharedMemory(config.BodyMemoryBytes, maxBodyBytes),
 		calls: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "keelson_gateway_calls_total", Help: "Calls on the HTTP port, by result code.",
 		}, []string{"code"}),

@@ -149,9 +149,10 @@ func (g *gateway) serveStream(next http.Handler) http.Handler {
 		defer g.Security.WatchIdentity(security.GetIdentity(ctx), cancel)()
 		progress := &transport.InputProgress{}
 		request = request.WithContext(transport.WithInputProgress(ctx, progress))
+		budget := g.streamMemory.GetShare(security.GetIdentity(ctx))
 		body := &streamBody{
-			Closer: request.Body, source: progress.TrackReader(request.Body), budget: g.streamMemory, cancelStream: cancel,
-			acquireMemory:  func(byteCount int64) error { return progress.WaitForMemory(ctx, g.streamMemory, byteCount) },
+			Closer: request.Body, source: progress.TrackReader(request.Body), budget: budget, cancelStream: cancel,
+			acquireMemory:  func(byteCount int64) error { return progress.WaitForMemory(ctx, budget, byteCount) },
 			maxChargeBytes: g.BodyMemoryBytes,
 		}
 		defer body.endStream()

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
 
@@ -36,7 +36,7 @@ type callState struct {
 	header                      http.Header
 	outcome                     outcomeField
 	remoteAddress               string
-	budget                      *semaphore.Weighted
+	budget                      security.Memory
 	readBytes, chargedBytes     int64
 	holdsConnection, isMutation bool
 }
@@ -60,7 +60,8 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 			return
 		}
 		defer g.callSlots.Release(1)
-		state := &callState{ReadCloser: request.Body, writer: writer, remoteAddress: request.RemoteAddr, budget: g.bodyMemory}
+		state := &callState{ReadCloser: request.Body, writer: writer, remoteAddress: request.RemoteAddr}
+		state.budget = g.bodyMemory.GetShare(security.GetIdentity(request.Context()))
 		state.header, state.holdsConnection = request.Header, request.ProtoMajor == 1
 		defer state.releaseMemory()
 		// A declared length is charged at once. Otherwise concurrent bodies would use up the budget with their first

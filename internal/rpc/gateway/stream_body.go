@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 )
 
 // envelopeHeaderBytes precede each message of a stream, in gRPC and in Connect: the flags, and the length in big endian.
@@ -19,7 +19,7 @@ const envelopeHeaderBytes = 5
 type streamBody struct {
 	io.Closer
 	source         io.Reader
-	budget         *semaphore.Weighted
+	budget         security.Memory
 	maxChargeBytes int64
 	// acquireMemory waits for budget until the stream ends.
 	acquireMemory func(byteCount int64) error

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -32,7 +30,7 @@ type Conn struct {
 	// inputPolicy and outputPolicy restrict the frames of the remote and the local end.
 	inputPolicy, outputPolicy framePolicy
 	// inputBudget is shared by all partial frames of a role. nil means unlimited.
-	inputBudget   *semaphore.Weighted
+	inputBudget   security.Memory
 	waitForMemory func()
 	inputProgress InputProgress
 	// inputDelay belongs to whoever reads the connection.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 )
 
 // InputProgress tells a silent remote from one whose message is incomplete. It is goroutine-safe.
@@ -29,7 +29,7 @@ func (p *InputProgress) TakeProgress() bool {
 }
 
 // WaitForMemory acquires byteCount of budget. The wait counts as progress.
-func (p *InputProgress) WaitForMemory(ctx context.Context, budget *semaphore.Weighted, byteCount int64) error {
+func (p *InputProgress) WaitForMemory(ctx context.Context, budget security.Memory, byteCount int64) error {
 	p.isWaitingForMemory.Store(true)
 	defer p.isWaitingForMemory.Store(false)
 	return budget.Acquire(ctx, byteCount)

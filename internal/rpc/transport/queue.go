@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -33,7 +33,7 @@ type sendQueue struct {
 	// queuedBytes also counts chunks that were taken and are not yet released.
 	queuedBytes int
 	// budget is shared among connections. If it is nil, memory is not charged and the first chunk is large.
-	budget *semaphore.Weighted
+	budget security.Memory
 }
 
 // appendFrame encodes a frame unless the queue holds limitBytes or the budget is exhausted. deadline may be zero.

@@ -41,7 +41,8 @@ type server struct {
 	config *Config
 	handle func(*Conn)
 
-	clientSlots, clientInput, clientOutput, workerInput, peerInput *semaphore.Weighted
+	clientSlots, peerInput                 *semaphore.Weighted
+	clientInput, clientOutput, workerInput *security.SharedMemory
 
 	handshakeMutex sync.Mutex
 	// handshakes holds each pendingHandshake, oldest first.
@@ -83,9 +84,9 @@ func newServer(config *Config, handle func(*Conn)) *server {
 		config:       config,
 		handle:       handle,
 		clientSlots:  semaphore.NewWeighted(int64(config.Limits.MaxClientConnections)),
-		clientInput:  semaphore.NewWeighted(config.Limits.ClientMemoryBytes),
-		clientOutput: semaphore.NewWeighted(config.Limits.ClientMemoryBytes),
-		workerInput:  semaphore.NewWeighted(config.Limits.ClientMemoryBytes),
+		clientInput:  security.NewSharedMemory(config.Limits.ClientMemoryBytes, MaxClientFrameBytes),
+		clientOutput: security.NewSharedMemory(config.Limits.ClientMemoryBytes, MaxClientFrameBytes),
+		workerInput:  security.NewSharedMemory(config.Limits.ClientMemoryBytes, MaxClientFrameBytes),
 		peerInput:    semaphore.NewWeighted(peerInputBytes),
 		auditor:      security.NewCallAuditor(config.Logger),
 		logLimiter:   rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
@@ -211,12 +212,12 @@ func (s *server) admitConnection(sock *socket, local, remote *wire.Hello, tlsSta
 	conn.identity = identity
 	conn.inputBudget = s.peerInput
 	if !isPeer {
-		conn.inputBudget, conn.waitForMemory = s.clientInput, s.config.WaitForMemory
+		conn.inputBudget, conn.waitForMemory = s.clientInput.GetShare(identity), s.config.WaitForMemory
 		// A node limits its output to a worker itself, so clients that do not read cannot end a worker's connection.
 		if remote.Role == wire.Role_ROLE_WORKER {
-			conn.inputBudget = s.workerInput
+			conn.inputBudget = s.workerInput.GetShare(identity)
 		} else {
-			conn.queue.budget = s.clientOutput
+			conn.queue.budget = s.clientOutput.GetShare(identity)
 		}
 		conn.idleTimeout = s.config.Limits.IdleTimeout
 	}
