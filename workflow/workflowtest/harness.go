@@ -12,7 +12,10 @@ package workflowtest
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -38,12 +41,16 @@ var StartTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 const (
 	workerID = dispatch.WorkerID(1)
-	// settleTimeout is the real time for which Settle waits for handlers.
-	settleTimeout = 30 * time.Second
+	// settleTimeout is the real time for which Settle waits for handlers. It exceeds defaultTimeout.
+	settleTimeout = time.Minute
 )
 
 // Harness is a one-partition cluster with one worker. It implements workflow.Caller. Call and Send are goroutine-safe;
 // the methods that can fail the test must be called from the test's goroutine.
+//
+// A handler or a sink that runs for its whole timeout in real time times out, and the simulated clock moves to that time. Inside
+// a testing/synctest bubble that takes no real time. Each subscription of the worker exists from the start, and its calls are at
+// least 20 ms of simulated time apart.
 type Harness struct {
 	t      testing.TB
 	stream *stream
@@ -58,17 +65,21 @@ type Harness struct {
 	deferred []func()
 	// changed receives a signal after each use of the service.
 	changed wait.Signal
+
+	running map[uint64]*runningTask
+	// gracePeriods has the work whose last attempt has timed out.
+	gracePeriods    map[workKey]time.Duration
+	isPollScheduled bool
 }
 
 // Start runs worker until the end of the test. The worker needs no endpoints.
 func Start(t testing.TB, worker *workflow.Worker) *Harness {
 	t.Helper()
 	h := &Harness{t: t, items: kv.NewService(), primary: memprimary.New(id.Time(StartTime.UnixMicro())), changed: wait.NewSignal()}
-	h.stream = newStream(h)
+	h.stream, h.running, h.gracePeriods = newStream(h), map[uint64]*runningTask{}, map[workKey]time.Duration{}
 	h.service = workflowcore.NewService(workflowcore.Config{
-		Items: h.items, Output: h.stream, Entropy: rand.Reader, Now: func() time.Duration { return h.elapsed },
+		Items: h.items, Output: h.stream, Entropy: rand.Reader, Now: func() time.Duration { return h.elapsed }, GetWorkerTime: getWorkerTime,
 	})
-	h.service.StartPrimary(h.primary)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = worker.Serve(context.Background(), h.stream) }) // The error is the reason passed to Close.
 	t.Cleanup(func() {
@@ -79,6 +90,16 @@ func Start(t testing.TB, worker *workflow.Worker) *Harness {
 		t.Fatalf("register the worker: %v", err)
 	}
 	return h
+}
+
+// startPrimary gives the table the subscriptions of the worker.
+func (h *Harness) startPrimary() {
+	settings := &keelsonv1.TableSettings{}
+	for index, name := range h.stream.registration.Subscriptions {
+		settings.Subscriptions = append(settings.Subscriptions, &keelsonv1.Subscription{Name: name, Id: uint64(index + 1)})
+	}
+	h.primary.GetTable().Settings = settings
+	h.service.StartPrimary(h.primary)
 }
 
 // runAction runs action on the service, and then everything that is due without a change of time.
@@ -106,7 +127,19 @@ var errorCodes = map[wire.Code]client.Code{
 	wire.Code_CODE_HANDLER_FAILED:      client.ErrHandlerFailed,
 }
 
+// makeContextError returns the client's error for a context that has ended.
+func makeContextError(ctx context.Context, isOutcomeUnknown bool) error {
+	code := client.ErrCanceled
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		code = client.ErrDeadlineExceeded
+	}
+	return fmt.Errorf("%w: %w", &client.Error{Code: code, Message: "the context has ended", OutcomeUnknown: isOutcomeUnknown}, ctx.Err())
+}
+
 func (h *Harness) executeRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	if ctx.Err() != nil {
+		return nil, makeContextError(ctx, request.Call.GetRequestId()+request.Send.GetRequestId() != "")
+	}
 	responses := make(chan *wire.Response, 1)
 	respond := func(response *wire.Response) { responses <- proto.CloneOf(response) }
 	h.runAction(func() {
@@ -115,7 +148,7 @@ func (h *Harness) executeRequest(ctx context.Context, request *wire.Request) (*w
 		switch workflowType := request.Call.GetType(); {
 		case request.Write != nil:
 			h.items.HandleWrite(h.primary, request, respond)
-		case request.Call != nil && !h.stream.hasType(workflowType):
+		case request.Call != nil && h.stream.findType(workflowType) == nil:
 			// A node would wait for a worker, but simulated time does not pass during a call.
 			respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, "the worker has no workflow type "+workflowType))
 		default:
@@ -124,7 +157,7 @@ func (h *Harness) executeRequest(ctx context.Context, request *wire.Request) (*w
 	})
 	select {
 	case <-ctx.Done():
-		return nil, &client.Error{Code: client.ErrCanceled, Message: ctx.Err().Error(), OutcomeUnknown: true}
+		return nil, makeContextError(ctx, true)
 	case response := <-responses:
 		if response.Code == wire.Code_CODE_OK {
 			return response, nil
@@ -150,6 +183,9 @@ func (h *Harness) Call(ctx context.Context, message client.Message) (client.Call
 
 // Send is client.Client.Send.
 func (h *Harness) Send(ctx context.Context, message client.Message) error {
+	if message.ReadOnly || message.RequireExisting {
+		return &client.Error{Code: client.ErrInvalidArgument, Message: "a message cannot have ReadOnly or RequireExisting; use Call"}
+	}
 	_, err := h.executeRequest(ctx, &wire.Request{Send: &keelsonv1.SendRequest{
 		Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
 		Delay: durationpb.New(message.Delay), Metadata: message.Metadata,
@@ -157,15 +193,26 @@ func (h *Harness) Send(ctx context.Context, message client.Message) error {
 	return err
 }
 
-// Settle waits until no handler and no sink is running, and nothing is due. It does not wait for Run functions.
+// Settle waits until each handler and each sink has returned or timed out, and nothing is due. It does not wait for Run functions.
 func (h *Harness) Settle() {
+	h.t.Helper()
+	h.waitForTasks(func(*runningTask) bool { return true })
+}
+
+// waitForTasks returns when isAwaited is false for all running tasks.
+func (h *Harness) waitForTasks(isAwaited func(*runningTask) bool) {
 	h.t.Helper()
 	var timeout <-chan time.Time
 	for {
+		awaitedCount := 0
 		h.mutex.Lock()
-		runningCount := h.service.GetStats().RunningTasks
+		for _, task := range h.running {
+			if isAwaited(task) {
+				awaitedCount++
+			}
+		}
 		h.mutex.Unlock()
-		if runningCount == 0 {
+		if awaitedCount == 0 {
 			return
 		}
 		if timeout == nil {
@@ -174,20 +221,28 @@ func (h *Harness) Settle() {
 		select {
 		case <-h.changed:
 		case <-timeout:
-			h.t.Fatalf("%d handlers or sinks are still running after %v", runningCount, settleTimeout)
+			h.t.Fatalf("%d handlers or sinks are still running after %v", awaitedCount, settleTimeout)
 		}
 	}
 }
 
-// Advance moves the simulated clock forward. It runs each timer and each retry at its own time, and then settles.
+// Advance moves the simulated clock forward. It runs each timer and each retry at its own time. The clock waits for a handler
+// or a sink for 5 s of real time, and half as long after each consecutive timeout. It then moves on, so that one times out.
 func (h *Harness) Advance(duration time.Duration) {
 	h.t.Helper()
-	for h.Settle(); duration > 0; h.Settle() {
+	var endTime time.Duration
+	h.runAction(func() { endTime = h.elapsed + duration })
+	isAwaited := func(task *runningTask) bool { return !task.isBlocked() || task.isOverdue() }
+	for isFinished := false; !isFinished; {
+		h.waitForTasks(isAwaited)
 		h.runAction(func() {
-			increment := min(duration, h.service.GetDeadline()-h.elapsed)
-			h.elapsed += increment
-			duration -= increment
-			h.primary.Time = id.Time(StartTime.Add(h.elapsed).UnixMicro())
+			// A Run function or a poll may have started a task since the wait.
+			if slices.ContainsFunc(slices.Collect(maps.Values(h.running)), isAwaited) {
+				return
+			}
+			if isFinished = h.elapsed >= endTime; !isFinished {
+				h.setClock(min(endTime, h.service.GetDeadline()))
+			}
 		})
 	}
 }
@@ -199,7 +254,7 @@ func (h *Harness) FailOver() {
 		h.service.StopPrimary(h.primary)
 		h.items.StopPrimary(h.primary)
 		h.primary = next
-		h.service.StartPrimary(next)
+		h.startPrimary()
 	})
 }
 

@@ -2,7 +2,6 @@ package workflowtest
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -35,14 +34,20 @@ func newStream(harness *Harness) *stream {
 	return s
 }
 
-func (s *stream) hasType(name string) bool {
-	return slices.ContainsFunc(s.registration.Types, func(definition *keelsonv1.WorkflowType) bool { return definition.Name == name })
+// findType returns nil if the worker lacks the type.
+func (s *stream) findType(name string) *keelsonv1.WorkflowType {
+	for _, definition := range s.registration.Types {
+		if definition.Name == name {
+			return definition
+		}
+	}
+	return nil
 }
 
 func (s *stream) Send(batch *keelsonv1.WorkerBatch) {
 	batch = proto.CloneOf(batch)
 	if batch.Registration == nil {
-		s.harness.runAction(func() { s.harness.service.HandleWorkerBatch(workerID, batch) })
+		s.harness.runAction(func() { s.harness.handleWorkerBatch(batch) })
 		return
 	}
 	s.registration = batch.Registration
@@ -50,6 +55,7 @@ func (s *stream) Send(batch *keelsonv1.WorkerBatch) {
 	err := record.ValidateRegistration(s.registration)
 	if err == nil {
 		s.harness.runAction(func() {
+			s.harness.startPrimary()
 			s.harness.service.AddWorker(workerID, s.registration)
 			for _, definition := range s.registration.Types {
 				for _, workflowID := range definition.ResidentIds {
@@ -91,6 +97,8 @@ func (s *stream) Receive(handle func(*keelsonv1.NodeBatch)) error {
 func (s *stream) Close(reason error) { s.cancel(reason) }
 
 func (s *stream) SendToWorker(_ dispatch.WorkerID, batch *keelsonv1.NodeBatch) {
+	batch = proto.CloneOf(batch)
+	s.harness.trackBatch(batch)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	proto.Merge(s.pending, batch)
