@@ -49,8 +49,8 @@ func (w *Worker) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.runners.addUsers(1)
-	defer w.runners.addUsers(-1)
+	w.queue.runners.addUsers(1)
+	defer w.queue.runners.addUsers(-1)
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	c := &connector{worker: w, transport: config, stop: stop, maintained: map[string]bool{}}

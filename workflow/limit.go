@@ -19,12 +19,13 @@ type concurrencyLimiter struct {
 }
 
 // semaphore has the permits of one limit. Run functions and deliveries share a permit in groups, because each would hold it
-// for earlyLossWindow. A group is twice as large as the last full one, which this process has survived.
+// for earlyLossWindow. A group is twice as large as the largest full one that this process has survived.
 type semaphore struct {
 	permits chan struct{}
 	// shares passes the function that releases a share of a permit to a waiting member of a group.
-	shares    chan func()
-	groupSize atomic.Int64
+	shares chan func()
+	// groupLevel is the binary logarithm of the size of the next group.
+	groupLevel atomic.Int32
 }
 
 // acquirePermit waits for capacity under limit, and holds it until release is called or ctx ends.
@@ -32,7 +33,7 @@ func (l *concurrencyLimiter) acquirePermit(ctx context.Context, limit uint32, ma
 	stored, _ := l.semaphores.LoadOrStore(limit, &semaphore{permits: make(chan struct{}, limit), shares: make(chan func())})
 	s := stored.(*semaphore)
 	var shares chan func()
-	if mayNeverEnd && limit == 1 {
+	if mayNeverEnd {
 		shares = s.shares
 	}
 	select {
@@ -53,7 +54,8 @@ func (l *concurrencyLimiter) acquirePermit(ctx context.Context, limit uint32, ma
 func (s *semaphore) sharePermit() (release func()) {
 	var holders sync.WaitGroup
 	holders.Add(1)
-	size, memberCount := max(s.groupSize.Load(), 1), int64(1)
+	level := s.groupLevel.Load()
+	size, memberCount := 1<<level, 1
 	for isWaiting := true; isWaiting && memberCount < size; {
 		holders.Add(1)
 		select {
@@ -64,11 +66,10 @@ func (s *semaphore) sharePermit() (release func()) {
 			isWaiting = false
 		}
 	}
-	if memberCount == size {
-		s.groupSize.Store(2 * size)
-	}
 	go func() {
-		holders.Wait()
+		if holders.Wait(); memberCount == size {
+			s.groupLevel.CompareAndSwap(level, level+1)
+		}
 		<-s.permits
 	}()
 	return holders.Done

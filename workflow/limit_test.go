@@ -44,3 +44,24 @@ func TestIsolatedRunFunctionsStartInGrowingGroupsWithoutSteps(t *testing.T) {
 		testutil.RequireValue(t, "the delay of the tenth group", delay, 9*earlyLossWindow)
 	})
 }
+
+func TestGroupsGrowUnderEveryLimitAfterTheyHaveSurvived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, roundCount = 64, 6
+		var limiter concurrencyLimiter
+		var startCount atomic.Int64
+		for range limit * (1<<roundCount - 1) {
+			go func() {
+				release, err := limiter.acquirePermit(context.Background(), limit, true)
+				testutil.RequireNoError(t, err)
+				startCount.Add(1)
+				time.AfterFunc(earlyLossWindow, release)
+			}()
+		}
+		for round := range roundCount {
+			synctest.Wait()
+			testutil.RequireValue(t, "the start count of a round", startCount.Swap(0), limit<<round)
+			time.Sleep(earlyLossWindow)
+		}
+	})
+}

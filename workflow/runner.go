@@ -35,8 +35,17 @@ func (p *runnerPool) startTask(next *execution) {
 func (p *runnerPool) runTasks(next *execution) {
 	inbox := make(chan *execution, 1)
 	reply := &keelsonv1.WorkerBatch{}
+	defer func() {
+		if next != nil { // The handler has called runtime.Goexit.
+			if next = next.session.worker.queue.finishExecution(next); next != nil {
+				p.startTask(next)
+			}
+		}
+	}()
 	for ; next != nil; next = <-inbox {
-		next.runTask(reply)
+		for ; next != nil; next = next.session.worker.queue.finishExecution(next) {
+			next.runTask(reply)
+		}
 		p.mutex.Lock()
 		if p.userCount == 0 || len(p.idle) == maxIdleRunners {
 			p.mutex.Unlock()

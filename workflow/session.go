@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
@@ -41,7 +42,8 @@ type streamSession struct {
 	worker *Worker
 	stream Stream
 	// follow receives assignments and connect requests. It may be nil.
-	follow func(batch *keelsonv1.NodeBatch)
+	follow          func(batch *keelsonv1.NodeBatch)
+	isAnsweringPing atomic.Bool
 
 	mutex         sync.Mutex
 	executions    map[uint64]*execution
@@ -56,6 +58,11 @@ type execution struct {
 	task     *keelsonv1.Task
 	delivery *keelsonv1.Delivery
 	result   keelsonv1.TaskResult
+
+	// These fields belong to the startQueue. lane is nil for an execution with a concurrency limit.
+	lane       *lane
+	laneLink   intrusive.Link[*execution]
+	turnNumber uint64
 
 	// The context is created on demand, because most handlers never use it. session.mutex guards these fields,
 	// except for the read of cancelled before each handler.
@@ -137,9 +144,6 @@ func (w *Worker) hasAwaitedRun() bool {
 }
 
 func (s *streamSession) handleBatch(batch *keelsonv1.NodeBatch) {
-	if batch.Ping {
-		s.stream.Send(&keelsonv1.WorkerBatch{ClockUs: readClock()})
-	}
 	s.mutex.Lock()
 	var buffer [16]*execution
 	started := buffer[:0]
@@ -163,8 +167,13 @@ func (s *streamSession) handleBatch(batch *keelsonv1.NodeBatch) {
 		}
 	}
 	s.mutex.Unlock()
-	for _, next := range started {
-		s.worker.runners.startTask(next)
+	s.worker.queue.addExecutions(started)
+	// Send may block, and this goroutine must continue to read.
+	if batch.Ping && !s.isAnsweringPing.Swap(true) {
+		go func() {
+			defer s.isAnsweringPing.Store(false)
+			s.stream.Send(&keelsonv1.WorkerBatch{ClockUs: readClock()})
+		}()
 	}
 	if s.follow != nil && (batch.Assignment != nil || len(batch.Invitations) > 0) {
 		s.follow(batch)

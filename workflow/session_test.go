@@ -127,3 +127,18 @@ func TestResultWithVeryManyEffectsStaysWithinFieldLimit(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, wire.CheckWorkerBatchFields(encoded))
 }
+
+func TestReceiveLoopDoesNotWaitForSend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := startStream(t, NewWorker(Config{}))
+		for len(stream.fromWorker) < cap(stream.fromWorker) {
+			stream.fromWorker <- nil
+		}
+		for range 3 {
+			stream.toWorker <- &keelsonv1.NodeBatch{Ping: true}
+		}
+		for <-stream.fromWorker == nil {
+			continue
+		}
+	})
+}

@@ -72,7 +72,7 @@ type Worker struct {
 	types         map[string]Definition
 	sinks         map[string]sinkFunction
 	subscriptions map[string]Subscription
-	runners       runnerPool
+	queue         *startQueue
 	limiter       concurrencyLimiter
 	// runs has the executions of the Run functions that have not returned as keys, including those of closed streams.
 	runs sync.Map
@@ -86,7 +86,10 @@ func NewWorker(config Config) *Worker {
 	}
 	config.DrainTimeout = cmp.Or(config.DrainTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	return &Worker{config: config, types: map[string]Definition{}, sinks: map[string]sinkFunction{}, subscriptions: map[string]Subscription{}}
+	return &Worker{
+		config: config, types: map[string]Definition{}, sinks: map[string]sinkFunction{}, subscriptions: map[string]Subscription{},
+		queue: newStartQueue(),
+	}
 }
 
 // Register adds workflow types. It panics if a name is already registered.
@@ -130,8 +133,8 @@ func (w *Worker) makeRegistration() *keelsonv1.Registration {
 // Serve runs the worker on one stream until that closes. When ctx ends, it drains and returns nil. Most programs call
 // Run instead.
 func (w *Worker) Serve(ctx context.Context, stream Stream) error {
-	w.runners.addUsers(1)
-	defer w.runners.addUsers(-1)
+	w.queue.runners.addUsers(1)
+	defer w.queue.runners.addUsers(-1)
 	if _, err := (&streamSession{worker: w, stream: stream}).serveStream(ctx, w.makeRegistration()); !errors.Is(err, errDrained) {
 		return err
 	}
