@@ -16,6 +16,7 @@ import { checkResult } from "./generator.js";
 import { decodeInput, decodeJson } from "./json.js";
 import type { ConcurrencyLimiter } from "./limiter.js";
 import { decodeReply, encodeOutput, getReplyHandler, PermanentError } from "./request.js";
+import type { StartQueue } from "./start-queue.js";
 import { type ItemReader, Step } from "./step.js";
 import type { Stream } from "./stream.js";
 import { convertChange, type Subscription } from "./subscription.js";
@@ -42,6 +43,7 @@ export interface Registry {
   subscriptions?: Map<string, Subscription>;
   warn?: (message: string) => void;
   limiter: ConcurrencyLimiter;
+  queue: StartQueue;
 }
 
 class MissedDeadlineError extends Error {}
@@ -51,6 +53,14 @@ function checkStart(work: Task | Delivery, signal: AbortSignal): void {
   signal.throwIfAborted();
   if (work.requestDeadlineUs !== 0n && performance.now() * 1000 >= work.requestDeadlineUs)
     throw new MissedDeadlineError("the deadline for the handler's start has passed");
+}
+
+/** Returns the time of performance.now from which the sink of a delivery that has just arrived must not be called. */
+function computeDeadline({ requestTimeoutMs, requestDeadlineUs }: Delivery): number {
+  return Math.min(
+    requestTimeoutMs > 0n ? performance.now() + Number(requestTimeoutMs) : Number.POSITIVE_INFINITY,
+    Number(requestDeadlineUs) / 1000 || Number.POSITIVE_INFINITY,
+  );
 }
 
 /** Runs the tasks and deliveries of one stream. */
@@ -68,16 +78,19 @@ export class Executor {
   ) {}
 
   handleBatch(batch: NodeBatch): void {
-    // Work starts at once, so it must see a cancellation that has arrived with it.
-    const cancelledIds = new Set(batch.cancelledIds);
     for (const task of batch.tasks)
-      void this.#trackWork(task.id, cancelledIds, (signal) => this.#answerTask(task, signal));
-    for (const answer of [...batch.readResults, ...batch.stepOutcomes]) this.#awaitedAnswers.get(answer.id)?.(answer);
-    for (const delivery of batch.deliveries)
-      void this.#trackWork(delivery.id, cancelledIds, (signal) =>
-        delivery.subscription ? this.#answerChanges(delivery, signal) : this.#answerDelivery(delivery, signal),
+      this.#addWork(task, `${task.kind} ${task.type} ${task.method}`, (signal) => this.#answerTask(task, signal));
+    for (const answer of [...batch.readResults, ...batch.stepOutcomes])
+      this.registry.queue.addResumption(() => this.#awaitedAnswers.get(answer.id)?.(answer));
+    for (const delivery of batch.deliveries) {
+      const deadline = computeDeadline(delivery);
+      this.#addWork(delivery, `delivery ${delivery.sink} ${delivery.subscription}`, (signal) =>
+        delivery.subscription
+          ? this.#answerChanges(delivery, signal)
+          : this.#answerDelivery(delivery, deadline, signal),
       );
-    for (const id of cancelledIds) this.#cancelWork(id);
+    }
+    for (const id of batch.cancelledIds) this.#running.get(id)?.abort(new FencedError("the node cancelled the task"));
   }
 
   /** Cancels everything that is running, and returns how many tasks and deliveries that was. */
@@ -90,17 +103,17 @@ export class Executor {
     await Promise.allSettled(this.#runs);
   }
 
-  #cancelWork(id: bigint): void {
-    this.#running.get(id)?.abort(new FencedError("the node cancelled the task"));
-  }
-
-  async #trackWork(id: bigint, cancelledIds: Set<bigint>, work: (signal: AbortSignal) => Promise<void>): Promise<void> {
+  #addWork(work: Task | Delivery, laneName: string, answer: (signal: AbortSignal) => Promise<void>): void {
     const controller = new AbortController();
-    this.#running.set(id, controller);
-    if (cancelledIds.has(id)) this.#cancelWork(id);
-    await work(controller.signal);
-    this.#running.delete(id);
-    controller.abort(new Error("the task has ended"));
+    this.#running.set(work.id, controller);
+    const runWork = async () => {
+      await answer(controller.signal);
+      this.#running.delete(work.id);
+      controller.abort(new Error("the task has ended"));
+    };
+    // Work with a limit waits in the limiter instead, and the node's answer resumes it through the queue.
+    if (work.concurrencyLimit > 0) this.registry.queue.addResumption(() => void runWork());
+    else this.registry.queue.addJob(laneName, runWork);
   }
 
   async #answerTask(task: Task, signal: AbortSignal): Promise<void> {
@@ -235,13 +248,9 @@ export class Executor {
     }
   }
 
-  async #answerDelivery(delivery: Delivery, signal: AbortSignal): Promise<void> {
+  async #answerDelivery(delivery: Delivery, deadline: number, signal: AbortSignal): Promise<void> {
     const result = create(DeliveryResultSchema, { id: delivery.id });
     const timeoutMs = Number(delivery.requestTimeoutMs);
-    const deadline = Math.min(
-      timeoutMs > 0 ? performance.now() + timeoutMs : Number.POSITIVE_INFINITY,
-      Number(delivery.requestDeadlineUs) / 1000 || Number.POSITIVE_INFINITY,
-    );
     // A paused node would not cancel the attempt at the timeout.
     const abortAttempt = () => this.#running.get(delivery.id)?.abort(new FencedError("the request has timed out"));
     const timer =

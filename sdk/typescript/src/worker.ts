@@ -11,6 +11,7 @@ import { type NodeBatch, type Registration, RegistrationSchema } from "./gen/kee
 import { checkFunction } from "./generator.js";
 import { CREDENTIAL_CODES } from "./invoker.js";
 import { ConcurrencyLimiter } from "./limiter.js";
+import { StartQueue } from "./start-queue.js";
 import { getDefaults } from "./state.js";
 import { RegistrationError, Stream } from "./stream.js";
 import type { Subscription } from "./subscription.js";
@@ -23,7 +24,10 @@ const DEFAULT_DRAIN_TIMEOUT_MS = 10_000;
 /** The node's own timeout for the answer to a ping. */
 const MIN_PING_TIMEOUT_MS = 700;
 /** The work of a worker whose machine fails waits for the ping timeout, and the cluster must recover within 30 s. */
-const MAX_PING_TIMEOUT_MS = 20_000;
+const USUAL_MAX_PING_TIMEOUT_MS = 20_000;
+/** The node refuses a longer one. */
+const MAX_PING_TIMEOUT_MS = 60_000;
+const DEFAULT_HANDLER_TIMEOUT_MS = 30_000;
 /** A stall that is at most this much shorter than the ping timeout may have ended its stream. */
 const STALL_TOLERANCE_MS = 100;
 /** After such a stall, the ping timeout is this multiple of it. */
@@ -75,6 +79,17 @@ function checkWorkflow({
   for (const residentId of residentIds) checkString("residentIds", residentId);
 }
 
+/** Returns the ping timeout after a stall. It exceeds the usual maximum only if a handler that blocks for as long can commit. */
+export function computePingTimeout(stallMs: number, { types, sinks, subscriptions }: Registration): number {
+  const workTimeoutMs = Math.max(
+    sinks.length + subscriptions.length > 0 ? DEFAULT_HANDLER_TIMEOUT_MS : 0,
+    ...types.map(({ handlerTimeoutMs }) => handlerTimeoutMs || DEFAULT_HANDLER_TIMEOUT_MS),
+  );
+  const needsLonger = stallMs >= USUAL_MAX_PING_TIMEOUT_MS - STALL_TOLERANCE_MS && stallMs < workTimeoutMs;
+  const limitMs = needsLonger ? Math.min(workTimeoutMs, MAX_PING_TIMEOUT_MS) : USUAL_MAX_PING_TIMEOUT_MS;
+  return Math.min(Math.ceil(PING_TIMEOUT_FACTOR * stallMs), limitMs);
+}
+
 class Worker {
   readonly #registry: Registry;
   readonly #registration: Registration;
@@ -100,6 +115,7 @@ class Worker {
       subscriptions: new Map(Object.entries(subscriptions)),
       warn: options.onWarning ?? console.warn,
       limiter: new ConcurrencyLimiter(),
+      queue: new StartQueue(),
     };
     if (this.#registry.workflows.size < workflows.length) throw new TypeError("two workflows have the same name");
     for (const workflow of workflows) checkWorkflow(workflow);
@@ -225,10 +241,11 @@ class Worker {
     this.#cleanups.add(cleanup);
     const retiredTaskCount = executor.cancelAll();
     const hasStalled = stream.longestStallMs >= pingTimeoutMs - STALL_TOLERANCE_MS;
-    if (hasStalled) {
-      const neededMs = Math.min(Math.ceil(PING_TIMEOUT_FACTOR * stream.longestStallMs), MAX_PING_TIMEOUT_MS);
-      this.#pingTimeoutMs = Math.max(this.#pingTimeoutMs, neededMs);
-    }
+    if (hasStalled)
+      this.#pingTimeoutMs = Math.max(
+        this.#pingTimeoutMs,
+        computePingTimeout(stream.longestStallMs, this.#registration),
+      );
     return status.isOpen ? { retiredTaskCount, followsLinkFailure: !hasStalled } : previous;
   }
 

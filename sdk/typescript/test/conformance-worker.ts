@@ -201,6 +201,18 @@ const corpus = defineWorkflow({
   },
 });
 
+const backlog = defineWorkflow({
+  name: "conformance_backlog",
+  createState: () => ({}),
+  methods: {
+    async compute(step, durationMs: number) {
+      await step.getItem("count");
+      for (const endTime = performance.now() + durationMs; performance.now() < endTime; );
+      step.incrementItem("count", 1n);
+    },
+  },
+});
+
 function recordDelivery({ workflowId, idempotencyKey, payload, metadata }: SinkEffect<string>): void {
   if (existsSync(join(directory, "sink-down"))) throw new Error("the sink is down");
   if (metadata.trace) recordEvent("traced", workflowId, "", metadata.trace);
@@ -224,7 +236,7 @@ process.once("SIGTERM", () => shutdown.abort());
 await runWorker({
   endpoints,
   name,
-  workflows: [conformance, resident, values, corpus],
+  workflows: [conformance, resident, values, corpus, backlog],
   sinks: { conformance: recordDelivery, conformance_reply: answerRequest },
   subscriptions: {
     conformance: { handleChanges: recordChanges, handleGap: (reason, table) => recordEvent("gap", table, "", reason) },

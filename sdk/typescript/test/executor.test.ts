@@ -3,20 +3,29 @@ import { test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import { Executor, type Registry } from "../src/executor.js";
-import { NodeBatchSchema, TaskKind, type WorkerBatch, WorkerBatchSchema } from "../src/gen/keelson/v1/worker_pb.js";
+import {
+  NodeBatchSchema,
+  RegistrationSchema,
+  TaskKind,
+  type WorkerBatch,
+  WorkerBatchSchema,
+} from "../src/gen/keelson/v1/worker_pb.js";
 import { ConcurrencyLimiter } from "../src/limiter.js";
+import { StartQueue } from "../src/start-queue.js";
+import { computePingTimeout } from "../src/worker.js";
 import type { AnyWorkflow } from "../src/workflow.js";
 
 /** Returns an executor whose node the test plays. */
-function startExecutor(registry: Registry) {
+function startExecutor(registry: Omit<Registry, "queue">) {
   const sent: WorkerBatch[] = [];
   const send = (content: MessageInitShape<typeof WorkerBatchSchema>) => {
     sent.push(create(WorkerBatchSchema, content));
   };
-  const executor = new Executor({ send }, registry);
-  const deliverBatch = (content: MessageInitShape<typeof NodeBatchSchema>) => {
+  const executor = new Executor({ send }, { ...registry, queue: new StartQueue() });
+  const deliverBatch = async (content: MessageInitShape<typeof NodeBatchSchema>) => {
     executor.handleBatch(create(NodeBatchSchema, content));
-    return setImmediate();
+    // The queue yields to the event loop if a busy machine has prolonged its time slice.
+    for (let index = 0; index < 8; index++) await setImmediate();
   };
   return { sent, deliverBatch };
 }
@@ -135,4 +144,55 @@ test("cancelled or expired work does not start", async () => {
   });
   const expired = sent.flatMap((batch) => batch.results).filter((result) => result.missedDeadline);
   assert.deepEqual([startCount, sent.length, expired.map((result) => result.id)], [0, 6, [3n]]);
+});
+
+test("groups grow under every limit after they have survived", async () => {
+  const limiter = new ConcurrencyLimiter();
+  const running: AbortController[] = [];
+  for (let index = 0; index < 64 * 15; index++) {
+    const controller = new AbortController();
+    void limiter.acquire(64, controller.signal, true).then(() => running.push(controller));
+  }
+  const startCounts: number[] = [];
+  for (await setImmediate(); running.length > 0; await setImmediate()) {
+    startCounts.push(running.length);
+    for (const controller of running.splice(0)) controller.abort();
+  }
+  assert.deepEqual(startCounts, [64, 128, 256, 512]);
+});
+
+test("a backlog of handlers that compute yields to the event loop and to other methods", async () => {
+  const started: string[] = [];
+  const compute = () => {
+    started.push("compute");
+    for (const endTime = performance.now() + 11; performance.now() < endTime; );
+    void setImmediate().then(() => started.push("yield"));
+  };
+  const methods = { compute, get: () => void started.push("get") };
+  const workflows = new Map([["type", { name: "type", createState: () => ({}), methods }]]);
+  const { sent, deliverBatch } = startExecutor({ workflows, sinks: new Map(), limiter: new ConcurrencyLimiter() });
+  const names = ["compute", "compute", "compute", "get"];
+  await deliverBatch({ tasks: names.map((method, index) => ({ id: BigInt(index + 1), type: "type", method })) });
+  while (sent.length < names.length) await setTimeout(10);
+  assert.deepEqual(started.slice(0, 6), ["compute", "yield", "get", "compute", "yield", "compute"]);
+});
+
+test("handlers that wait for each other all start", async () => {
+  const releases: (() => void)[] = [];
+  const wait = () =>
+    new Promise<void>((resolve) => {
+      if (releases.push(resolve) === 100) for (const release of releases) release();
+    });
+  const workflows = new Map([["type", { name: "type", createState: () => ({}), methods: { wait } }]]);
+  const { sent, deliverBatch } = startExecutor({ workflows, sinks: new Map(), limiter: new ConcurrencyLimiter() });
+  await deliverBatch({
+    tasks: Array.from({ length: 100 }, (_, index) => ({ id: BigInt(index + 1), type: "type", method: "wait" })),
+  });
+  while (sent.length < 100) await setTimeout(10);
+});
+
+test("the ping timeout covers a stall within the handler's timeout", () => {
+  const registration = create(RegistrationSchema, { types: [{ name: "type" }] });
+  const timeouts = [1000, 10_000, 25_000, 40_000].map((stallMs) => computePingTimeout(stallMs, registration));
+  assert.deepEqual(timeouts, [4000, 20_000, 30_000, 20_000]);
 });
