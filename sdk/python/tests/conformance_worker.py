@@ -255,10 +255,28 @@ corpus = keelson.WorkflowType("conformance_corpus", Corpus)
 corpus.handle(visit_corpus, name=f"visit_{NAME}")
 corpus.handle(store_corpus, name=f"store_{NAME}")
 
+
+@dataclass
+class Backlog:
+    pass
+
+
+backlog = keelson.WorkflowType("conformance_backlog", Backlog)
+
+
+@backlog.handle
+def compute(step: keelson.Step[Backlog], duration_ms: int) -> None:
+    step.get_item("count")
+    end_time = time.thread_time() + duration_ms / 1000
+    while time.thread_time() < end_time:
+        sum(range(1000))
+    step.increment_item("count", 1)
+
+
 worker = keelson.Worker(
     ENDPOINTS,
     name=NAME,
-    workflow_types=[conformance, resident_type, values, corpus],
+    workflow_types=[conformance, resident_type, values, corpus, backlog],
     sinks={"conformance": record_delivery, "conformance_reply": answer_request},
     subscriptions={
         "conformance": keelson.Subscription(

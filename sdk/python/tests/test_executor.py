@@ -3,6 +3,8 @@
 import asyncio
 import queue
 import threading
+import time
+import types
 from datetime import UTC, datetime
 from typing import Any
 
@@ -11,6 +13,7 @@ import pytest
 import keelson
 from keelson._concurrency import ConcurrencyLimiter, ThreadPool
 from keelson._executor import Executor, Registry
+from keelson._start_queue import StartQueue
 from keelson.v1 import store_pb2
 from keelson.v1.worker_pb2 import (
     TASK_KIND_RESIDENT_STEP,
@@ -136,11 +139,63 @@ def test_limiter_doubles_its_groups_and_isolates_steps() -> None:
     limiter = ConcurrencyLimiter()
     permits = [limiter.request_permit(1, may_never_end=index != 3) for index in range(8)]
     groups = []
-    while running := [permit for permit in limiter._running[1] if permit.is_decided.is_set()]:
+    while running := [permit for permit in permits if permit.group]:
         groups.append(sorted(map(permits.index, running)))
         for permit in running:
             limiter.release_permit(permit)
     assert groups == [[0], [1, 2], [3], [4, 5, 6, 7]]
+
+
+def test_groups_grow_under_every_limit_after_they_have_survived() -> None:
+    limiter = ConcurrencyLimiter()
+    permits = [limiter.request_permit(64, may_never_end=True) for _ in range(64 * 15)]
+    start_counts = []
+    while running := [permit for permit in permits if permit.is_decided.is_set()]:
+        start_counts.append(len(running))
+        for permit in running:
+            permits.remove(permit)
+            limiter.release_permit(permit)
+    assert start_counts == [64, 128, 256, 512]
+
+
+def test_queue_runs_jobs_that_wait_for_each_other() -> None:
+    start_queue, barrier = StartQueue(), threading.Barrier(101)
+
+    def wait_for_others() -> None:
+        barrier.wait(TIMEOUT_SECONDS)
+
+    for _ in range(100):
+        start_queue.add_job("method", wait_for_others)
+    wait_for_others()
+
+
+def test_tasks_wait_for_a_turn_and_delay_no_other_method(monkeypatch: pytest.MonkeyPatch) -> None:
+    # No turn is taken until the test ends.
+    is_finished, started = threading.Event(), queue.SimpleQueue[str]()
+    clock = types.SimpleNamespace(
+        monotonic=time.monotonic, thread_time=time.thread_time, sleep=lambda _: is_finished.wait()
+    )
+    monkeypatch.setattr("keelson._start_queue.time", clock)
+    counter = keelson.WorkflowType("counter", int)
+
+    @counter.handle
+    def compute(step: keelson.Step[int]) -> None:
+        started.put(step.workflow_id)
+        is_finished.wait(TIMEOUT_SECONDS)
+
+    @counter.handle
+    def get_count(step: keelson.Step[int]) -> int:
+        return step.state
+
+    tasks = [Task(id=index + 1, type="counter", method="compute", workflow_id=str(index)) for index in range(100)]
+    node = ScriptedNode(Registry({"counter": counter}, {}, {}))
+    try:
+        (result,) = node.exchange_batches(tasks=[*tasks, Task(id=101, type="counter", method="get_count")]).results
+        assert result.id == 101
+        assert {started.get(timeout=TIMEOUT_SECONDS) for _ in range(2)} == {"0", "1"}
+        assert started.empty()
+    finally:
+        is_finished.set()
 
 
 def test_cancelled_or_expired_work_does_not_start() -> None:

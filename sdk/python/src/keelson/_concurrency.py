@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import itertools
 import logging
 import queue
 import threading
@@ -57,20 +58,29 @@ class ThreadPool:
         """job must not raise an exception."""
         with self._lock:
             self._jobs.append(job)
-            self._ensure_taker_locked()
+            needs_thread = self._ensure_taker_locked()
+        if needs_thread:
+            self._start_thread()
 
-    def _ensure_taker_locked(self) -> None:
+    def _ensure_taker_locked(self) -> bool:
+        """Returns whether the caller must release the lock and call _start_thread, which waits for the GIL."""
         if self._has_taker or not self._jobs:
-            return
+            return False
+        self._has_taker = True
         if self._idle_threads:
             self._idle_threads.pop().put(None)
-        else:
-            try:
-                threading.Thread(target=self._run_jobs, name="keelson-handler", daemon=True).start()
-            except RuntimeError as error:
-                logger.error("%d tasks wait for a running one to return: %s", len(self._jobs), error)
-                return
-        self._has_taker = True
+            return False
+        return True
+
+    def _start_thread(self) -> None:
+        try:
+            threading.Thread(target=self._run_jobs, name="keelson-handler", daemon=True).start()
+        except RuntimeError as error:
+            with self._lock:
+                self._has_taker = False
+                if self._idle_threads:
+                    self._ensure_taker_locked()
+            logger.error("%d tasks wait for a running one to return: %s", len(self._jobs), error)
 
     def _run_jobs(self) -> None:
         wakeup: queue.SimpleQueue[None] = queue.SimpleQueue()
@@ -79,9 +89,11 @@ class ThreadPool:
             with self._lock:
                 self._has_taker &= not is_taker
                 job = self._jobs.popleft() if self._jobs else None
-                self._ensure_taker_locked()
+                needs_thread = self._ensure_taker_locked()
                 if job is None:
                     self._idle_threads.append(wakeup)
+            if needs_thread:
+                self._start_thread()
             is_taker = job is None
             if job is not None:
                 job()
@@ -101,51 +113,78 @@ class ThreadPool:
 
 
 @dataclasses.dataclass(eq=False)
+class _Group:
+    """The holders of one permit. next_size is the size of the next groups once this one has ended."""
+
+    holder_count: int
+    next_size: int
+
+
+@dataclasses.dataclass(eq=False)
 class Permit:
     """A task's position under a limit. is_decided is set once it may run, or was released."""
 
     limit: int
-    may_share: bool
     is_decided: threading.Event = dataclasses.field(default_factory=threading.Event)
+    group: _Group | None = None
+
+
+class _Semaphore:
+    def __init__(self) -> None:
+        self.group_count = 0
+        self.group_size = 1
+        # Both are in the order of arrival. sharing has those of waiting that may share a permit.
+        self.waiting: collections.OrderedDict[Permit, None] = collections.OrderedDict()
+        self.sharing: collections.OrderedDict[Permit, None] = collections.OrderedDict()
+
+    def remove_waiter(self, permit: Permit) -> None:
+        self.waiting.pop(permit, None)
+        self.sharing.pop(permit, None)
+
+    def start_waiting(self, limit: int) -> None:
+        while self.group_count < limit and self.waiting:
+            first = next(iter(self.waiting))
+            is_shared = first in self.sharing
+            members = list(itertools.islice(self.sharing, self.group_size)) if is_shared else [first]
+            group = _Group(len(members), 2 * len(members) if is_shared and len(members) == self.group_size else 1)
+            self.group_count += 1
+            for member in members:
+                self.remove_waiter(member)
+                member.group = group
+                member.is_decided.set()
 
 
 class ConcurrencyLimiter:
     """Applies Task.concurrency_limit across all streams of a worker.
 
-    Under a limit of 1, run functions and deliveries start in groups. A group is twice as large as the last full one,
-    which this process has survived.
+    Run functions and deliveries share a permit in groups. A group is twice as large as the largest full one that this
+    process has survived.
     """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._running: dict[int, set[Permit]] = collections.defaultdict(set)
-        self._waiting: dict[int, dict[Permit, None]] = collections.defaultdict(dict)
-        self._group_size = 1
+        self._semaphores: dict[int, _Semaphore] = collections.defaultdict(_Semaphore)
 
     def request_permit(self, limit: int, may_never_end: bool) -> Permit:
-        permit = Permit(limit, may_never_end and limit == 1)
+        permit = Permit(limit)
         with self._lock:
-            self._waiting[limit][permit] = None
-            self._start_waiting_locked(limit)
+            semaphore = self._semaphores[limit]
+            semaphore.waiting[permit] = None
+            if may_never_end:
+                semaphore.sharing[permit] = None
+            semaphore.start_waiting(limit)
         return permit
 
     def release_permit(self, permit: Permit) -> None:
         """It may be called more than once, and for a permit that still waits."""
         with self._lock:
-            self._waiting[permit.limit].pop(permit, None)
-            self._running[permit.limit].discard(permit)
-            self._start_waiting_locked(permit.limit)
+            semaphore = self._semaphores[permit.limit]
+            semaphore.remove_waiter(permit)
+            group, permit.group = permit.group, None
+            if group:
+                group.holder_count -= 1
+                if group.holder_count == 0:
+                    semaphore.group_count -= 1
+                    semaphore.group_size = max(semaphore.group_size, group.next_size)
+                    semaphore.start_waiting(permit.limit)
         permit.is_decided.set()
-
-    def _start_waiting_locked(self, limit: int) -> None:
-        running, waiting = self._running[limit], self._waiting[limit]
-        if len(running) >= limit or not waiting:
-            return
-        is_group = next(iter(waiting)).may_share
-        capacity = self._group_size if is_group else limit
-        for permit in [permit for permit in waiting if permit.may_share or not is_group][: capacity - len(running)]:
-            del waiting[permit]
-            running.add(permit)
-            permit.is_decided.set()
-        if is_group and len(running) == capacity:
-            self._group_size *= 2

@@ -7,13 +7,14 @@ import math
 import queue
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Any
 
 from keelson import items
 from keelson._codec import decode_value, encode_output
-from keelson._concurrency import Cancellation, ConcurrencyLimiter, ThreadPool, logger
+from keelson._concurrency import Cancellation, ConcurrencyLimiter, logger
 from keelson._signature import check_result
+from keelson._start_queue import StartQueue
 from keelson.errors import FencedError, PermanentError, StepRefusedError
 from keelson.sink import Change, Effect, Sink, Subscription
 from keelson.step import Step, convert_time
@@ -39,7 +40,7 @@ class Registry:
     workflow_types: dict[str, WorkflowType[Any]]
     sinks: dict[str, tuple[Sink, Any]]
     subscriptions: dict[str, Subscription]
-    threads: ThreadPool = dataclasses.field(default_factory=ThreadPool)
+    start_queue: StartQueue = dataclasses.field(default_factory=StartQueue)
     limiter: ConcurrencyLimiter = dataclasses.field(default_factory=ConcurrencyLimiter)
     # The run functions that have not returned, including those of closed streams.
     runs: set[Cancellation] = dataclasses.field(default_factory=set)
@@ -88,17 +89,19 @@ class Executor:
 
     def handle_batch(self, batch: worker_pb2.NodeBatch) -> None:
         """It never blocks."""
-        # Work starts at once, so it must see a cancellation that has arrived with it.
+        # Work may start at once, so it must see a cancellation that has arrived with it.
         cancelled_ids = set(batch.cancelled_ids)
         for task in batch.tasks:
-            self._start_work(task.id, task.id in cancelled_ids, functools.partial(self._answer_task, task))
+            lane_key: Hashable = (task.kind, task.type, task.method, task.concurrency_limit)
+            self._add_work(task.id, lane_key, task.id in cancelled_ids, functools.partial(self._answer_task, task))
         for answers in batch.read_results, batch.step_outcomes:
             for answer in answers:
                 if waiter := self._answers.get(answer.id):
                     waiter.put(answer)
         for delivery in batch.deliveries:
             make_answer = functools.partial(self._answer_delivery, delivery, _compute_deadline(delivery))
-            self._start_work(delivery.id, delivery.id in cancelled_ids, make_answer)
+            lane_key = (delivery.sink, delivery.subscription, delivery.concurrency_limit)
+            self._add_work(delivery.id, lane_key, delivery.id in cancelled_ids, make_answer)
         for work_id in batch.cancelled_ids:
             if cancellation := self._running.get(work_id):
                 cancellation.cancel()
@@ -110,7 +113,9 @@ class Executor:
             cancellation.cancel()
         return len(live)
 
-    def _start_work(self, work_id: int, is_cancelled: bool, make_answer: Callable[[Cancellation], WorkerBatch]) -> None:
+    def _add_work(
+        self, work_id: int, lane_key: Hashable, is_cancelled: bool, make_answer: Callable[[Cancellation], WorkerBatch]
+    ) -> None:
         cancellation = self._running[work_id] = Cancellation()
         if is_cancelled:
             cancellation.cancel()
@@ -121,7 +126,7 @@ class Executor:
             self._send_batch(answer)
             cancellation.cancel()
 
-        self._registry.threads.submit_job(run_work)
+        self._registry.start_queue.add_job(lane_key, run_work)
 
     def _answer_task(self, task: Task, cancellation: Cancellation) -> WorkerBatch:
         try:

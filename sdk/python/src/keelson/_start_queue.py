@@ -1,0 +1,138 @@
+"""Decides when the handlers of a worker start."""
+
+import collections
+import dataclasses
+import functools
+import threading
+import time
+from collections.abc import Callable, Hashable
+
+from keelson._concurrency import ThreadPool
+
+_TURN_INTERVAL_SECONDS = 0.01
+# A turn doubles a window, by at most _MAX_WINDOW_GROWTH, because handlers may compute after they have blocked.
+_MIN_WINDOW = 2
+_MAX_WINDOW_GROWTH = 8
+# The latency is the mean wait for the GIL. Each thread that computes adds about 5 ms. Windows grow below the first of
+# these latencies, those of lanes that compute shrink above the second, and only overdue turns start above the third.
+_IDLE_LATENCY_SECONDS = 0.004
+_HIGH_LATENCY_SECONDS = 0.02
+_MAX_LATENCY_SECONDS = 0.06
+# A turn is overdue after this time, and after this multiple of the latency.
+_MAX_TURN_DELAY_SECONDS = 1
+_MAX_TURN_DELAY_FACTOR = 100
+# This time without a new job resets a window.
+_LANE_IDLE_TIMEOUT_SECONDS = 1
+# The number of lanes at which the idle ones are deleted.
+_MAX_LANE_COUNT = 1024
+
+_Job = Callable[[], None]
+
+
+@dataclasses.dataclass(eq=False)
+class _Lane:
+    waiting: collections.deque[_Job] = dataclasses.field(default_factory=collections.deque)
+    window: int = _MIN_WINDOW
+    # The jobs that have started in the turn with turn_number, and have not returned.
+    active_count: int = 0
+    turn_number: int = 0
+    use_time: float = 0
+    overdue_time: float = 0
+    # The CPU time of its jobs postpones it.
+    next_turn_time: float = 0
+
+    def take_job(self) -> _Job | None:
+        if not self.waiting or self.active_count >= self.window:
+            return None
+        self.active_count += 1
+        return self.waiting.popleft()
+
+
+class StartQueue:
+    """Handlers that compute must start a few at a time: together they would all time out, and starve the streams.
+
+    Handlers that block must all start, because one may wait for another. Each method, sink and subscription therefore
+    has a lane, whose window limits the jobs that have started since its last turn and have not returned. Turns are
+    frequent unless the lane's jobs compute while threads wait for the GIL.
+    """
+
+    def __init__(self) -> None:
+        self._threads = ThreadPool()
+        self._lock = threading.Lock()
+        self._lanes: dict[Hashable, _Lane] = {}
+        self._backlogged: set[_Lane] = set()
+        self._is_taking_turns = False
+        self._latency_seconds = 0.0
+
+    def add_job(self, lane_key: Hashable, job: _Job) -> None:
+        """job must not raise an exception."""
+        with self._lock:
+            lane = self._find_lane_locked(lane_key)
+            lane.waiting.append(job)
+            started = self._take_jobs_locked(lane)
+            if lane.waiting and lane not in self._backlogged:
+                self._backlogged.add(lane)
+                lane.overdue_time = time.monotonic() + _MAX_TURN_DELAY_SECONDS
+                if not self._is_taking_turns:
+                    self._is_taking_turns = True
+                    started.append(self._take_turns)
+        for runner in started:
+            self._threads.submit_job(runner)
+
+    def _find_lane_locked(self, key: Hashable) -> _Lane:
+        lane, now = self._lanes.get(key), time.monotonic()
+        if lane is None:
+            if len(self._lanes) >= _MAX_LANE_COUNT:
+                self._lanes = {other_key: other for other_key, other in self._lanes.items() if other.waiting}
+            lane = self._lanes[key] = _Lane()
+        if now - lane.use_time > _LANE_IDLE_TIMEOUT_SECONDS and not lane.waiting:
+            lane.window = _MIN_WINDOW
+        lane.use_time = now
+        return lane
+
+    def _take_jobs_locked(self, lane: _Lane) -> list[_Job]:
+        return [functools.partial(self._run_jobs, lane, job, lane.turn_number) for job in iter(lane.take_job, None)]
+
+    def _run_jobs(self, lane: _Lane, job: _Job | None, turn_number: int) -> None:
+        while job:
+            start_time = time.thread_time()
+            job()
+            cpu_seconds, now = time.thread_time() - start_time, time.monotonic()
+            with self._lock:
+                # The higher the latency, the smaller the share of the CPU at which a lane's turns stop.
+                delay_seconds = cpu_seconds * (1 + 2 * self._latency_seconds / _IDLE_LATENCY_SECONDS)
+                latest_time = max(now + max(delay_seconds, _HIGH_LATENCY_SECONDS), lane.next_turn_time)
+                lane.next_turn_time = min(max(lane.next_turn_time, now) + delay_seconds, latest_time)
+                lane.active_count -= turn_number == lane.turn_number
+                job, turn_number = lane.take_job(), lane.turn_number
+
+    def _take_turns(self) -> None:
+        is_backlogged = True
+        while is_backlogged:
+            start_time = time.monotonic()
+            time.sleep(_TURN_INTERVAL_SECONDS)
+            now = time.monotonic()
+            with self._lock:
+                self._latency_seconds += (now - start_time - _TURN_INTERVAL_SECONDS - self._latency_seconds) / 4
+                self._backlogged = {lane for lane in self._backlogged if lane.waiting}
+                started = [runner for lane in self._backlogged for runner in self._take_turn_locked(lane, now)]
+                is_backlogged = self._is_taking_turns = bool(self._backlogged)
+                if not is_backlogged:
+                    self._latency_seconds = 0
+            for runner in started:
+                self._threads.submit_job(runner)
+
+    def _take_turn_locked(self, lane: _Lane, now: float) -> list[_Job]:
+        """Returns no job unless the lane's turn is due."""
+        latency_seconds = self._latency_seconds
+        is_computing = now < lane.next_turn_time - _TURN_INTERVAL_SECONDS
+        if is_computing and latency_seconds > _HIGH_LATENCY_SECONDS:
+            lane.window = max(lane.window // 2, _MIN_WINDOW)
+        if now < lane.overdue_time and (is_computing or latency_seconds > _MAX_LATENCY_SECONDS):
+            return []
+        if latency_seconds < _IDLE_LATENCY_SECONDS and not is_computing:
+            lane.window += min(lane.window, _MAX_WINDOW_GROWTH)
+        lane.overdue_time = now + max(_MAX_TURN_DELAY_SECONDS, _MAX_TURN_DELAY_FACTOR * latency_seconds)
+        lane.active_count = 0
+        lane.turn_number += 1
+        return self._take_jobs_locked(lane)
