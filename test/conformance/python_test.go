@@ -11,6 +11,8 @@ import (
 // TestPythonSDK needs a python3 in which the SDK is installed. sdk/python/check.sh runs it.
 func TestPythonSDK(t *testing.T) { runSuite(t, findPythonWorker(t)) }
 
+func TestPythonBacklog(t *testing.T) { runBacklog(t, findPythonWorker(t)) }
+
 func findPythonWorker(t *testing.T) (command []string) {
 	script, err := filepath.Abs("../../sdk/python/tests/conformance_worker.py")
 	if err != nil {

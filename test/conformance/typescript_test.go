@@ -13,6 +13,8 @@ import (
 //	npm ci && npm run build && go test -tags typescript -run TypeScript ./test/conformance
 func TestTypeScriptSDK(t *testing.T) { runSuite(t, findTypeScriptWorker(t)) }
 
+func TestTypeScriptBacklog(t *testing.T) { runBacklog(t, findTypeScriptWorker(t)) }
+
 func findTypeScriptWorker(t *testing.T) (command []string) {
 	script, err := filepath.Abs("../../sdk/typescript/dist/test/conformance-worker.js")
 	if err == nil {

@@ -76,7 +76,7 @@ func runGoWorker(transport string) (err error) {
 	resident := workflow.NewType[state]("conformance_resident")
 	resident.SetRun(g.runResident, "singleton")
 	worker := workflow.NewWorker(workflow.Config{Endpoints: endpoints, Name: g.name})
-	worker.Register(interpreter, resident, newValuesType(), newCorpusType(os.Getenv("CONFORMANCE_WORKER")))
+	worker.Register(interpreter, resident, newValuesType(), newBacklogType(), newCorpusType(os.Getenv("CONFORMANCE_WORKER")))
 	worker.RegisterSink("conformance", g.deliverEffect)
 	workflow.RegisterReplySink(worker, replySink, g.answerRequest)
 	worker.RegisterSubscription("conformance", g.makeSubscription())
