@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
@@ -122,23 +123,11 @@ consumer of this subscription receives it. The command fails if the subscription
 func (s *commandSession) tailSubscription(worker *workflow.Worker, name string) error {
 	ctx, stop := context.WithCancelCause(s.command.Context())
 	defer stop(nil)
-	var mutex sync.Mutex
+	printChanges := makeChangePrinter(s.writer)
 	worker.RegisterSubscription(name, workflow.Subscription{
-		HandleChanges: func(deliveryCtx context.Context, _ string, changes []workflow.Change) error {
-			var lines bytes.Buffer
-			var err error
-			for _, change := range changes {
-				err = errors.Join(err, output{writer: &lines}.printJSON(makeChangeLine(change)))
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if deliveryCtx.Err() != nil {
-				return deliveryCtx.Err() // The node sends the changes again, unless a purge has hidden them.
-			}
-			if err == nil {
-				_, err = s.writer.Write(lines.Bytes())
-			}
-			if err != nil {
+		HandleChanges: func(delivery context.Context, _ string, changes []workflow.Change) error {
+			err := printChanges(delivery, changes)
+			if err != nil && !errors.Is(err, context.Canceled) {
 				stop(fmt.Errorf("print changes: %w", err))
 			}
 			return err
@@ -151,6 +140,26 @@ func (s *commandSession) tailSubscription(worker *workflow.Worker, name string) 
 		return err
 	}
 	return context.Cause(ctx)
+}
+
+// makeChangePrinter returns a goroutine-safe function whose calls write in the order of their arrival. A call that is cancelled
+// while it waits writes nothing, because the node delivers its changes again.
+func makeChangePrinter(writer io.Writer) func(ctx context.Context, changes []workflow.Change) error {
+	permit := semaphore.NewWeighted(1)
+	return func(ctx context.Context, changes []workflow.Change) error {
+		if err := permit.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer permit.Release(1)
+		var lines bytes.Buffer
+		for _, change := range changes {
+			if err := (output{writer: &lines}).printJSON(makeChangeLine(change)); err != nil {
+				return err
+			}
+		}
+		_, err := writer.Write(lines.Bytes())
+		return err
+	}
 }
 
 type changeLine struct {
