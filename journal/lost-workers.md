@@ -1,5 +1,7 @@
 # A lost worker costs time, and never parks a workflow
 
+[A later change](bugs/lost-workers-verdict-and-delay.md) parks a message that keeps ending its workers, and bounds the delay after a crash loop.
+
 ## Problem
 
 Release 0.4.0 isolated a task after three losses of its worker, and took a further loss as proof that the task had ended the worker. It then stored `aborted`

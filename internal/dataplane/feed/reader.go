@@ -291,7 +291,8 @@ func (a *attempt) prepareDelivery() {
 		a.sendDelivery(member, selection{})
 		return
 	}
-	if r.overdue != nil && r.overdue.Worker == member.Worker && r.feed.jobs.GetTime() < r.answerDeadline {
+	isOverdue := r.overdue != nil && r.overdue.Worker == member.Worker && r.feed.jobs.GetTime() < r.answerDeadline
+	if isOverdue || r.losses.ComputeUptimeDelay(a.pool) > 0 {
 		r.advanceCursor(r.cursor, answerPollInterval)
 		return
 	}

@@ -30,7 +30,9 @@ type failureTracker struct {
 	workflow *Instance
 	// lossCount counts the workers that were lost during the next message, since its last failure.
 	lossCount int
-	runLosses dispatch.LossCounts
+	// promptLossCount counts the consecutive losses of the next message with dispatch.Task.IsPromptLoss.
+	promptLossCount int
+	runLosses       dispatch.LossCounts
 	// conflictCount counts the consecutive runs of a message or a timer whose reads were invalid.
 	conflictCount int
 	// stuckLink is in LiveTable.stuckInstances.
@@ -48,6 +50,8 @@ type failure struct {
 	isOfRun     bool
 	// isLoss means that the worker was lost. Losses and other failures restart each other's count.
 	isLoss bool
+	// hasEndedWorkers turns a loss into the last failure of a message.
+	hasEndedWorkers bool
 	// restartsCount means that the earlier failures of the Run function are obsolete.
 	restartsCount bool
 }
@@ -74,6 +78,7 @@ func (f *failureTracker) recordFailure(failed *task, details failure) {
 	w.table.engine.Stats.FailedSteps++
 	next.FailureCount++
 	next.LastError = record.TruncateError(details.message)
+	details.isLoss = details.isLoss && !details.hasEndedWorkers
 	next.RunFailed, *next.SelectLoss(isRun) = isRun, details.isLoss
 	isLastAttempt, isRequest := !details.isLoss && next.FailureCount >= details.maxAttempts, failed.request != nil
 	wakeAge := max(w.Partition.GetAge(), 1)
@@ -218,7 +223,12 @@ func (f *failureTracker) computeBackoffEnd(current *record.Control, isRun bool) 
 	if isRun {
 		computeBackoff = dispatch.ComputeLossBackoff
 	}
-	return wakeAge + clustertime.ConvertDuration(computeBackoff(int(current.GetFailureCount(isRun)), jitter))
+	backoff := computeBackoff(int(current.GetFailureCount(isRun)), jitter)
+	endAge := wakeAge + clustertime.ConvertDuration(backoff)
+	if delay := f.workflow.pool.ComputeUptimeDelay(backoff); delay > 0 {
+		return max(endAge, f.workflow.Partition.GetAge()+clustertime.ConvertDuration(delay))
+	}
+	return endAge
 }
 
 func (f *failureTracker) getStuckReason() keelsonv1.StuckReason {
@@ -240,6 +250,11 @@ func (f *failureTracker) clearConflicts() {
 	}
 }
 
+// isAwaited reports whether a deferred event advances the workflow by endAge.
+func (f *failureTracker) isAwaited(index int, endAge id.Time) bool {
+	return f.workflow.Partition.GetAge() < f.awaitedAges[index] && f.awaitedAges[index] <= endAge
+}
+
 // trackStuckWork keeps a stuck workflow in memory, and advances it at the end of each backoff after a loss.
 func (f *failureTracker) trackStuckWork() {
 	w := f.workflow
@@ -253,7 +268,7 @@ func (f *failureTracker) trackStuckWork() {
 	w.table.stuck.ReportCause(stuck.Steps, w.table.stuckInstances.GetLength() > 0)
 	for index, isRun := range [...]bool{false, true} {
 		endAge := f.getBackoffEnd(isRun)
-		if !*w.Control.SelectLoss(isRun) || endAge <= w.Partition.GetAge() || endAge == f.awaitedAges[index] {
+		if !*w.Control.SelectLoss(isRun) || endAge <= w.Partition.GetAge() || f.isAwaited(index, endAge) {
 			continue
 		}
 		f.awaitedAges[index] = endAge

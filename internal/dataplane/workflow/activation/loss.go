@@ -61,6 +61,9 @@ func (f *failureTracker) handleWorkerLoss(message string) {
 	case step.call == nil:
 		f.lossCount = f.getLossCount(step) + 1
 		hasMessageLoss = f.lossCount >= dispatch.BackoffLossCount
+		if f.promptLossCount++; !w.Control.HasMessageLoss || !step.IsPromptLoss() || step.request != nil {
+			f.promptLossCount = 0
+		}
 	case step.isClientCall():
 		w.table.lostCalls.addLoss(w.Key, step.call, w.Partition.DrawCause()[0])
 	}
@@ -73,7 +76,11 @@ func (f *failureTracker) handleWorkerLoss(message string) {
 	if hasRunLoss {
 		f.recordFailure(run, failure{message: runMethod + ": " + message, isOfRun: true, isLoss: true})
 	}
-	if hasMessageLoss {
+	if hasMessageLoss && f.promptLossCount == dispatch.ParkingLossCount {
+		f.promptLossCount = 0
+		message = fmt.Sprintf("%s: %s, as in each of the last %d attempts, soon after the handler's start", step.method, message, dispatch.ParkingLossCount)
+		f.recordFailure(step, failure{message: message, isLoss: true, hasEndedWorkers: true})
+	} else if hasMessageLoss {
 		f.recordFailure(step, failure{message: step.method + ": " + message, isLoss: true})
 	}
 }
@@ -85,7 +92,9 @@ func (f *failureTracker) makeLossRefusal(queued *call) *wire.Response {
 	if w.table.lostCalls.calls == nil && !w.Control.HasMessageLoss || queued.stepRequestID != 0 {
 		return nil
 	}
-	subject, remaining := "this call", w.table.lostCalls.findLosses(w.Key, queued).backoffEnd-w.table.jobs.GetTime()
+	losses := w.table.lostCalls.findLosses(w.Key, queued)
+	subject, remaining := "this call", losses.backoffEnd-w.table.jobs.GetTime()
+	remaining = max(remaining, dispatch.LossCounts{Early: losses.lossCount}.ComputeUptimeDelay(w.pool))
 	if w.Control.HasMessageLoss && remaining <= 0 && !w.Partition.IsPaused {
 		subject = "an earlier message or timer"
 		remaining = time.Duration(f.getBackoffEnd(false)-w.Partition.GetAge()) * time.Microsecond

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
@@ -12,8 +13,9 @@ import (
 
 // A task can make its worker's process exit. The node sees only that all tasks on that worker are lost, as it does after a
 // broken connection. Each consecutive loss narrows the group of tasks that the worker runs a task with, among those of all
-// nodes, until it runs in isolation. Each further loss doubles a backoff. A loss never parks a workflow and never fails a
-// call, so a loss with another cause costs only time.
+// nodes, until it runs in isolation. Each further loss doubles a backoff, and the task also waits until a worker has
+// been connected for that long. Workers that keep ending for another reason therefore stop getting the task, and its backoff
+// stops growing. Only workers that survive without a message, and end soon after its start, park its workflow.
 //
 // Run functions and deliveries may never end, so they hold a concurrency limit only for EarlyLossWindow. Their later losses
 // lead to the same backoff without isolation, and its jitter separates the tasks that were lost together.
@@ -31,6 +33,12 @@ const (
 	// EarlyLossWindow is part of the worker protocol. No loss counts against a task that has run for LateLossWindow.
 	EarlyLossWindow = 2 * time.Second
 	LateLossWindow  = 30 * time.Second
+	// MaxRequiredUptime bounds the time for which a worker must have been connected before an attempt after a backoff.
+	MaxRequiredUptime = time.Minute
+	// ParkingLossCount consecutive losses with Task.IsPromptLoss park the workflow of a message.
+	ParkingLossCount = 5
+	// promptLossDivisor divides a worker's uptime into the longest run of a prompt loss.
+	promptLossDivisor = 8
 	// InitialBackoff follows the first of any other consecutive failures.
 	InitialBackoff = 100 * time.Millisecond
 )
@@ -91,6 +99,30 @@ func (t *Task) SetWorker(worker *Worker, lossCount int) {
 // that does end such a process is counted from the next process on.
 func (t *Task) MayHaveEndedWorker() bool {
 	return !t.IsWaitingToStart && !t.Worker.isDraining && !t.Worker.registration.FollowsLinkFailure
+}
+
+// IsPromptLoss takes a lost task with MayHaveEndedWorker. It reports whether the task ran in isolation, and only for a small part
+// of the time for which its worker had survived without it.
+func (t *Task) IsPromptLoss() bool {
+	return t.ConcurrencyLimit == IsolatedLimit && t.GetRunTime()*promptLossDivisor <= t.since-t.Worker.connectTime
+}
+
+// ComputeUptimeDelay returns the time until a member has been connected for backoff, or for MaxRequiredUptime. It is 0 without
+// a member, and beside one whose process has survived its previous connection.
+func (p *Pool) ComputeUptimeDelay(backoff time.Duration) time.Duration {
+	if len(p.members) == 0 || slices.ContainsFunc(p.members, func(m *Member) bool { return m.Worker.registration.FollowsLinkFailure }) {
+		return 0
+	}
+	// The members are in the order of their connections.
+	return max(p.members[0].Worker.connectTime+min(backoff, MaxRequiredUptime)-p.dispatcher.config.Now(), 0)
+}
+
+// ComputeUptimeDelay is that of pool for the next attempt of a delivery.
+func (c LossCounts) ComputeUptimeDelay(pool *Pool) time.Duration {
+	if c.CountBackoffs() < 1 {
+		return 0
+	}
+	return pool.ComputeUptimeDelay(ComputeLossBackoff(c.CountBackoffs(), 0))
 }
 
 // StartConfirmationTimeout bounds the time for which a start that waits for a quorum counts against the worker's concurrency

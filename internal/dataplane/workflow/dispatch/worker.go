@@ -16,6 +16,7 @@ type Worker struct {
 	dispatcher   *Dispatcher
 	id           WorkerID
 	registration *keelsonv1.Registration
+	connectTime  time.Duration
 	// definitions has the registered types, and nil for each sink and subscription.
 	definitions map[record.PoolKey]*keelsonv1.WorkflowType
 	// link is in Dispatcher.workerList until the worker drains or is removed.
@@ -125,7 +126,7 @@ func (d *Dispatcher) ListResidents(table string) (residents []record.Key) {
 
 // AddWorker makes a worker eligible for tasks. It retains registration, which must have passed record.ValidateRegistration.
 func (d *Dispatcher) AddWorker(workerID WorkerID, registration *keelsonv1.Registration) {
-	added := &Worker{dispatcher: d, id: workerID, registration: registration}
+	added := &Worker{dispatcher: d, id: workerID, registration: registration, connectTime: d.config.Now()}
 	// GetWorkerTime forgets a connection that has ended before RemoveWorker follows.
 	added.hasClock = d.config.GetWorkerTime == nil || added.ComputeDeadline(0) != 0
 	added.definitions = map[record.PoolKey]*keelsonv1.WorkflowType{}

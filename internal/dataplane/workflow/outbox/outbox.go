@@ -69,6 +69,8 @@ func (o *outbox) ResumeWork() {
 	case len(effects) == 0:
 		o.reservation.Release()
 		o.skipDiscardedEffect()
+	case o.losses.ComputeUptimeDelay(o.pool) > 0:
+		o.postponeAttempt()
 	case !o.key.IsSinkRequest() || o.admitAttempt():
 		o.startDelivery(effects, size)
 	}

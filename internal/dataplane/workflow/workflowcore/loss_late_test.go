@@ -142,7 +142,7 @@ func TestRunFunctionThatEndsItsWorkerLateBacksOffAlone(t *testing.T) {
 	testutil.RequireValue(t, "the step count", f.service.GetStats().Steps, 1)
 }
 
-func TestMessagesThatEndTheirWorkerLateParkNothing(t *testing.T) {
+func TestMessagesThatEndTheirWorkerLateParkOnlyTheirWorkflows(t *testing.T) {
 	for _, culpritCount := range []int{1, 20} {
 		f := newFixture(t)
 		for index := range culpritCount {
@@ -150,9 +150,9 @@ func TestMessagesThatEndTheirWorkerLateParkNothing(t *testing.T) {
 		}
 		f.startResident("healthy")
 		f.runWorkersWithLateExit(time.Duration(culpritCount)*20*time.Minute, 0)
-		testutil.RequireValue(t, "the count of parked workflows", f.service.GetStats().ParkedWorkflows, 0)
+		testutil.RequireValue(t, "the count of parked workflows", f.service.GetStats().ParkedWorkflows, uint64(culpritCount))
 		listed := f.formatList(&keelsonv1.ListRequest{Stuck: true})
-		testutil.RequireValue(t, "the count of stuck workflows", strings.Count(listed, "LOST_WORKERS"), culpritCount)
+		testutil.RequireValue(t, "the count of stuck workflows", strings.Count(listed, " PARKED PARKED"), culpritCount)
 		testutil.RequireValue(t, "whether the resident is stuck", strings.Contains(listed, "healthy"), false)
 	}
 }

@@ -105,7 +105,7 @@ func TestOnlyTheMessageThatEndsItsWorkerIsStuck(t *testing.T) {
 	f.expectStuckWorkflows(culpritID + " DELETED DEAD_LETTERS")
 }
 
-func TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks(t *testing.T) {
+func TestBackoffOfLostMessageDoublesAcrossFailovers(t *testing.T) {
 	for _, hasLimits := range []bool{false, true} {
 		f := newFixture(t)
 		f.submitRequest(makeSend("a", "message"))

@@ -15,13 +15,13 @@ var _ = registerMutants([]mutant{
 		activationPath + "loss.go", "w.table.lostCalls.addLoss(w.Key, step.call, w.Partition.DrawCause()[0])",
 		"w.calls.failCall(makeHandlerError(message))",
 	}}},
-	{name: "loss-parks-workflow", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks", edits: []edit{{
+	{name: "loss-parks-workflow", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailovers", edits: []edit{{
 		activationPath + "failure.go", "!details.isLoss && next.FailureCount", "next.FailureCount",
 	}}},
-	{name: "loss-counts-as-attempt", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks", edits: []edit{{
+	{name: "loss-counts-as-attempt", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailovers", edits: []edit{{
 		activationPath + "failure.go", " || *next.SelectLoss(isRun) != details.isLoss", "",
 	}}},
-	{name: "call-overtakes-lost-message", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailoversAndNeverParks", edits: []edit{{
+	{name: "call-overtakes-lost-message", testPackage: workflowTests, test: "TestBackoffOfLostMessageDoublesAcrossFailovers", edits: []edit{{
 		activationPath + "loss.go", "if w.Control.HasMessageLoss && remaining <= 0", "if false && remaining <= 0",
 	}}},
 	{name: "stuck-workflow-unloaded", testPackage: workflowTests, test: "TestOnlyTheMessageThatEndsItsWorkerIsStuck", edits: []edit{{
