@@ -74,8 +74,8 @@ func (s *Service) restoreSelected(ctx context.Context, invocation *wire.Invocati
 	}
 	creation := &keelsonv1.CreateTableRequest{
 		Name: cmp.Or(request.Table, summary.Backup.Table), PartitionCount: cmp.Or(manifest.RootCount, summary.Backup.PartitionCount),
-		ReplicaCount: cmp.Or(request.ReplicaCount, summary.Backup.ReplicaCount), LeafIndexes: manifest.LeafIndexes,
-		Settings: makeRestoredSettings(backupID, manifest.Settings),
+		ReplicaCount: cmp.Or(request.ReplicaCount, summary.Backup.ReplicaCount),
+		Settings:     makeRestoredSettings(backupID, manifest.Settings),
 	}
 	if manifest.Settings.GetOrigin() == nil {
 		creation.Settings.Origin.OriginalTableName = summary.Backup.Table
@@ -142,53 +142,11 @@ func (s *Service) ensureRestoredTable(ctx context.Context, session *wire.Session
 	default:
 		return nil, makeExistenceError(existing.Name)
 	}
-	var generation id.Generation
-	s.config.ReadRouting(func(table *routing.Table) { generation = id.Generation(table.GetGeneration()) })
-	if generation == 0 {
-		return nil, errors.New("the node has no routing table yet")
-	}
-	if origin.VersionEpoch, err = source.ClaimVersionEpoch(ctx, manifest, generation); err != nil {
-		return nil, markFinal(err)
-	}
-	var created *keelsonv1.TableInfo
-	// Retention spares a backup that still exists after its pin was written.
-	pin := repository.MakePin(origin)
-	err = source.PinBackup(ctx, pin)
-	if err == nil {
-		_, err = source.ReadSummary(ctx, backupID)
-	}
-	if err == nil {
-		created, err = s.createTable(ctx, session, creation)
-	}
-	isOfOtherAttempt := err == nil && created.GetSettings().GetOrigin().GetVersionEpoch() != origin.VersionEpoch
-	if isOfOtherAttempt || err != nil && !client.IsOutcomeUnknown(err) {
-		// The client's next attempt finds the other one's table.
-		err = cmp.Or(err, errors.New("another attempt of this call has created the table"))
-		ctx := context.WithoutCancel(ctx)
-		err = errors.Join(err, source.UnpinBackup(ctx, pin),
-			source.ReleaseVersionEpoch(ctx, origin.VersionEpoch, generation))
-	}
-	return created, err
+	return s.createRestoredTable(ctx, session, creation, source, backupID, manifest)
 }
 
 func makeExistenceError(tableName string) error {
 	return repository.NewError(client.ErrAlreadyExists, "table %q already exists; restore under another name, or drop it", tableName)
-}
-
-// createTable runs at most once for session.
-func (s *Service) createTable(
-	ctx context.Context, session *wire.Session, request *keelsonv1.CreateTableRequest,
-) (*keelsonv1.TableInfo, error) {
-	connected, err := s.config.GetClient()
-	if err != nil {
-		return nil, err
-	}
-	response := &keelsonv1.CreateTableResponse{}
-	body, err := connected.InvokeAdminInSession(ctx, session, "CreateTable", mustMarshal(request))
-	if err == nil {
-		err = response.UnmarshalVT(body)
-	}
-	return response.Table, err
 }
 
 // findTable returns nil if the manager has no table for which isMatch is true.

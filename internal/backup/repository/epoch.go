@@ -33,10 +33,18 @@ func countReachableBlocks(generation id.Generation) uint64 {
 	return uint64(generation>>id.NonceBits) + 2
 }
 
+// GetReservedEpoch returns the highest epoch that the claims of a table with versionEpoch name, if it is restored in generation.
+func GetReservedEpoch(versionEpoch uint32, generation id.Generation) uint64 {
+	if versionEpoch%blockSize != 0 {
+		return uint64(versionEpoch)
+	}
+	return uint64(versionEpoch) + (countReachableBlocks(generation)-1)*blockSize
+}
+
 // ClaimVersionEpoch returns the version epoch for a restore of manifest into a cluster whose manager has generation. No
-// other restore from the repository gets it.
+// other restore from the repository gets it. reservedEpoch is a result of GetReservedEpoch, and counts as an earlier claim.
 func (r *Repository) ClaimVersionEpoch(
-	ctx context.Context, manifest *wire.BackupManifest, generation id.Generation,
+	ctx context.Context, manifest *wire.BackupManifest, generation id.Generation, reservedEpoch uint64,
 ) (uint32, error) {
 	var first uint64
 	for _, backedUp := range manifest.Partitions {
@@ -50,11 +58,14 @@ func (r *Repository) ClaimVersionEpoch(
 		if err != nil {
 			return 0, err
 		}
-		if needsSingleEpoch {
-			return r.claimSingleEpoch(ctx, manifest, names)
-		}
 		for _, name := range names {
-			first = max(first, parseClaimedEpoch(name)/blockSize+1)
+			reservedEpoch = max(reservedEpoch, parseClaimedEpoch(name))
+		}
+		if needsSingleEpoch {
+			return r.claimSingleEpoch(ctx, manifest, reservedEpoch)
+		}
+		if reservedEpoch != 0 {
+			first = max(first, reservedEpoch/blockSize+1)
 		}
 		if first+blockCount > blockLimit {
 			return 0, r.makeExhaustionError()
@@ -116,15 +127,12 @@ func CheckVersionRoom(manifest *wire.BackupManifest) error {
 	return nil
 }
 
-// claimSingleEpoch takes the names of the existing claims.
-func (r *Repository) claimSingleEpoch(ctx context.Context, manifest *wire.BackupManifest, names []string) (uint32, error) {
+// claimSingleEpoch takes the highest epoch of the existing claims.
+func (r *Repository) claimSingleEpoch(ctx context.Context, manifest *wire.BackupManifest, reservedEpoch uint64) (uint32, error) {
 	if err := CheckVersionRoom(manifest); err != nil {
 		return 0, err
 	}
-	epoch := findHighestEpoch(manifest)
-	for _, name := range names {
-		epoch = max(epoch, parseClaimedEpoch(name))
-	}
+	epoch := max(findHighestEpoch(manifest), reservedEpoch)
 	for epoch = getNextSingleEpoch(epoch); epoch < partition.VersionEpochLimit; epoch = getNextSingleEpoch(epoch) {
 		if err := r.writeBytes(ctx, formatEpochClaimName(epoch), []byte(manifest.BackupId), true); !errors.Is(err, errExists) {
 			return uint32(epoch), err

@@ -122,7 +122,7 @@ func TestRestoresClaimDisjointVersions(t *testing.T) {
 	var group errgroup.Group
 	for index := 1; index < len(epochs); index++ {
 		group.Go(func() (err error) {
-			epochs[index], err = r.ClaimVersionEpoch(t.Context(), manifest, generation)
+			epochs[index], err = r.ClaimVersionEpoch(t.Context(), manifest, generation, 0)
 			return err
 		})
 	}
@@ -134,9 +134,9 @@ func TestRestoresClaimDisjointVersions(t *testing.T) {
 		}
 	}
 	manifest.Partitions[0].CutVersion = (blockLimit - 6) * blockSize << partition.VersionIndexBits
-	_, err := r.ClaimVersionEpoch(t.Context(), manifest, generation)
+	_, err := r.ClaimVersionEpoch(t.Context(), manifest, generation, 0)
 	testutil.RequireNoError(t, err)
-	_, err = r.ClaimVersionEpoch(t.Context(), manifest, generation)
+	_, err = r.ClaimVersionEpoch(t.Context(), manifest, generation, 0)
 	testutil.RequireEqual(t, client.GetCode(err), client.ErrResourceExhausted)
 }
 
@@ -147,12 +147,12 @@ func TestEveryAcceptedGenerationOfRestoresIsRestorable(t *testing.T) {
 	// This is the epoch after 157 restores.
 	restoreCount, epoch, r := 157, uint32(157*3*blockSize), openDirectory(t, nil)
 	for backedUp.CutVersion = uint64(epoch) << partition.VersionIndexBits; CheckVersionRoom(manifest) == nil; restoreCount++ {
-		claimed, err := r.ClaimVersionEpoch(t.Context(), manifest, generation)
+		claimed, err := r.ClaimVersionEpoch(t.Context(), manifest, generation, 0)
 		if err != nil || claimed <= epoch || claimed >= partition.VersionEpochLimit {
 			t.Fatalf("restore %d has epoch %d after %d: %v", restoreCount+1, claimed, epoch, err)
 		}
 		if restoreCount == 160 {
-			second, err := r.ClaimVersionEpoch(t.Context(), manifest, generation)
+			second, err := r.ClaimVersionEpoch(t.Context(), manifest, generation, 0)
 			testutil.RequireNoError(t, errors.Join(err, r.ReleaseVersionEpoch(t.Context(), second, generation)))
 			testutil.RequireValue(t, "the epoch of a second restore", second, claimed+1)
 		}

@@ -2,6 +2,7 @@ package layout
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 )
 
@@ -25,6 +26,14 @@ func (l Leaves) EncodeShape() []byte {
 		}
 	}
 	return shape
+}
+
+// CountShapeSplits returns the number of split partitions in a result of EncodeShape, without the memory that DecodeShape needs.
+func CountShapeSplits(shape []byte) (count int) {
+	for _, element := range shape {
+		count += bits.OnesCount8(element)
+	}
+	return count
 }
 
 // DecodeShape reverses EncodeShape. The slots of the result are those of splits in the order of their indexes.

@@ -65,6 +65,10 @@ func (dp *Dispatcher) startHandler(call *Call, invocation *wire.Invocation) {
 		invokeHandler(call, body, dp.tableHandler.handleSetReplicas)
 	case "UpdateTable":
 		invokeHandler(call, body, dp.tableHandler.handleUpdateTable)
+	case "GetLatestRestore":
+		invokeHandler(call, body, dp.tableHandler.handleGetLatestRestore)
+	case "CreateRestoredTable":
+		invokeHandler(call, body, dp.tableHandler.handleCreateRestoredTable)
 	case "FinishRestore":
 		invokeHandler(call, body, dp.tableHandler.finishRestore)
 	case "HoldSplits":

@@ -56,11 +56,16 @@ func ValidateTableShape(partitionCount, replicaCount int) error {
 }
 
 func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateTableRequest) {
+	th.createTable(call, request, nil)
+}
+
+// createTable takes a restored table's request together with its restore, and any other with nil.
+func (th *TableHandler) createTable(call *Call, request *keelsonv1.CreateTableRequest, restore *wire.RestoredTable) {
 	if tableID := id.Table(th.calls.records.FindRecord(call.session).GetTableId()); tableID != 0 {
 		th.awaitListedTable(call, tableID)
 		return
 	}
-	partitionCount := max(int(request.PartitionCount), len(request.LeafIndexes))
+	partitionCount := max(int(request.PartitionCount)+layout.CountShapeSplits(restore.GetShape()), len(request.LeafIndexes))
 	replicaCount := cmp.Or(int(request.ReplicaCount), view.DefaultReplicaCount)
 	totalPartitionCount, totalReplicaCount := th.tables.CountPartitions()
 	totalPartitionCount += partitionCount
@@ -68,6 +73,8 @@ func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateT
 	leaves, shapeErr := layout.NewLeaves(layout.New(request.PartitionCount)), ValidateTableShape(partitionCount, replicaCount)
 	if shapeErr == nil && len(request.LeafIndexes) > 0 {
 		leaves, shapeErr = layout.ParseLeaves(leaves.GetLayout(), request.LeafIndexes)
+	} else if shapeErr == nil {
+		leaves, shapeErr = layout.DecodeShape(leaves.GetLayout(), restore.GetShape())
 	}
 	version := th.term.State.GetClusterVersion()
 	nodeCount := th.nodes.CountEligibleNodes()
@@ -88,6 +95,9 @@ func (th *TableHandler) handleCreateTable(call *Call, request *keelsonv1.CreateT
 		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "table %q is being dropped", request.Name)
 	case th.tables.FindTable(request.Name) != nil:
 		call.respondWithError(wire.Code_CODE_ALREADY_EXISTS, "table %q already exists", request.Name)
+	case restore != nil &&
+		restore.PreviousVersionEpoch != th.publisher.GetLatestRestore(settings.GetOrigin().GetOriginalTableId()).VersionEpoch:
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "another restore of the same original has claimed its versions meanwhile")
 	case nodeCount < replicaCount:
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 			"%d replicas need as many nodes, but only %d are up and not draining", replicaCount, nodeCount)

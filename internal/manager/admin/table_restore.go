@@ -1,12 +1,26 @@
 package admin
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
+
+func (th *TableHandler) handleGetLatestRestore(call *Call, request *wire.LatestRestore) {
+	if th.term.IsRebuildStarting() {
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+		return
+	}
+	call.respondWithResult(th.publisher.GetLatestRestore(request.OriginalTableId))
+}
+
+func (th *TableHandler) handleCreateRestoredTable(call *Call, restore *wire.RestoredTable) {
+	th.createTable(call, cmp.Or(restore.Creation, &keelsonv1.CreateTableRequest{}), restore)
+}
 
 // finishRestore lets a table serve. The node that coordinates its restore calls it once every partition is complete.
 func (th *TableHandler) finishRestore(call *Call, restored *wire.Table) {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -129,13 +130,26 @@ func makeInitialSettings(request *keelsonv1.CreateTableRequest) *keelsonv1.Table
 	return settings
 }
 
+// validateSettingsSize bounds the copy that every configuration of every partition has. The fields that a restore, a pause
+// and a subscription add have limits of their own, so that every table can get them.
+func validateSettingsSize(settings *keelsonv1.TableSettings) error {
+	const maxSettingsBytes, maxOriginBytes = 1 << 10, 256
+	counted := &keelsonv1.TableSettings{}
+	proto.Merge(counted, settings)
+	counted.Origin, counted.Restoring, counted.WorkflowsPaused, counted.Subscriptions = nil, false, false, nil
+	if size := proto.Size(counted); size > maxSettingsBytes {
+		return fmt.Errorf("settings has %d bytes; the limit is %d bytes", size, maxSettingsBytes)
+	}
+	if size := proto.Size(settings.GetOrigin()); size > maxOriginBytes {
+		return fmt.Errorf("settings.origin has %d bytes; the limit is %d bytes", size, maxOriginBytes)
+	}
+	return nil
+}
+
 // acceptSettings reports whether a table may have settings, which may be nil. Otherwise it responds with the reason.
 func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
-	// Every configuration of every partition has a copy of the settings.
-	const maxSettingsBytes = 1 << 10
-	if size := proto.Size(settings); size > maxSettingsBytes {
-		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "settings has %d bytes; the limit is %d bytes", size,
-			maxSettingsBytes)
+	if err := validateSettingsSize(settings); err != nil {
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return false
 	}
 	if version := c.calls.term.State.GetClusterVersion(); settings.GetPrimaryZone() != "" && version < id.ClusterVersion5 {

@@ -291,7 +291,7 @@ func (rb *Rebuilder) EndRebuildWait() {
 		quorumSets = append(slices.Clip(rb.list.QuorumSets), makeStoreSet(rb.list))
 	}
 	rb.publisher.MissingStores = rb.listMissingStores()
-	rb.publisher.publishStoreList(rb.publisher.buildStoreList(quorumSets))
+	rb.publisher.publishStoreList(rb.publisher.buildStoreList(view.IndexList(rb.list), quorumSets))
 	rb.list, rb.answers, rb.configuredStores = nil, nil, nil
 	rb.endTime = rb.term.Now
 }

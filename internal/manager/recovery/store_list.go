@@ -126,7 +126,7 @@ func (pb *Publisher) maybePublishStoreList() {
 		quorumSets = []*wire.StoreSet{makeStoreSet(pb.lists.Published.StoreList)}
 	}
 	pb.updateMissingStores()
-	next := pb.buildStoreList(quorumSets)
+	next := pb.buildStoreList(pb.lists.Published, quorumSets)
 	if pb.lists.Published == nil && len(next.Stores) == 0 {
 		return
 	}
@@ -137,8 +137,8 @@ func (pb *Publisher) maybePublishStoreList() {
 	}
 }
 
-// buildStoreList returns the list that describes the records, without a version.
-func (pb *Publisher) buildStoreList(quorumSets []*wire.StoreSet) *wire.StoreList {
+// buildStoreList returns the list that follows previous and describes the records, without a version.
+func (pb *Publisher) buildStoreList(previous *view.IndexedList, quorumSets []*wire.StoreSet) *wire.StoreList {
 	list := &wire.StoreList{ClusterId: pb.term.State.Identity.ClusterID, QuorumSets: quorumSets, MissingStores: pb.MissingStores}
 	for _, n := range pb.nodes.All {
 		if n.IsRegistered() {
@@ -155,6 +155,7 @@ func (pb *Publisher) buildStoreList(quorumSets []*wire.StoreSet) *wire.StoreList
 		list.Tables = append(list.Tables, t.Info)
 	}
 	list.IncompleteTables = pb.listIncompleteTables(list)
+	list.LatestRestores = pb.listLatestRestores(previous)
 	for _, tableID := range slices.Sorted(maps.Keys(pb.tables.Dropped)) {
 		// A table keeps its name until its drop has fenced it.
 		if drop := pb.dropper.FindDropByID(tableID); drop != nil {

@@ -59,6 +59,8 @@ func (x *IndexedList) GetList() *wire.StoreList {
 
 func (x *IndexedList) HasStore(store id.Store) bool { return x != nil && x.stores[store] }
 
+func (x *IndexedList) HasTable(table id.Table) bool { return x != nil && x.tables[table] }
+
 func (x *IndexedList) getRecoveryCount(partition id.Partition) uint32 {
 	recoveries := x.GetList().GetRecoveries()
 	index, found := slices.BinarySearchFunc(recoveries, partition,
@@ -78,7 +80,7 @@ func (sl *StoreLists) IsStoreListed(store id.Store) bool {
 
 // IsTableListed reports whether every later rebuild finds t, whichever nodes answer it.
 func (sl *StoreLists) IsTableListed(t *Table) bool {
-	return sl.Confirmed != nil && sl.Confirmed.tables[id.Table(t.Info.Id)]
+	return sl.Confirmed.HasTable(id.Table(t.Info.Id))
 }
 
 // IsDropListed reports whether a later rebuild learns of the drop of a table without any of its tombstones.

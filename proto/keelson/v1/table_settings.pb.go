@@ -253,8 +253,10 @@ type TableOrigin struct {
 	OriginalTableName string `protobuf:"bytes,4,opt,name=original_table_name,json=originalTableName,proto3" json:"original_table_name,omitempty"`
 	// The microseconds by which the forward clock steps that the table's timers have seen exceed those of this cluster.
 	ClockStepOffset int64 `protobuf:"zigzag64,5,opt,name=clock_step_offset,json=clockStepOffset,proto3" json:"clock_step_offset,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A hash of the URL at which version_epoch was claimed. It is 0 below cluster version 6.
+	UrlHash       uint64 `protobuf:"fixed64,10,opt,name=url_hash,json=urlHash,proto3" json:"url_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableOrigin) Reset() {
@@ -322,6 +324,13 @@ func (x *TableOrigin) GetClockStepOffset() int64 {
 	return 0
 }
 
+func (x *TableOrigin) GetUrlHash() uint64 {
+	if x != nil {
+		return x.UrlHash
+	}
+	return 0
+}
+
 var File_keelson_v1_table_settings_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_table_settings_proto_rawDesc = "" +
@@ -350,13 +359,15 @@ const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\x1c_split_operations_per_second\"2\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\xd7\x01\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xf2\x01\n" +
 	"\vTableOrigin\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12*\n" +
 	"\x11original_table_id\x18\x02 \x01(\x04R\x0foriginalTableId\x12#\n" +
 	"\rversion_epoch\x18\x03 \x01(\rR\fversionEpoch\x12.\n" +
 	"\x13original_table_name\x18\x04 \x01(\tR\x11originalTableName\x12*\n" +
-	"\x11clock_step_offset\x18\x05 \x01(\x12R\x0fclockStepOffsetB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
+	"\x11clock_step_offset\x18\x05 \x01(\x12R\x0fclockStepOffset\x12\x19\n" +
+	"\burl_hash\x18\n" +
+	" \x01(\x06R\aurlHashB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
 
 var (
 	file_keelson_v1_table_settings_proto_rawDescOnce sync.Once

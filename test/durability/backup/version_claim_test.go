@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -42,7 +44,7 @@ func startSteppedClaim(t *testing.T, server *s3Mock, generation id.Generation) *
 	testutil.RequireNoError(t, err)
 	go func() {
 		defer close(claim.writes)
-		claim.epoch, claim.err = opened.ClaimVersionEpoch(t.Context(), &wire.BackupManifest{BackupId: "backup"}, generation)
+		claim.epoch, claim.err = opened.ClaimVersionEpoch(t.Context(), &wire.BackupManifest{BackupId: "backup"}, generation, 0)
 	}()
 	return claim
 }
@@ -71,5 +73,35 @@ func TestRestoresInLockstepClaimDisjointVersions(t *testing.T) {
 		if isDisjoint := first+3 <= second || second+maxBlock <= first; !isDisjoint || max(first, second) > maxBlock {
 			t.Fatalf("the claims start at blocks %d and %d, expected disjoint ranges that start at or below %d", first, second, maxBlock)
 		}
+	}
+}
+
+func TestRestoresFromTwoURLsIssueRisingVersions(t *testing.T) {
+	t.Parallel()
+	urls, c := []string{openDirectory(t).url, openDirectory(t).url}, startCluster(t, 1, 3)
+	for _, url := range urls {
+		c.createBackup(url)
+	}
+	putItem := func(table string) uint64 {
+		version, err := c.newTableClient(table).Put(t.Context(), "key", "", nil)
+		testutil.RequireNoError(t, err)
+		return version >> partition.VersionIndexBits
+	}
+	epochs := []uint64{putItem("default")}
+	for _, url := range urls {
+		c.dropDefaultTable()
+		c.requireSuccess("backup", "restore", url)
+		epochs = append(epochs, putItem("default"))
+	}
+	runConcurrently(t, 4, func(index int) error {
+		_, err := c.runCommand("backup", "restore", urls[index%2], "--table", fmt.Sprint("copy-", index))
+		return err
+	})
+	for index := range 4 {
+		epochs = append(epochs, putItem(fmt.Sprint("copy-", index)))
+	}
+	slices.Sort(epochs[3:])
+	if !slices.IsSorted(epochs) || len(slices.Compact(slices.Clone(epochs))) != len(epochs) {
+		t.Fatalf("the original and its restores have the version epochs %v, expected rising ones", epochs)
 	}
 }

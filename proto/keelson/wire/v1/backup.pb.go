@@ -458,13 +458,13 @@ type BackupPredecessor struct {
 	TableId        uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	// The age of partition 0 at the takeover.
+	// The age of partition 0 from which earlier releases count the expiry of the backups.
 	Age int64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
 	// Copied from its BackupSummary.
 	ProtectedSeconds uint64 `protobuf:"varint,6,opt,name=protected_seconds,json=protectedSeconds,proto3" json:"protected_seconds,omitempty"`
 	// Set by release 0.4.0 for a table that its cluster has dropped.
 	IsDropped bool `protobuf:"varint,7,opt,name=is_dropped,json=isDropped,proto3" json:"is_dropped,omitempty"`
-	// The backups are of this chain, so they expire. Otherwise the table was restored from them.
+	// Release 0.5.0 sets it for the backups of this chain, and deletes those when they expire.
 	IsTakenOver   bool `protobuf:"varint,8,opt,name=is_taken_over,json=isTakenOver,proto3" json:"is_taken_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1726,8 +1726,10 @@ type BackupTask struct {
 	PartitionIndex *uint32 `protobuf:"varint,22,opt,name=partition_index,json=partitionIndex,proto3,oneof" json:"partition_index,omitempty"`
 	// RELEASE: the directories that no kept backup lists.
 	ExpiredDirectories []*ExpiredDirectory `protobuf:"bytes,23,rep,name=expired_directories,json=expiredDirectories,proto3" json:"expired_directories,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// RELEASE: the objects with a lower sequence belong to an earlier owner, and stay. From cluster version 6 on.
+	FirstSequence uint64 `protobuf:"varint,24,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupTask) Reset() {
@@ -1919,6 +1921,13 @@ func (x *BackupTask) GetExpiredDirectories() []*ExpiredDirectory {
 		return x.ExpiredDirectories
 	}
 	return nil
+}
+
+func (x *BackupTask) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
 }
 
 // ExpiredDirectory names the objects up to last_sequence in the directory of a partition.
@@ -2237,11 +2246,75 @@ func (x *SplitHold) GetTableId() uint64 {
 	return 0
 }
 
+// RestoredTable is the body of the manager's method "CreateRestoredTable", which releases before 0.6.0 lack.
+type RestoredTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no leaf_indexes.
+	Creation *v1.CreateTableRequest `protobuf:"bytes,1,opt,name=creation,proto3" json:"creation,omitempty"`
+	// The result of layout.Leaves.EncodeShape.
+	Shape []byte `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
+	// The call fails unless this is still the LatestRestore.version_epoch of the table's original.
+	PreviousVersionEpoch uint32 `protobuf:"varint,3,opt,name=previous_version_epoch,json=previousVersionEpoch,proto3" json:"previous_version_epoch,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *RestoredTable) Reset() {
+	*x = RestoredTable{}
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredTable) ProtoMessage() {}
+
+func (x *RestoredTable) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_backup_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredTable.ProtoReflect.Descriptor instead.
+func (*RestoredTable) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_backup_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RestoredTable) GetCreation() *v1.CreateTableRequest {
+	if x != nil {
+		return x.Creation
+	}
+	return nil
+}
+
+func (x *RestoredTable) GetShape() []byte {
+	if x != nil {
+		return x.Shape
+	}
+	return nil
+}
+
+func (x *RestoredTable) GetPreviousVersionEpoch() uint32 {
+	if x != nil {
+		return x.PreviousVersionEpoch
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_backup_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelson/wire/v1/backup.proto\x12\x0fkeelson.wire.v1\x1a\x17keelson/v1/backup.proto\x1a\x1fkeelson/v1/table_settings.proto\"f\n" +
+	"\x1ckeelson/wire/v1/backup.proto\x12\x0fkeelson.wire.v1\x1a\x16keelson/v1/admin.proto\x1a\x17keelson/v1/backup.proto\x1a\x1fkeelson/v1/table_settings.proto\"f\n" +
 	"\x10RepositoryHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1b\n" +
@@ -2401,7 +2474,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0eclock_revision\x18\x14 \x01(\x04H\x00R\rclockRevision\x88\x01\x01\x12'\n" +
 	"\x0funaccepted_step\x18\b \x01(\x03R\x0eunacceptedStepB\x11\n" +
 	"\x0f_clock_revisionJ\x04\b\x04\x10\x05J\x04\b\t\x10\n" +
-	"\"\x8c\n" +
+	"\"\xb3\n" +
 	"\n" +
 	"\n" +
 	"BackupTask\x124\n" +
@@ -2432,7 +2505,8 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x12preceding_sequence\x18\x14 \x01(\x04R\x11precedingSequence\x12E\n" +
 	"\rexpired_lists\x18\x15 \x03(\v2 .keelson.wire.v1.ObjectReferenceR\fexpiredLists\x12,\n" +
 	"\x0fpartition_index\x18\x16 \x01(\rH\x00R\x0epartitionIndex\x88\x01\x01\x12R\n" +
-	"\x13expired_directories\x18\x17 \x03(\v2!.keelson.wire.v1.ExpiredDirectoryR\x12expiredDirectories\"\x89\x01\n" +
+	"\x13expired_directories\x18\x17 \x03(\v2!.keelson.wire.v1.ExpiredDirectoryR\x12expiredDirectories\x12%\n" +
+	"\x0efirst_sequence\x18\x18 \x01(\x04R\rfirstSequence\"\x89\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_PREPARE\x10\x01\x12\f\n" +
@@ -2469,7 +2543,11 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\aobjects\x18\x04 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\aobjects\x12%\n" +
 	"\x0everified_count\x18\x05 \x01(\rR\rverifiedCount\"&\n" +
 	"\tSplitHold\x12\x19\n" +
-	"\btable_id\x18\x01 \x01(\x04R\atableIdB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\btable_id\x18\x01 \x01(\x04R\atableId\"\x97\x01\n" +
+	"\rRestoredTable\x12:\n" +
+	"\bcreation\x18\x01 \x01(\v2\x1e.keelson.v1.CreateTableRequestR\bcreation\x12\x14\n" +
+	"\x05shape\x18\x02 \x01(\fR\x05shape\x124\n" +
+	"\x16previous_version_epoch\x18\x03 \x01(\rR\x14previousVersionEpochB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_backup_proto_rawDescOnce sync.Once
@@ -2484,7 +2562,7 @@ func file_keelson_wire_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_keelson_wire_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(BackupTask_Type)(0),                // 0: keelson.wire.v1.BackupTask.Type
 	(*RepositoryHeader)(nil),            // 1: keelson.wire.v1.RepositoryHeader
@@ -2509,18 +2587,20 @@ var file_keelson_wire_v1_backup_proto_goTypes = []any{
 	(*BackupTaskResult)(nil),            // 20: keelson.wire.v1.BackupTaskResult
 	(*VerificationPage)(nil),            // 21: keelson.wire.v1.VerificationPage
 	(*SplitHold)(nil),                   // 22: keelson.wire.v1.SplitHold
-	(*v1.Backup)(nil),                   // 23: keelson.v1.Backup
-	(*v1.TableSettings)(nil),            // 24: keelson.v1.TableSettings
-	(*v1.SetBackupScheduleRequest)(nil), // 25: keelson.v1.SetBackupScheduleRequest
-	(*v1.BackupJob)(nil),                // 26: keelson.v1.BackupJob
-	(*v1.BackupLocation)(nil),           // 27: keelson.v1.BackupLocation
+	(*RestoredTable)(nil),               // 23: keelson.wire.v1.RestoredTable
+	(*v1.Backup)(nil),                   // 24: keelson.v1.Backup
+	(*v1.TableSettings)(nil),            // 25: keelson.v1.TableSettings
+	(*v1.SetBackupScheduleRequest)(nil), // 26: keelson.v1.SetBackupScheduleRequest
+	(*v1.BackupJob)(nil),                // 27: keelson.v1.BackupJob
+	(*v1.BackupLocation)(nil),           // 28: keelson.v1.BackupLocation
+	(*v1.CreateTableRequest)(nil),       // 29: keelson.v1.CreateTableRequest
 }
 var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
-	23, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
+	24, // 0: keelson.wire.v1.BackupSummary.backup:type_name -> keelson.v1.Backup
 	2,  // 1: keelson.wire.v1.BackupSummary.manifest:type_name -> keelson.wire.v1.ObjectReference
 	5,  // 2: keelson.wire.v1.BackupSummary.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
 	5,  // 3: keelson.wire.v1.BackupClaim.predecessors:type_name -> keelson.wire.v1.BackupPredecessor
-	24, // 4: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
+	25, // 4: keelson.wire.v1.BackupManifest.settings:type_name -> keelson.v1.TableSettings
 	8,  // 5: keelson.wire.v1.BackupManifest.partitions:type_name -> keelson.wire.v1.PartitionBackup
 	7,  // 6: keelson.wire.v1.BackupManifest.verification:type_name -> keelson.wire.v1.VerificationPass
 	2,  // 7: keelson.wire.v1.PartitionBackup.objects:type_name -> keelson.wire.v1.ObjectReference
@@ -2532,19 +2612,19 @@ var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
 	2,  // 13: keelson.wire.v1.BackupBase.chunks:type_name -> keelson.wire.v1.ObjectReference
 	2,  // 14: keelson.wire.v1.BackupBase.patches:type_name -> keelson.wire.v1.ObjectReference
 	10, // 15: keelson.wire.v1.BackupBase.end_entry:type_name -> keelson.wire.v1.EntryIdentity
-	25, // 16: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
+	26, // 16: keelson.wire.v1.BackupControl.schedule:type_name -> keelson.v1.SetBackupScheduleRequest
 	16, // 17: keelson.wire.v1.BackupControl.jobs:type_name -> keelson.wire.v1.BackupJobRecord
 	15, // 18: keelson.wire.v1.BackupControl.tokens:type_name -> keelson.wire.v1.BackupToken
 	14, // 19: keelson.wire.v1.BackupControl.calls:type_name -> keelson.wire.v1.BackupCall
 	16, // 20: keelson.wire.v1.BackupControl.queued_job:type_name -> keelson.wire.v1.BackupJobRecord
-	26, // 21: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
-	27, // 22: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
+	27, // 21: keelson.wire.v1.BackupJobRecord.job:type_name -> keelson.v1.BackupJob
+	28, // 22: keelson.wire.v1.BackupJobRecord.location:type_name -> keelson.v1.BackupLocation
 	2,  // 23: keelson.wire.v1.BackupJobRecord.checkpoint:type_name -> keelson.wire.v1.ObjectReference
 	3,  // 24: keelson.wire.v1.BackupJobRecord.summary:type_name -> keelson.wire.v1.BackupSummary
 	13, // 25: keelson.wire.v1.BackupControlState.control:type_name -> keelson.wire.v1.BackupControl
-	24, // 26: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
+	25, // 26: keelson.wire.v1.BackupControlState.settings:type_name -> keelson.v1.TableSettings
 	0,  // 27: keelson.wire.v1.BackupTask.type:type_name -> keelson.wire.v1.BackupTask.Type
-	27, // 28: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
+	28, // 28: keelson.wire.v1.BackupTask.location:type_name -> keelson.v1.BackupLocation
 	8,  // 29: keelson.wire.v1.BackupTask.partition:type_name -> keelson.wire.v1.PartitionBackup
 	8,  // 30: keelson.wire.v1.BackupTask.oldest:type_name -> keelson.wire.v1.PartitionBackup
 	5,  // 31: keelson.wire.v1.BackupTask.expired_predecessors:type_name -> keelson.wire.v1.BackupPredecessor
@@ -2556,11 +2636,12 @@ var file_keelson_wire_v1_backup_proto_depIdxs = []int32{
 	17, // 37: keelson.wire.v1.BackupTaskResult.control_state:type_name -> keelson.wire.v1.BackupControlState
 	2,  // 38: keelson.wire.v1.VerificationPage.manifest:type_name -> keelson.wire.v1.ObjectReference
 	2,  // 39: keelson.wire.v1.VerificationPage.objects:type_name -> keelson.wire.v1.ObjectReference
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	29, // 40: keelson.wire.v1.RestoredTable.creation:type_name -> keelson.v1.CreateTableRequest
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_backup_proto_init() }
@@ -2578,7 +2659,7 @@ func file_keelson_wire_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_backup_proto_rawDesc), len(file_keelson_wire_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,10 +34,17 @@ func CheckRequestFields(encoded []byte) error {
 // times their encoded size.
 const maxListRequestBytes = 256 << 10
 
-// CheckListRequestSize refuses such a request, in any encoding, above that size.
+// maxRestoredTableBytes bounds a RestoredTable, whose shape alone has up to 256 KiB.
+const maxRestoredTableBytes = maxListRequestBytes + 4<<10
+
+// CheckListRequestSize refuses such a request, in any encoding, above maxListRequestBytes.
 func CheckListRequestSize(encoded []byte) error {
-	if len(encoded) > maxListRequestBytes {
-		return fmt.Errorf("request is %d bytes; the limit is %d bytes for this method", len(encoded), maxListRequestBytes)
+	return checkRequestSize(encoded, maxListRequestBytes)
+}
+
+func checkRequestSize(encoded []byte, maxBytes int) error {
+	if len(encoded) > maxBytes {
+		return fmt.Errorf("request is %d bytes; the limit is %d bytes for this method", len(encoded), maxBytes)
 	}
 	return nil
 }
@@ -54,6 +61,9 @@ func (x *Request) CheckListSize() error {
 		if err := CheckListRequestSize(x.Workflow.Body); err != nil {
 			return err
 		}
+	}
+	if x.Admin.GetMethod() == "CreateRestoredTable" {
+		return checkRequestSize(x.Admin.Body, maxRestoredTableBytes)
 	}
 	return CheckListRequestSize(x.Admin.GetBody())
 }

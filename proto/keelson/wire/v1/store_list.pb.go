@@ -39,8 +39,10 @@ type StoreList struct {
 	// The stores without which a rebuild continued, or which a node has left since, while a partition may need them. A store_id
 	// of 0 stands for any store of the node. No rebuild waits for them.
 	MissingStores []*ListedStore `protobuf:"bytes,9,rep,name=missing_stores,json=missingStores,proto3" json:"missing_stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Ordered by original_table_id. From cluster version 6 on.
+	LatestRestores []*LatestRestore `protobuf:"bytes,20,rep,name=latest_restores,json=latestRestores,proto3" json:"latest_restores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreList) Reset() {
@@ -136,6 +138,75 @@ func (x *StoreList) GetMissingStores() []*ListedStore {
 	return nil
 }
 
+func (x *StoreList) GetLatestRestores() []*LatestRestore {
+	if x != nil {
+		return x.LatestRestores
+	}
+	return nil
+}
+
+// LatestRestore has fields of the TableOrigin of the table that this cluster has last restored from an original or from
+// any table that descends from it. It outlasts that table. It is also the body of the manager's method "GetLatestRestore".
+type LatestRestore struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	OriginalTableId uint64                 `protobuf:"varint,1,opt,name=original_table_id,json=originalTableId,proto3" json:"original_table_id,omitempty"`
+	VersionEpoch    uint32                 `protobuf:"varint,2,opt,name=version_epoch,json=versionEpoch,proto3" json:"version_epoch,omitempty"`
+	UrlHash         uint64                 `protobuf:"fixed64,3,opt,name=url_hash,json=urlHash,proto3" json:"url_hash,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LatestRestore) Reset() {
+	*x = LatestRestore{}
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatestRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatestRestore) ProtoMessage() {}
+
+func (x *LatestRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatestRestore.ProtoReflect.Descriptor instead.
+func (*LatestRestore) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LatestRestore) GetOriginalTableId() uint64 {
+	if x != nil {
+		return x.OriginalTableId
+	}
+	return 0
+}
+
+func (x *LatestRestore) GetVersionEpoch() uint32 {
+	if x != nil {
+		return x.VersionEpoch
+	}
+	return 0
+}
+
+func (x *LatestRestore) GetUrlHash() uint64 {
+	if x != nil {
+		return x.UrlHash
+	}
+	return 0
+}
+
 // StoreListVersion is ordered by its first three fields.
 type StoreListVersion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -151,7 +222,7 @@ type StoreListVersion struct {
 
 func (x *StoreListVersion) Reset() {
 	*x = StoreListVersion{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +234,7 @@ func (x *StoreListVersion) String() string {
 func (*StoreListVersion) ProtoMessage() {}
 
 func (x *StoreListVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +247,7 @@ func (x *StoreListVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreListVersion.ProtoReflect.Descriptor instead.
 func (*StoreListVersion) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoreListVersion) GetGeneration() uint64 {
@@ -217,7 +288,7 @@ type ListedStore struct {
 
 func (x *ListedStore) Reset() {
 	*x = ListedStore{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +300,7 @@ func (x *ListedStore) String() string {
 func (*ListedStore) ProtoMessage() {}
 
 func (x *ListedStore) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +313,7 @@ func (x *ListedStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedStore.ProtoReflect.Descriptor instead.
 func (*ListedStore) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListedStore) GetStoreId() uint64 {
@@ -268,7 +339,7 @@ type StoreSet struct {
 
 func (x *StoreSet) Reset() {
 	*x = StoreSet{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +351,7 @@ func (x *StoreSet) String() string {
 func (*StoreSet) ProtoMessage() {}
 
 func (x *StoreSet) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +364,7 @@ func (x *StoreSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSet.ProtoReflect.Descriptor instead.
 func (*StoreSet) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreSet) GetStoreIds() []uint64 {
@@ -315,7 +386,7 @@ type ForcedRecovery struct {
 
 func (x *ForcedRecovery) Reset() {
 	*x = ForcedRecovery{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +398,7 @@ func (x *ForcedRecovery) String() string {
 func (*ForcedRecovery) ProtoMessage() {}
 
 func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +411,7 @@ func (x *ForcedRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedRecovery.ProtoReflect.Descriptor instead.
 func (*ForcedRecovery) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ForcedRecovery) GetPartition() uint64 {
@@ -376,7 +447,7 @@ type StoreListRecord struct {
 
 func (x *StoreListRecord) Reset() {
 	*x = StoreListRecord{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +459,7 @@ func (x *StoreListRecord) String() string {
 func (*StoreListRecord) ProtoMessage() {}
 
 func (x *StoreListRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +472,7 @@ func (x *StoreListRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreListRecord.ProtoReflect.Descriptor instead.
 func (*StoreListRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreListRecord) GetPublished() *StoreList {
@@ -432,7 +503,7 @@ type MembershipReport struct {
 
 func (x *MembershipReport) Reset() {
 	*x = MembershipReport{}
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +515,7 @@ func (x *MembershipReport) String() string {
 func (*MembershipReport) ProtoMessage() {}
 
 func (x *MembershipReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_store_list_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +528,7 @@ func (x *MembershipReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipReport.ProtoReflect.Descriptor instead.
 func (*MembershipReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_store_list_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MembershipReport) GetStoreList() *StoreList {
@@ -485,7 +556,7 @@ var File_keelson_wire_v1_store_list_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"\n" +
-	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\xe3\x03\n" +
+	" keelson/wire/v1/store_list.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"\xac\x04\n" +
 	"\tStoreList\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12;\n" +
@@ -499,7 +570,12 @@ const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"recoveries\x18\a \x03(\v2\x1f.keelson.wire.v1.ForcedRecoveryR\n" +
 	"recoveries\x12+\n" +
 	"\x11incomplete_tables\x18\b \x03(\x04R\x10incompleteTables\x12C\n" +
-	"\x0emissing_stores\x18\t \x03(\v2\x1c.keelson.wire.v1.ListedStoreR\rmissingStores\"\x94\x01\n" +
+	"\x0emissing_stores\x18\t \x03(\v2\x1c.keelson.wire.v1.ListedStoreR\rmissingStores\x12G\n" +
+	"\x0flatest_restores\x18\x14 \x03(\v2\x1e.keelson.wire.v1.LatestRestoreR\x0elatestRestores\"{\n" +
+	"\rLatestRestore\x12*\n" +
+	"\x11original_table_id\x18\x01 \x01(\x04R\x0foriginalTableId\x12#\n" +
+	"\rversion_epoch\x18\x02 \x01(\rR\fversionEpoch\x12\x19\n" +
+	"\burl_hash\x18\x03 \x01(\x06R\aurlHash\"\x94\x01\n" +
 	"\x10StoreListVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -538,32 +614,34 @@ func file_keelson_wire_v1_store_list_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_store_list_proto_rawDescData
 }
 
-var file_keelson_wire_v1_store_list_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_keelson_wire_v1_store_list_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_wire_v1_store_list_proto_goTypes = []any{
 	(*StoreList)(nil),        // 0: keelson.wire.v1.StoreList
-	(*StoreListVersion)(nil), // 1: keelson.wire.v1.StoreListVersion
-	(*ListedStore)(nil),      // 2: keelson.wire.v1.ListedStore
-	(*StoreSet)(nil),         // 3: keelson.wire.v1.StoreSet
-	(*ForcedRecovery)(nil),   // 4: keelson.wire.v1.ForcedRecovery
-	(*StoreListRecord)(nil),  // 5: keelson.wire.v1.StoreListRecord
-	(*MembershipReport)(nil), // 6: keelson.wire.v1.MembershipReport
-	(*Table)(nil),            // 7: keelson.wire.v1.Table
+	(*LatestRestore)(nil),    // 1: keelson.wire.v1.LatestRestore
+	(*StoreListVersion)(nil), // 2: keelson.wire.v1.StoreListVersion
+	(*ListedStore)(nil),      // 3: keelson.wire.v1.ListedStore
+	(*StoreSet)(nil),         // 4: keelson.wire.v1.StoreSet
+	(*ForcedRecovery)(nil),   // 5: keelson.wire.v1.ForcedRecovery
+	(*StoreListRecord)(nil),  // 6: keelson.wire.v1.StoreListRecord
+	(*MembershipReport)(nil), // 7: keelson.wire.v1.MembershipReport
+	(*Table)(nil),            // 8: keelson.wire.v1.Table
 }
 var file_keelson_wire_v1_store_list_proto_depIdxs = []int32{
-	1, // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
-	2, // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
-	3, // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
-	7, // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
-	4, // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
-	2, // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
-	0, // 6: keelson.wire.v1.StoreListRecord.published:type_name -> keelson.wire.v1.StoreList
-	0, // 7: keelson.wire.v1.StoreListRecord.confirmed:type_name -> keelson.wire.v1.StoreList
-	0, // 8: keelson.wire.v1.MembershipReport.store_list:type_name -> keelson.wire.v1.StoreList
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: keelson.wire.v1.StoreList.version:type_name -> keelson.wire.v1.StoreListVersion
+	3,  // 1: keelson.wire.v1.StoreList.stores:type_name -> keelson.wire.v1.ListedStore
+	4,  // 2: keelson.wire.v1.StoreList.quorum_sets:type_name -> keelson.wire.v1.StoreSet
+	8,  // 3: keelson.wire.v1.StoreList.tables:type_name -> keelson.wire.v1.Table
+	5,  // 4: keelson.wire.v1.StoreList.recoveries:type_name -> keelson.wire.v1.ForcedRecovery
+	3,  // 5: keelson.wire.v1.StoreList.missing_stores:type_name -> keelson.wire.v1.ListedStore
+	1,  // 6: keelson.wire.v1.StoreList.latest_restores:type_name -> keelson.wire.v1.LatestRestore
+	0,  // 7: keelson.wire.v1.StoreListRecord.published:type_name -> keelson.wire.v1.StoreList
+	0,  // 8: keelson.wire.v1.StoreListRecord.confirmed:type_name -> keelson.wire.v1.StoreList
+	0,  // 9: keelson.wire.v1.MembershipReport.store_list:type_name -> keelson.wire.v1.StoreList
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_store_list_proto_init() }
@@ -578,7 +656,7 @@ func file_keelson_wire_v1_store_list_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_store_list_proto_rawDesc), len(file_keelson_wire_v1_store_list_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

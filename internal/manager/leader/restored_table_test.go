@@ -1,0 +1,81 @@
+package leader
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const originalTableID = 7
+
+func makeRestoredTable(name string, previousEpoch, epoch uint32) *wire.RestoredTable {
+	origin := &keelsonv1.TableOrigin{
+		BackupId: "0000000007-0000000001", OriginalTableId: originalTableID, VersionEpoch: epoch, OriginalTableName: strings.Repeat("n", 64),
+	}
+	return &wire.RestoredTable{PreviousVersionEpoch: previousEpoch, Creation: &keelsonv1.CreateTableRequest{
+		Name: name, PartitionCount: 1, Settings: &keelsonv1.TableSettings{Origin: origin, Restoring: true, WorkflowsPaused: true},
+	}}
+}
+
+func TestRestoredTableGetsLeavesOfItsShape(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	restore := makeRestoredTable("restored", 0, 192)
+	for _, shape := range [][]byte{{0b10}, bytes.Repeat([]byte{0xff}, 256<<10)} {
+		restore.Shape = shape
+		testutil.RequireValue(t, "the code", c.invokeMethod("CreateRestoredTable", restore, nil).Code, wire.Code_CODE_INVALID_ARGUMENT)
+	}
+	restore.Shape = []byte{0b101}
+	c.invokeMethod("CreateRestoredTable", restore, &keelsonv1.CreateTableResponse{})
+	if leaves, expected := c.listLeaves("restored"), []uint32{1, 5, 6}; !slices.Equal(leaves, expected) {
+		t.Fatalf("the leaves are %v, expected %v", leaves, expected)
+	}
+}
+
+func TestTableWithLargestSettingsIsPausedSubscribedAndRestored(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	request := &keelsonv1.CreateTableRequest{Name: "orders", PartitionCount: 1, Settings: &keelsonv1.TableSettings{}}
+	for length := 1024; c.leader.tables.FindTable("orders") == nil; length-- {
+		request.Settings.BusinessKeyScope = strings.Repeat("s", length)
+		c.invokeMethod("CreateTable", request, nil)
+	}
+	restore := makeRestoredTable("restored", 0, 192)
+	proto.Merge(restore.Creation.Settings, c.leader.tables.FindTable("orders").Info.Settings)
+	c.invokeMethod("CreateRestoredTable", restore, &keelsonv1.CreateTableResponse{})
+	update := makePauseRequest(true)
+	update.Table, update.AddSubscription = "orders", "consumer"
+	c.invokeMethod("UpdateTable", update, &keelsonv1.UpdateTableResponse{})
+
+	restore = makeRestoredTable("oversized", 192, 384)
+	restore.Creation.Settings.Origin.BackupId = strings.Repeat("b", 256)
+	requireRefusal(t, c.invokeMethod("CreateRestoredTable", restore, nil), wire.Code_CODE_INVALID_ARGUMENT, "settings.origin has")
+}
+
+func TestLatestRestoreOutlastsDropAndRebuild(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	requireEpoch := func(expected uint32) {
+		t.Helper()
+		c.runUntilIdle()
+		latest := &wire.LatestRestore{}
+		c.invokeMethod("GetLatestRestore", &wire.LatestRestore{OriginalTableId: originalTableID}, latest)
+		testutil.RequireValue(t, "the version epoch", latest.VersionEpoch, expected)
+	}
+	requireEpoch(0)
+	c.invokeMethod("CreateRestoredTable", makeRestoredTable("first", 0, 192), &keelsonv1.CreateTableResponse{})
+	requireRefusal(t, c.invokeMethod("CreateRestoredTable", makeRestoredTable("second", 0, 192), nil),
+		wire.Code_CODE_FAILED_PRECONDITION, "another restore")
+	c.invokeMethod("CreateRestoredTable", makeRestoredTable("second", 192, 384), &keelsonv1.CreateTableResponse{})
+	requireEpoch(384)
+	c.invokeMethod("DropTable", &keelsonv1.DropTableRequest{Table: "second"}, &keelsonv1.DropTableResponse{})
+	c.replaceLeader()
+	requireEpoch(384)
+	c.rebuildManager(1)
+	requireEpoch(384)
+}
