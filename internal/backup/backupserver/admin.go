@@ -185,7 +185,7 @@ func (s *Service) listBackups(
 	if len(backups) > backupsPerPage {
 		backups, response.NextPageToken = backups[:backupsPerPage], backups[backupsPerPage].String()
 	}
-	summaries, problems, err := source.ReadSummaries(ctx, backups)
+	summaries, problems, err := source.ReadCompleteSummaries(ctx, backups)
 	for _, summary := range summaries {
 		if summary != nil {
 			response.Backups = append(response.Backups, summary.Backup)

@@ -117,7 +117,8 @@ func (b *backupJob) updatePredecessors(ctx context.Context, claim *wire.BackupCl
 	}
 	claim.Predecessors = nil
 	for _, predecessor := range listed {
-		exists, err := b.repository.GetManifestDirectory(id.Table(predecessor.TableId)).HasObjects(ctx, predecessor.Sequence)
+		exists, err := b.repository.GetManifestDirectory(id.Table(predecessor.TableId)).
+			HasObjects(ctx, repository.SequenceRange{Last: predecessor.Sequence})
 		if err != nil {
 			return err
 		}

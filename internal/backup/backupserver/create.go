@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,11 +77,15 @@ func (b *backupJob) holdSplits(ctx context.Context) {
 	}
 }
 
+// writeSummary confirms the claim afterwards too: a `backup delete` that has fenced the job meanwhile may not have seen the summary.
 func (b *backupJob) writeSummary(ctx context.Context) error {
 	if err := b.confirmClaim(ctx); err != nil {
 		return err
 	}
-	return b.repository.WriteSummary(ctx, b.record.Summary)
+	if err := b.repository.PublishSummary(ctx, b.backupID, b.record.Summary); err != nil {
+		return err
+	}
+	return b.confirmClaim(ctx)
 }
 
 // loadManifest reads the state from which the job continues. If that is damaged, or still unreadable at deadline, the job
@@ -249,9 +252,13 @@ func (b *backupJob) startCut() (summary *wire.BackupSummary, epoch uint64, _ err
 			ParentSequence: record.ParentSequence, ClusterId: b.service.config.GetClusterID(), Token: b.claim.Token,
 			Age: state.Age, StepTotal: state.StepTotal + state.UnacceptedStep, ClockRevision: state.ClockRevision,
 			ProtectedSeconds: max(record.KeepSeconds, schedule.GetKeepSeconds(), 2*schedule.GetIntervalSeconds()),
-			Predecessors: slices.DeleteFunc(slices.Clone(b.claim.Predecessors), func(predecessor *wire.BackupPredecessor) bool {
-				return predecessor.TableId == b.table.Id
-			}),
+		}
+		for _, predecessor := range b.claim.Predecessors {
+			if predecessor.TableId != b.table.Id {
+				listed := proto.CloneOf(predecessor)
+				listed.IsTakenOver = b.claim.Number == 0 // Release 0.4.0 then lets no copy of that table continue.
+				summary.Predecessors = append(summary.Predecessors, listed)
+			}
 		}
 	})
 	if err == nil && summary.Backup.Time.Seconds == 0 {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -16,7 +17,7 @@ import (
 // maxDirectoryDeletions bounds the directories that deleteBackups empties at a time.
 const maxDirectoryDeletions = 32
 
-// deleteBackups deletes the summaries of a table, and then its directories in order. The page token is the next directory.
+// deleteBackups deletes the summaries of a table, its manifests, and then its directories in order. The page token is the next directory.
 func (s *Service) deleteBackups(
 	ctx context.Context, request *keelsonv1.DeleteBackupsRequest,
 ) (*keelsonv1.DeleteBackupsResponse, error) {
@@ -28,21 +29,16 @@ func (s *Service) deleteBackups(
 	if err != nil {
 		return nil, markFinal(err)
 	}
-	if _, err := s.listDeletableBackups(ctx, target, last, request.IgnorePins); err != nil {
-		return nil, err
-	}
-	lastSequence, err := fenceTable(ctx, target, last)
-	if err != nil {
-		return nil, err
-	}
-	// A job may have stored a backup between the first listing and the claim.
-	backups, err := s.listDeletableBackups(ctx, target, last, request.IgnorePins)
-	last.Sequence = lastSequence
+	backups, lastSequence, err := s.prepareDeletion(ctx, target, last, request.IgnorePins)
+	sequences := repository.SequenceRange{Last: lastSequence}
 	deadline := time.Now().Add(sliceDuration)
 	for ; err == nil && len(backups) > 0; backups = backups[1:] {
 		if err = target.DeleteSummary(ctx, backups[0]); err == nil && time.Now().After(deadline) {
 			return &keelsonv1.DeleteBackupsResponse{NextPageToken: "0"}, nil
 		}
+	}
+	if err == nil {
+		err = deleteManifests(ctx, target, last, sequences)
 	}
 	if err != nil {
 		return nil, err
@@ -62,47 +58,93 @@ func (s *Service) deleteBackups(
 			response.NextPageToken = name
 			break
 		}
-		group.Go(func() error { return target.DeleteDirectory(ctx, last, name) })
+		group.Go(func() error { return target.DeleteDirectory(ctx, last.Table, sequences, name) })
 	}
 	if err := group.Wait(); err != nil || response.NextPageToken != "" {
 		return response, err
 	}
-	// The manifests tell a repeated command that the deletion is incomplete.
-	return response, target.DeleteDirectory(ctx, last, repository.ManifestDirectoryName)
+	return response, target.DeleteDirectory(ctx, last.Table, sequences, repository.ManifestDirectoryName)
 }
 
-// listDeletableBackups returns no backup after an earlier page has deleted them.
-func (s *Service) listDeletableBackups(
-	ctx context.Context, target *repository.Repository, last repository.BackupID, ignoresPins bool,
-) ([]repository.BackupID, error) {
-	tableID := fmt.Sprintf("%010x", uint64(last.Table))
-	if table, err := s.findTable(ctx, func(table *keelsonv1.TableInfo) bool { return table.Id == tableID }); err != nil {
-		return nil, err
-	} else if table != nil {
-		return nil, repository.NewError(client.ErrConditionFailed,
-			"backup %s is of table %q, which this cluster has; --keep deletes its backups", last, table.Name)
+// deleteManifests also deletes a summary that the store has written since the last listing. After a later write, the job
+// finds that its manifest is missing.
+func deleteManifests(ctx context.Context, target *repository.Repository, last repository.BackupID, sequences repository.SequenceRange) error {
+	if err := target.DeleteManifests(ctx, last.Table, sequences, last.Sequence); err != nil {
+		return err
 	}
 	backups, err := target.ListTableBackups(ctx, last.Table)
-	if err != nil {
-		return nil, err
-	}
-	if count := len(backups); count > 0 && backups[count-1] != last {
-		return nil, repository.NewError(client.ErrConditionFailed,
-			"the newest backup of table %s is %s, expected %s; that table may still be backed up", tableID, backups[count-1], last)
-	} else if count == 0 {
-		if exists, err := target.GetManifestDirectory(last.Table).HasObjects(ctx, last.Sequence); err != nil || exists {
-			return nil, err
+	for _, backupID := range backups {
+		if err == nil && backupID.Sequence <= sequences.Last {
+			err = target.DeleteSummary(ctx, backupID)
 		}
-		return nil, target.RequireBackup(ctx, last)
+	}
+	return err
+}
+
+// prepareDeletion returns the backups to delete, and the highest sequence of their objects. If last precedes a takeover by its
+// own table, those are the backups from before the takeover, with which later ones share no object.
+func (s *Service) prepareDeletion(
+	ctx context.Context, target *repository.Repository, last repository.BackupID, ignoresPins bool,
+) (backups []repository.BackupID, lastSequence uint64, _ error) {
+	claims, err := target.ReadNewestClaims(ctx)
+	if err == nil {
+		backups, err = target.ListTableBackups(ctx, last.Table)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	lastSequence = last.Sequence
+	for _, claim := range claims {
+		takenSequence := coordinator.FindPredecessor(claim.Predecessors, uint64(last.Table)).GetSequence()
+		count := slices.IndexFunc(backups, func(backupID repository.BackupID) bool { return backupID.Sequence > takenSequence })
+		if claim.TableId == uint64(last.Table) && last.Sequence <= takenSequence && count >= 0 {
+			return backups[:count], takenSequence, checkDeletion(ctx, target, backups[:count], last, ignoresPins)
+		}
+		lastSequence = max(lastSequence, takenSequence)
+	}
+	tableID := fmt.Sprintf("%010x", uint64(last.Table))
+	if table, err := s.findTable(ctx, func(table *keelsonv1.TableInfo) bool { return table.Id == tableID }); err != nil {
+		return nil, 0, err
+	} else if table != nil {
+		return nil, 0, repository.NewError(client.ErrConditionFailed, "backup %s is of table %q, which this cluster has; "+
+			"--keep deletes its backups, and this command only those from before a takeover", last, table.Name)
+	}
+	if err := checkDeletion(ctx, target, backups, last, ignoresPins); err != nil {
+		return nil, 0, err
+	}
+	fencedSequence, err := fenceTable(ctx, target, last)
+	if err == nil {
+		// A job may have stored a backup between the first listing and the claim.
+		backups, err = target.ListTableBackups(ctx, last.Table)
+	}
+	if err == nil {
+		err = checkDeletion(ctx, target, backups, last, ignoresPins)
+	}
+	return backups, max(lastSequence, fencedSequence), err
+}
+
+// checkDeletion fails unless backups ends with last. It is empty after an earlier page has deleted them.
+func checkDeletion(
+	ctx context.Context, target *repository.Repository, backups []repository.BackupID, last repository.BackupID, ignoresPins bool,
+) error {
+	if count := len(backups); count > 0 && backups[count-1] != last {
+		return repository.NewError(client.ErrConditionFailed, "the newest backup of table %010x and its owner is %s, expected %s; "+
+			"that table may still be backed up", uint64(last.Table), backups[count-1], last)
+	} else if count == 0 {
+		manifests := target.GetManifestDirectory(last.Table)
+		if exists, err := manifests.HasObjects(ctx, repository.SequenceRange{Last: last.Sequence}); err != nil || exists {
+			return err
+		}
+		return target.RequireBackup(ctx, last)
 	}
 	pinnedIDs, err := target.ListPinnedBackups(ctx)
 	for _, backupID := range backups {
 		if !ignoresPins && slices.Contains(pinnedIDs, backupID.String()) {
-			return nil, repository.NewError(client.ErrConditionFailed,
+			return repository.NewError(client.ErrConditionFailed,
 				"an incomplete restore has pinned backup %s; add --ignore-pins if that restore is abandoned", backupID)
 		}
 	}
-	return backups, err
+	return err
 }
 
 // fenceTable follows the claim of last's table with one that has no token, so that a job of that table stores no backup

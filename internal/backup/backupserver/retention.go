@@ -18,14 +18,13 @@ import (
 // maxExpiredListCount bounds wire.BackupTask.ExpiredLists.
 const maxExpiredListCount = 64
 
-// sweep names the objects that are left of the expired backups. Their manifests are deleted last, so that a later job can
-// tell that a sweep is incomplete.
+// sweep names the objects that are left of the expired backups.
 type sweep struct {
-	predecessors []*wire.BackupPredecessor
 	// oldest is the oldest kept backup, or nil if none has expired.
 	oldest         *wire.BackupSummary
 	oldestManifest *wire.BackupManifest
-	oldestSequence uint64
+	// sequences ends with oldest, and starts after the backups of an earlier owner.
+	sequences repository.SequenceRange
 	// expiredLists has the wire.BackupTask.ExpiredLists of each partition.
 	expiredLists map[uint32][]*wire.ObjectReference
 	directories  []*wire.ExpiredDirectory
@@ -36,7 +35,7 @@ func (b *backupJob) releasePartitions(ctx context.Context) error {
 	var s sweep
 	expiryErr := b.retryOperation(ctx, func(ctx context.Context) (err error) {
 		if s = (sweep{}); b.record.KeepSeconds != 0 {
-			err = b.deleteExpiredSummaries(ctx, &s)
+			err = b.deleteExpiredBackups(ctx, &s)
 		}
 		return err
 	})
@@ -49,90 +48,63 @@ func (b *backupJob) releasePartitions(ctx context.Context) error {
 	}
 	for index, backedUp := range repository.IteratePartitions(s.oldestManifest) {
 		request := cmp.Or(requests[index], &wire.BackupTask{Type: wire.BackupTask_TYPE_RELEASE})
-		requests[index], request.Oldest, request.OldestSequence, request.ExpiredLists = request, backedUp, s.oldestSequence, s.expiredLists[index]
+		requests[index], request.Oldest, request.ExpiredLists = request, backedUp, s.expiredLists[index]
 	}
 	for position, directory := range s.directories {
 		request := requests[repository.GetLeafIndex(b.manifest, position%len(b.manifest.Partitions))]
 		request.ExpiredDirectories = append(request.ExpiredDirectories, directory)
 	}
 	err := visitPartitions(ctx, b.job, requests, func(ctx context.Context, index uint32, request *wire.BackupTask) error {
+		request.FirstSequence, request.OldestSequence = s.sequences.First, s.sequences.Last
 		_, err := b.runTask(ctx, index, request)
 		return err
 	})
-	if err != nil {
+	if err != nil || s.oldest == nil {
 		return cmp.Or(expiryErr, err)
 	}
-	return cmp.Or(expiryErr, b.retryOperation(ctx, func(ctx context.Context) (err error) {
-		if s.oldest != nil {
-			err = b.manifests.DeleteUnreferenced(ctx, s.oldestSequence, []*wire.ObjectReference{s.oldest.Manifest})
-		}
-		for _, predecessor := range s.predecessors {
-			last := repository.BackupID{Table: id.Table(predecessor.TableId), Sequence: predecessor.Sequence}
-			err = cmp.Or(err, b.repository.DeleteDirectory(ctx, last, repository.ManifestDirectoryName))
-		}
-		return err
-	}))
+	return b.retryOperation(ctx, func(ctx context.Context) error {
+		return b.manifests.DeleteUnreferenced(ctx, s.sequences, []*wire.ObjectReference{s.oldest.Manifest})
+	})
 }
 
-// listExpiredDirectories sets s.directories to those of the predecessors, and of the partitions that neither the oldest kept
-// backup nor the new one lists. A later backup needs none of their objects up to the oldest sequence.
+// listExpiredDirectories sets s.directories to those of the partitions that neither the oldest kept backup nor the new one
+// lists. A later backup needs none of their objects in s.sequences.
 func (b *backupJob) listExpiredDirectories(ctx context.Context, s *sweep) error {
-	tables := s.predecessors
-	if len(s.oldestManifest.GetLeafIndexes()) > 0 {
-		tables = append(slices.Clip(tables), &wire.BackupPredecessor{TableId: b.table.Id, Sequence: s.oldestSequence})
+	if len(s.oldestManifest.GetLeafIndexes()) == 0 {
+		return nil
 	}
-	isListed := map[string]bool{}
-	for _, index := range slices.Concat(s.oldestManifest.GetLeafIndexes(), b.manifest.LeafIndexes) {
+	isListed := map[string]bool{repository.ManifestDirectoryName: true}
+	for _, index := range slices.Concat(s.oldestManifest.LeafIndexes, b.manifest.LeafIndexes) {
 		isListed[fmt.Sprint(index)] = true
 	}
-	s.directories = nil
-	for _, table := range tables {
-		names, err := b.repository.ListTableDirectories(ctx, id.Table(table.TableId))
-		if err != nil {
-			return err
-		}
-		for _, name := range names {
-			if name != repository.ManifestDirectoryName && (table.TableId != b.table.Id || !isListed[name]) {
-				s.directories = append(s.directories, &wire.ExpiredDirectory{TableId: table.TableId, LastSequence: table.Sequence, Name: name})
-			}
+	names, err := b.repository.ListTableDirectories(ctx, b.backupID.Table)
+	for _, name := range names {
+		if !isListed[name] {
+			s.directories = append(s.directories, &wire.ExpiredDirectory{TableId: b.table.Id, LastSequence: s.sequences.Last, Name: name})
 		}
 	}
-	return nil
+	return err
 }
 
-// deleteExpiredSummaries adds to s what the deleted backups have left.
-func (b *backupJob) deleteExpiredSummaries(ctx context.Context, s *sweep) error {
+// listOwnBackups omits those of an earlier owner, which only `backup delete` deletes. firstSequence is 0 if there is none.
+func (b *backupJob) listOwnBackups(ctx context.Context) (backups []repository.BackupID, firstSequence uint64, _ error) {
+	backups, err := b.repository.ListTableBackups(ctx, b.backupID.Table)
+	takenSequence := coordinator.FindPredecessor(b.claim.GetPredecessors(), b.table.Id).GetSequence()
+	for ; len(backups) > 0 && backups[0].Sequence <= takenSequence; backups = backups[1:] {
+		firstSequence = takenSequence + 1
+	}
+	return backups, firstSequence, err
+}
+
+// deleteExpiredBackups deletes summaries and manifests, and adds to s what those backups have left. It reads only as many of
+// the oldest summaries as the decision needs.
+func (b *backupJob) deleteExpiredBackups(ctx context.Context, s *sweep) error {
 	retention := coordinator.Retention{Summary: b.record.Summary, Manifest: b.manifest, KeepSeconds: b.record.KeepSeconds}
 	pinnedIDs, err := b.repository.ListPinnedBackups(ctx)
 	if err != nil {
 		return err
 	}
-	for _, predecessor := range b.claim.GetPredecessors() {
-		if predecessor.TableId == b.table.Id || !retention.IsPredecessorExpired(predecessor, false) {
-			continue
-		}
-		backups, err := b.repository.ListTableBackups(ctx, id.Table(predecessor.TableId))
-		// A later backup shows that a copy of the cluster still has the table, at cluster version 4.
-		isDeleted := len(backups) == 0 || backups[len(backups)-1].Sequence <= predecessor.Sequence
-		if err == nil && isDeleted {
-			if !retention.IsPredecessorExpired(predecessor, true) {
-				isDeleted, err = b.deleteSummaries(ctx, backups, nil)
-			} else {
-				isDeleted, err = b.deleteSummaries(ctx, backups, pinnedIDs)
-			}
-		}
-		if err != nil {
-			return err
-		} else if isDeleted {
-			s.predecessors = append(s.predecessors, predecessor)
-		}
-	}
-	return b.deleteOwnSummaries(ctx, s, retention, pinnedIDs)
-}
-
-// deleteOwnSummaries reads only as many of the oldest summaries as the decision needs.
-func (b *backupJob) deleteOwnSummaries(ctx context.Context, s *sweep, retention coordinator.Retention, pinnedIDs []string) error {
-	backups, err := b.repository.ListTableBackups(ctx, b.backupID.Table)
+	backups, firstSequence, err := b.listOwnBackups(ctx)
 	var stored []coordinator.StoredBackup
 	count, isFinal := -1, false
 	for err == nil && !isFinal && len(stored) < len(backups) {
@@ -144,15 +116,20 @@ func (b *backupJob) deleteOwnSummaries(ctx context.Context, s *sweep, retention 
 			stored = append(stored, coordinator.StoredBackup{Sequence: batch[index].Sequence, Summary: summary, IsPinned: isPinned})
 		}
 		if err == nil {
-			count, isFinal = retention.CountExpired(stored, coordinator.FindPredecessor(b.claim.GetPredecessors(), b.table.Id))
+			count, isFinal = retention.CountExpired(stored)
 		}
 	}
 	if err != nil || count < 0 {
 		return err
 	}
-	hasRemains, err := b.manifests.HasObjects(ctx, backups[0].Sequence-1)
+	hasRemains, err := b.manifests.HasObjects(ctx, repository.SequenceRange{First: firstSequence, Last: backups[0].Sequence - 1})
 	if err != nil || count == 0 && !hasRemains {
 		return err
+	}
+	if firstSequence != 0 && b.service.config.GetClusterVersion() < id.ClusterVersion6 {
+		// A primary of release 0.5.0 ignores wire.BackupTask.FirstSequence.
+		return repository.NewError(client.ErrConditionFailed, "beside the backups from before a takeover, that needs cluster version 6; "+
+			"run `keelson cluster finalize-upgrade`, or delete those with `keelson backup delete`")
 	}
 	s.expiredLists = map[uint32][]*wire.ObjectReference{}
 	// A gap in the sequences may be a failed job, whose objects only a listing finds.
@@ -164,9 +141,13 @@ func (b *backupJob) deleteOwnSummaries(ctx context.Context, s *sweep, retention 
 	if isDeleted, err := b.deleteSummaries(ctx, backups[:count], pinnedIDs); err != nil || !isDeleted {
 		return err
 	}
+	sequences := repository.SequenceRange{First: firstSequence, Last: backups[count].Sequence}
 	summary, manifest, err := b.repository.ReadBackup(ctx, backups[count])
 	if err == nil {
-		s.oldest, s.oldestManifest, s.oldestSequence = summary, manifest, backups[count].Sequence
+		err = b.repository.DeleteManifests(ctx, b.backupID.Table, sequences, sequences.Last-1, summary.Manifest)
+	}
+	if err == nil {
+		s.oldest, s.oldestManifest, s.sequences = summary, manifest, sequences
 	}
 	return err
 }
@@ -227,8 +208,8 @@ func (t *task) releasePartition(ctx context.Context, isOwnPartition bool) (err e
 		return repository.NewError(client.ErrConditionFailed, "the objects of a dropped table stay until the upgrade is finalized")
 	}
 	for _, directory := range request.ExpiredDirectories {
-		if last := (repository.BackupID{Table: id.Table(directory.TableId), Sequence: directory.LastSequence}); err == nil {
-			err = t.repository.DeleteDirectory(ctx, last, directory.Name)
+		if sequences := (repository.SequenceRange{First: request.FirstSequence, Last: directory.LastSequence}); err == nil {
+			err = t.repository.DeleteDirectory(ctx, id.Table(directory.TableId), sequences, directory.Name)
 		}
 	}
 	if err != nil || request.Oldest == nil {
@@ -246,7 +227,7 @@ func (t *task) releasePartition(ctx context.Context, isOwnPartition bool) (err e
 			return t.directory.DeleteObjects(ctx, request.ExpiredLists, kept)
 		}
 	}
-	return t.directory.DeleteUnreferenced(ctx, request.OldestSequence, kept)
+	return t.directory.DeleteUnreferenced(ctx, repository.SequenceRange{First: request.FirstSequence, Last: request.OldestSequence}, kept)
 }
 
 // listKeptObjects includes the incomplete base, which a later backup may have completed.

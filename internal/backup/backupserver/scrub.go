@@ -32,3 +32,14 @@ func (u *upload) verifyInherited(ctx context.Context) error {
 	u.verifiedFraction = max(u.verifiedFraction, target)
 	return nil
 }
+
+// verifySuspects reads the objects, because a listing can be outdated.
+func (u *upload) verifySuspects(ctx context.Context) error {
+	for _, object := range u.suspectObjects {
+		if err := u.directory.CheckObject(ctx, object, &u.buffers.Buffers); err != nil {
+			return err
+		}
+		u.service.paceTransfer(ctx, int(object.SizeBytes))
+	}
+	return nil
+}

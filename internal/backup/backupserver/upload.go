@@ -36,6 +36,8 @@ type upload struct {
 	// verifiedFraction is wire.PartitionBackup.VerifiedFraction.
 	verifiedFraction float64
 	verifiedBytes    uint64
+	// suspectObjects are those of list that the listing before a cut lacks, or shows with another size.
+	suspectObjects []*wire.ObjectReference
 }
 
 func (t *task) uploadPartition(ctx context.Context) error {
@@ -58,8 +60,13 @@ func (t *task) uploadSlice(ctx context.Context) error {
 	u := &upload{task: t, list: list, lastEntry: previous.GetLastEntry(), verifiedFraction: previous.GetVerifiedFraction()}
 	next := &wire.PartitionBackup{Objects: previous.GetObjects()}
 	t.result.Partition = next
-	if err := u.discardIfDamaged(err); err != nil {
+	if err = u.discardIfDamaged(err); err != nil {
 		return err
+	}
+	if t.request.Type == wire.BackupTask_TYPE_CUT {
+		if u.suspectObjects, err = t.directory.ListSuspectObjects(ctx, listKeptObjects(u.list)); err != nil {
+			return err
+		}
 	}
 	sliceErr := t.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) error {
 		u.buffers, u.deadline = buffers, deadline
@@ -96,13 +103,22 @@ func (u *upload) discardIfDamaged(err error) error {
 	if !u.mustReplace(err) {
 		return err
 	}
-	u.service.config.Logger.Warn("earlier backups are damaged; the partition is uploaded again", "table", u.table.Name, "error", err)
-	u.list, u.lastEntry, u.result.Partition.Objects = &wire.ObjectList{}, nil, nil
-	u.verifiedFraction = max(u.verifiedFraction, u.request.TargetFraction)
+	u.discardObjects(err)
 	return nil
 }
 
+func (u *upload) discardObjects(cause error) {
+	u.service.config.Logger.Warn("earlier backups are damaged; the partition is uploaded again", "table", u.table.Name, "error", cause)
+	u.list, u.lastEntry, u.result.Partition.Objects = &wire.ObjectList{}, nil, nil
+	u.verifiedFraction = max(u.verifiedFraction, u.request.TargetFraction)
+}
+
 func (u *upload) runSlice(ctx context.Context) error {
+	if err := u.verifySuspects(ctx); repository.IsObjectError(err) {
+		u.discardObjects(err)
+	} else if err != nil {
+		return err
+	}
 	if err := u.discardIfDamaged(u.verifyInherited(ctx)); err != nil {
 		return err
 	}

@@ -46,17 +46,11 @@ type Retention struct {
 
 // isExpired counts from the verification, and not from the cut. A backup is therefore deleted only if every object of a later
 // one has been found intact since it expired.
-func (r Retention) isExpired(age int64, isPinned bool, protectedSeconds uint64) bool {
+func (r Retention) isExpired(age int64, isPinned bool) bool {
 	if isPinned {
 		age += pinDuration.Microseconds()
 	}
-	return age < min(GetVerifiedAge(r.Manifest), r.Summary.Age)-convertSeconds(r.KeepSeconds) &&
-		age < r.Summary.Age-convertSeconds(protectedSeconds)
-}
-
-// IsPredecessorExpired reports whether the backups of predecessor, which may be nil, have expired.
-func (r Retention) IsPredecessorExpired(predecessor *wire.BackupPredecessor, isPinned bool) bool {
-	return predecessor.GetIsTakenOver() && r.isExpired(predecessor.Age, isPinned, predecessor.ProtectedSeconds)
+	return age < min(GetVerifiedAge(r.Manifest), r.Summary.Age)-convertSeconds(r.KeepSeconds)
 }
 
 // StoredBackup is a backup of the job's table. Summary is nil if it is damaged.
@@ -66,10 +60,10 @@ type StoredBackup struct {
 	IsPinned bool
 }
 
-// CountExpired takes the table's oldest backups, and its own entry among the claim's predecessors or nil. It returns the
+// CountExpired takes the table's oldest backups, without those of an earlier owner. It returns the
 // number of leading backups that may be deleted: they have expired, and every later backup descends from the next one or from
 // none. The count is -1 if not even the first has that property. isFinal is false if further backups could change the count.
-func (r Retention) CountExpired(backups []StoredBackup, taken *wire.BackupPredecessor) (count int, isFinal bool) {
+func (r Retention) CountExpired(backups []StoredBackup) (count int, isFinal bool) {
 	// A rollback or a forced recovery can set the age back. No backup is younger than a later one.
 	ages, age := make([]int64, len(backups)), r.Summary.Age
 	for index, backup := range slices.Backward(backups) {
@@ -79,8 +73,7 @@ func (r Retention) CountExpired(backups []StoredBackup, taken *wire.BackupPredec
 		ages[index] = age
 	}
 	for index, backup := range backups[:len(backups)-1] {
-		isTaken := backup.Sequence <= taken.GetSequence()
-		if isTaken && !r.IsPredecessorExpired(taken, backup.IsPinned) || !isTaken && !r.isExpired(ages[index], backup.IsPinned, 0) {
+		if !r.isExpired(ages[index], backup.IsPinned) {
 			break
 		}
 		count = index + 1

@@ -43,36 +43,31 @@ func TestExpiryKeepsAncestorsOfKeptBackups(t *testing.T) {
 				backups[index].Summary = makeSummary(int64(index+2), uint64(parent))
 			}
 		}
-		count, isFinal := makeRetention(int64(test.minAge)).CountExpired(backups, nil)
+		count, isFinal := makeRetention(int64(test.minAge)).CountExpired(backups)
 		testutil.RequireValue(t, name, count, test.expectedCount)
 		testutil.RequireValue(t, name+": isFinal", isFinal, test.isFinal)
 	}
 }
 
-func TestExpiryNeedsBothClocksAndRespectsPinsAndTakeovers(t *testing.T) {
+func TestExpiryNeedsBothClocksAndRespectsPins(t *testing.T) {
 	for name, test := range map[string]struct {
 		change        func(first *StoredBackup)
-		taken         *wire.BackupPredecessor
 		expectedCount int
 	}{
-		"plain":                    {func(*StoredBackup) {}, nil, 2},
-		"pinned":                   {func(b *StoredBackup) { b.IsPinned = true }, nil, 0},
-		"age that was set back":    {func(b *StoredBackup) { b.Summary.Age = 5000 }, nil, 2},
-		"recent takeover":          {func(*StoredBackup) {}, &wire.BackupPredecessor{Sequence: 1, Age: 500, IsTakenOver: true}, 0},
-		"old takeover":             {func(*StoredBackup) {}, &wire.BackupPredecessor{Sequence: 1, Age: 499, IsTakenOver: true}, 2},
-		"takeover of a later keep": {func(*StoredBackup) {}, &wire.BackupPredecessor{Sequence: 1, ProtectedSeconds: 1, IsTakenOver: true}, 0},
+		"plain":                 {func(*StoredBackup) {}, 2},
+		"pinned":                {func(b *StoredBackup) { b.IsPinned = true }, 0},
+		"age that was set back": {func(b *StoredBackup) { b.Summary.Age = 5000 }, 2},
 	} {
 		backups := []StoredBackup{{1, makeSummary(1, 0), false}, {2, makeSummary(2, 1), false}, {3, makeSummary(1000, 2), false}}
 		test.change(&backups[0])
-		count, _ := makeRetention(500).CountExpired(backups, test.taken)
+		count, _ := makeRetention(500).CountExpired(backups)
 		testutil.RequireValue(t, name, count, test.expectedCount)
 	}
 
 	jumped := makeSummary(900, 0)
 	jumped.Age = 1
-	count, _ := makeRetention(500).CountExpired([]StoredBackup{{1, jumped, false}, {2, makeSummary(1000, 1), false}}, nil)
+	count, _ := makeRetention(500).CountExpired([]StoredBackup{{1, jumped, false}, {2, makeSummary(1000, 1), false}})
 	testutil.RequireValue(t, "the count after a jump of the age", count, 0)
-	testutil.RequireValue(t, "the expiry of another cluster's table", makeRetention(500).IsPredecessorExpired(&wire.BackupPredecessor{}, false), false)
 }
 
 // A row is deleted just after a base has copied it. The model replaces bases as the partitions do.
@@ -99,7 +94,7 @@ func TestScheduleErasesRowWithinBound(t *testing.T) {
 			if replacementAge == 0 || m.now.Age-replacementAge < ReplacementDuration.Microseconds() {
 				lastAgeWithRow = m.now.Age
 			}
-			isErased = Retention{makeSummary(m.now.Age, 0), m.manifest, schedule.KeepSeconds}.isExpired(lastAgeWithRow, false, 0)
+			isErased = Retention{makeSummary(m.now.Age, 0), m.manifest, schedule.KeepSeconds}.isExpired(lastAgeWithRow, false)
 		}
 		duration := time.Duration(m.now.Age-deletionAge)*time.Microsecond - keep
 		if t.Logf("intervals %v: %.1f days", test, duration.Hours()/24); duration > erasureDuration {

@@ -123,7 +123,7 @@ func (r *Repository) WriteSummary(ctx context.Context, summary *wire.BackupSumma
 		"%s has another backup %s; a copy of this cluster writes to it", r.url, summary.Backup.Id)
 }
 
-// DeleteSummary makes a backup cease to exist. It must precede the deletion of the backup's objects.
+// DeleteSummary makes a backup cease to exist. It must precede the deletion of the backup's manifest.
 func (r *Repository) DeleteSummary(ctx context.Context, backupID BackupID) error {
 	return r.deleteObject(ctx, summaryDirectory+backupID.String())
 }

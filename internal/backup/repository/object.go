@@ -181,15 +181,35 @@ func (d Directory) ReadMessage(ctx context.Context, reference *wire.ObjectRefere
 	return d.ReadObject(ctx, reference, &Buffers{}, message.UnmarshalVT)
 }
 
-// HasObjects reports whether the directory has an object of the backups up to lastSequence.
-func (d Directory) HasObjects(ctx context.Context, lastSequence uint64) (bool, error) {
-	names, err := d.repository.listNames(ctx, d.prefix, formatSequence(lastSequence+1))
+// SequenceRange selects the objects of the backups from First to Last, both included.
+type SequenceRange struct{ First, Last uint64 }
+
+func (d Directory) listRange(ctx context.Context, sequences SequenceRange) ([]string, error) {
+	names, err := d.repository.listNames(ctx, d.prefix, formatSequence(sequences.Last+1))
+	index, _ := slices.BinarySearch(names, formatSequence(sequences.First))
+	return names[index:], err
+}
+
+// HasObjects reports whether the directory has an object in sequences.
+func (d Directory) HasObjects(ctx context.Context, sequences SequenceRange) (bool, error) {
+	names, err := d.listRange(ctx, sequences)
 	return len(names) > 0, err
 }
 
-// DeleteUnreferenced lists the directory, and deletes the objects of the backups up to lastSequence, except for kept.
-func (d Directory) DeleteUnreferenced(ctx context.Context, lastSequence uint64, kept []*wire.ObjectReference) error {
-	names, err := d.repository.listNames(ctx, d.prefix, formatSequence(lastSequence+1))
+// ListSuspectObjects returns those of objects that the directory's listing lacks, or shows with another size.
+func (d Directory) ListSuspectObjects(ctx context.Context, objects []*wire.ObjectReference) ([]*wire.ObjectReference, error) {
+	if len(objects) == 0 {
+		return nil, nil
+	}
+	sizes, err := d.repository.listSizes(ctx, d.prefix)
+	return slices.DeleteFunc(slices.Clone(objects), func(object *wire.ObjectReference) bool {
+		return sizes[formatName(object)] == int64(object.SizeBytes)
+	}), err
+}
+
+// DeleteUnreferenced lists the directory, and deletes the objects in sequences, except for kept.
+func (d Directory) DeleteUnreferenced(ctx context.Context, sequences SequenceRange, kept []*wire.ObjectReference) error {
+	names, err := d.listRange(ctx, sequences)
 	if err != nil {
 		return err
 	}

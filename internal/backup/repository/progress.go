@@ -40,13 +40,13 @@ func (r *Repository) ListTableDirectories(ctx context.Context, table id.Table) (
 	return r.listNames(ctx, fmt.Sprintf("tables/%010x/", uint64(table)), endOfNames)
 }
 
-// DeleteDirectory deletes the objects up to the sequence of last in one directory of its table, and the progress object.
-func (r *Repository) DeleteDirectory(ctx context.Context, last BackupID, name string) error {
-	if err := r.deleteObject(ctx, fmt.Sprintf("progress/%010x/%s", uint64(last.Table), name)); err != nil {
+// DeleteDirectory deletes the objects in sequences from one directory of table, and the progress object.
+func (r *Repository) DeleteDirectory(ctx context.Context, table id.Table, sequences SequenceRange, name string) error {
+	if err := r.deleteObject(ctx, fmt.Sprintf("progress/%010x/%s", uint64(table), name)); err != nil {
 		return err
 	}
-	directory := r.getDirectory(last.Table, name)
-	err := directory.DeleteUnreferenced(ctx, last.Sequence, nil)
+	directory := r.getDirectory(table, name)
+	err := directory.DeleteUnreferenced(ctx, sequences, nil)
 	if err == nil && r.directory != "" {
 		_ = r.deleteObject(ctx, path.Clean(directory.prefix)) // It fails if later objects remain.
 	}

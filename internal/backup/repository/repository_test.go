@@ -72,10 +72,10 @@ func TestDeletionSparesKeptAndNewerObjects(t *testing.T) {
 		references = append(references, reference)
 	}
 	_, err := neighbor.WriteMessage(t.Context(), 0, &wire.ObjectList{})
-	testutil.RequireNoError(t, errors.Join(err, directory.DeleteUnreferenced(t.Context(), 9, references[3:4])))
+	testutil.RequireNoError(t, errors.Join(err, directory.DeleteUnreferenced(t.Context(), SequenceRange{2, 9}, references[3:4])))
 	for sequence, reference := range references {
 		exists := directory.ReadMessage(t.Context(), reference, &wire.ObjectList{}) == nil
-		testutil.RequireValue(t, fmt.Sprint("the existence of object ", sequence), exists, sequence == 3 || sequence > 9)
+		testutil.RequireValue(t, fmt.Sprint("the existence of object ", sequence), exists, sequence < 2 || sequence == 3 || sequence > 9)
 	}
 	testutil.RequireNoError(t, neighbor.ReadMessage(t.Context(), references[0], &wire.ObjectList{}))
 }

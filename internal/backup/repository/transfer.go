@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/aws/smithy-go"
@@ -120,44 +119,6 @@ func (r *Repository) downloadBytes(ctx context.Context, name string, buffer []by
 		}
 	}
 	return nil, fmt.Errorf("read object %s from %s: %w", name, r.url, err)
-}
-
-// listNames returns the names below end of the objects and subdirectories in directory, in order and without the directory.
-func (r *Repository) listNames(ctx context.Context, directory, end string) ([]string, error) {
-	names, _, err := readWithRetries(ctx, r, 0, func(ctx context.Context) ([]string, error) {
-		if r.directory != "" {
-			return listFiles(filepath.Join(r.directory, directory))
-		}
-		return r.listBucket(ctx, directory)
-	})
-	slices.Sort(names) // S3 lists a directory bucket in any order.
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name >= end }), err
-}
-
-func (r *Repository) listBucket(ctx context.Context, directory string) (names []string, _ error) {
-	for iterator := r.bucket.List(&blob.ListOptions{Prefix: directory, Delimiter: "/"}); ; {
-		object, err := iterator.Next(ctx)
-		if err != nil && err != io.EOF { //nolint:errorlint // A broken connection wraps io.EOF.
-			return nil, fmt.Errorf("list %s in %s: %w", directory, r.url, err)
-		}
-		if err != nil {
-			return names, nil
-		}
-		names = append(names, strings.TrimSuffix(strings.TrimPrefix(object.Key, directory), "/"))
-	}
-}
-
-// listFiles replaces the listing of fileblob, which takes an unreadable directory for an empty one, and fails if a file is
-// renamed meanwhile.
-func listFiles(path string) (names []string, _ error) {
-	entries, err := os.ReadDir(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	for _, entry := range entries {
-		names = append(names, entry.Name())
-	}
-	return names, nil
 }
 
 func (r *Repository) deleteObject(ctx context.Context, name string) error {

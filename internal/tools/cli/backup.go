@@ -230,11 +230,11 @@ func newBackupListCommand(connection *connectionFlags) *cobra.Command {
 
 func newBackupDeleteCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use: "delete URL", Short: "Delete all backups of a table that this cluster does not have, such as one of a lost cluster",
+		Use: "delete URL", Short: "Delete all backups of a table that this cluster does not have, or those from before a takeover",
 		Example: "  keelson backup delete file:///mnt/backups --newest-backup 3f9a0c51e2-0000000042",
 	}
 	request := &keelsonv1.DeleteBackupsRequest{}
-	command.Flags().StringVar(&request.BackupId, "newest-backup", "", "the `ID` of the table's newest backup")
+	command.Flags().StringVar(&request.BackupId, "newest-backup", "", "the `ID` of the table's newest backup, or of the last one before the takeover")
 	command.Flags().BoolVar(&request.IgnorePins, "ignore-pins", false, "also delete backups that an incomplete restore needs")
 	confirm := requireConfirmation(command)
 	return connection.withLocation(command, func(s *commandSession, location *keelsonv1.BackupLocation) error {

@@ -1223,7 +1223,8 @@ func (x *VerifyBackupResponse) GetNextPageTokens() [][]byte {
 type DeleteBackupsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Location *BackupLocation        `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	// The newest backup of a table that this cluster does not have. All backups of that table are deleted.
+	// The newest backup of a table that this cluster does not have, or a table's last one from before its latest takeover.
+	// It and all earlier backups of that table are deleted.
 	BackupId string `protobuf:"bytes,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// Also deletes the backups that an incomplete restore has pinned.
 	IgnorePins    bool   `protobuf:"varint,3,opt,name=ignore_pins,json=ignorePins,proto3" json:"ignore_pins,omitempty"`

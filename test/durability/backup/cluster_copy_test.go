@@ -45,14 +45,14 @@ func TestCopyThatReusesTableNameDeletesNoBackupOfOriginal(t *testing.T) {
 	c.requireSuccess("backup", "verify", url, "--backup", originalID)
 }
 
-// The copy's table is the earlier one. The backups of both expire by the original's --keep.
+// The copy's table is the earlier one.
 func TestCopyDeletesNoBackupOfTableThatOriginalHasCreatedSince(t *testing.T) {
 	t.Parallel()
 	url, c := openDirectory(t).url, startCluster(t, 1, 3)
 	var originalID string
 	c.undoOnAllDisks(func() {
 		c.recreateDefaultTable()
-		originalID = c.createBackup(url, "--keep", "1h").BackupID
+		originalID = c.createBackup(url).BackupID
 	})
 	c.requireFailure("another table with this name", "backup", "create", url)
 	c.createBackup(url, "--full")
@@ -60,20 +60,27 @@ func TestCopyDeletesNoBackupOfTableThatOriginalHasCreatedSince(t *testing.T) {
 	c.requireSuccess("backup", "verify", url, "--backup", originalID)
 }
 
+// The original has no --keep, and its backups share the copy's directories.
 func TestOneFullBackupContinuesAfterRollbackOfAllDisks(t *testing.T) {
 	t.Parallel()
-	url, c, items := openDirectory(t).url, startCluster(t, 1, 3), make(itemSet, 20)
+	store, c, items, undoneItems := openDirectory(t), startCluster(t, 1, 3), make(itemSet, 20), make(itemSet, 20)
+	url := store.url
 	items.changeItems(t, c.client, 1, 64)
-	var undoneID string
+	var firstID, undoneID string
 	c.undoOnAllDisks(func() {
-		make(itemSet, 20).changeItems(t, c.newTableClient("default"), 1, 64)
-		undoneID = c.createBackup(url, "--keep", "1h").BackupID
+		undoneItems.changeItems(t, c.newTableClient("default"), 1, 64)
+		firstID, undoneID = c.createBackup(url).BackupID, c.createBackup(url).BackupID
 	})
 	c.requireFailure("backup create --full", "backup", "create", url)
-	c.createBackup(url, "--full")
+	takeoverID := c.createBackup(url, "--full").BackupID
+	c.requireSuccess("partition", "split", "1")
 	c.runShortRetention(url)
+	c.requireFailure("has no backup", "backup", "verify", url, "--backup", takeoverID)
+	c.requireRestoredItems(url, "undone", undoneItems, "--backup", undoneID)
+	c.requireFailure("is "+undoneID, "backup", "delete", url, "--yes", "--newest-backup", firstID)
+	c.requireDeletionOnlyByCommand(url, undoneID)
+	c.createBackup(url)
 	c.requireRestoredItems(url, "restored", items)
-	c.requireSuccess("backup", "verify", url, "--backup", undoneID)
 }
 
 // addClaim stores the next claim of the only chain, as a copy of the cluster would, after change has modified it.
@@ -260,7 +267,7 @@ func TestBackupsAndRetentionContinueAfterRestarts(t *testing.T) {
 	c.recreateDefaultTable()
 	c.createBackup(url, "--full")
 	c.runShortRetention(url)
-	c.requireFailure("has no backup", "backup", "verify", url, "--backup", droppedID)
+	c.requireDeletionOnlyByCommand(url, droppedID)
 }
 
 func openRepository(t *testing.T, url string) *repository.Repository {

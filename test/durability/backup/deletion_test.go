@@ -95,6 +95,43 @@ func TestDeleteSparesObjectsOfBackupThatPrecedesItsClaim(t *testing.T) {
 	c.requireRestoredItems(url, "restored", items)
 }
 
+// The job of the other cluster has confirmed its claim, and the store executes the write of its summary during or after the command.
+func TestSummaryThatFollowsDeletionIsNotListed(t *testing.T) {
+	t.Parallel()
+	server, original, c := startS3Mock(t), startCluster(t, 1, 3), startCluster(t, 1, 3)
+	for _, isDuringCommand := range []bool{false, true} {
+		prefix := fmt.Sprint("during-", isDuringCommand)
+		url := server.makeURL(prefix)
+		firstID := original.createBackup(url).BackupID
+		blocking, stopBlocking := context.WithCancel(t.Context())
+		var isBlocked, hasManifestDeletion atomic.Bool
+		server.setHook(func(method, key string) s3Error {
+			switch {
+			case method == http.MethodPut && strings.Contains(key, "/backups/"):
+				isBlocked.Store(true)
+				<-blocking.Done()
+			case isDuringCommand && method == http.MethodDelete && strings.Contains(key, "/manifests/") && !hasManifestDeletion.Swap(true):
+				for stopBlocking(); len(server.listKeys(prefix+"/backups/")) == 0 && t.Context().Err() == nil; {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}
+			return s3Error{}
+		})
+		original.createBackup(url, "--wait=false")
+		testutil.WaitUntil(t, timeout, "the job writes its summary", isBlocked.Load)
+		c.requireSuccess("backup", "delete", url, "--yes", "--newest-backup", firstID)
+		stopBlocking()
+		original.waitForJob("default", "ends", func(job *keelsonv1.BackupJob) bool {
+			if hasSucceeded(job) {
+				t.Fatalf("job {%v} has succeeded, although its objects are deleted", job)
+			}
+			return job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_FAILED
+		})
+		testutil.RequireValue(t, "the summaries", fmt.Sprint(server.listKeys(prefix+"/backups/")), "[]")
+		server.clearHook()
+	}
+}
+
 // The store executes the runner's deletion only after the command has returned.
 func TestNoBackupDisappearsAfterUnschedule(t *testing.T) {
 	t.Parallel()

@@ -16,38 +16,68 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-func TestRetentionDeletesBackupsFromBeforeRestore(t *testing.T) {
+// requireDeletionOnlyByCommand takes the last backup of an earlier owner, which has outlasted the retention of its successor.
+func (c *cluster) requireDeletionOnlyByCommand(url, backupID string) {
+	c.t.Helper()
+	c.requireSuccess("backup", "verify", url, "--backup", backupID)
+	c.requireSuccess("backup", "delete", url, "--yes", "--newest-backup", backupID)
+	c.requireFailure("has no backup", "backup", "verify", url, "--backup", backupID)
+	last, err := repository.ParseBackupID(backupID)
+	testutil.RequireNoError(c.t, err)
+	opened, sequences := openRepository(c.t, url), repository.SequenceRange{Last: last.Sequence}
+	directories := []repository.Directory{opened.GetManifestDirectory(last.Table)}
+	for index := range uint32(partitionCount) {
+		directories = append(directories, opened.GetPartitionDirectory(last.Table, index))
+	}
+	for _, directory := range directories {
+		exists, err := directory.HasObjects(c.t.Context(), sequences)
+		testutil.RequireNoError(c.t, err)
+		testutil.RequireValue(c.t, "whether objects of the deleted backups remain", exists, false)
+	}
+}
+
+func TestOnlyCommandDeletesBackupsFromBeforeRestore(t *testing.T) {
 	t.Parallel()
 	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 50)
 	url := server.makeURL("repository")
 	c.requireSuccess("table", "create", "orders", "--partitions", "1")
 	c.createBackup(url, "--table", "orders")
 	items.changeItems(t, c.client, 1, 64)
-	earlierID := c.createBackup(url).BackupID
+	earlierID := c.createBackup(url, "--keep", "1s").BackupID
 	earlierTableID, _, _ := strings.Cut(earlierID, "-")
 	c.requireSuccess("table", "drop", "default", "--yes")
 	c.requireRestoredItems(url, "default", items)
-	c.createBackup(url, "--keep", "1h", "--full")
-	time.Sleep(time.Second)
-	c.createBackup(url, "--keep", "1h")
-	pinKey := "repository/pins/" + earlierID + ".1"
-	server.putObject(pinKey, []byte(earlierID), false)
-	c.createBackup(url, "--keep", "1s")
-	c.requireSuccess("backup", "verify", url, "--backup", earlierID)
-	server.deleteObject(pinKey)
-
-	// This job deletes only the summary, so a later one must find the objects without it.
-	server.refuseRequests(http.MethodDelete, "repository/tables/"+earlierTableID)
-	c.requireSuccess("backup", "create", url, "--keep", "1s", "--wait=false")
-	c.waitForJob("default", "retries or ends", func(job *keelsonv1.BackupJob) bool { return job.Error != "" || hasSucceeded(job) })
-	c.requireSuccess("backup", "cancel")
-	c.createBackup(url)
-	server.clearHook()
-	c.createBackup(url, "--keep", "1s")
+	c.createBackup(url, "--full")
+	c.runShortRetention(url)
+	c.requireDeletionOnlyByCommand(url, earlierID)
 	remainingKeys := slices.DeleteFunc(server.listKeys(""), func(key string) bool { return !strings.Contains(key, earlierTableID) })
 	testutil.RequireValue(t, "the objects of the dropped table", fmt.Sprint(remainingKeys), "[]")
 	c.requireSuccess("backup", "verify", url, "--table", "default")
 	c.requireSuccess("backup", "verify", url, "--table", "orders")
+}
+
+// The summary returns as after a delayed write whose runner has crashed, while the deletion of the objects is incomplete.
+func TestInterruptedRetentionListsNoExpiredBackupAndContinues(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 50)
+	url := server.makeURL("repository")
+	items.changeItems(t, c.client, 1, 64)
+	expiredID := c.createBackup(url).BackupID
+	summaryKey := "repository/backups/" + expiredID
+	summary := server.getObject(summaryKey)
+	time.Sleep(1100 * time.Millisecond)
+	tableID, _, _ := strings.Cut(expiredID, "-")
+	server.refuseRequests(http.MethodDelete, "repository/tables/"+tableID+"/1/")
+	c.requireSuccess("backup", "create", url, "--full", "--keep", "1s", "--wait=false")
+	c.waitForJob("default", "retries a deletion", isAccessDenied)
+	c.requireSuccess("backup", "cancel")
+	server.putObject(summaryKey, summary, true)
+	c.requireFailure("backup "+expiredID+" is incomplete", "backup", "list", url)
+	server.deleteObject(summaryKey)
+	server.clearHook()
+	c.createBackup(url, "--keep", "1h")
+	remainingKeys := slices.DeleteFunc(server.listKeys(""), func(key string) bool { return !strings.Contains(key, "/0000000001-") })
+	testutil.RequireValue(t, "the objects of the expired backup", fmt.Sprint(remainingKeys), "[]")
 }
 
 func TestRestoreSelectsAgainIfBackupExpiresBeforeItsPin(t *testing.T) {
@@ -87,7 +117,7 @@ func TestPinDuringDeletionOfSummaryKeepsBackup(t *testing.T) {
 	c.requireSuccess("backup", "verify", url, "--backup", pinnedID)
 }
 
-func TestRetentionDeletesBackupsOfDroppedTableButNotOfOtherCluster(t *testing.T) {
+func TestRetentionSparesBackupsOfDroppedTableAndOfOtherCluster(t *testing.T) {
 	t.Parallel()
 	url, c, other := startS3Mock(t).makeURL("repository"), startCluster(t, 1, 3), startCluster(t, 1, 3)
 	otherID, droppedID := other.createBackup(url).BackupID, c.createBackup(url).BackupID
@@ -99,11 +129,10 @@ func TestRetentionDeletesBackupsOfDroppedTableButNotOfOtherCluster(t *testing.T)
 		time.Sleep(1100 * time.Millisecond)
 	}
 	c.requireSuccess("backup", "verify", url, "--backup", otherID)
-	isListed := strings.Contains(c.requireSuccess("backup", "list", url), droppedID)
-	testutil.RequireValue(t, "whether the backup of the dropped table is listed", isListed, false)
+	c.requireDeletionOnlyByCommand(url, droppedID)
 }
 
-// runShortRetention makes backups until the first of them, and each predecessor that it lists, is older than --keep.
+// runShortRetention makes backups until the first of them is older than --keep.
 func (c *cluster) runShortRetention(url string) {
 	c.createBackup(url, "--keep", "1s")
 	time.Sleep(1100 * time.Millisecond)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -85,6 +86,21 @@ func TestBackupHasOnlyDecayFromAfterItsVerifiedSince(t *testing.T) {
 	b.requireRestoredItems(b.url, "restored", b.items)
 }
 
+// The scrub of the job reaches neither object.
+func TestBackupInheritsNoMissingOrTruncatedObject(t *testing.T) {
+	t.Parallel()
+	b := createLargeBackup(t)
+	lastKey := b.chunkKeys[len(b.chunkKeys)-1]
+	truncatedKey := b.chunkKeys[len(b.chunkKeys)-2]
+	for index := len(b.chunkKeys) - 3; path.Dir(truncatedKey) == path.Dir(lastKey); index-- {
+		truncatedKey = b.chunkKeys[index]
+	}
+	b.server.deleteObject(lastKey)
+	b.server.putObject(truncatedKey, b.server.getObject(truncatedKey)[:1], false)
+	b.createBackup(b.url, "--table", "orders")
+	b.requireSuccess("backup", "verify", b.url)
+}
+
 func TestVerifyingBackupInheritsNoDamage(t *testing.T) {
 	t.Parallel()
 	b := createLargeBackup(t)
@@ -154,7 +170,7 @@ func TestStatusWarnsWhileScrubIsOverdue(t *testing.T) {
 	waitForWarning(false)
 }
 
-func TestJobReadsItsShareAndListsNoPartition(t *testing.T) {
+func TestJobReadsItsShareAndListsEachPartitionOnce(t *testing.T) {
 	t.Parallel()
 	b := createLargeBackup(t)
 	var mutex sync.Mutex
@@ -190,10 +206,12 @@ func TestJobReadsItsShareAndListsNoPartition(t *testing.T) {
 			t.Fatalf("five jobs have read %d inherited chunks in %d requests, expected two passes over %d",
 				distinctCount, len(readKeys), count)
 		}
-		for _, prefix := range listedPrefixes {
-			if round > 0 && strings.Contains(prefix, "/tables/") && !strings.HasSuffix(prefix, "/manifests/") {
-				t.Fatalf("a job has listed %s", prefix)
-			}
+		// Each of the 6 partitions has one cut in each job, and a task may be repeated.
+		listedPrefixes = slices.DeleteFunc(listedPrefixes, func(prefix string) bool {
+			return !strings.Contains(prefix, "/tables/") || strings.HasSuffix(prefix, "/manifests/")
+		})
+		if round > 0 && len(listedPrefixes) > 5*6*12/10 {
+			t.Fatalf("five jobs have listed %v, expected no listing by retention", listedPrefixes)
 		}
 	}
 	b.requireOnlyReferencedObjects()

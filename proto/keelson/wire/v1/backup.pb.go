@@ -464,7 +464,7 @@ type BackupPredecessor struct {
 	ProtectedSeconds uint64 `protobuf:"varint,6,opt,name=protected_seconds,json=protectedSeconds,proto3" json:"protected_seconds,omitempty"`
 	// Set by release 0.4.0 for a table that its cluster has dropped.
 	IsDropped bool `protobuf:"varint,7,opt,name=is_dropped,json=isDropped,proto3" json:"is_dropped,omitempty"`
-	// Release 0.5.0 sets it for the backups of this chain, and deletes those when they expire.
+	// In a summary, it makes release 0.4.0 refuse the jobs of table_id. In a claim, it makes release 0.5.0 expire the backups.
 	IsTakenOver   bool `protobuf:"varint,8,opt,name=is_taken_over,json=isTakenOver,proto3" json:"is_taken_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
