@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -176,12 +175,17 @@ func (s *Service) listBackups(
 	if err != nil {
 		return nil, markFinal(err)
 	}
-	backups, err := source.ListBackups(ctx)
+	var first repository.BackupID
+	if request.PageToken != "" {
+		if first, err = repository.ParseBackupID(request.PageToken); err != nil {
+			return nil, repository.NewError(client.ErrInvalidArgument, "page_token did not come from a response of ListBackups")
+		}
+	}
+	backups, err := source.ListPage(ctx, request.Table, first, backupsPerPage+1)
 	if err != nil {
 		return nil, err
 	}
 	response := &keelsonv1.ListBackupsResponse{}
-	backups = slices.DeleteFunc(backups, func(backupID repository.BackupID) bool { return backupID.String() < request.PageToken })
 	if len(backups) > backupsPerPage {
 		backups, response.NextPageToken = backups[:backupsPerPage], backups[backupsPerPage].String()
 	}

@@ -22,7 +22,7 @@ const (
 	summaryDirectory = "backups/"
 	// endOfNames is above every name in a directory.
 	endOfNames = "~"
-	// maxSummaryReads bounds the concurrent reads of ReadSummaries.
+	// maxSummaryReads bounds the concurrent reads and listings of summaries.
 	maxSummaryReads = 32
 	// version4Suffix makes release 0.3.0 refuse a manifest. It would misread the rows and the settings of that version.
 	version4Suffix = " (cluster version 4)"
@@ -38,6 +38,10 @@ func (b BackupID) String() string {
 	return fmt.Sprintf("%010x-%s", uint64(b.Table), formatSequence(b.Sequence))
 }
 
+func (b BackupID) follows(other BackupID) bool {
+	return cmp.Or(cmp.Compare(b.Table, other.Table), cmp.Compare(b.Sequence, other.Sequence)) > 0
+}
+
 // ParseBackupID reverses BackupID.String.
 func ParseBackupID(text string) (BackupID, error) {
 	tableText, sequenceText, _ := strings.Cut(text, "-")
@@ -50,9 +54,18 @@ func ParseBackupID(text string) (BackupID, error) {
 	return BackupID{id.Table(table), sequence}, nil
 }
 
-// ListBackups returns the complete backups, ordered by table ID and sequence.
+// ListBackups returns the backups of all tables, ordered by table ID and sequence.
 func (r *Repository) ListBackups(ctx context.Context) ([]BackupID, error) {
-	names, err := r.listNames(ctx, summaryDirectory, endOfNames)
+	return r.listSummaries(ctx, "")
+}
+
+// ListTableBackups is ListBackups for one table.
+func (r *Repository) ListTableBackups(ctx context.Context, table id.Table) ([]BackupID, error) {
+	return r.listSummaries(ctx, fmt.Sprintf("%010x-", uint64(table)))
+}
+
+func (r *Repository) listSummaries(ctx context.Context, prefix string) ([]BackupID, error) {
+	names, err := r.listSorted(ctx, listing{directory: summaryDirectory, prefix: prefix, delimiter: "/"})
 	var backups []BackupID
 	for _, name := range names {
 		// A directory also has the temporary files of unfinished writes.
@@ -63,10 +76,62 @@ func (r *Repository) ListBackups(ctx context.Context) ([]BackupID, error) {
 	return backups, err
 }
 
-// ListTableBackups is ListBackups for one table.
-func (r *Repository) ListTableBackups(ctx context.Context, table id.Table) ([]BackupID, error) {
-	backups, err := r.ListBackups(ctx)
-	return slices.DeleteFunc(backups, func(other BackupID) bool { return other.Table != table }), err
+// listTableIDs returns, in order, every table with a backup, and perhaps others. S3 can group the summaries by table.
+// A compatible server may not, but every backup also has its table's directory.
+func (r *Repository) listTableIDs(ctx context.Context) (tables []id.Table, _ error) {
+	names, err := r.listNames(ctx, "tables/", endOfNames)
+	if err != nil {
+		return nil, err
+	}
+	groups, _ := r.listSorted(ctx, listing{directory: summaryDirectory, delimiter: "-"})
+	for _, name := range append(names, groups...) {
+		text, _, _ := strings.Cut(name, "-")
+		if table, err := strconv.ParseUint(text, 16, id.TableBits); err == nil {
+			tables = append(tables, id.Table(table))
+		}
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables), nil
+}
+
+// listBackupsByTable returns the backups of each table from first on that has any, in order. It may end once it has more than
+// maxCount backups that are not below first.
+func (r *Repository) listBackupsByTable(ctx context.Context, first BackupID, maxCount int) (backupsByTable [][]BackupID, err error) {
+	count := 0
+	addBackups := func(backups []BackupID) {
+		for _, backupID := range backups {
+			if first.follows(backupID) {
+				continue
+			}
+			if count == 0 || backupsByTable[len(backupsByTable)-1][0].Table != backupID.Table {
+				backupsByTable = append(backupsByTable, nil)
+			}
+			backupsByTable[len(backupsByTable)-1] = append(backupsByTable[len(backupsByTable)-1], backupID)
+			count++
+		}
+	}
+	if !r.listsByPrefix {
+		backups, err := r.ListBackups(ctx)
+		addBackups(backups)
+		return backupsByTable, err
+	}
+	tables, err := r.listTableIDs(ctx)
+	tables = slices.DeleteFunc(tables, func(table id.Table) bool { return table < first.Table })
+	// The batches grow, so that a page lists few tables that it does not need.
+	for batchLength := 1; err == nil && len(tables) > 0 && count <= maxCount; batchLength *= 4 {
+		listed := make([][]BackupID, min(batchLength, len(tables)))
+		var group errgroup.Group
+		group.SetLimit(maxSummaryReads)
+		for index, table := range tables[:len(listed)] {
+			group.Go(func() (err error) {
+				listed[index], err = r.ListTableBackups(ctx, table)
+				return err
+			})
+		}
+		err, tables = group.Wait(), tables[len(listed):]
+		addBackups(slices.Concat(listed...))
+	}
+	return backupsByTable, err
 }
 
 // ReadSummary fails with an *ObjectError if the backup does not exist.

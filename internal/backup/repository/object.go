@@ -201,7 +201,7 @@ func (d Directory) ListSuspectObjects(ctx context.Context, objects []*wire.Objec
 	if len(objects) == 0 {
 		return nil, nil
 	}
-	sizes, err := d.repository.listSizes(ctx, d.prefix)
+	sizes, err := d.repository.listSizes(ctx, listing{directory: d.prefix, delimiter: "/", needsSizes: true})
 	return slices.DeleteFunc(slices.Clone(objects), func(object *wire.ObjectReference) bool {
 		return sizes[formatName(object)] == int64(object.SizeBytes)
 	}), err

@@ -48,7 +48,9 @@ type Repository struct {
 	url    string
 	// directory is empty unless the URL has the scheme file.
 	directory string
-	key       []byte
+	// listsByPrefix is false for a directory and an S3 directory bucket, which list only whole directories.
+	listsByPrefix bool
+	key           []byte
 }
 
 // NewError returns a *client.Error.
@@ -104,6 +106,7 @@ func Open(ctx context.Context, location *keelsonv1.BackupLocation, mayCreate boo
 			})
 		})
 	} else {
+		r.listsByPrefix = !strings.HasSuffix(parsed.Host, "--x-s3") && !strings.HasSuffix(parsed.Host, "--xa-s3")
 		r.bucket, err = new(s3blob.URLOpener).OpenBucketURL(ctx, parsed)
 		if prefix := strings.Trim(parsed.Path, "/"); err == nil && prefix != "" {
 			r.bucket = blob.PrefixedBucket(r.bucket, prefix+"/")

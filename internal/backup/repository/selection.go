@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -15,8 +18,9 @@ import (
 
 // TableBackups describes the backups of one table ID.
 type TableBackups struct {
-	// Newest is the backup with the highest sequence.
+	// Newest is the last of All, which is in order.
 	Newest BackupID
+	All    []BackupID
 	// Summary is the newest intact one, or nil.
 	Summary *wire.BackupSummary
 	// Damage is the *ObjectError of the summary of Newest, or nil.
@@ -25,21 +29,43 @@ type TableBackups struct {
 
 // DescribeTables returns an element for each table ID with a backup.
 func (r *Repository) DescribeTables(ctx context.Context) (tables []*TableBackups, _ error) {
-	backups, err := r.ListBackups(ctx)
-	var table *TableBackups
-	for _, backupID := range slices.Backward(backups) {
-		if table == nil || table.Newest.Table != backupID.Table {
-			table = &TableBackups{Newest: backupID}
-			tables = append(tables, table)
-		}
-		if table.Summary != nil || err != nil {
-			continue
-		}
-		if table.Summary, err = r.ReadSummary(ctx, backupID); IsObjectError(err) {
-			table.Damage, err = cmp.Or(table.Damage, err), nil
+	backupsByTable, err := r.listBackupsByTable(ctx, BackupID{}, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxSummaryReads)
+	for _, backups := range slices.Backward(backupsByTable) {
+		table := &TableBackups{Newest: backups[len(backups)-1], All: backups}
+		tables = append(tables, table)
+		group.Go(func() (err error) {
+			for _, backupID := range slices.Backward(backups) {
+				if table.Summary, err = r.ReadSummary(ctx, backupID); !IsObjectError(err) {
+					return err
+				}
+				table.Damage = cmp.Or(table.Damage, err)
+			}
+			return nil
+		})
+	}
+	return tables, group.Wait()
+}
+
+// ListPage returns the first count backups from first on. Unless tableName is empty, it omits those of tables with another name.
+func (r *Repository) ListPage(ctx context.Context, tableName string, first BackupID, count int) (backups []BackupID, _ error) {
+	if tableName == "" {
+		backupsByTable, err := r.listBackupsByTable(ctx, first, count)
+		backups = slices.Concat(backupsByTable...)
+		return backups[:min(count, len(backups))], err
+	}
+	tables, err := r.DescribeTables(ctx)
+	for _, table := range slices.Backward(tables) {
+		if table.Summary == nil || table.Summary.Backup.Table == tableName {
+			backups = append(backups, table.All...)
 		}
 	}
-	return tables, err
+	backups = slices.DeleteFunc(backups, first.follows)
+	return backups[:min(count, len(backups))], err
 }
 
 // RequireBackup fails with client.ErrNotFound if the backup does not exist. It accepts a damaged summary.

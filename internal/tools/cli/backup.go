@@ -198,7 +198,7 @@ func newBackupListCommand(connection *connectionFlags) *cobra.Command {
 		Use: "list URL", Short: "List the backups at URL, oldest first",
 		Example: "  keelson backup list file:///mnt/backups", Args: requireArguments,
 		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
-			request := &keelsonv1.ListBackupsRequest{Location: &keelsonv1.BackupLocation{Url: arguments[0]}}
+			request := &keelsonv1.ListBackupsRequest{Location: &keelsonv1.BackupLocation{Url: arguments[0]}, Table: s.getExplicitTable()}
 			listed := &keelsonv1.ListBackupsResponse{}
 			for hasMore := true; hasMore; hasMore = request.PageToken != "" {
 				page, err := invokeMethod(s, s.admin.ListBackups, request)

@@ -966,8 +966,10 @@ func (x *CancelBackupResponse) GetJob() *BackupJob {
 type ListBackupsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key is not needed.
-	Location      *BackupLocation `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	PageToken     string          `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Location  *BackupLocation `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	PageToken string          `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// If set, the backups of tables with another name are left out. Releases before 0.6.0 ignore it.
+	Table         string `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1014,13 @@ func (x *ListBackupsRequest) GetLocation() *BackupLocation {
 func (x *ListBackupsRequest) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListBackupsRequest) GetTable() string {
+	if x != nil {
+		return x.Table
 	}
 	return ""
 }
@@ -1545,11 +1554,12 @@ const file_keelson_v1_backup_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x123\n" +
 	"\ahorizon\x18\x02 \x01(\v2\x19.keelson.v1.BackupHorizonR\ahorizon\"?\n" +
 	"\x14CancelBackupResponse\x12'\n" +
-	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\"k\n" +
+	"\x03job\x18\x01 \x01(\v2\x15.keelson.v1.BackupJobR\x03job\"\x81\x01\n" +
 	"\x12ListBackupsRequest\x126\n" +
 	"\blocation\x18\x01 \x01(\v2\x1a.keelson.v1.BackupLocationR\blocation\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"\x87\x01\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\"\x87\x01\n" +
 	"\x13ListBackupsResponse\x12,\n" +
 	"\abackups\x18\x01 \x03(\v2\x12.keelson.v1.BackupR\abackups\x12\x1a\n" +
 	"\bproblems\x18\x02 \x03(\tR\bproblems\x12&\n" +

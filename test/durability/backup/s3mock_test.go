@@ -157,7 +157,7 @@ func (m *s3Mock) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (m *s3Mock) executeRequest(request *http.Request, key string, content []byte) (body []byte, _ s3Error) {
 	switch {
 	case request.URL.Query().Has("list-type"):
-		prefix := request.URL.Query().Get("prefix")
+		prefix, delimiter := request.URL.Query().Get("prefix"), request.URL.Query().Get("delimiter")
 		if onListing := m.onListing.Load(); onListing != nil {
 			(*onListing)(prefix)
 		}
@@ -166,8 +166,8 @@ func (m *s3Mock) executeRequest(request *http.Request, key string, content []byt
 			slices.Reverse(keys)
 		}
 		for _, key := range keys {
-			if directory, _, isNested := strings.Cut(key[len(prefix):], "/"); isNested && request.URL.Query().Get("delimiter") == "/" {
-				body = fmt.Appendf(body, "<CommonPrefixes><Prefix>%s%s/</Prefix></CommonPrefixes>", prefix, directory)
+			if directory, _, isNested := strings.Cut(key[len(prefix):], delimiter); isNested && delimiter != "" {
+				body = fmt.Appendf(body, "<CommonPrefixes><Prefix>%s%s%s</Prefix></CommonPrefixes>", prefix, directory, delimiter)
 				continue
 			}
 			body = fmt.Appendf(body,
