@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -50,7 +51,10 @@ func (s *Service) serveAdminCall(ctx context.Context, invocation *wire.Invocatio
 		return &wire.Response{Body: body}
 	}
 	failure := classifyError(err)
-	if client.IsOutcomeUnknown(err) {
+	if errors.Is(err, wire.ReasonError(wire.Reason_REASON_SESSION_EXPIRED)) {
+		// The manager refuses every further attempt, and each one of a restore would claim versions first.
+		return kv.MakeError(wire.Code_CODE_OUTCOME_UNKNOWN, failure.Message)
+	} else if client.IsOutcomeUnknown(err) {
 		return kv.MakeError(wire.Code_CODE_INTERRUPTED, failure.Message)
 	}
 	return kv.MakeError(cmp.Or(wireCodes[failure.Code], wire.Code_CODE_UNAVAILABLE), failure.Message)

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
@@ -40,6 +41,7 @@ func (p restorePosition) encodeRecord() []byte {
 type partitionRestore struct {
 	*task
 	position restorePosition
+	patches  patchFilter
 	// commits has the result of each entry that may be uncommitted, oldest first.
 	commits []chan error
 }
@@ -59,6 +61,7 @@ func (t *task) restorePartition(ctx context.Context) error {
 		return err
 	}
 	r, objects := &partitionRestore{task: t}, listRestoredObjects(list)
+	r.patches = r.makePatchFilter(ctx, list.Base.GetPatches())
 	err = t.updateRecord(keys.KindRestoreProgress, func(stored []byte) ([]byte, error) {
 		if len(stored) > 0 {
 			r.position = restorePosition{int(binary.BigEndian.Uint32(stored)), int(binary.BigEndian.Uint32(stored[4:]))}
@@ -82,6 +85,17 @@ func (t *task) restorePartition(ctx context.Context) error {
 		t.result.Progress = min(float64(appliedBytes)/float64(sumObjectBytes(objects)), maxIncompleteProgress)
 	}
 	return cmp.Or(err, r.waitForCommits(0))
+}
+
+func (r *partitionRestore) makePatchFilter(ctx context.Context, patches []*wire.ObjectReference) patchFilter {
+	buffers := &repository.Buffers{}
+	return patchFilter{patchCount: len(patches), readPatch: func(index int) (partition.Batch, error) {
+		err := r.directory.ReadObject(ctx, patches[index], buffers, func(content []byte) error { return r.convertRows(content, false) })
+		if err != nil {
+			return nil, err
+		}
+		return buffers.Content, nil
+	}}
 }
 
 // proposeObject continues at the position. The rows of a chunk are puts in key order.
@@ -109,8 +123,13 @@ func (r *partitionRestore) proposeObject(
 		if r.position.offset += len(rows); len(rest) == 0 {
 			r.position = restorePosition{objectIndex: index + 1}
 		}
-		rows = record.RestoreSenderRecords(rows)
 		var err error
+		if isChunk {
+			if rows, err = r.patches.removePatched(rows); err != nil {
+				return err
+			}
+		}
+		rows = record.RestoreSenderRecords(rows)
 		if isExtent {
 			if err = r.proposeExtent(ctx, rows, &buffers.encoder); err == nil && len(rest) == 0 {
 				err = r.proposeBatch(ctx, nil) // The term may end before the slice does.
@@ -157,6 +176,9 @@ func (r *partitionRestore) proposeBatch(ctx context.Context, rows partition.Batc
 }
 
 func (r *partitionRestore) proposeExtent(ctx context.Context, rows partition.Batch, encoder *run.PortableEncoder) error {
+	if len(rows) == 0 {
+		return nil
+	}
 	encoder.Reset(rand.Uint64(), len(rows))
 	first, _ := rows.SplitFirst()
 	var lastKey []byte

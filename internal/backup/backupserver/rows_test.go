@@ -128,3 +128,39 @@ func TestSplitRangeDeletionsSpareOnlyOneKey(t *testing.T) {
 		}
 	})
 }
+
+func TestFilterRemovesExactlyThePatchedRowsFromAnyPosition(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var patches, chunks []partition.Batch
+		var expected, actual partition.Batch
+		appendRow := func(objects *[]partition.Batch, key []byte) {
+			if len(*objects) == 0 || rapid.Bool().Draw(t, "starts an object") {
+				*objects = append(*objects, nil)
+			}
+			(*objects)[len(*objects)-1].Put(key, []byte("value"))
+		}
+		first := rapid.IntRange(0, keyCount).Draw(t, "first key")
+		for number := range keyCount {
+			isPatched := rapid.Bool().Draw(t, "is patched")
+			if isPatched {
+				appendRow(&patches, makeItemKey(number))
+			}
+			if number >= first && rapid.Bool().Draw(t, "is stored") {
+				if appendRow(&chunks, makeItemKey(number)); !isPatched {
+					expected.Put(makeItemKey(number), []byte("value"))
+				}
+			}
+		}
+		filter := patchFilter{patchCount: len(patches), readPatch: func(index int) (partition.Batch, error) { return patches[index], nil }}
+		for _, chunk := range chunks {
+			rows, err := filter.removePatched(chunk)
+			if err != nil {
+				t.Fatal(err)
+			}
+			actual = append(actual, rows...)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("the remaining rows are %q, expected %q", actual, expected)
+		}
+	})
+}

@@ -52,7 +52,9 @@ func (cs *Calls) findRefusal(session *wire.Session) *wire.Response {
 	default:
 		return nil
 	}
-	return makeRefusal(cause)
+	refusal := makeRefusal(cause)
+	refusal.Reason = wire.Reason_REASON_SESSION_EXPIRED
+	return refusal
 }
 
 func makeRefusal(cause string) *wire.Response {

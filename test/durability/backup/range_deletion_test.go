@@ -1,6 +1,12 @@
 package backup_test
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
@@ -34,4 +40,44 @@ func TestRestoredRangeDeletionSparesJobRecord(t *testing.T) {
 	testutil.RequireNoError(t, opened.DeleteSummary(t.Context(), backupID))
 	testutil.RequireNoError(t, opened.WriteSummary(t.Context(), summary))
 	c.requireSuccess("backup", "restore", url, "--table", "restored")
+}
+
+// Backups to four other URLs end the hold of the log, so the second backup has the purge only as a patch.
+func TestRestoreWritesNoRowThatPatchHasDeleted(t *testing.T) {
+	t.Parallel()
+	const purgedValue = "7345918273645901qzxwvk"
+	url, c, items := openDirectory(t).url, startCluster(t, 1, 3, "--erasure-delay", "1s"), make(itemSet, 400)
+	items.changeItems(t, c.client, 1, 8<<10)
+	_, err := c.client.Put(t.Context(), "customer", "name", []byte(purgedValue))
+	testutil.RequireNoError(t, err)
+	full := c.createBackup(url)
+	c.requireSuccess("purge", "customer", "--yes")
+	items.changeItems(t, c.client, 50, 64)
+	for range 4 {
+		c.createBackup(openDirectory(t).url)
+	}
+	c.WaitUntil(timeout, "the log and the runs have lost the value", func() error { return c.checkAbsenceFromDisks(purgedValue) })
+	if patched := c.createBackup(url); patched.TransferredBytes*10 > full.TransferredBytes {
+		t.Fatalf("backup %+v does not continue %+v", patched, full)
+	}
+	target := startCluster(t, 1, 3)
+	target.requireRestoredItems(url, "restored", items)
+	target.Kill(target.ListProcesses()...)
+	testutil.RequireNoError(t, target.checkAbsenceFromDisks(purgedValue))
+}
+
+func (c *cluster) checkAbsenceFromDisks(value string) (err error) {
+	for _, node := range c.ListNodes() {
+		err = errors.Join(err, filepath.WalkDir(node.BackingDirectory, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return err
+			}
+			content, err := os.ReadFile(path)
+			if bytes.Contains(content, []byte(value)) {
+				return fmt.Errorf("%s has the value %q", path, value)
+			}
+			return err
+		}))
+	}
+	return err
 }

@@ -1,11 +1,13 @@
 package backup_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
@@ -104,4 +106,45 @@ func TestRestoresFromTwoURLsIssueRisingVersions(t *testing.T) {
 	if !slices.IsSorted(epochs) || len(slices.Compact(slices.Clone(epochs))) != len(epochs) {
 		t.Fatalf("the original and its restores have the version epochs %v, expected rising ones", epochs)
 	}
+}
+
+// The manager is rebuilt after the command has read its horizon.
+func TestRestoreThatSpansRebuildClaimsVersionsOnce(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	c.createBackup(url)
+	blocking, stopBlocking := context.WithCancel(t.Context())
+	defer stopBlocking()
+	var isBlocked atomic.Bool
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodPut && strings.Contains(key, "/pins/") {
+			isBlocked.Store(true)
+			<-blocking.Done()
+		}
+		return s3Error{}
+	})
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.runCommand("backup", "restore", url, "--table", "restored")
+		result <- err
+	}()
+	testutil.WaitUntil(t, timeout, "the restore writes its pin", isBlocked.Load)
+	manager := c.ListManagers()[0]
+	c.Kill(manager)
+	c.WipeData(manager)
+	c.StartProcesses(manager)
+	c.WaitUntil(timeout, "the manager is rebuilt", func() error {
+		_, err := c.runCommand("manager", "rebuild", "--yes")
+		return err
+	})
+	stopBlocking()
+	if err := <-result; err == nil || !strings.Contains(err.Error(), "may have taken effect") {
+		t.Fatalf("the restore returned %v, expected an unknown outcome", err)
+	}
+	// An attempt that the rebuild has outlasted may have been repeated.
+	if pins := server.listKeys("repository/pins/"); len(pins) > 8 {
+		t.Fatalf("one command has left the pins %v", pins)
+	}
+	c.requireSuccess("backup", "restore", url, "--table", "restored")
 }
