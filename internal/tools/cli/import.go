@@ -21,8 +21,10 @@ const checkpointInterval = 500 * time.Millisecond
 
 // importCheckpoint is the content of a checkpoint file. Without a path, an import starts at the first line.
 type importCheckpoint struct {
-	path    string
-	TableID uint64 `json:"table_id,string"`
+	path string
+	// isRepeated is true if an earlier import has left the file.
+	isRepeated bool
+	TableID    uint64 `json:"table_id,string"`
 	itemfile.Position
 }
 
@@ -73,14 +75,15 @@ func (s *commandSession) importItems(input io.Reader, checkpoint *importCheckpoi
 		display.printNotice(fmt.Sprintf("Continuing after line %d, as %s says", checkpoint.LineCount, checkpoint.path))
 	}
 	saveTime := time.Now()
-	end, summary, err := itemfile.Import(s.command.Context(), s.client, input, checkpoint.Position, func(position itemfile.Position) error {
+	reportProgress := func(position itemfile.Position) error {
 		if time.Since(saveTime) < checkpointInterval {
 			return nil
 		}
 		saveTime = time.Now()
 		display.showCount("Imported lines", position.LineCount)
 		return checkpoint.savePosition(position)
-	})
+	}
+	end, summary, err := itemfile.Import(s.command.Context(), s.client, input, checkpoint.Position, checkpoint.isRepeated, reportProgress)
 	display.finishDisplay()
 	if err == nil {
 		if err := s.requireSameTable(checkpoint.TableID); err != nil {
@@ -131,7 +134,7 @@ func (c *importCheckpoint) openFile(tableID uint64) error {
 		c.TableID = tableID
 		return c.savePosition(itemfile.Position{})
 	}
-	if err == nil {
+	if c.isRepeated = true; err == nil {
 		err = json.Unmarshal(content, c)
 	}
 	if err == nil && c.TableID != tableID {

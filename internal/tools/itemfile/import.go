@@ -12,8 +12,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/limits"
-	"github.com/dilworth-freight/keelson/internal/cluster/quota"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 )
 
 const (
@@ -28,6 +27,8 @@ const (
 // pendingWrite holds adjacent lines of one partition key.
 type pendingWrite struct {
 	client.Write
+	// guardKey is the sort key of the first line.
+	guardKey  string
 	firstLine int
 	end       Position
 	byteCount int64
@@ -38,7 +39,6 @@ type pendingWrite struct {
 
 // importer is the reading half of an import.
 type importer struct {
-	store  *client.Client
 	reader *lineReader
 	// started has the writes in input order.
 	started      chan *pendingWrite
@@ -46,20 +46,28 @@ type importer struct {
 	latestDone   [orderingClassCount]chan struct{}
 	summary      Summary
 	hasItem      bool
+	// quietTime is when no write of an earlier import can be applied any more. hasShortLivedLine is true once a line has expired before it.
+	quietTime         time.Time
+	hasShortLivedLine bool
+	writer            guardedWriter
 }
 
 // Import writes the items on the lines of input after start to the client's table. Of two lines with the same keys, the
 // later one wins. It stops at the first invalid line or failed write. Every line up to the returned position has been
 // written, and so has every line up to each position that it passes to reportProgress. The summary is that of a whole
-// input, and empty after an error.
-func Import(ctx context.Context, store *client.Client, input io.Reader, start Position, reportProgress func(Position) error,
+// input, and empty after an error. isRepeated is true if an earlier import of input has failed or was interrupted.
+func Import(ctx context.Context, store itemStore, input io.Reader, start Position, isRepeated bool,
+	reportProgress func(Position) error,
 ) (Position, Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	i := &importer{
-		store: store, reader: newLineReader(input),
+		writer: guardedWriter{store: store}, reader: newLineReader(input),
 		started: make(chan *pendingWrite, maxPendingWrites), pendingBytes: semaphore.NewWeighted(maxPendingBytes),
 		summary: Summary{IsLowerBound: start.LineCount > 0}, hasItem: start.LineCount > 0,
+	}
+	if isRepeated {
+		i.quietTime = time.Now().Add(maxWriteDelay)
 	}
 	var readErr error
 	go func() {
@@ -92,30 +100,39 @@ func Import(ctx context.Context, store *client.Client, input io.Reader, start Po
 }
 
 // readItem skips empty lines.
-func (i *importer) readItem() (partitionKey string, put client.Mutation, byteCount int, err error) {
+func (i *importer) readItem(ctx context.Context) (line parsedLine, byteCount int, err error) {
 	var text []byte
 	for len(text) == 0 {
 		if text, err = i.reader.readLine(); err != nil {
-			return "", put, 0, err
+			return line, 0, err
 		}
 	}
 	if format := describeOtherFormat(text); !i.hasItem && format != "" {
-		return "", put, 0, fmt.Errorf("the input %s; expected %s", format, expectedFormat)
+		return line, 0, fmt.Errorf("the input %s; expected %s", format, expectedFormat)
 	}
-	line, err := parseLine(text)
-	if err != nil {
-		return "", put, 0, fmt.Errorf("line %d: %w", i.reader.position.LineCount, err)
+	if line, err = parseLine(text); err != nil {
+		return line, 0, fmt.Errorf("line %d: %w", i.reader.position.LineCount, err)
 	}
 	i.hasItem = true
-	i.summary.addLine(line, time.Now())
-	return line.partitionKey, client.PutWithExpireTime(line.sortKey, line.value, line.expireTime), len(text), nil
+	mayBeRepeated := i.summary.addLine(line, time.Now())
+	// An item that expires is absent again, so the condition of a delayed write can hold.
+	i.hasShortLivedLine = i.hasShortLivedLine || expiresBefore(line.expireTime, i.quietTime)
+	if mayBeRepeated && i.hasShortLivedLine && time.Now().Before(i.quietTime) && !wait.Sleep(ctx, time.Until(i.quietTime)) {
+		return line, 0, ctx.Err()
+	}
+	return line, len(text), nil
+}
+
+// expiresBefore takes the zero value of expireTime for none.
+func expiresBefore(expireTime, limit time.Time) bool {
+	return !expireTime.IsZero() && expireTime.Before(limit)
 }
 
 func (i *importer) startWrites(ctx context.Context) error {
 	var write *pendingWrite
 	for {
-		partitionKey, put, byteCount, err := i.readItem()
-		if write != nil && (err != nil || partitionKey != write.PartitionKey ||
+		line, byteCount, err := i.readItem(ctx)
+		if write != nil && (err != nil || line.partitionKey != write.PartitionKey ||
 			len(write.Mutations) == limits.MaxMutations || write.byteCount >= maxWriteBytes) {
 			if err := i.startWrite(ctx, write); err != nil {
 				return err
@@ -129,9 +146,9 @@ func (i *importer) startWrites(ctx context.Context) error {
 		}
 		if write == nil {
 			write = &pendingWrite{firstLine: i.reader.position.LineCount, done: make(chan struct{})}
-			write.PartitionKey = partitionKey
+			write.PartitionKey, write.guardKey = line.partitionKey, line.sortKey
 		}
-		write.Mutations = append(write.Mutations, put)
+		write.Mutations = append(write.Mutations, client.PutWithExpireTime(line.sortKey, line.value, line.expireTime))
 		write.byteCount += int64(byteCount)
 		write.end = i.reader.position
 	}
@@ -154,21 +171,7 @@ func (i *importer) startWrite(ctx context.Context, write *pendingWrite) error {
 		if previousDone != nil {
 			<-previousDone
 		}
-		write.err = retryPuts(ctx, func(ctx context.Context) error {
-			_, err := i.store.Write(ctx, write.Write)
-			return err
-		})
+		write.err = i.writer.writeItems(ctx, write.Write, write.guardKey)
 	}()
 	return nil
-}
-
-// retryPuts repeats write while it waits for the quota. That can outlast the session of a write with an unknown outcome.
-// None of its attempts can then be applied later, and puts may be applied twice, so it is repeated as a new operation.
-func retryPuts(ctx context.Context, write func(context.Context) error) error {
-	for {
-		err := quota.RetryWhileExceeded(ctx, write)
-		if !errors.Is(err, wire.ReasonError(wire.Reason_REASON_SESSION_EXPIRED)) {
-			return err
-		}
-	}
 }

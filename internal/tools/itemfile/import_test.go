@@ -2,7 +2,12 @@ package itemfile
 
 import (
 	"context"
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -25,4 +30,90 @@ func TestUnknownOutcomeIsRepeatedOnlyAfterItsSessionHasExpired(t *testing.T) {
 		testutil.RequireValue(t, "the calls after "+message, callCount, expectedCount)
 		testutil.RequireValue(t, "the success after "+message, err == nil, expectedCount == 2)
 	}
+}
+
+// fakeStore holds one partition key. It keeps the writes that it gets while isDelaying is true, and reports an unknown outcome.
+type fakeStore struct {
+	mutex      sync.Mutex
+	items      map[string]client.Item
+	version    uint64
+	isDelaying bool
+	delayed    []client.Write
+	// isContended makes another client write each item after it is read.
+	isContended bool
+}
+
+func (s *fakeStore) Get(_ context.Context, _, sortKey string) (client.Item, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	item := s.items[sortKey]
+	if s.version++; s.isContended {
+		s.items[sortKey] = client.Item{Version: s.version}
+	}
+	return item, nil
+}
+
+func (s *fakeStore) Write(_ context.Context, write client.Write) (client.WriteResult, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if write.PartitionKey != "shipment" {
+		return client.WriteResult{}, nil
+	}
+	for _, condition := range write.Conditions {
+		if s.items[condition.SortKey].Version != condition.Version {
+			return client.WriteResult{}, &client.Error{Code: client.ErrConditionFailed}
+		}
+	}
+	if s.isDelaying {
+		s.delayed = append(s.delayed, write)
+		return client.WriteResult{}, &client.Error{Code: client.ErrDeadlineExceeded, OutcomeUnknown: true}
+	}
+	s.version++
+	// The mutation's fields are private, and its formatted form shows its value.
+	value := "first"
+	if strings.Contains(fmt.Sprint(write.Mutations[0]), fmt.Sprint([]byte("last"))) {
+		value = "last"
+	}
+	s.items["status"] = client.Item{Value: []byte(value), Version: s.version}
+	return client.WriteResult{}, nil
+}
+
+func importLines(t *testing.T, store *fakeStore, isRepeated bool, lastFields string) error {
+	input := `{"partition_key":"shipment","sort_key":"status","value":"first"}` + "\n" + `{"partition_key":"other","value":"x"}` + "\n" +
+		`{"partition_key":"shipment","sort_key":"status","value":"last"` + lastFields + "}"
+	_, _, err := Import(t.Context(), store, strings.NewReader(input), Position{}, isRepeated, func(Position) error { return nil })
+	return err
+}
+
+func TestDelayedWriteOfFailedImportReplacesNoLaterLine(t *testing.T) {
+	for _, version := range []uint64{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &fakeStore{items: map[string]client.Item{"status": {Version: version}}, version: version, isDelaying: true}
+			testutil.RequireValue(t, "the unknown outcome", client.IsOutcomeUnknown(importLines(t, store, false, "")), true)
+			synctest.Wait()
+			store.isDelaying = false
+			startTime := time.Now()
+			testutil.RequireNoError(t, importLines(t, store, true, ""))
+			testutil.RequireValue(t, "the wait", time.Since(startTime), 0)
+			_, _ = store.Write(t.Context(), store.delayed[0])
+			testutil.RequireValue(t, "the value", string(store.items["status"].Value), "last")
+		})
+	}
+}
+
+func TestRepeatedImportWaitsBeforeRepeatedKeysThatExpire(t *testing.T) {
+	for isRepeated, expectedWait := range map[bool]time.Duration{false: 0, true: maxWriteDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			store := &fakeStore{items: map[string]client.Item{}}
+			testutil.RequireNoError(t, importLines(t, store, isRepeated, `,"expire_time":"1999-01-01T00:00:00Z"`))
+			testutil.RequireValue(t, "the wait", time.Since(startTime), expectedWait)
+		})
+	}
+}
+
+func TestImportOutlastsOtherWriter(t *testing.T) {
+	store := &fakeStore{items: map[string]client.Item{"status": {Version: 1}}, version: 1, isContended: true}
+	testutil.RequireNoError(t, importLines(t, store, false, ""))
+	testutil.RequireValue(t, "the value", string(store.items["status"].Value), "last")
 }

@@ -19,15 +19,18 @@ type Summary struct {
 	IsLowerBound bool `json:"is_lower_bound,omitzero"`
 
 	// isExpired has the hashes of the recent keys.
-	isExpired map[uint64]bool
+	isExpired        map[uint64]bool
+	hasForgottenKeys bool
 }
 
-func (s *Summary) addLine(line parsedLine, now time.Time) {
+// addLine reports whether an earlier line can have the keys of line.
+func (s *Summary) addLine(line parsedLine, now time.Time) (mayBeRepeated bool) {
 	if s.isExpired == nil {
 		s.isExpired = map[uint64]bool{}
 	}
 	hash := xxh3.HashStringSeed(line.sortKey, xxh3.HashString(line.partitionKey))
-	switch wasExpired, isRepeated := s.isExpired[hash]; {
+	wasExpired, isRepeated := s.isExpired[hash]
+	switch {
 	case isRepeated:
 		s.OverwrittenCount++
 		if wasExpired {
@@ -35,10 +38,11 @@ func (s *Summary) addLine(line parsedLine, now time.Time) {
 		}
 	case len(s.isExpired) == maxComparedLines:
 		clear(s.isExpired)
-		s.IsLowerBound = true
+		s.IsLowerBound, s.hasForgottenKeys = true, true
 	}
 	isExpired := !line.expireTime.IsZero() && !line.expireTime.After(now)
 	if s.isExpired[hash] = isExpired; isExpired {
 		s.ExpiredCount++
 	}
+	return isRepeated || s.hasForgottenKeys
 }

@@ -28,7 +28,7 @@ func TestImportWaitsForQuotaAfterCrashOfPrimary(t *testing.T) {
 	started, result := make(chan struct{}), make(chan error, 1)
 	signalStart := sync.OnceFunc(func() { close(started) })
 	go func() {
-		_, _, err := itemfile.Import(t.Context(), store, strings.NewReader(content.String()), itemfile.Position{},
+		_, _, err := itemfile.Import(t.Context(), store, strings.NewReader(content.String()), itemfile.Position{}, false,
 			func(itemfile.Position) error {
 				signalStart()
 				return nil
