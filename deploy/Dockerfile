@@ -13,6 +13,8 @@ RUN CGO_ENABLED=0 go -C tools/migrate build -trimpath -buildvcs=false -o /keelso
 # Docker empties a container's /dev/shm at each restart. Run a server with -v /dev/shm:/dev/shm to keep its memory mark.
 FROM scratch
 COPY --from=build /keelson /keelson-migrate /usr/local/bin/
+# Backups to S3 use HTTPS.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build --chown=65532:65532 /data /data
 USER 65532:65532
 ENV KEELSON_DATA_DIR=/data/keelson

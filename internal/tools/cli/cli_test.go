@@ -187,6 +187,17 @@ func TestDeploymentFilesNameExistingFlags(t *testing.T) {
 	}
 }
 
+func TestDeploymentFilesPermitBackups(t *testing.T) {
+	for path, pattern := range map[string]string{
+		"Dockerfile":                   `(?s)FROM scratch.*\nCOPY [^\n]*/etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/\n`,
+		"systemd/keelson-node.service": `(?m)^ReadWritePaths=-/mnt/backups$`,
+	} {
+		if content, err := os.ReadFile(filepath.Join("../../../deploy", path)); err != nil || !regexp.MustCompile(pattern).Match(content) {
+			t.Errorf("%s does not match %s (error: %v)", path, pattern, err)
+		}
+	}
+}
+
 func TestEscapeText(t *testing.T) {
 	for text, expected := range map[string]string{
 		`<b>"Zürich" 東京 \n 📦` + "\ufffd": `<b>"Zürich" 東京 \n 📦` + "\ufffd",
