@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -46,7 +48,8 @@ func (r *replica) getUnheldIndex(limit id.Index) id.Index {
 	if r.role == roleQuarantined || r.host.environment.GetDiskState() >= partition.DiskFull {
 		return limit
 	}
-	age := r.makePrimaryClock().ageOffset + r.host.getMonotonicTime()
+	// The last entry of a recovered log precedes the start of the process.
+	age := r.log.GetAge() + clustertime.ConvertDuration(r.host.now-cmp.Or(r.log.GetAppendTime(), r.host.startTime))
 	return entrylog.FindUnheldIndex(r.data.ListActiveHolds(age), limit)
 }
 

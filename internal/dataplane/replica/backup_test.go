@@ -45,6 +45,22 @@ func TestLogHoldLastsUntilItsEnd(t *testing.T) {
 	}
 }
 
+func TestLogHoldEndsOnIdleSecondaryAfterRestart(t *testing.T) {
+	c := newTestCluster(t)
+	secondary := c.nodes[1]
+	c.nodes[0].getPrimary().HoldLog(1, 0, func(*wire.EntryIdentity) {})
+	c.putValue(0, "key", "value")
+	c.advanceTime(time.Second)
+	secondary.runCheckpoint(false)
+	secondary.restartHost()
+	for _, isExpectedHeld := range []bool{true, false} {
+		c.now += 40 * time.Minute
+		c.advanceTime(time.Second)
+		last := secondary.getReplica().log.GetLastIndex()
+		testutil.RequireValue(t, "whether the log is held", secondary.getReplica().getUnheldIndex(last) < last, isExpectedHeld)
+	}
+}
+
 func TestDiscardMarksBackupControlAsLost(t *testing.T) {
 	c := newTestCluster(t)
 	p := c.nodes[0].getPrimary()

@@ -96,9 +96,11 @@ type Host struct {
 	dropped      map[id.Partition]droppedPartition
 	droppedBases map[uint64]*wire.LogBase
 
-	now     time.Duration
-	clock   hostClock
-	durable id.Position
+	// startTime is the first value of now.
+	startTime time.Duration
+	now       time.Duration
+	clock     hostClock
+	durable   id.Position
 
 	// Work lists. An idle replica is in none of them.
 	dirty, unsynced, scheduled []*replica
@@ -169,7 +171,7 @@ func NewHost(config Config) *Host {
 
 // SetTime sets the monotonic time, which is positive and never decreases, and the wall-clock time.
 func (h *Host) SetTime(now time.Duration, wallTime id.Time) {
-	h.now = now
+	h.now, h.startTime = now, cmp.Or(h.startTime, now)
 	h.transfers.SetTime(now)
 	if h.clock.setTime(h.environment.GetClusterClock(), now, wallTime) {
 		updateLoaderHorizons(h.replicas)
