@@ -87,12 +87,17 @@ func (s *scheduler) runJobs(ctx context.Context) {
 	for ctx.Err() == nil {
 		var delay, claimDelay time.Duration
 		control, err := s.updateControl(func(control *wire.BackupControl) error {
-			age := int64(s.primary.GetAge())
+			age, clock := int64(s.primary.GetAge()), s.primary.ReadClock()
+			if clock.IsKnown && s.primary.GetClusterVersion() >= id.ClusterVersion6 {
+				coordinator.AdvanceSchedule(control, coordinator.Instant{Age: age, Time: int64(clock.Time)})
+			}
 			coordinator.StartDueJob(control, s.table.Id, age)
 			if record := coordinator.FindRunningJob(control); record != nil {
 				claimDelay = coordinator.ReplaceRunner(record, age, makeRunnerToken())
 			}
-			delay = time.Duration(control.DueAge-age) * time.Microsecond
+			if delay = time.Duration(control.DueAge-age) * time.Microsecond; !clock.IsKnown {
+				delay = min(delay, retryDelay)
+			}
 			s.updateWarnings(control, age)
 			return nil
 		})

@@ -90,6 +90,20 @@ func EndJob(record *wire.BackupJobRecord, failure string) {
 	}
 }
 
+// AdvanceSchedule counts the time that the age has omitted since the last call: an outage, and the idle time before a restart.
+// A wrong step forward of the cluster's time thus starts one backup early, and a step back delays none.
+func AdvanceSchedule(control *wire.BackupControl, now Instant) {
+	lag := now.Time - now.Age
+	if control.Schedule == nil || control.AgeLag != nil && max(lag-*control.AgeLag, *control.AgeLag-lag) < time.Second.Microseconds() {
+		return
+	}
+	if control.AgeLag != nil {
+		omitted := max(lag-*control.AgeLag, 0)
+		control.DueAge, control.ProtectedAge = control.DueAge-omitted, control.ProtectedAge-omitted
+	}
+	control.AgeLag = &lag
+}
+
 // StartDueJob starts the queued job, or else a scheduled one, unless a job is running. A queued job also does the work
 // of a due schedule for its repository.
 func StartDueJob(control *wire.BackupControl, tableID uint64, age int64) {
@@ -140,7 +154,7 @@ func RequestBackup(
 // SetSchedule removes the schedule if that has no location.
 func SetSchedule(control *wire.BackupControl, schedule *keelsonv1.SetBackupScheduleRequest, repositoryID uint64, age int64) {
 	control.Schedule, control.ScheduleRepositoryId, control.DueAge, control.ProtectedAge = schedule, repositoryID, age, age
-	control.IsScheduleLost, control.IsScrubOverdue = false, false
+	control.IsScheduleLost, control.IsScrubOverdue, control.AgeLag = false, false, nil
 	if schedule.Location == nil {
 		control.Schedule = nil
 	}

@@ -93,3 +93,21 @@ func TestHorizonEndsBeforeLaterCallIsEvicted(t *testing.T) {
 		testutil.RequireValue(t, "the horizon after call 1", HasCallsAfter(control, 1), hash <= maxCallCount)
 	}
 }
+
+// Each restart omits 20 hours from the age. The cluster's time then steps back, and forward again by less.
+func TestScheduleCountsTimeThatAgeOmits(t *testing.T) {
+	const hour = int64(time.Hour / time.Microsecond)
+	control := &wire.BackupControl{}
+	SetSchedule(control, &keelsonv1.SetBackupScheduleRequest{Location: &keelsonv1.BackupLocation{}, IntervalSeconds: 24 * 60 * 60}, 0, 1)
+	for index, step := range []struct {
+		time          int64
+		expectedCount int
+	}{{500 * hour, 1}, {520 * hour, 1}, {540 * hour, 2}, {100 * hour, 2}, {120 * hour, 2}, {140 * hour, 3}} {
+		AdvanceSchedule(control, Instant{Age: 1, Time: step.time})
+		if StartDueJob(control, 1, 1); FindRunningJob(control) != nil {
+			EndJob(FindRunningJob(control), "")
+		}
+		testutil.RequireValue(t, fmt.Sprint("the job count after step ", index), len(control.Jobs), step.expectedCount)
+	}
+	testutil.RequireValue(t, "the hours without a stored backup", (1-control.ProtectedAge)/hour, 80)
+}

@@ -1163,8 +1163,10 @@ type BackupControl struct {
 	DeletedBackupUrl string `protobuf:"bytes,17,opt,name=deleted_backup_url,json=deletedBackupUrl,proto3" json:"deleted_backup_url,omitempty"`
 	// Configuration.suspected_number when tokens were last discarded.
 	SuspectedNumber uint64 `protobuf:"fixed64,18,opt,name=suspected_number,json=suspectedNumber,proto3" json:"suspected_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cluster's time minus the age, for which due_age and protected_age allow. From cluster version 6 on.
+	AgeLag        *int64 `protobuf:"zigzag64,19,opt,name=age_lag,json=ageLag,proto3,oneof" json:"age_lag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupControl) Reset() {
@@ -1305,6 +1307,13 @@ func (x *BackupControl) GetDeletedBackupUrl() string {
 func (x *BackupControl) GetSuspectedNumber() uint64 {
 	if x != nil {
 		return x.SuspectedNumber
+	}
+	return 0
+}
+
+func (x *BackupControl) GetAgeLag() int64 {
+	if x != nil && x.AgeLag != nil {
+		return *x.AgeLag
 	}
 	return 0
 }
@@ -2413,7 +2422,7 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x0finherited_count\x18\x06 \x01(\rR\x0einheritedCount\x12%\n" +
 	"\x0ecompared_count\x18\a \x01(\rR\rcomparedCount\x12:\n" +
 	"\apatches\x18\b \x03(\v2 .keelson.wire.v1.ObjectReferenceR\apatches\x12;\n" +
-	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xf9\x05\n" +
+	"\tend_entry\x18\t \x01(\v2\x1e.keelson.wire.v1.EntryIdentityR\bendEntry\"\xa3\x06\n" +
 	"\rBackupControl\x12@\n" +
 	"\bschedule\x18\x01 \x01(\v2$.keelson.v1.SetBackupScheduleRequestR\bschedule\x124\n" +
 	"\x16schedule_repository_id\x18\x02 \x01(\x06R\x14scheduleRepositoryId\x12\x17\n" +
@@ -2432,7 +2441,10 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\x10is_scrub_overdue\x18\x0f \x01(\bR\x0eisScrubOverdue\x12*\n" +
 	"\x11deleted_backup_id\x18\x10 \x01(\tR\x0fdeletedBackupId\x12,\n" +
 	"\x12deleted_backup_url\x18\x11 \x01(\tR\x10deletedBackupUrl\x12)\n" +
-	"\x10suspected_number\x18\x12 \x01(\x06R\x0fsuspectedNumberJ\x04\b\t\x10\n" +
+	"\x10suspected_number\x18\x12 \x01(\x06R\x0fsuspectedNumber\x12\x1c\n" +
+	"\aage_lag\x18\x13 \x01(\x12H\x00R\x06ageLag\x88\x01\x01B\n" +
+	"\n" +
+	"\b_age_lagJ\x04\b\t\x10\n" +
 	"J\x04\b\f\x10\r\"?\n" +
 	"\n" +
 	"BackupCall\x12\x12\n" +
@@ -2650,6 +2662,7 @@ func file_keelson_wire_v1_backup_proto_init() {
 		return
 	}
 	file_keelson_wire_v1_backup_proto_msgTypes[2].OneofWrappers = []any{}
+	file_keelson_wire_v1_backup_proto_msgTypes[12].OneofWrappers = []any{}
 	file_keelson_wire_v1_backup_proto_msgTypes[15].OneofWrappers = []any{}
 	file_keelson_wire_v1_backup_proto_msgTypes[16].OneofWrappers = []any{}
 	file_keelson_wire_v1_backup_proto_msgTypes[17].OneofWrappers = []any{}
