@@ -62,8 +62,23 @@ func (c *Client) invokeAdmin(ctx context.Context, invocation *wire.Invocation) (
 	if err != nil && !errors.Is(err, ErrInvalidArgument) && !errors.Is(err, ErrPermissionDenied) {
 		return nil, err
 	}
+	if errors.Is(err, ErrInvalidArgument) && hasVersion5Setting(invocation.Method, body) {
+		return nil, &Error{Code: ErrConditionFailed, Message: "the settings of history, splits, the change feed and the primary zone need " +
+			"cluster version 5, but the manager leader runs release 0.4.0; upgrade every server, and run `keelson cluster finalize-upgrade`"}
+	}
 	session := &wire.Session{Id: c.cluster.sessionID, Sequence: c.cluster.sequence.Add(1), AdminHorizon: horizon}
 	return c.invokeSerialized(ctx, destination{}, &wire.Invocation{Method: invocation.Method, Body: body, Session: session})
+}
+
+// hasVersion5Setting reports whether the call has a table setting that release 0.4.0 would store as an unknown field.
+func hasVersion5Setting(method string, body []byte) bool {
+	creation := &keelsonv1.CreateTableRequest{}
+	if method != "CreateTable" || creation.UnmarshalVT(body) != nil || creation.Settings == nil {
+		return false
+	}
+	settings := creation.Settings
+	return settings.HistoryRetention != nil || settings.SplitBytes != nil || settings.SplitOperationsPerSecond != nil ||
+		settings.FeedRetention != nil || settings.PrimaryZone != ""
 }
 
 // applyDefaultTimeout gives the operations of one call a common deadline.

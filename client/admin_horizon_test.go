@@ -114,3 +114,19 @@ func TestCallsThatNeedNoLeaderReadNoHorizon(t *testing.T) {
 		testutil.RequireNoError(t, err)
 	}
 }
+
+func TestLeaderOfVersion4GetsNoNewerSetting(t *testing.T) {
+	var creationCount atomic.Uint64
+	_, c := startCluster(t, func(_ int, request *wire.Request) *wire.Response {
+		if request.Admin.Method == "GetAdminHorizon" {
+			return &wire.Response{Code: wire.Code_CODE_INVALID_ARGUMENT}
+		}
+		creationCount.Add(1)
+		return &wire.Response{}
+	})
+	_, err := c.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Settings: &keelsonv1.TableSettings{PrimaryZone: "a"}})
+	checkError(t, err, client.ErrConditionFailed, false, "cluster version 5")
+	_, err = c.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Settings: &keelsonv1.TableSettings{WorkflowsPaused: true}})
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the calls that were sent", creationCount.Load(), 1)
+}

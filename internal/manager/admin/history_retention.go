@@ -29,12 +29,9 @@ func AddDefaultSettings(settings *keelsonv1.TableSettings, version id.ClusterVer
 
 // acceptHistoryRetention is acceptSettings for one field.
 func (c *Call) acceptHistoryRetention(retention *durationpb.Duration) bool {
-	switch version, duration := c.calls.term.State.GetClusterVersion(), retention.AsDuration(); {
+	switch duration := retention.AsDuration(); {
 	case retention == nil:
 		return true
-	case version < id.ClusterVersion5:
-		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-			"history_retention needs cluster version 5, but the cluster has version %d; run `keelson cluster finalize-upgrade`", version)
 	case !retention.IsValid() || duration != 0 && duration < time.Second || duration > limits.MaxTTL:
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "history_retention is %v; it must be 0, or from 1 s to 100 years", duration)
 	default:

@@ -110,7 +110,8 @@ func (th *TableHandler) createTable(call *Call, request *keelsonv1.CreateTableRe
 	case totalReplicaCount > nodeCount*view.MaxNodeReplicaCount:
 		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "each node would have %d replicas; the limit is %d",
 			totalReplicaCount/nodeCount, view.MaxNodeReplicaCount)
-	case call.acceptSettings(settings):
+	// The node that restores a backup has compared its cluster version, under which its table had these settings.
+	case call.acceptSettings(settings) && (restore != nil || call.acceptSettingsVersion(settings)):
 		t := th.tables.CreateTable(request.Name, leaves, uint32(replicaCount), settings)
 		th.calls.recordCall(call, &wire.AdminCallRecord{TableId: t.Info.Id})
 		th.awaitListedTable(call, id.Table(t.Info.Id))

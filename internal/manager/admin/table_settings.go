@@ -62,7 +62,8 @@ func (th *TableHandler) handleUpdateTable(call *Call, request *keelsonv1.UpdateT
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields is empty; it must name each setting to change")
 	case proto.Equal(settings, view.GetSettings(t.Info)):
 		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.DescribeTable()})
-	case call.acceptSettings(settings) && (settings.PrimaryZone == t.GetPrimaryZone() || call.acceptZone(settings.PrimaryZone)):
+	case call.acceptSettings(settings) && call.acceptSettingsVersion(selectChangedSettings(settings, view.GetSettings(t.Info))) &&
+		(settings.PrimaryZone == t.GetPrimaryZone() || call.acceptZone(settings.PrimaryZone)):
 		info := proto.CloneOf(t.Info)
 		info.Settings = settings
 		info.Revision = th.tables.MakeRevision()
@@ -152,22 +153,6 @@ func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return false
 	}
-	if version := c.calls.term.State.GetClusterVersion(); settings.GetPrimaryZone() != "" && version < id.ClusterVersion5 {
-		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-			"primary_zone needs cluster version 5, but the cluster has version %d; run `keelson cluster finalize-upgrade`", version)
-		return false
-	}
-	if version := c.calls.term.State.GetClusterVersion(); settings != nil && version < id.ClusterVersion5 &&
-		(settings.SplitBytes != nil || settings.SplitOperationsPerSecond != nil) {
-		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%s", split.DescribeOldVersion(version))
-		return false
-	}
-	if version := c.calls.term.State.GetClusterVersion(); version < id.ClusterVersion5 &&
-		(len(settings.GetSubscriptions()) > 0 || settings.GetFeedRetention() != nil) {
-		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-			"the change feed needs cluster version 5, but the cluster has version %d; run `keelson cluster finalize-upgrade`", version)
-		return false
-	}
 	if rate := settings.GetNodeBytesPerSecond(); rate != 0 && rate < minNodeBytesPerSecond {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
 			"node_bytes_per_second is %d; it must be 0 or at least %d", rate, minNodeBytesPerSecond)
@@ -188,4 +173,36 @@ func (c *Call) acceptSettings(settings *keelsonv1.TableSettings) bool {
 		return false
 	}
 	return c.acceptHistoryRetention(settings.GetHistoryRetention())
+}
+
+// selectChangedSettings returns the fields of settings that differ from previous. A manager of release 0.4.0 may have stored
+// settings of a later version, which must prevent no other change.
+func selectChangedSettings(settings, previous *keelsonv1.TableSettings) *keelsonv1.TableSettings {
+	changed := &keelsonv1.TableSettings{}
+	for field, value := range settings.ProtoReflect().Range {
+		if !previous.ProtoReflect().Has(field) || !value.Equal(previous.ProtoReflect().Get(field)) {
+			changed.ProtoReflect().Set(field, value)
+		}
+	}
+	return changed
+}
+
+// acceptSettingsVersion reports whether the cluster version permits settings, which may be nil. Otherwise it responds with the reason.
+func (c *Call) acceptSettingsVersion(settings *keelsonv1.TableSettings) bool {
+	const format = "%s needs cluster version 5, but the cluster has version %d; run `keelson cluster finalize-upgrade`"
+	switch version := c.calls.term.State.GetClusterVersion(); {
+	case version >= id.ClusterVersion5 || settings == nil:
+		return true
+	case settings.PrimaryZone != "":
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, format, "primary_zone", version)
+	case settings.SplitBytes != nil || settings.SplitOperationsPerSecond != nil:
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%s", split.DescribeOldVersion(version))
+	case len(settings.Subscriptions) > 0 || settings.FeedRetention != nil:
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, format, "the change feed", version)
+	case settings.HistoryRetention != nil:
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, format, "history_retention", version)
+	default:
+		return true
+	}
+	return false
 }

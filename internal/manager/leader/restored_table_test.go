@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -78,4 +79,17 @@ func TestLatestRestoreOutlastsDropAndRebuild(t *testing.T) {
 	requireEpoch(384)
 	c.rebuildManager(1)
 	requireEpoch(384)
+}
+
+// A manager of release 0.4.0 has stored the original's setting as an unknown field.
+func TestTableWithSettingOfLaterVersionIsRestoredAndChanged(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{ClusterVersion: id.ClusterVersion4})
+	restore := makeRestoredTable("restored", 0, 192)
+	restore.Creation.Settings.SplitBytes = proto.Int64(0)
+	c.invokeMethod("CreateRestoredTable", restore, &keelsonv1.CreateTableResponse{})
+	update := makePauseRequest(false)
+	update.Table = "restored"
+	c.invokeMethod("UpdateTable", update, &keelsonv1.UpdateTableResponse{})
+	update.Settings.SplitBytes, update.Fields = proto.Int64(1<<40), []string{"split_bytes"}
+	requireRefusal(t, c.invokeMethod("UpdateTable", update, nil), wire.Code_CODE_FAILED_PRECONDITION, "finalize-upgrade")
 }
