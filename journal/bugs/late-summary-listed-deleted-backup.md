@@ -15,10 +15,12 @@ Every deletion now removes the manifests before any object of a partition, and a
 has ended meanwhile, and withdraws the summary. A listing names one that a crashed runner has left as a problem. The manifests had been deleted last, to show that a deletion was
 incomplete; a marker object does that now. `backup delete` lists the summaries again after the manifests, and the job confirms its claim again, so it does not succeed beside that command.
 
-## Wrong guess
+## Wrong guesses
 
 The first plan was to withdraw the summary if the claim is no longer the newest. But two runners of one job write the same summary, so a slow one would delete a backup that
 the other has reported as complete, as soon as the next job has stored its claim.
+
+`backup delete` first required its marker, so it could not empty a store that refuses writes. An existing test showed that.
 
 ## Cost and limits
 

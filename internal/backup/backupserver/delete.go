@@ -12,6 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/backup/coordinator"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // maxDirectoryDeletions bounds the directories that deleteBackups empties at a time.
@@ -69,7 +70,9 @@ func (s *Service) deleteBackups(
 // deleteManifests also deletes a summary that the store has written since the last listing. After a later write, the job
 // finds that its manifest is missing.
 func deleteManifests(ctx context.Context, target *repository.Repository, last repository.BackupID, sequences repository.SequenceRange) error {
-	if err := target.DeleteManifests(ctx, last.Table, sequences, last.Sequence); err != nil {
+	// The marker keeps the table among a claim's predecessors. A full store takes none, and must still be emptied.
+	marker, _ := target.WriteDeletionMarker(ctx, last.Table, last.Sequence)
+	if err := target.GetManifestDirectory(last.Table).DeleteUnreferenced(ctx, sequences, []*wire.ObjectReference{marker}); err != nil {
 		return err
 	}
 	backups, err := target.ListTableBackups(ctx, last.Table)
@@ -131,8 +134,7 @@ func checkDeletion(
 		return repository.NewError(client.ErrConditionFailed, "the newest backup of table %010x and its owner is %s, expected %s; "+
 			"that table may still be backed up", uint64(last.Table), backups[count-1], last)
 	} else if count == 0 {
-		manifests := target.GetManifestDirectory(last.Table)
-		if exists, err := manifests.HasObjects(ctx, repository.SequenceRange{Last: last.Sequence}); err != nil || exists {
+		if names, err := target.ListTableDirectories(ctx, last.Table); err != nil || len(names) > 0 {
 			return err
 		}
 		return target.RequireBackup(ctx, last)

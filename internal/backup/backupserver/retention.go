@@ -143,8 +143,12 @@ func (b *backupJob) deleteExpiredBackups(ctx context.Context, s *sweep) error {
 	}
 	sequences := repository.SequenceRange{First: firstSequence, Last: backups[count].Sequence}
 	summary, manifest, err := b.repository.ReadBackup(ctx, backups[count])
+	var marker *wire.ObjectReference
 	if err == nil {
-		err = b.repository.DeleteManifests(ctx, b.backupID.Table, sequences, sequences.Last-1, summary.Manifest)
+		marker, err = b.repository.WriteDeletionMarker(ctx, b.backupID.Table, sequences.Last-1)
+	}
+	if err == nil {
+		err = b.manifests.DeleteUnreferenced(ctx, sequences, []*wire.ObjectReference{summary.Manifest, marker})
 	}
 	if err == nil {
 		s.oldest, s.oldestManifest, s.sequences = summary, manifest, sequences

@@ -14,17 +14,10 @@ import (
 // A store can execute the write of a summary at any later time, also after its backup has been deleted. A deletion therefore
 // removes the manifest before any object of a partition, and a summary without its manifest is no backup.
 
-// DeleteManifests deletes those in sequences, except for kept. It leaves a marker with markerSequence in their directory, which
-// shows a later deletion that objects remain. The caller deletes the marker last.
-func (r *Repository) DeleteManifests(
-	ctx context.Context, table id.Table, sequences SequenceRange, markerSequence uint64, kept ...*wire.ObjectReference,
-) error {
-	directory := r.GetManifestDirectory(table)
-	marker, err := directory.WriteObject(ctx, markerSequence, []byte("deletion in progress"), &Buffers{})
-	if err != nil {
-		return err
-	}
-	return directory.DeleteUnreferenced(ctx, sequences, append(slices.Clip(kept), marker))
+// WriteDeletionMarker stores an object with sequence among the manifests of table. It shows that the deleted backups have left
+// objects, and is deleted after those.
+func (r *Repository) WriteDeletionMarker(ctx context.Context, table id.Table, sequence uint64) (*wire.ObjectReference, error) {
+	return r.GetManifestDirectory(table).WriteObject(ctx, sequence, []byte("deletion in progress"), &Buffers{})
 }
 
 // PublishSummary is WriteSummary, except that it withdraws the summary if its manifest is missing afterwards. It does so even
