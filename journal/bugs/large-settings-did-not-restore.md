@@ -10,12 +10,12 @@ The limit of 1 KiB also counted what a restore adds. For the same reason such a 
 
 ## Fix
 
-The limit omits `origin`, which has one of 256 bytes, the two flags, and the subscriptions, whose number and names are bounded. Existing backups therefore restore.
+The limit omits `origin`, which has one of its own, the two flags, and the subscriptions, whose number and names are bounded. Existing backups therefore restore.
 A shorter limit for new scopes was rejected: it would refuse programs that work, and help no existing backup.
 
 ## Cost
 
-The settings in a configuration can reach about 1.9 KiB.
+The settings in a configuration can reach about 1.8 KiB after a restore.
 
 ## Test
 

@@ -134,15 +134,15 @@ func makeInitialSettings(request *keelsonv1.CreateTableRequest) *keelsonv1.Table
 // validateSettingsSize bounds the copy that every configuration of every partition has. The fields that a restore, a pause
 // and a subscription add have limits of their own, so that every table can get them.
 func validateSettingsSize(settings *keelsonv1.TableSettings) error {
-	const maxSettingsBytes, maxOriginBytes = 1 << 10, 256
+	const maxSettingsBytes = 1 << 10
 	counted := &keelsonv1.TableSettings{}
 	proto.Merge(counted, settings)
 	counted.Origin, counted.Restoring, counted.WorkflowsPaused, counted.Subscriptions = nil, false, false, nil
 	if size := proto.Size(counted); size > maxSettingsBytes {
 		return fmt.Errorf("settings has %d bytes; the limit is %d bytes", size, maxSettingsBytes)
 	}
-	if size := proto.Size(settings.GetOrigin()); size > maxOriginBytes {
-		return fmt.Errorf("settings.origin has %d bytes; the limit is %d bytes", size, maxOriginBytes)
+	if size := proto.Size(settings.GetOrigin()); size > maxSettingsBytes {
+		return fmt.Errorf("settings.origin has %d bytes; the limit is %d bytes", size, maxSettingsBytes)
 	}
 	return nil
 }

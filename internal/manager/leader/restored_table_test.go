@@ -55,7 +55,7 @@ func TestTableWithLargestSettingsIsPausedSubscribedAndRestored(t *testing.T) {
 	c.invokeMethod("UpdateTable", update, &keelsonv1.UpdateTableResponse{})
 
 	restore = makeRestoredTable("oversized", 192, 384)
-	restore.Creation.Settings.Origin.BackupId = strings.Repeat("b", 256)
+	restore.Creation.Settings.Origin.BackupId = strings.Repeat("b", 1024)
 	requireRefusal(t, c.invokeMethod("CreateRestoredTable", restore, nil), wire.Code_CODE_INVALID_ARGUMENT, "settings.origin has")
 }
 
