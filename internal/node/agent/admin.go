@@ -84,7 +84,8 @@ func (f *adminForwarder) handleAdminResponse(response *wire.Response) {
 		call := f.calls[index]
 		f.calls = slices.Delete(f.calls, index, index+1)
 		call.respond(&wire.Response{
-			Id: call.requestID, Code: response.Code, Message: response.Message, Logged: response.Logged, Body: response.Body,
+			Id: call.requestID, Code: response.Code, Reason: response.Reason, Message: response.Message,
+			Logged: response.Logged, Body: response.Body,
 		})
 	}
 }

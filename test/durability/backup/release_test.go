@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -118,9 +119,9 @@ func TestCopyAtClusterVersion4DoesNotContinue(t *testing.T) {
 	c.createBackup(sharedURL)
 }
 
-func TestClusterAtVersion4RefusesBackupOfVersion5(t *testing.T) {
+func TestClusterAtVersion4RefusesBackupOfNewestVersion(t *testing.T) {
 	t.Parallel()
 	url, c, released := openDirectory(t).url, startCluster(t, 1, 3), startReleasedCluster(t)
 	c.createBackup(url)
-	released.requireFailure("needs cluster version 5", "backup", "restore", url, "--table", "restored")
+	released.requireFailure(fmt.Sprint("needs cluster version ", id.NewestClusterVersion), "backup", "restore", url, "--table", "restored")
 }
