@@ -2,7 +2,7 @@ package itemfile
 
 import (
 	"context"
-	"fmt"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -69,9 +69,8 @@ func (s *fakeStore) Write(_ context.Context, write client.Write) (client.WriteRe
 		return client.WriteResult{}, &client.Error{Code: client.ErrDeadlineExceeded, OutcomeUnknown: true}
 	}
 	s.version++
-	// The mutation's fields are private, and its formatted form shows its value.
 	value := "first"
-	if strings.Contains(fmt.Sprint(write.Mutations[0]), fmt.Sprint([]byte("last"))) {
+	if reflect.DeepEqual(write.Mutations[0], client.PutWithExpireTime("status", []byte("last"), time.Time{})) {
 		value = "last"
 	}
 	s.items["status"] = client.Item{Value: []byte(value), Version: s.version}
