@@ -28,8 +28,9 @@ func (l Leaves) EncodeShape() []byte {
 	return shape
 }
 
-// CountShapeSplits returns the number of split partitions in a result of EncodeShape, without the memory that DecodeShape needs.
-func CountShapeSplits(shape []byte) (count int) {
+// CountShapeLeaves returns the number of leaves in a result of EncodeShape, without the memory that DecodeShape needs.
+func CountShapeLeaves(tableLayout Layout, shape []byte) int {
+	count := int(tableLayout.rootCount)
 	for _, element := range shape {
 		count += bits.OnesCount8(element)
 	}

@@ -65,16 +65,17 @@ func (th *TableHandler) createTable(call *Call, request *keelsonv1.CreateTableRe
 		th.awaitListedTable(call, tableID)
 		return
 	}
-	partitionCount := max(int(request.PartitionCount)+layout.CountShapeSplits(restore.GetShape()), len(request.LeafIndexes))
+	tableLayout := layout.New(request.PartitionCount)
+	partitionCount := max(layout.CountShapeLeaves(tableLayout, restore.GetShape()), len(request.LeafIndexes))
 	replicaCount := cmp.Or(int(request.ReplicaCount), view.DefaultReplicaCount)
 	totalPartitionCount, totalReplicaCount := th.tables.CountPartitions()
 	totalPartitionCount += partitionCount
 	totalReplicaCount += partitionCount * replicaCount
-	leaves, shapeErr := layout.NewLeaves(layout.New(request.PartitionCount)), ValidateTableShape(partitionCount, replicaCount)
+	leaves, shapeErr := layout.NewLeaves(tableLayout), ValidateTableShape(partitionCount, replicaCount)
 	if shapeErr == nil && len(request.LeafIndexes) > 0 {
-		leaves, shapeErr = layout.ParseLeaves(leaves.GetLayout(), request.LeafIndexes)
+		leaves, shapeErr = layout.ParseLeaves(tableLayout, request.LeafIndexes)
 	} else if shapeErr == nil {
-		leaves, shapeErr = layout.DecodeShape(leaves.GetLayout(), restore.GetShape())
+		leaves, shapeErr = layout.DecodeShape(tableLayout, restore.GetShape())
 	}
 	version := th.term.State.GetClusterVersion()
 	nodeCount := th.nodes.CountEligibleNodes()
