@@ -42,7 +42,8 @@ The engine with a modelled worker, a timeout of 30 s and a FIFO pool. No workflo
 | 30,000 | 2 | 20 | ignored | 74% (first version) |
 | 20,000 | 12 | 40 | ignored | 49% (first version) |
 
-REAL
+On real processes, three nodes and one Go worker on four shared cores worked off 200,000 messages in 437 s with default settings. The handlers held one of 50 connections
+for 100 ms, so that is 91% of the capacity. 40,369 attempts timed out, all in the first 160 s. No workflow parked and no stream closed (one run).
 
 ## Costs
 

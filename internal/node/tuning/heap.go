@@ -15,12 +15,15 @@ const minLiveBytes = 4 << 20
 // the first use of a page stalls a virtual machine.
 type garbageLimiter struct{ limitBytes, percent int64 }
 
-// adjustPercent is called about once a second.
-func (l *garbageLimiter) adjustPercent(arenaBytes int64) {
+func readLiveBytes() int64 {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	runtimemetrics.Read(samples)
+	return max(int64(samples[0].Value.Uint64()), minLiveBytes)
+}
+
+// adjustPercent is called about once a second.
+func (l *garbageLimiter) adjustPercent(arenaBytes, liveBytes int64) {
 	const step = 10 // A change stops the world, so small ones are skipped.
-	liveBytes := max(int64(samples[0].Value.Uint64()), minLiveBytes)
 	totalBytes := liveBytes + arenaBytes
 	percent := min(max(100*l.limitBytes, minGarbagePercent*totalBytes), maxGarbagePercent*totalBytes) / liveBytes / step * step
 	if percent != l.percent {

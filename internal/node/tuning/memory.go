@@ -38,6 +38,12 @@ func (b MemoryBudget) computeHeapLimit(residentBytes int64) int64 {
 	return max(b.TotalBytes-(residentBytes+stepBytes-1)/stepBytes*stepBytes, b.TotalBytes/minHeapDivisor)
 }
 
+// selectHeapLimit lends the heap only as much of the arena's unused part as liveBytes need, because the arena can fill up
+// before the next check.
+func (b MemoryBudget) selectHeapLimit(residentBytes, liveBytes int64) int64 {
+	return b.computeHeapLimit(max(residentBytes, min(b.ArenaBytes, b.TotalBytes-2*liveBytes)))
+}
+
 // NewMemoryMonitor returns the function of a timer, which keeps the heap and arena within budget, and returns the free
 // memory of an idle process. The arena of a busy one keeps free pages up to the result of getArenaLimit.
 func NewMemoryMonitor(budget MemoryBudget, arena *offheap.Arena, getArenaLimit func() int64) (checkMemory func() (delay time.Duration)) {
@@ -50,12 +56,12 @@ func NewMemoryMonitor(budget MemoryBudget, arena *offheap.Arena, getArenaLimit f
 		} else {
 			arena.ReleaseMemory(getArenaLimit())
 		}
-		residentBytes := arena.GetResidentBytes()
-		if limit := budget.computeHeapLimit(residentBytes); limit != heapLimit {
+		residentBytes, liveBytes := arena.GetResidentBytes(), readLiveBytes()
+		if limit := budget.selectHeapLimit(residentBytes, liveBytes); limit != heapLimit {
 			heapLimit = limit
 			debug.SetMemoryLimit(limit)
 		}
-		garbage.adjustPercent(residentBytes)
+		garbage.adjustPercent(residentBytes, liveBytes)
 		return memoryCheckInterval
 	}
 }

@@ -27,3 +27,12 @@ func TestHeapGetsWhatArenaLeaves(t *testing.T) {
 	requireHeapLimit(992)
 	arena.Free(cache)
 }
+
+func TestHeapBorrowsFromAnEmptyArenaOnlyForLiveObjects(t *testing.T) {
+	budget := MemoryBudget{TotalBytes: 640 << 20, ArenaBytes: 320 << 20}
+	for _, test := range []struct{ residentMiB, liveMiB, expectedMiB int64 }{{0, 10, 320}, {0, 200, 400}, {300, 200, 340}, {400, 10, 240}} {
+		if limitMiB := budget.selectHeapLimit(test.residentMiB<<20, test.liveMiB<<20) >> 20; limitMiB != test.expectedMiB {
+			t.Errorf("the heap's limit for %+v is %d MiB", test, limitMiB)
+		}
+	}
+}
