@@ -28,6 +28,6 @@ A message then parks its own workflow. The checking build asserts the bound for 
 The data plane's other panics assert decoded records with a verified checksum, the rows that an event has named, or the replication protocol.
 600 seeds of random requests and worker batches, with values at and beyond the limits and every read a miss, reached none.
 
-**Cost.** One sum for each step. The bound counts 2 KiB for the stored error of each effect's outbox, so an entry of 13.6 MiB with 1,000 effects can be refused.
+**Cost.** One sum for each step, which is within the 10% noise of `BenchmarkSteps`. The bound counts 2 KiB for the stored error of each effect's outbox, so an entry of 13.6 MiB with 1,000 effects can be refused.
 
 **Tests.** `TestOversizedEntryParksOnlyItsWorkflow` and `TestDiscardOfManyLiveWorkflowsFitsOneEntry` panic without the fix. `TestRandomInputCausesNoPanicAndKeepsWorkflowsReadable` has 12 of the seeds.

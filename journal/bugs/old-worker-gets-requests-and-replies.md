@@ -15,4 +15,6 @@ Without such a worker, the node fails the step or the attempt itself, with the w
 
 **Cost.** A worker on generated stubs that handles replies must send `clock_us`, also without a sink.
 
-**Test.** `TestWorkerWithoutClockGetsNoRequestAndNoReplyStep` fails without the fix.
+The first version asked for the clock at each task. The node forgets it when a connection ends, just before its shards do, so a capable worker could fail a step. It is now read at the registration.
+
+**Tests.** `TestWorkerWithoutClockGetsNoRequestAndNoReplyStep` fails without the fix. `TestEndedConnectionDoesNotFailReplyStep` has the second case.

@@ -239,3 +239,15 @@ func TestPurgeWaitsForDeadlineOfAbandonedDeliveryOfChanges(t *testing.T) {
 	testutil.RequireValue(t, "the changes before the deadline", f.consumeChanges(feed.StartTimeout - 100*time.Millisecond)["a"], "y=2")
 	f.expectChanges("x=purged x=later")
 }
+
+func TestEndedConnectionDoesNotFailReplyStep(t *testing.T) {
+	f, workerTime := newFixture(t), int64(1)
+	f.changeConfig(func(config *Config) {
+		config.GetWorkerTime = func(dispatch.WorkerID, time.Duration) int64 { return workerTime }
+	})
+	f.addWorker(1)
+	f.runCall("a", makeRequests("sink"))
+	workerTime = 0
+	f.finishAttempt(f.takeDelivery(), makeOutput("result"))
+	f.expectReply("0 OK result 0")
+}
