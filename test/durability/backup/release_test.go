@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -124,4 +125,31 @@ func TestClusterAtVersion4RefusesBackupOfNewestVersion(t *testing.T) {
 	url, c, released := openDirectory(t).url, startCluster(t, 1, 3), startReleasedCluster(t)
 	c.createBackup(url)
 	released.requireFailure(fmt.Sprint("needs cluster version ", id.NewestClusterVersion), "backup", "restore", url, "--table", "restored")
+}
+
+// Release 0.5.0 writes the backups. Its manager first gets the leaves as indexes.
+func TestBackupsOfVersion5RestoreDuringUpgrade(t *testing.T) {
+	t.Parallel()
+	releasedBinary, url, items := harness.GetBinaryOfVersion(t, 5), openDirectory(t).url, make(itemSet, 50)
+	c := &cluster{t: t, Cluster: harness.Start(t, harness.Options{
+		Shape:     devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 2},
+		Configure: func(spec *devcluster.Spec) { spec.Binary = releasedBinary },
+	})}
+	c.client = c.newTableClient("default")
+	c.requireSuccess("table", "create", "orders", "--partitions", "1", "--business-key-scope", strings.Repeat("s", 970))
+	items.changeItems(t, c.client, 1, 64)
+	c.requireSuccess("partition", "split", "1")
+	splitID, ordersID := c.createBackup(url).BackupID, c.createBackup(url, "--table", "orders").BackupID
+	upgradeServers := func(processes []*harness.Process) {
+		for _, process := range processes {
+			process.InstallBinary(harness.GetBinary())
+			c.Restart(process)
+			c.WaitUntilHealthy()
+		}
+	}
+	upgradeServers(c.ListNodes())
+	c.requireRestoredItems(url, "first", items, "--backup", splitID)
+	upgradeServers(c.ListManagers())
+	c.requireRestoredItems(url, "second", items, "--backup", splitID)
+	c.requireSuccess("backup", "restore", url, "--table", "orders-copy", "--backup", ordersID)
 }
