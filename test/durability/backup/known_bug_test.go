@@ -1,0 +1,49 @@
+package backup_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func TestBackupInheritsNoObjectWithChangedBytes(t *testing.T) {
+	t.Parallel()
+	b := createLargeBackup(t)
+	b.server.flipBit(b.chunkKeys[len(b.chunkKeys)-1])
+	var violation error
+	if _, isIntact := b.createCheckedBackup(); !isIntact {
+		violation = errors.New("the new backup has a damaged object")
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestVolumeCloneThatWritesFirstStopsNoBackupOfOriginal(t *testing.T) {
+	t.Parallel()
+	url, c := openDirectory(t).url, startCluster(t, 1, 3)
+	c.createBackup(url)
+	c.undoOnAllDisks(func() { _, _ = c.runCommand("backup", "create", url) })
+	_, err := c.runCommand("backup", "create", url)
+	knownbug.ExpectFailure(t, err)
+}
+
+func TestRestoresFromTwoURLsIntoTwoClustersShareNoVersion(t *testing.T) {
+	t.Parallel()
+	urls, clusters := []string{openDirectory(t).url, openDirectory(t).url}, []*cluster{startCluster(t, 1, 3), startCluster(t, 1, 3)}
+	var epochs []uint64
+	for index, c := range clusters {
+		clusters[0].createBackup(urls[index])
+		c.requireSuccess("backup", "restore", urls[index], "--table", "restored")
+		version, err := c.newTableClient("restored").Put(t.Context(), "key", "", nil)
+		testutil.RequireNoError(t, err)
+		epochs = append(epochs, version>>partition.VersionIndexBits)
+	}
+	var violation error
+	if epochs[1] <= epochs[0] {
+		violation = fmt.Errorf("the restores have the version epochs %v", epochs)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
