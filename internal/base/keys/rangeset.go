@@ -48,6 +48,21 @@ func (r Range) String() string { return fmt.Sprintf("%x-%x", r.Start, r.End) }
 // RangeSet is an immutable set of keys: non-empty ranges in key order that neither overlap nor touch.
 type RangeSet []Range
 
+// MakeRangeSet returns the union of ranges, which it sorts. The result shares their bounds.
+func MakeRangeSet(ranges []Range) (union RangeSet) {
+	slices.SortFunc(ranges, func(a, b Range) int { return bytes.Compare(a.Start, b.Start) })
+	for _, next := range ranges {
+		switch last := len(union) - 1; {
+		case next.IsEmpty():
+		case last < 0 || bytes.Compare(union[last].End, next.Start) < 0:
+			union = append(union, next)
+		case bytes.Compare(union[last].End, next.End) < 0:
+			union[last].End = next.End
+		}
+	}
+	return union
+}
+
 // Add returns the union of s and added. It copies the bounds of added.
 func (s RangeSet) Add(added Range) RangeSet {
 	if added.IsEmpty() {
@@ -115,12 +130,13 @@ func (s RangeSet) Covers(keyRange Range) bool {
 	return found && bytes.Equal(overlap.Start, keyRange.Start) && bytes.Equal(overlap.End, keyRange.End)
 }
 
-// Intersect returns the keys that are in both s and other.
+// Intersect returns the keys that are in both s and other. It copies the bounds.
 func (s RangeSet) Intersect(other RangeSet) (common RangeSet) {
 	for _, first := range s {
-		for _, second := range other {
-			common = common.Add(first.Intersect(second))
+		for _, second := range other.ListOverlapping(first) {
+			overlap := first.Intersect(second)
+			common = append(common, Range{Start: bytes.Clone(overlap.Start), End: bytes.Clone(overlap.End)})
 		}
 	}
-	return common
+	return MakeRangeSet(common)
 }

@@ -56,6 +56,13 @@ type lostProgressLog struct{ store partition.Store }
 
 func (lostProgressLog) AcknowledgeDamage(uint64, bool) {}
 
+func (lostProgressLog) RetryUnreadable(id.Partition) keys.RangeSet { return nil }
+
+func (l lostProgressLog) GetLoss(after uint64) keys.RangeSet {
+	lost, _ := l.GetDamage(after)
+	return lost
+}
+
 func (l lostProgressLog) SaveProgress(partitionID id.Partition, progress *wire.Progress) {
 	l.store.Apply(partitionID, nil, progress)
 }

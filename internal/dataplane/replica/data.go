@@ -62,10 +62,10 @@ func (o dataOwner) HandleRepair(keyRange keys.Range, puts partition.Batch) {
 // PollDamage passes the store's new damage to the replicas. It does not write to the store, so it invalidates no result
 // of a read.
 func (h *Host) PollDamage() {
-	if ranges, isNew := h.transfers.TakeDamage(); isNew {
+	if damage, isNew := h.transfers.TakeDamage(); isNew {
 		h.restoreTombstonesBefore(math.MaxUint64)
 		for _, data := range h.listData() {
-			data.Damage.HandleStoreDamage(ranges)
+			data.Damage.HandleStoreDamage(damage)
 		}
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/entrylog"
+	"github.com/dilworth-freight/keelson/internal/dataplane/transfer"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -82,7 +82,7 @@ func (h *Host) Recover(walEnd id.Position) error {
 }
 
 // recoverState takes the ranges that the store has lost, and that the saved progress may not list.
-func (r *replica) recoverState(replayed *entrylog.Replayer, lost keys.RangeSet) error {
+func (r *replica) recoverState(replayed *entrylog.Replayer, lost transfer.StoreDamage) error {
 	if r.role == roleTombstone {
 		r.data.RecoverTombstone(lost)
 		return nil

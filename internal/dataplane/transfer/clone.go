@@ -37,7 +37,7 @@ type CloneSource struct {
 	ownArea keys.OwnArea
 	horizon partition.Horizon
 	// damaged holds the parent's damage up to damageSequence of the store's DamageLog.
-	damaged        keys.RangeSet
+	damaged        StoreDamage
 	damageSequence uint64
 }
 
@@ -49,7 +49,8 @@ func (d *Data) Retire() *CloneSource {
 	d.progress.IsRetired = true
 	return &CloneSource{
 		Rows: d.host.config.Store.PinRows(d.partition, d.getSavedProgress()), ownArea: d.ownArea, horizon: d.GetHorizon(),
-		damaged: d.Damage.ranges, damageSequence: d.host.damageSequence,
+		damaged:        StoreDamage{ranges: d.Damage.ranges, lost: d.Damage.ranges.Subtract(d.Damage.unreadable)},
+		damageSequence: d.host.damageSequence,
 	}
 }
 
@@ -100,8 +101,9 @@ func (d *Data) installClone(source *CloneSource) {
 	d.copy.clone = cloneInstalled
 	d.progress.CopyCursor, d.progress.ExpiryHorizon = nil, source.horizon
 	// This replica has ignored the damage that the store has reported since, because it had no rows yet.
-	laterDamage, _ := h.config.DamageLog.GetDamage(source.damageSequence)
-	d.Damage.AddRanges(append(source.damaged.Intersect(cloned), laterDamage...)...)
+	laterDamage, _ := h.getStoreDamage(source.damageSequence)
+	d.Damage.addDamage(StoreDamage{ranges: source.damaged.ranges.Intersect(cloned), lost: source.damaged.lost})
+	d.Damage.addDamage(laterDamage)
 	h.statistics.Clones++
 	h.config.Store.InstallClone(d.partition, d.keyRange, source.Rows, cloned, d.getSavedProgress())
 	d.replica.ApplyCommitted()

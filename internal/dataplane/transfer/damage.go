@@ -32,6 +32,8 @@ type Damage struct {
 	ranges keys.RangeSet
 	// lost is the part of ranges that all other voters have lost too, as of the fetcher's latest pass.
 	lost keys.RangeSet
+	// unreadable is the part of ranges whose rows are right whenever the store can read all of them.
+	unreadable keys.RangeSet
 	// isReported is true from the damage until a checkpoint has made its repair durable.
 	isReported bool
 	// isRebuilding is DamageReport.IsRebuilding.
@@ -57,29 +59,37 @@ func (d *Damage) IsRepairable() bool {
 }
 
 // HandleStoreDamage takes a result of Host.TakeDamage.
-func (d *Damage) HandleStoreDamage(ranges keys.RangeSet) {
-	_, hasOverlap := ranges.FindOverlap(d.data.keyRange)
-	if hasOverlap || ranges.Contains(keys.MakeProgressKey(d.data.partition)) {
+func (d *Damage) HandleStoreDamage(damage StoreDamage) {
+	_, hasOverlap := damage.ranges.FindOverlap(d.data.keyRange)
+	if hasOverlap || damage.ranges.Contains(keys.MakeProgressKey(d.data.partition)) {
 		d.needsSave = true
 	}
 	if hasOverlap && !d.data.replica.GetStatus().IsTombstone {
-		d.AddRanges(ranges...)
+		d.addDamage(damage)
 	}
 }
 
-// AddRanges ignores the keys that a copy has yet to replace.
+// AddRanges takes ranges whose stored rows are wrong.
 func (d *Damage) AddRanges(ranges ...keys.Range) {
+	wrong := keys.MakeRangeSet(slices.Clone(ranges))
+	d.addDamage(StoreDamage{ranges: wrong, lost: wrong})
+}
+
+// addDamage ignores the keys that a copy has yet to replace.
+func (d *Damage) addDamage(added StoreDamage) {
 	present := d.data.keyRange
 	if cursor := d.data.progress.CopyCursor; len(cursor) > 0 {
 		present.End = cursor
 	}
 	damaged := d.ranges
-	for _, keyRange := range ranges {
+	for _, keyRange := range added.ranges {
 		damaged = damaged.Add(keyRange.Intersect(present))
 	}
 	if len(damaged) == 0 {
 		return
 	}
+	// A range with wrong rows stays one when it also becomes unreadable.
+	d.unreadable = keys.MakeRangeSet(slices.Concat(d.unreadable, damaged.Subtract(d.ranges))).Subtract(added.lost)
 	d.ranges = damaged
 	d.isReported = true
 	d.needsSave = true
@@ -89,10 +99,19 @@ func (d *Damage) AddRanges(ranges ...keys.Range) {
 	d.reportRanges()
 }
 
+// findReadable returns the first part of keyRange that was unreadable, and of which a snapshot would now have all rows.
+func (d *Damage) findReadable(keyRange keys.Range) (readable keys.Range, found bool) {
+	if len(d.unreadable) == 0 {
+		return readable, false
+	}
+	return d.unreadable.Subtract(d.data.host.config.DamageLog.RetryUnreadable(d.data.partition)).FindOverlap(keyRange)
+}
+
 // removeRange precedes the write that replaces keyRange and saves the progress.
 func (d *Damage) removeRange(keyRange keys.Range) {
 	d.ranges = d.ranges.Remove(keyRange)
 	d.lost = d.lost.Remove(keyRange)
+	d.unreadable = d.unreadable.Remove(keyRange)
 	if len(d.ranges) == 0 {
 		if len(d.data.progress.CopyCursor) == 0 {
 			d.data.stopFetcher()

@@ -222,11 +222,20 @@ func (d *Data) CancelRequests() {
 func (d *Data) LoadSnapshot(
 	query *partition.Query, process func(*partition.Rows), finish func(rows *partition.Rows, isIntact bool),
 ) {
-	h := d.host
-	h.config.PollDamage()
+	d.host.config.PollDamage()
 	// A repair during the load does not change the snapshot.
-	damageSequence := h.damageSequence
 	damagedRanges := slices.Clone(d.Damage.ranges)
+	d.loadStoredRows(query, process, func(rows *partition.Rows, isComplete bool) {
+		_, wasDamaged := damagedRanges.FindOverlap(rows.Covered)
+		_, isDamaged := d.Damage.ranges.FindOverlap(rows.Covered)
+		finish(rows, isComplete && !wasDamaged && !isDamaged)
+	})
+}
+
+// loadStoredRows is LoadSnapshot for a caller that judges the damage up to the last poll. isComplete is false after any later one.
+func (d *Data) loadStoredRows(query *partition.Query, process func(*partition.Rows), finish func(rows *partition.Rows, isComplete bool)) {
+	h := d.host
+	damageSequence := h.damageSequence
 	read := h.config.Store.GetCache(d.partition).BeginSnapshot(query)
 	rows := &partition.Rows{}
 	var isComplete bool
@@ -237,9 +246,8 @@ func (d *Data) LoadSnapshot(
 			process(rows)
 		},
 		OnFinish: func() {
-			_, wasDamaged := damagedRanges.FindOverlap(rows.Covered)
-			_, isDamaged := d.Damage.findOverlap(rows.Covered)
-			finish(rows, isComplete && !wasDamaged && !isDamaged && h.damageSequence == damageSequence)
+			h.config.PollDamage()
+			finish(rows, isComplete && h.damageSequence == damageSequence)
 		},
 	})
 }
@@ -269,6 +277,7 @@ func (d *Data) getSavedProgress() *wire.Progress {
 	}
 	saved := proto.CloneOf(&d.progress)
 	saved.DamagedRanges = wire.EncodeKeyRanges(d.Damage.ranges)
+	saved.UnreadableRanges = wire.EncodeKeyRanges(d.Damage.unreadable)
 	saved.ActualCopyCursor = saved.CopyCursor
 	saved.CopyCursor = d.Damage.ranges[0].Start
 	return saved

@@ -16,6 +16,7 @@ import (
 // A replica's missing ranges are the keys from its copy cursor on, and its damaged ranges. The fetcher gets them in
 // that order, in chunks. An attempt asks each other voter in turn for the first missing key, and a source answers with
 // the rows from there on, from one snapshot and with its applied index (source.go). A copy reads ahead (readahead.go).
+// A range that has only been unreadable comes from the replica's own store, if that can read it again (repair.go).
 //
 // The invariants:
 //  1. A range stops being missing in the store call that replaces its rows. The progress record holds the missing ranges,
@@ -223,7 +224,9 @@ func (f *rangeFetcher) beginAttempt(target keys.Range, isCopy bool) {
 		target: target, isCopy: isCopy, number: d.log.GetConfiguration().Number, sources: sources, sourceCount: len(sources),
 		firstIndex: firstIndex, unavailableEnd: target.End,
 	}
-	f.sendRequest()
+	if isCopy || !f.loadOwnChunk() {
+		f.sendRequest()
+	}
 }
 
 // resetBackoff follows the application of a configuration change, which may have made a source available: without a
@@ -490,6 +493,6 @@ func (f *rangeFetcher) maybeInstallChunk() {
 	} else {
 		f.cursor = keyRange.End
 		f.endAttempt(delay)
-		d.installRepair(keyRange, attempt)
+		d.installRepair(keyRange, chunk.Data, attempt)
 	}
 }

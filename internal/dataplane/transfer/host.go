@@ -109,8 +109,10 @@ func NewHost(config Config) *Host {
 // undamagedLog is the partition.DamageLog of a store that never loses data.
 type undamagedLog struct{ store partition.Store }
 
-func (undamagedLog) GetDamage(uint64) (keys.RangeSet, uint64) { return nil, 0 }
-func (undamagedLog) AcknowledgeDamage(uint64, bool)           {}
+func (undamagedLog) GetDamage(uint64) (keys.RangeSet, uint64)   { return nil, 0 }
+func (undamagedLog) GetLoss(uint64) keys.RangeSet               { return nil }
+func (undamagedLog) RetryUnreadable(id.Partition) keys.RangeSet { return nil }
+func (undamagedLog) AcknowledgeDamage(uint64, bool)             {}
 
 func (l undamagedLog) SaveProgress(partitionID id.Partition, progress *wire.Progress) {
 	l.store.Apply(partitionID, nil, progress)
@@ -167,15 +169,28 @@ func (h *Host) BeginCopyFlush() (finish func()) {
 	}
 }
 
-// TakeDamage returns the ranges that the store has lost since the last call.
-func (h *Host) TakeDamage() (ranges keys.RangeSet, isNew bool) {
-	ranges, sequence := h.config.DamageLog.GetDamage(h.damageSequence)
+// StoreDamage is a part of the store's DamageLog.
+type StoreDamage struct {
+	// The rows of lost are gone. The rest of ranges has only been unreadable.
+	ranges, lost keys.RangeSet
+}
+
+func (h *Host) getStoreDamage(after uint64) (damage StoreDamage, sequence uint64) {
+	if damage.ranges, sequence = h.config.DamageLog.GetDamage(after); sequence != after {
+		damage.lost = h.config.DamageLog.GetLoss(after)
+	}
+	return damage, sequence
+}
+
+// TakeDamage returns the damage that the store has found since the last call.
+func (h *Host) TakeDamage() (damage StoreDamage, isNew bool) {
+	damage, sequence := h.getStoreDamage(h.damageSequence)
 	if sequence == h.damageSequence {
-		return ranges, false
+		return damage, false
 	}
 	h.damageSequence = sequence
 	h.needsCheckpoint = true
-	return ranges, true
+	return damage, true
 }
 
 // NeedsCheckpoint reports whether damage or its repair waits for a checkpoint.

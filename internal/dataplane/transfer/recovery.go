@@ -7,23 +7,23 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// The methods of this file wait for the disk. lost holds the ranges that the store has lost, and that the saved progress
+// The methods of this file wait for the disk. damage is what the store has found, and what the saved progress
 // may not list.
 
 // RecoverTombstone deletes the rows that a crash has left.
-func (d *Data) RecoverTombstone(lost keys.RangeSet) {
+func (d *Data) RecoverTombstone(damage StoreDamage) {
 	if d.host.config.Store.LoadProgress(d.partition) != nil {
 		d.Drop()
 	}
-	d.Damage.HandleStoreDamage(lost)
+	d.Damage.HandleStoreDamage(damage)
 }
 
 // Recover joins the saved progress with the replayed log of copyEpoch. With hasGap the applied index may precede
 // the log. isRebuilt is true if the store has lost the data.
-func (d *Data) Recover(copyEpoch uint64, hasGap bool, lost keys.RangeSet) (isRebuilt bool, err error) {
+func (d *Data) Recover(copyEpoch uint64, hasGap bool, damage StoreDamage) (isRebuilt bool, err error) {
 	saved := d.host.config.Store.LoadProgress(d.partition)
 	base, last := d.log.GetBaseIndex(), d.log.GetLastIndex()
-	isProgressLost := lost.Contains(keys.MakeProgressKey(d.partition))
+	isProgressLost := damage.ranges.Contains(keys.MakeProgressKey(d.partition))
 	switch {
 	case isProgressLost:
 		d.startRebuild(copyEpoch)
@@ -42,7 +42,7 @@ func (d *Data) Recover(copyEpoch uint64, hasGap bool, lost keys.RangeSet) (isReb
 		d.startRebuild(copyEpoch)
 	}
 	if !isProgressLost {
-		d.Damage.HandleStoreDamage(lost)
+		d.Damage.HandleStoreDamage(damage)
 	}
 	if applied := d.GetApplied(); applied < base && !hasGap || applied > last {
 		return false, fmt.Errorf("the applied index %d is outside the log [%d, %d]", applied, base, last)
@@ -68,7 +68,8 @@ func (d *Data) restoreProgress(saved *wire.Progress) {
 	}
 	if len(saved.DamagedRanges) > 0 {
 		d.progress.CopyCursor = saved.ActualCopyCursor
-		d.Damage.AddRanges(wire.DecodeKeyRanges(saved.DamagedRanges)...)
+		ranges := wire.DecodeKeyRanges(saved.DamagedRanges)
+		d.Damage.addDamage(StoreDamage{ranges: ranges, lost: ranges.Subtract(wire.DecodeKeyRanges(saved.UnreadableRanges))})
 	}
 }
 

@@ -37,9 +37,33 @@ func (f *rangeFetcher) recordMutations(batch partition.Batch) {
 	}
 }
 
-// installRepair takes a chunk whose index the replica has applied.
-func (d *Data) installRepair(repaired keys.Range, attempt *fetchAttempt) {
-	rows := replayMutations(repaired, attempt.response.Chunk.Data, attempt.mutations)
+// loadOwnChunk begins an attempt with the replica's own rows, and returns false if no part of the target has become readable.
+// They are installed like any chunk, which also replaces what the caches have taken from the range.
+func (f *rangeFetcher) loadOwnChunk() (isLoading bool) {
+	d, attempt := f.data, f.attempt
+	readable, found := d.Damage.findReadable(attempt.target)
+	if !found {
+		return false
+	}
+	f.delayRequest(MaxRepairTimeout)
+	query := &partition.Query{Range: readable, ByteLimit: f.chunkBytes}
+	d.loadStoredRows(query, func(*partition.Rows) {}, func(rows *partition.Rows, isComplete bool) {
+		switch status := d.replica.GetStatus(); {
+		case f.attempt != attempt || status.IsStopped || status.IsQuarantined:
+		case isComplete && d.Damage.unreadable.Covers(rows.Covered):
+			f.idlePassCount = 0
+			f.endAttempt(0)
+			d.installRepair(rows.Covered, rows.Puts, attempt)
+		case attempt.requestID == 0 && attempt.response == nil:
+			f.sendRequest()
+		}
+	})
+	return true
+}
+
+// installRepair takes the puts of a chunk whose index the replica has applied.
+func (d *Data) installRepair(repaired keys.Range, puts partition.Batch, attempt *fetchAttempt) {
+	rows := replayMutations(repaired, puts, attempt.mutations)
 	d.host.statistics.RepairedBytes += uint64(len(rows))
 	d.Damage.removeRange(repaired)
 	d.host.config.Store.ReplaceRange(d.partition, repaired, rows, d.getSavedProgress())

@@ -4,6 +4,7 @@ package datadir
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -117,7 +118,7 @@ func openLocked(path string, load func(*Directory) error) (*Directory, error) {
 
 // readIdentity returns nil if the file is missing or damaged.
 func (d *Directory) readIdentity(fileName string) (*Identity, error) {
-	data, err := readFile(filepath.Join(d.path, fileName))
+	data, err := readExistingFile(filepath.Join(d.path, fileName))
 	if err != nil {
 		return nil, err
 	}
@@ -139,17 +140,24 @@ func (d *Directory) readIdentity(fileName string) (*Identity, error) {
 	}
 }
 
-// readIdentities returns nil if both files are missing or damaged.
+// readIdentities returns nil if both files are missing or damaged. An unreadable one may be intact, so it is an error then.
 func (d *Directory) readIdentities() (saved *Identity, areFilesEqual bool, err error) {
-	original, err := d.readIdentity(identityName)
-	if err != nil {
-		return nil, false, err
+	original, originalErr := d.readIdentity(identityName)
+	if originalErr != nil && !errors.Is(originalErr, medium.ErrUnreadable) {
+		return nil, false, originalErr
 	}
 	copied, err := d.readIdentity(identityCopyName)
-	if original == nil {
-		return copied, false, err
+	switch {
+	case original != nil:
+		return original, copied != nil && *original == *copied, nil
+	case copied != nil:
+		return copied, false, nil
+	case errors.Is(cmp.Or(err, originalErr), medium.ErrUnreadable):
+		return nil, false, fmt.Errorf("no identity file can be loaded: %w; if that lasts, delete %s and %s there, and the store is quarantined",
+			cmp.Or(err, originalErr), identityName, identityCopyName)
+	default:
+		return nil, false, err
 	}
-	return original, copied != nil && *original == *copied, nil
 }
 
 func (d *Directory) loadIdentity(role Role, name string) error {

@@ -11,12 +11,21 @@ import (
 )
 
 // readFile returns no data for a file that is missing or stays unreadable, as if its checksum were wrong.
-func readFile(path string) (data []byte, err error) {
-	err = medium.RetryRead(medium.DefaultRetryTime, func() (err error) {
+func readFile(path string) ([]byte, error) {
+	data, err := readExistingFile(path)
+	if errors.Is(err, medium.ErrUnreadable) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// readExistingFile returns no data for a missing file.
+func readExistingFile(path string) (data []byte, err error) {
+	err = medium.RetryFileRead(path, medium.DefaultRetryTime, func() (err error) {
 		data, err = os.ReadFile(path)
 		return err
 	})
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, medium.ErrUnreadable) {
+	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	}
 	return data, err

@@ -68,6 +68,9 @@ type Engine interface {
 	// ReleaseDamage reports that the durable progress records account for the DamageLog up to sequence, so that the next
 	// process need not see that damage again. isRepaired adds that the quarantined files are no longer needed.
 	ReleaseDamage(sequence uint64, isRepaired bool)
+	// RetryUnreadable returns the ranges in which a partition's cursors skip stored rows, because their reads have failed with
+	// an error of the medium. It makes maintenance repeat those reads, and a range leaves the result once they succeed.
+	RetryUnreadable(partitionID id.Partition) keys.RangeSet
 	// ListExpiringPartitions returns, in order, the partitions whose files hold items that have expired at expiryTime, and
 	// that the horizon of their progress does not cover yet. Cursors may yield the items that it covers as deletes.
 	ListExpiringPartitions(expiryTime id.Time) []id.Partition

@@ -2,6 +2,7 @@ package medium
 
 import (
 	"errors"
+	"os"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -33,5 +34,37 @@ func TestOnlyRepeatedMediumErrorIsUnreadable(t *testing.T) {
 					test.errno, test.duration, err, time.Since(start), test.expected, test.expectedTime)
 			}
 		})
+	}
+}
+
+// The disk fails every read during one interval of calls, which are those of the file and of the probe.
+func TestFailureOfWholeDiskMakesNoFileUnreadable(t *testing.T) {
+	for _, hasBadSector := range []bool{false, true} {
+		for failingCallCount := range minAttemptCount + 5 {
+			callCount := 0
+			probe := func() error {
+				if callCount++; callCount <= failingCallCount {
+					return syscall.EIO
+				}
+				return nil
+			}
+			err := retryWithProbe(0, func() error {
+				if err := probe(); err != nil || hasBadSector {
+					return syscall.EIO
+				}
+				return nil
+			}, probe)
+			if expected := hasBadSector && failingCallCount <= minAttemptCount; errors.Is(err, ErrUnreadable) != expected {
+				t.Errorf("bad sector %v, %d failing calls: the error is %v, expected unreadable %v", hasBadSector, failingCallCount, err, expected)
+			}
+		}
+	}
+}
+
+func TestProbeSucceedsAndLeavesNoFile(t *testing.T) {
+	directory := t.TempDir()
+	err := probeDisk(directory)
+	if entries, _ := os.ReadDir(directory); err != nil || len(entries) > 0 {
+		t.Fatalf("the probe returned %v and left the files %v", err, entries)
 	}
 }

@@ -84,6 +84,17 @@ func DecodeIndex(encoded []byte, descriptor Descriptor) (*Index, error) {
 	return x, nil
 }
 
+// MakePlaceholderIndex stands for an index that cannot be read. It has one block for all keys, which must not be decoded, and
+// matches every lookup.
+func MakePlaceholderIndex(descriptor Descriptor) *Index {
+	return &Index{
+		RowCount: 1, Range: keys.MakeFullRange(),
+		blocks:   binary.LittleEndian.AppendUint32(make([]byte, 8), descriptor.BlockBytes),
+		filter:   bytes.Repeat([]byte{0xff}, filterLineBytes),
+		sortKeys: appendField(appendField(nil, nil), bytes.Repeat([]byte{0xff}, maxSortKeyBoundBytes)),
+	}
+}
+
 // areEndsAscending checks the last four bytes of each entry.
 func areEndsAscending(entries []byte, entryBytes int, lastEnd uint32) bool {
 	var previous uint32

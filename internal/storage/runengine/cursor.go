@@ -12,6 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
@@ -184,7 +185,10 @@ func (c *runCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error)
 			if len(c.segments) == 0 {
 				break
 			}
-			c.openSegment()
+			if c.openSegment().isUnreadable {
+				c.firstBlock = c.endBlock
+				continue
+			}
 		}
 		blockNumber := c.firstBlock
 		if c.isReverse {
@@ -224,8 +228,7 @@ func (c *runCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error)
 	return nil, nil, c.err
 }
 
-func (c *runCursor) openSegment() {
-	var opened *segment
+func (c *runCursor) openSegment() (opened *segment) {
 	if last := len(c.segments) - 1; c.isReverse {
 		opened, c.segments = &c.segments[last], c.segments[:last]
 	} else {
@@ -238,6 +241,7 @@ func (c *runCursor) openSegment() {
 	}
 	c.firstBlock, c.endBlock = c.extent.index.FindBlocks(c.clipped)
 	c.windowFirst, c.windowEnd = 0, 0
+	return opened
 }
 
 // planWindow selects blockNumber and the unread blocks after it that fit in maxBytes.
@@ -435,14 +439,15 @@ func (c *runCursor) verifyBlock(blockNumber int) (cause, err error) {
 	})
 }
 
-// reportBadBlocks reports the damaged block of the window together with its damaged neighbours, so that a truncated or
-// unreadable file is not discovered one block at a time.
+// reportBadBlocks reports the damaged block of the window together with the neighbours that have the same kind of damage,
+// so that a truncated or unreadable file is not discovered one block at a time.
 func (c *runCursor) reportBadBlocks(cause error) error {
 	index := c.extent.index
 	c.engine.markDamaged(c.file, cause)
+	isUnreadable := medium.IsMediumError(cause)
 	isDamaged := func(blockNumber int) bool {
 		cause, _ := c.verifyBlock(blockNumber)
-		return cause != nil
+		return cause != nil && medium.IsMediumError(cause) == isUnreadable
 	}
 	first, last := c.windowFirst, c.windowFirst
 	for first > 0 && isDamaged(first-1) {
@@ -451,7 +456,12 @@ func (c *runCursor) reportBadBlocks(cause error) error {
 	for last+1 < index.CountBlocks() && isDamaged(last+1) {
 		last++
 	}
-	c.engine.removeDamage(c.partitionID, c.extent, keys.Range{Start: index.GetBlockRange(first).Start, End: index.GetBlockRange(last).End})
+	damaged := keys.Range{Start: index.GetBlockRange(first).Start, End: index.GetBlockRange(last).End}
+	if isUnreadable {
+		c.engine.markUnreadable(c.partitionID, c.extent, damaged)
+	} else {
+		c.engine.removeDamage(c.partitionID, c.extent, keys.RangeSet{damaged})
+	}
 	return engine.ErrStale
 }
 
@@ -468,7 +478,7 @@ func (e *Engine) readHandle(handle wal.File, buffer []byte, offset int64, minByt
 	case count >= minBytes:
 		return nil
 	// After a short direct read, the attempt to read the rest is not aligned.
-	case errors.Is(err, io.EOF) || count%wal.PageSize != 0:
+	case errors.Is(err, io.EOF) || count%wal.PageSize != 0 && !medium.IsMediumError(err):
 		return fmt.Errorf("%w: the file ends at offset %d", run.ErrInvalid, offset+int64(count))
 	default:
 		return err

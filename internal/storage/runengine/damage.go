@@ -26,6 +26,8 @@ type damageState struct {
 	quarantinedNames    []string
 	quarantineBytes     int64
 	isDeletionRequested bool
+	// retryQueue holds the partitions whose unreadable segments maintenance is to read again.
+	retryQueue []*partitionState
 }
 
 // confirmDamage repeats read until it succeeds or its failure has proved to last. cause is then the damage, and err any
@@ -69,20 +71,15 @@ func (e *Engine) logDamagedFile(path string, cause error) {
 	e.common.Logger.Error("found a damaged file", "path", path, "cause", cause.Error())
 }
 
-// removeDamage removes a range of one extent from the current version, and records what that has lost. The intact rows
+// removeDamage removes ranges of one extent from the current version, and records what that has lost. The intact rows
 // that other extents have there stay until a repair replaces them.
-func (e *Engine) removeDamage(partitionID id.Partition, damaged *extent, keyRange keys.Range) {
+func (e *Engine) removeDamage(partitionID id.Partition, damaged *extent, ranges keys.RangeSet) {
 	var lost keys.RangeSet
 	e.mutex.Lock()
 	if p := e.partitions[partitionID]; p != nil {
-		for candidate := range p.current.iterateSegments {
-			if candidate.extent == damaged {
-				lost = lost.Add(candidate.Intersect(keyRange))
-			}
-		}
-		if len(lost) > 0 {
+		isDamaged := func(_ uint64, candidate *segment) bool { return candidate.extent == damaged }
+		if lost = p.current.listRanges(isDamaged).Intersect(ranges); len(lost) > 0 {
 			e.addLossLocked(lost)
-			isDamaged := func(_ uint64, candidate *segment) bool { return candidate.extent == damaged }
 			e.installLocked(p, removeRanges(p.current.runs, lost, isDamaged), p.current.progress)
 		}
 	}

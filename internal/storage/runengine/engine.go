@@ -10,6 +10,8 @@
 //  3. A file exists while any version refers to it: a current one, a durable one, or one that a reader has pinned.
 //  4. A damaged range is in the DamageLog before the version that lacks it is installed, and Sync records both together.
 //     Older rows that the removal exposes are therefore never taken for intact.
+//  5. Only a failed checksum or a short file removes stored rows. After an error of the medium they stay in every version, and
+//     no merge includes them (unreadable.go).
 //
 // The package takes its file system and its clock from Options. It starts no goroutine, except for Options.OpenConcurrency.
 package runengine
@@ -82,6 +84,8 @@ type partitionState struct {
 	policy        policyState
 	// chunkFile is the file to which the chunks of a copy are appended. It belongs to the caller of Commit.
 	chunkFile *dataFile
+	// readRetryTime is the earliest time at which the unreadable segments are read again.
+	readRetryTime time.Duration
 }
 
 // Open opens or creates the engine in directory. Damage is added to common.Damage, and is no error.
@@ -181,16 +185,18 @@ func (e *Engine) RunMaintenance() (hasWorked, isPending bool, err error) {
 	if syncErr != nil && !errors.Is(syncErr, engine.ErrDiskFull) {
 		return false, false, syncErr
 	}
+	hasRead, readErr := e.retryReads()
 	hasMerged, mergeErr := e.merges.runMerges()
 	hasDeleted, deleteErr := e.deleteFiles()
-	for _, stepErr := range [...]error{mergeErr, deleteErr} {
+	for _, stepErr := range [...]error{readErr, mergeErr, deleteErr} {
 		if !errors.Is(stepErr, engine.ErrDiskFull) {
 			err = cmp.Or(err, stepErr)
 		}
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return hasMerged || hasDeleted || isSyncDue && syncErr == nil, e.syncTime != 0 || len(e.merges.postponed)+len(e.unlistedFiles) > 0, err
+	hasWorked = hasRead || hasMerged || hasDeleted || isSyncDue && syncErr == nil
+	return hasWorked, e.syncTime != 0 || len(e.merges.postponed)+len(e.unlistedFiles) > 0, err
 }
 
 // requestSyncLocked makes maintenance sync after at most delay.

@@ -252,11 +252,7 @@ func (s *mergeScheduler) finishMerge(job *mergeJob, err error) {
 	}
 	var output []segment
 	for _, written := range job.segments {
-		for _, keyRange := range job.remaining {
-			if clipped, exists := written.clipTo(keyRange); exists {
-				output = append(output, clipped)
-			}
-		}
+		output = written.appendIntersection(output, job.remaining)
 	}
 	addOwnerLocked(p, output)
 	runs := removeRanges(p.current.runs, job.remaining, func(sequence uint64, _ *segment) bool { return job.includesRun(sequence) })

@@ -1,6 +1,7 @@
 package runengine
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -97,6 +98,12 @@ func (s *mergeScheduler) planMerge(p *partitionState, maxInputBytes int64) (plan
 	for _, running := range p.merges {
 		minSequence = max(minSequence, running.highSequence)
 	}
+	// A merge would have to skip an unreadable segment, which would lose its rows and its deletes.
+	unreadableIndex := slices.IndexFunc(runs, func(stored sortedRun) bool { return stored.hasUnreadable })
+	if unreadableIndex >= 0 {
+		minSequence = max(minSequence, runs[unreadableIndex].sequence)
+	}
+	canRewrite := len(p.merges) == 0 && unreadableIndex < 0
 	count := 0
 	for count < len(runs) && runs[count].sequence > minSequence {
 		count++
@@ -106,7 +113,7 @@ func (s *mergeScheduler) planMerge(p *partitionState, maxInputBytes int64) (plan
 	isBehind := hasTier && len(runs) >= behindRunCount
 	tier.isUrgent = isBehind && tier.inputBytes <= maxMergeWidth*s.engine.options.Tuning.LargeMergeBytes
 	isTierFirst := tier.isUrgent || isBehind && !p.policy.needsRewriteForSpace
-	if len(p.merges) == 0 && !p.policy.isCopying && !isTierFirst {
+	if canRewrite && !p.policy.isCopying && !isTierFirst {
 		if plan, isNeeded = s.planRewrite(p); isNeeded && plan.inputBytes <= maxInputBytes {
 			return plan, true
 		}
@@ -114,7 +121,7 @@ func (s *mergeScheduler) planMerge(p *partitionState, maxInputBytes int64) (plan
 	if !hasTier && s.canMergeForReads() {
 		tier, hasTier = planReadMerge(runs[:count], maxInputBytes)
 	}
-	if len(p.merges) == 0 && p.policy.isCopying && !hasTier {
+	if canRewrite && p.policy.isCopying && !hasTier {
 		// The erasure of a shared file must not wait for the copy.
 		plan, isNeeded = planSparseRewrite(runs)
 		return plan, isNeeded && !s.isLargeMerge(&plan)

@@ -13,6 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -26,7 +27,9 @@ type recovery struct {
 	// names is sorted.
 	names       []string
 	listedFiles map[uint64]*dataFile
-	// A damaged extent has no index.
+	// isUnopened is true for a listed file that an error of the medium has kept from being opened.
+	isUnopened map[*dataFile]bool
+	// A lost extent has no index.
 	extents map[extentPosition]*extent
 	// isUnconfirmed is true if the other copy cannot show that the loaded manifest has all its records.
 	isUnconfirmed bool
@@ -38,10 +41,12 @@ type extentPosition struct{ fileNumber, offset uint64 }
 type loadedCopy struct {
 	records            []*wire.ManifestRecord
 	exists, isComplete bool
+	// readErr is the error of the medium that has kept the copy from being read.
+	readErr error
 }
 
 func (e *Engine) recoverState() (err error) {
-	r := &recovery{Engine: e, listedFiles: map[uint64]*dataFile{}, extents: map[extentPosition]*extent{}}
+	r := &recovery{Engine: e, listedFiles: map[uint64]*dataFile{}, isUnopened: map[*dataFile]bool{}, extents: map[extentPosition]*extent{}}
 	if !e.common.IsReadOnly {
 		if err := e.options.FS.CreateDirectory(e.files.directory); err != nil {
 			return err
@@ -117,7 +122,11 @@ func (r *recovery) loadManifest(wasCreated bool) ([]*wire.ManifestRecord, error)
 	}
 	m.needsRewrite = true
 	other := 1 - best
-	switch {
+	switch readErr := cmp.Or(loaded[0].readErr, loaded[1].readErr); {
+	case !loaded[best].isComplete && readErr != nil:
+		// A new manifest would replace one that may be intact, and without which no file can be used.
+		return nil, fmt.Errorf("%w: no copy of the manifest can be loaded: %w; if that lasts, delete %s and %s there, "+
+			"and the node copies its replicas again", medium.ErrUnreadable, readErr, manifestNames[0], manifestNames[1])
 	case !loaded[best].isComplete:
 		m.sequence++
 		if wasCreated || loaded[0].exists || loaded[1].exists {
@@ -169,6 +178,7 @@ func (r *recovery) loadCopy(index int) (loaded loadedCopy, err error) {
 		return err
 	})
 	if err != nil || cause != nil {
+		loaded.readErr = cause
 		return loaded, err
 	}
 	if loaded.records, loaded.isComplete = decodeFrames(data); len(loaded.records) > 0 {
@@ -206,6 +216,12 @@ func (r *recovery) loadPartitions(records []*wire.ManifestRecord) error {
 		r.common.Logger.Error("lost key ranges", "lost_ranges", fmt.Sprint(lost))
 		r.addLossLocked(lost)
 	}
+	for _, stored := range partitions {
+		if unreadable := r.getVersionLocked(id.Partition(stored.Partition)).listRanges(selectUnreadable); len(unreadable) > 0 {
+			r.common.Damage.AddUnreadableRanges(unreadable)
+			r.requestSyncLocked(0)
+		}
+	}
 	if len(records) > 0 {
 		r.loadErasedFiles(records[len(records)-1].ErasedFiles)
 	}
@@ -234,6 +250,7 @@ func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.Rang
 		}
 		last := &runs[len(runs)-1]
 		if member, exists := makeSegment(source, source.index.Range).clipTo(keyRange); exists {
+			member.isUnreadable = source.isIndexUnreadable
 			last.segments = append(last.segments, member)
 			loadedCount++
 			addOwnerLocked(p, last.segments[len(last.segments)-1:])

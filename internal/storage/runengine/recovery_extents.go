@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -34,9 +35,12 @@ func (r *recovery) loadExtents(partitions []*wire.ManifestPartition) error {
 				file:       file, offset: int64(listed.Offset),
 			}
 			r.extents[position] = loaded
-			if loaded.offset+loaded.GetSize() > file.sizeBytes {
+			switch {
+			case r.isUnopened[file]:
+				loaded.markIndexUnreadable()
+			case loaded.offset+loaded.GetSize() > file.sizeBytes:
 				r.markDamaged(file, fmt.Errorf("the file ends at offset %d", file.sizeBytes))
-			} else {
+			default:
 				unread = append(unread, loaded)
 			}
 		}
@@ -64,7 +68,11 @@ func (x *extent) locateIndex() (pageOffset int64, start, end int) {
 	return indexOffset - int64(start), start, start + int(x.IndexBytes)
 }
 
-// readIndex leaves a damaged index nil.
+func (x *extent) markIndexUnreadable() {
+	x.index, x.isIndexUnreadable = run.MakePlaceholderIndex(x.Descriptor), true
+}
+
+// readIndex leaves an invalid index nil.
 func (e *Engine) readIndex(loaded *extent) error {
 	pageOffset, start, end := loaded.locateIndex()
 	buffer := e.buffers.resizeBuffer(nil, wal.AlignUp(max(end, 1)))
@@ -82,10 +90,13 @@ func (e *Engine) readIndex(loaded *extent) error {
 	if cause != nil {
 		e.markDamaged(loaded.file, cause)
 	}
+	if medium.IsMediumError(cause) {
+		loaded.markIndexUnreadable()
+	}
 	return err
 }
 
-// openListedFile returns a damaged file without a size if the file is missing.
+// openListedFile returns a damaged file without a size if the file is missing or cannot be opened.
 func (r *recovery) openListedFile(number uint64) (*dataFile, error) {
 	if file := r.listedFiles[number]; file != nil {
 		return file, nil
@@ -106,6 +117,7 @@ func (r *recovery) openListedFile(number uint64) (*dataFile, error) {
 			return err
 		})
 	}
+	r.isUnopened[file] = medium.IsMediumError(cause)
 	if err == nil && file.sizeBytes == 0 {
 		r.markDamaged(file, cmp.Or(cause, io.ErrUnexpectedEOF))
 	}

@@ -103,7 +103,7 @@ func (s *syncer) beginSync() *syncJob {
 // makeRecordLocked returns a record without partitions.
 func (s *syncer) makeRecordLocked(sequence uint64) *wire.ManifestRecord {
 	e := s.engine
-	lost, latest := e.common.Damage.GetRanges(e.damage.releasedSequence)
+	lost, latest := e.common.Damage.GetLostRanges(e.damage.releasedSequence)
 	return &wire.ManifestRecord{
 		Sequence: sequence, HasDamage: latest > e.damage.releasedSequence, LostRanges: wire.EncodeKeyRanges(lost),
 		DamagedFiles: slices.Clone(e.damage.damagedFiles), ErasedFiles: e.erasure.listFileNumbers(),

@@ -20,6 +20,8 @@ type extent struct {
 	index  *run.Index
 	file   *dataFile
 	offset int64
+	// isIndexUnreadable is true if Open could not read the index. index is then a placeholder, and all segments are unreadable.
+	isIndexUnreadable bool
 	// paddingBytes follow an extent that Open has loaded, and are part of its file's usedBytes.
 	paddingBytes int64
 	// segmentCount counts its segments in current versions. Engine.mutex guards it.
@@ -34,6 +36,8 @@ type segment struct {
 	extent *extent
 	// sizeBytes is the segment's part of the extent's size.
 	sizeBytes int64
+	// isUnreadable makes queries skip the segment (unreadable.go). The manifest does not store it.
+	isUnreadable bool
 }
 
 // sortedRun has segments in key order that do not overlap.
@@ -41,6 +45,8 @@ type sortedRun struct {
 	sequence  uint64
 	segments  []segment
 	sizeBytes int64
+	// hasUnreadable is true if any segment is unreadable.
+	hasUnreadable bool
 	// filter is that of the extent if the run has one segment. A lookup would otherwise miss the processor's cache five times
 	// on its way to a filter that rejects it.
 	filter run.KeyFilter
@@ -80,7 +86,9 @@ func (s segment) clipTo(keyRange keys.Range) (segment, bool) {
 	case bytes.Equal(clipped.Start, s.Start) && bytes.Equal(clipped.End, s.End):
 		return s, true
 	default:
-		return makeSegment(s.extent, clipped), true
+		part := makeSegment(s.extent, clipped)
+		part.isUnreadable = s.isUnreadable
+		return part, true
 	}
 }
 
@@ -95,6 +103,15 @@ func (s segment) appendRemainder(segments []segment, removed keys.RangeSet) []se
 	}
 	if rest, exists := s.clipTo(keys.Range{Start: start, End: s.End}); exists {
 		segments = append(segments, rest)
+	}
+	return segments
+}
+
+// appendIntersection appends the parts of s that are inside ranges.
+func (s segment) appendIntersection(segments []segment, ranges keys.RangeSet) []segment {
+	for _, keyRange := range ranges.ListOverlapping(s.Range) {
+		part, _ := s.clipTo(keyRange)
+		segments = append(segments, part)
 	}
 	return segments
 }
@@ -173,6 +190,7 @@ func makeRun(sequence uint64, segments []segment) sortedRun {
 	made := sortedRun{sequence: sequence, segments: segments}
 	for _, member := range segments {
 		made.sizeBytes += member.sizeBytes
+		made.hasUnreadable = made.hasUnreadable || member.isUnreadable
 	}
 	if len(segments) == 1 {
 		made.filter = segments[0].extent.index.GetKeyFilter()

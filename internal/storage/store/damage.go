@@ -17,6 +17,17 @@ type damageAcknowledgement struct {
 // GetDamage implements partition.DamageLog.
 func (s *Shard) GetDamage(after uint64) (keys.RangeSet, uint64) { return s.db.damage.GetRanges(after) }
 
+// GetLoss implements partition.DamageLog.
+func (s *Shard) GetLoss(after uint64) keys.RangeSet {
+	lost, _ := s.db.damage.GetLostRanges(after)
+	return lost
+}
+
+// RetryUnreadable implements partition.DamageLog.
+func (s *Shard) RetryUnreadable(partitionID id.Partition) keys.RangeSet {
+	return s.db.engine.RetryUnreadable(partitionID)
+}
+
 // SaveProgress implements partition.DamageLog.
 func (s *Shard) SaveProgress(partitionID id.Partition, progress *wire.Progress) {
 	s.Apply(partitionID, nil, progress)

@@ -92,7 +92,7 @@ func (f *systemFile) ReadAt(buffer []byte, offset int64) (count int, err error) 
 	if f.isDamaged.Load() {
 		retryTime = 0
 	}
-	err = medium.RetryRead(retryTime, func() (err error) {
+	err = medium.RetryFileRead(f.Name(), retryTime, func() (err error) {
 		count, err = f.File.ReadAt(buffer, offset)
 		return err
 	})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -148,6 +150,14 @@ func damageManifest(i *injector) bool {
 	return target.tryDamage(func(files *memdisk.Disk) {
 		for _, path := range slices.Sorted(maps.Keys(offsets)) {
 			damage(files, path, offsets[path])
+		}
+		// The node refuses to start, and the operator follows the error's advice.
+		if _, err := tryOpenOfflineStore(files, true); errors.Is(err, medium.ErrUnreadable) {
+			for _, path := range files.ListPaths() {
+				if slices.Contains(manifestNames, filepath.Base(path)) {
+					removeFile(files, path, 0)
+				}
+			}
 		}
 	}, func(lost keys.RangeSet) bool { return w.damage.admitDamage(target, lost) })
 }

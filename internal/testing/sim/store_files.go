@@ -49,10 +49,16 @@ type offlineStore struct {
 	damage *engine.DamageLog
 }
 
-func openOfflineStore(files *memdisk.Disk, isReadOnly bool) (opened offlineStore) {
+func openOfflineStore(files *memdisk.Disk, isReadOnly bool) offlineStore {
+	opened, err := tryOpenOfflineStore(files, isReadOnly)
+	mustSucceed(err)
+	return opened
+}
+
+func tryOpenOfflineStore(files *memdisk.Disk, isReadOnly bool) (opened offlineStore, err error) {
 	getTime, sleep := func() time.Duration { return 1 }, func(time.Duration) {}
 	options := engine.Options{IsReadOnly: isReadOnly, OnWork: func() {}, Logger: slog.New(slog.DiscardHandler)}
-	db, err := store.Open(store.Options{Options: options, GetTime: getTime, Sleep: sleep},
+	opened.DB, err = store.Open(store.Options{Options: options, GetTime: getTime, Sleep: sleep},
 		func(common engine.Options) (_ engine.Engine, err error) {
 			opened.damage = common.Damage
 			opened.engine, err = runengine.Open(engineDirectory, common, runengine.Options{
@@ -60,9 +66,7 @@ func openOfflineStore(files *memdisk.Disk, isReadOnly bool) (opened offlineStore
 			})
 			return opened.engine, err
 		})
-	mustSucceed(err)
-	opened.DB = db
-	return opened
+	return opened, err
 }
 
 // fileContent is what a process that started now would find in an engine's files.

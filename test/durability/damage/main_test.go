@@ -53,7 +53,8 @@ func startFixture(t *testing.T, nodeCount, partitionCount int, hasDiskFaults boo
 func startFixtureWith(t *testing.T, binary string, nodeCount, partitionCount int, hasDiskFaults bool) *fixture {
 	t.Helper()
 	cluster := harness.Start(t, harness.Options{
-		Shape: devcluster.Shape{NodeCount: nodeCount, PartitionCount: partitionCount}, DiskFaults: hasDiskFaults, NodeFlags: []string{"--log-retention", "8MiB"},
+		Shape:      devcluster.Shape{NodeCount: nodeCount, PartitionCount: partitionCount, ReplicaCount: min(nodeCount, 3)},
+		DiskFaults: hasDiskFaults, NodeFlags: []string{"--log-retention", "8MiB"},
 		Configure: func(spec *devcluster.Spec) { spec.Binary = binary },
 	})
 	f := &fixture{Cluster: cluster, t: t, store: cluster.NewClient(), partitionCount: partitionCount}

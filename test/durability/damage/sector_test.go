@@ -1,9 +1,12 @@
 package damage_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -36,4 +39,46 @@ func TestUnreadableSectorOfWALIsRepaired(t *testing.T) {
 	f.WaitForLogText(waitTimeout, member, "quarantining the log")
 	f.WaitUntilHealthy()
 	f.requireKeysOn(node)
+}
+
+func TestRangeThatWasUnreadableEverywhereIsServedAgain(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			f := startFixture(t, nodeCount, 1, true)
+			const key = 0
+			nodes := f.ListNodes()
+			for _, node := range nodes {
+				f.waitForFlush(node)
+			}
+			f.Kill(nodes...)
+			for _, node := range nodes {
+				for _, position := range locateItem(node, key) {
+					testutil.RequireNoError(t, node.Disk.FailSector(position.path, position.offset))
+				}
+			}
+			f.StartProcesses(nodes...)
+			waitForRefusal := func() {
+				f.WaitUntil(waitTimeout, "a read reports that no replica has the range", func() error {
+					if err := f.readItem(t.Context(), key, damagedItem); !errors.Is(err, client.ErrDataLoss) {
+						return errors.Join(errors.New("the read has another result"), err)
+					}
+					return nil
+				})
+			}
+			waitForRefusal()
+			for _, node := range nodes {
+				f.waitForFlush(node)
+			}
+			f.Kill(nodes...)
+			f.StartProcesses(nodes...)
+			waitForRefusal()
+			nodes[0].Disk.RestoreSectors()
+			f.requireKeys()
+			for _, node := range nodes {
+				f.waitForMetric(node, "keelson_replicas_damaged", isZero)
+			}
+			f.requireSameStores()
+		})
+	}
 }

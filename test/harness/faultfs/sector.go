@@ -29,6 +29,16 @@ func (d *Disk) FailSector(backingPath string, offset int64) error {
 	return err
 }
 
+// RestoreSectors ends the effect of every FailSector.
+func (d *Disk) RestoreSectors() {
+	d.updateState(func() {
+		for _, failed := range d.failedSectors {
+			_ = failed.file.Close() // It has only been held open.
+		}
+		d.failedSectors = nil
+	})
+}
+
 func (d *Disk) isUnreadable(inode uint64, start, end int64) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -14,7 +14,7 @@ var damageMutants = []mutant{
 		"manager/scheduler/maintain.go", "len(status.DamagedRanges) > 0", "false",
 	}}},
 	{name: "repair-without-replay", test: "TestRepairReplaysWritesThatOvertakeItsChunk", edits: []edit{
-		{"dataplane/transfer/repair.go", "Chunk.Data, attempt.mutations)", "Chunk.Data, nil)"},
+		{"dataplane/transfer/repair.go", "puts, attempt.mutations)", "puts, nil)"},
 	}},
 	{name: "repair-with-newer-chunk", test: "TestRepairHoldsChunkThatIsNewerThanReplica", edits: []edit{
 		{"dataplane/transfer/fetcher.go", "d.GetApplied() < id.Index(attempt.response.Index):", "false:"},

@@ -70,7 +70,9 @@ var _ = registerMutants([]mutant{
 		"dataplane/transfer/clone.go", "d.progress.ExpiryHorizon = nil, source.horizon", "d.progress.ExpiryHorizon = nil, nil",
 	}}},
 	{name: "clone-forgets-damage", test: "TestChildRepairsTheDamageOfItsParent", edits: []edit{{
-		"dataplane/transfer/clone.go", "d.Damage.AddRanges(append(source.damaged.Intersect(cloned), laterDamage...)...)", "_ = laterDamage",
+		"dataplane/transfer/clone.go",
+		"d.Damage.addDamage(StoreDamage{ranges: source.damaged.ranges.Intersect(cloned), lost: source.damaged.lost})\n\td.Damage.addDamage(laterDamage)",
+		"_ = laterDamage",
 	}}},
 	{name: "clone-lists-no-shared-file", test: "TestErasureCoversFilesThatOnlyTheSiblingKeeps", testPackage: "storage/runengine", edits: []edit{{
 		"storage/runengine/clone.go", "hasOtherRows[file] = true", "hasOtherRows[file] = false",

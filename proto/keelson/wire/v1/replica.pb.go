@@ -1360,6 +1360,9 @@ type Progress struct {
 	// set, copy_cursor is the start of the first range, and actual_copy_cursor takes its place.
 	DamagedRanges    []*KeyRange `protobuf:"bytes,20,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
 	ActualCopyCursor []byte      `protobuf:"bytes,21,opt,name=actual_copy_cursor,json=actualCopyCursor,proto3" json:"actual_copy_cursor,omitempty"`
+	// The part of damaged_ranges whose rows the store still has, because only their reads have failed. Releases before 0.6.0
+	// ignore and drop this field, and so take those ranges for lost.
+	UnreadableRanges []*KeyRange `protobuf:"bytes,22,rep,name=unreadable_ranges,json=unreadableRanges,proto3" json:"unreadable_ranges,omitempty"`
 	// A partition.Horizon: the items that applied entries have deleted, and that the data may still hold.
 	ExpiryHorizon []byte `protobuf:"bytes,12,opt,name=expiry_horizon,json=expiryHorizon,proto3" json:"expiry_horizon,omitempty"`
 	// The partition is split, and its data stays unchanged as the source of its children's clones.
@@ -1471,6 +1474,13 @@ func (x *Progress) GetDamagedRanges() []*KeyRange {
 func (x *Progress) GetActualCopyCursor() []byte {
 	if x != nil {
 		return x.ActualCopyCursor
+	}
+	return nil
+}
+
+func (x *Progress) GetUnreadableRanges() []*KeyRange {
+	if x != nil {
+		return x.UnreadableRanges
 	}
 	return nil
 }
@@ -2083,7 +2093,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\ahas_gap\x18\b \x01(\bR\x06hasGap\x12<\n" +
 	"\vdoubt_level\x18\x14 \x01(\x0e2\x1b.keelson.wire.v1.DoubtLevelR\n" +
 	"doubtLevel\x12-\n" +
-	"\x13rests_on_clean_stop\x18\x15 \x01(\bR\x10restsOnCleanStop\"\x80\x04\n" +
+	"\x13rests_on_clean_stop\x18\x15 \x01(\bR\x10restsOnCleanStop\"\xc8\x04\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -2099,7 +2109,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\tlog_holds\x18\x1e \x03(\v2\x18.keelson.wire.v1.LogHoldR\blogHolds\x12\x1c\n" +
 	"\trestoring\x18\x1f \x01(\bR\trestoring\x12@\n" +
 	"\x0edamaged_ranges\x18\x14 \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12,\n" +
-	"\x12actual_copy_cursor\x18\x15 \x01(\fR\x10actualCopyCursor\x12%\n" +
+	"\x12actual_copy_cursor\x18\x15 \x01(\fR\x10actualCopyCursor\x12F\n" +
+	"\x11unreadable_ranges\x18\x16 \x03(\v2\x19.keelson.wire.v1.KeyRangeR\x10unreadableRanges\x12%\n" +
 	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18( \x01(\bR\tisRetired\"@\n" +
@@ -2262,16 +2273,17 @@ var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
 	2,  // 18: keelson.wire.v1.ReplicaState.doubt_level:type_name -> keelson.wire.v1.DoubtLevel
 	12, // 19: keelson.wire.v1.Progress.log_holds:type_name -> keelson.wire.v1.LogHold
 	18, // 20: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
-	3,  // 21: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
-	11, // 22: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
-	14, // 23: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
-	20, // 24: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
-	9,  // 25: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	18, // 21: keelson.wire.v1.Progress.unreadable_ranges:type_name -> keelson.wire.v1.KeyRange
+	3,  // 22: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
+	11, // 23: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
+	14, // 24: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
+	20, // 25: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
+	9,  // 26: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_replica_proto_init() }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package medium
+
+const directFlag = 0

@@ -1,0 +1,23 @@
+# Read errors that lasted 15 s lost every row of intact files
+
+**Found by** an independent test with a file system that failed all reads on three nodes for 15 s. Afterwards all 2,000 items gave `data_loss`, also
+after a restart, although the quarantined files were unchanged.
+
+**Cause.** The engine took an error of the medium for damage after 3 s, and removed the blocks from the manifest. The primary's move and the
+repair made the other replicas read the same range, so the verdict spread. With one replica, 3 s were enough.
+
+**Fix.** Only a failed checksum or a short file removes rows. [The design](../unreadable-ranges.md) has the options.
+
+- An unreadable segment stays, queries skip it, and no merge includes it. A replica that can read it again repairs the range from its own rows.
+- An index or a file that is unreadable at a start gets a placeholder, so its segments stay too.
+- If no manifest or no identity file is usable and one is only unreadable, the start fails. It used to replace them.
+- The WAL and the small files need evidence that the disk can read (`medium.RetryFileRead`).
+
+**Cost.** None without read errors. While a range is unreadable, its partition merges only newer runs. Lasting bad sectors in both manifests, or in both
+identity files, now need an operator, who deletes the two files. The simulator's operator does that.
+
+**What remains.** If only pages of the WAL fail for 3 s at a start, while the disk reads other files, they count as damaged. The store is then quarantined
+with its files, from which `force-recover` can import. An unreadable last batch after a crash is discarded like a torn one.
+
+**Tests.** `TestRangeThatWasUnreadableEverywhereIsServedAgain` (real nodes, one and three replicas, a restart), `TestReadErrorsLoseNoRow` and the others in
+`runengine/unreadable_test.go`, `TestFailureOfWholeDiskMakesNoFileUnreadable`.
