@@ -68,14 +68,29 @@ func (s RangeSet) Add(added Range) RangeSet {
 	if added.IsEmpty() {
 		return s
 	}
-	merged := Range{Start: bytes.Clone(added.Start), End: bytes.Clone(added.End)}
-	first := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].End, added.Start) >= 0 })
-	end := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Start, added.End) > 0 })
+	first, end, merged := s.planUnion(added)
+	return slices.Concat(s[:first], RangeSet{merged}, s[end:])
+}
+
+// AddInPlace is Add for a set that nothing else refers to. It modifies s instead of copying it.
+func (s RangeSet) AddInPlace(added Range) RangeSet {
+	if added.IsEmpty() {
+		return s
+	}
+	first, end, merged := s.planUnion(added)
+	return slices.Replace(s, first, end, merged)
+}
+
+// planUnion returns the range that replaces s[first:end] in the union with added.
+func (s RangeSet) planUnion(added Range) (first, end int, merged Range) {
+	merged = Range{Start: bytes.Clone(added.Start), End: bytes.Clone(added.End)}
+	first = sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].End, added.Start) >= 0 })
+	end = sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Start, added.End) > 0 })
 	if first < end {
 		merged.Start = slices.MinFunc([][]byte{s[first].Start, merged.Start}, bytes.Compare)
 		merged.End = slices.MaxFunc([][]byte{s[end-1].End, merged.End}, bytes.Compare)
 	}
-	return slices.Concat(s[:first], RangeSet{merged}, s[end:])
+	return first, end, merged
 }
 
 // Remove returns the keys of s that are not in removed. It copies the bounds of removed.
@@ -83,8 +98,17 @@ func (s RangeSet) Remove(removed Range) RangeSet { return s.Subtract(RangeSet{}.
 
 // Subtract returns the keys of s that are not in removed, in linear time. The result shares the bounds of both.
 func (s RangeSet) Subtract(removed RangeSet) (rest RangeSet) {
+	if len(removed) == 0 {
+		return s
+	}
 	for _, existing := range s {
-		for _, hole := range removed.ListOverlapping(existing) {
+		for len(removed) > 0 && bytes.Compare(removed[0].End, existing.Start) <= 0 {
+			removed = removed[1:]
+		}
+		for _, hole := range removed {
+			if bytes.Compare(hole.Start, existing.End) >= 0 {
+				break
+			}
 			if bytes.Compare(existing.Start, hole.Start) < 0 {
 				rest = append(rest, Range{Start: existing.Start, End: hole.Start})
 			}

@@ -1,6 +1,8 @@
 package keys
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -16,7 +18,12 @@ func TestRangeSetMatchesSetOfKeys(t *testing.T) {
 			keyRange := Range{Start: []byte{start}, End: []byte{end}}
 			isAdded := rapid.Bool().Draw(t, "isAdded")
 			if isAdded {
+				earlier := set
 				set = set.Add(keyRange)
+				sorted, inPlace := MakeRangeSet(append(slices.Clone(earlier), keyRange)), slices.Clone(earlier).AddInPlace(keyRange)
+				if fmt.Sprint(sorted) != fmt.Sprint(set) || fmt.Sprint(inPlace) != fmt.Sprint(set) {
+					t.Fatalf("MakeRangeSet returned %v and AddInPlace %v, expected %v", sorted, inPlace, set)
+				}
 			} else {
 				set = set.Remove(keyRange)
 			}

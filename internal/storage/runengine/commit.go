@@ -100,7 +100,7 @@ func (e *Engine) installChange(change *engine.Change, written writtenChange) {
 	// The segments retain the bounds, and the caller's memory can be much larger.
 	var deleted keys.RangeSet
 	for _, keyRange := range change.Deleted {
-		deleted = deleted.Add(keyRange)
+		deleted = deleted.AddInPlace(keyRange)
 	}
 	// A chunk joins the base run, so it must not raise the rate of merges.
 	if !change.IsChunk {

@@ -234,14 +234,35 @@ func (c *runCursor) openSegment() (opened *segment) {
 	} else {
 		opened, c.segments = &c.segments[0], c.segments[1:]
 	}
+	// Range deletions leave many segments of one extent, and a read for each would take most of the time of a merge or scan.
+	if opened.extent != c.extent {
+		c.windowFirst, c.windowEnd = 0, 0
+	}
 	c.extent, c.file = opened.extent, opened.extent.file
 	c.clipped = c.keyRange
 	if c.keyRange.End != nil {
 		c.clipped = c.keyRange.Intersect(opened.Range)
 	}
 	c.firstBlock, c.endBlock = c.extent.index.FindBlocks(c.clipped)
-	c.windowFirst, c.windowEnd = 0, 0
 	return opened
+}
+
+// findWindowLimit returns the end of the unread blocks, with those of the following segments as far as they have no gap of a
+// whole block and end within maxBytes of blockNumber.
+func (c *runCursor) findWindowLimit(blockNumber, maxBytes int) (endBlock int) {
+	index := c.extent.index
+	endBlock = c.endBlock
+	for _, next := range c.segments {
+		if next.extent != c.extent || next.isUnreadable || index.GetBlockOffset(endBlock)-index.GetBlockOffset(blockNumber) >= int64(maxBytes) {
+			break
+		}
+		first, end := index.FindBlocks(next.Intersect(c.keyRange))
+		if first > endBlock {
+			break
+		}
+		endBlock = end
+	}
+	return endBlock
 }
 
 // planWindow selects blockNumber and the unread blocks after it that fit in maxBytes.
@@ -251,8 +272,11 @@ func (c *runCursor) planWindow(blockNumber, maxBytes int) {
 	for c.isReverse && first > c.firstBlock && index.GetBlockOffset(end)-index.GetBlockOffset(first-1) <= int64(maxBytes) {
 		first--
 	}
-	for !c.isReverse && end < c.endBlock && index.GetBlockOffset(end+1)-index.GetBlockOffset(first) <= int64(maxBytes) {
-		end++
+	if !c.isReverse {
+		limit := c.findWindowLimit(blockNumber, maxBytes)
+		for end < limit && index.GetBlockOffset(end+1)-index.GetBlockOffset(first) <= int64(maxBytes) {
+			end++
+		}
 	}
 	c.windowFirst, c.windowEnd, c.isWindowRead = first, end, false
 	c.windowOffset = (c.extent.offset + index.GetBlockOffset(first)) &^ (wal.PageSize - 1)
@@ -458,7 +482,7 @@ func (c *runCursor) reportBadBlocks(cause error) error {
 	}
 	damaged := keys.Range{Start: index.GetBlockRange(first).Start, End: index.GetBlockRange(last).End}
 	if isUnreadable {
-		c.engine.markUnreadable(c.partitionID, c.extent, damaged)
+		c.engine.retrier.markUnreadable(c.partitionID, c.extent, damaged)
 	} else {
 		c.engine.removeDamage(c.partitionID, c.extent, keys.RangeSet{damaged})
 	}

@@ -26,8 +26,6 @@ type damageState struct {
 	quarantinedNames    []string
 	quarantineBytes     int64
 	isDeletionRequested bool
-	// retryQueue holds the partitions whose unreadable segments maintenance is to read again.
-	retryQueue []*partitionState
 }
 
 // confirmDamage repeats read until it succeeds or its failure has proved to last. cause is then the damage, and err any

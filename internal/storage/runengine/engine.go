@@ -49,6 +49,7 @@ type Engine struct {
 	behindCount, overdueCount, congestedCount atomic.Int32
 	statistics                                counters
 	syncer                                    syncer
+	retrier                                   readRetrier
 
 	// mutex is never held during I/O. It guards the following fields, the partitions, and the accounting of the files.
 	mutex      sync.Mutex
@@ -92,7 +93,7 @@ type partitionState struct {
 func Open(directory string, common engine.Options, options Options) (*Engine, error) {
 	options.setDefaults(directory)
 	e := &Engine{common: common, options: options, partitions: map[id.Partition]*partitionState{}}
-	e.merges.engine, e.syncer.engine, e.buffers.arena = e, e, common.Arena
+	e.merges.engine, e.syncer.engine, e.retrier.engine, e.buffers.arena = e, e, e, common.Arena
 	e.files = fileTable{fileSystem: options.FS, directory: directory, maxOpenCount: options.MaxOpenFiles}
 	e.syncer.manifest = manifest{fileSystem: options.FS, directory: directory, minRewriteBytes: options.Tuning.MinManifestRewriteBytes}
 	e.nextExpiryTimes = map[id.Partition]id.Time{}
@@ -185,7 +186,7 @@ func (e *Engine) RunMaintenance() (hasWorked, isPending bool, err error) {
 	if syncErr != nil && !errors.Is(syncErr, engine.ErrDiskFull) {
 		return false, false, syncErr
 	}
-	hasRead, readErr := e.retryReads()
+	hasRead, readErr := e.retrier.retryReads()
 	hasMerged, mergeErr := e.merges.runMerges()
 	hasDeleted, deleteErr := e.deleteFiles()
 	for _, stepErr := range [...]error{readErr, mergeErr, deleteErr} {

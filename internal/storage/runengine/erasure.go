@@ -1,7 +1,6 @@
 package runengine
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -40,23 +39,16 @@ func (e *Engine) recordErasureLocked(p *partitionState, deleted keys.RangeSet) {
 		return
 	}
 	e.erasure.deletionCount++
-	for file := range p.current.iterateFiles {
-		if file.hasDeadExtent() && !file.isHeld {
+	for source := range p.current.iterateExtents {
+		if file := source.file; file.hasDeadExtent() && !file.isHeld || len(erased.ListOverlapping(source.index.Range)) > 0 {
 			e.erasure.files[file.number] = file
 		}
 	}
-	span := getSpan(erased)
-	for member := range p.current.iterateSegments {
-		file, extentRange := member.extent.file, member.extent.index.Range
-		if bytes.Compare(extentRange.End, span.Start) <= 0 || bytes.Compare(extentRange.Start, span.End) >= 0 {
-			continue
-		}
-		if len(erased.ListOverlapping(extentRange)) > 0 {
-			e.erasure.files[file.number] = file
-		}
-		file.erasedBytes += member.measureBlocksIn(erased)
-		if file.holeCount += len(erased.ListOverlapping(member.Range)); file.holeCount > maxHoleCount && !file.isSparse {
-			e.markSparseLocked(file)
+	for _, stored := range p.current.runs {
+		for index, holes := range stored.iterateOverlapping(erased) {
+			member := &stored.segments[index]
+			member.extent.file.erasedBytes += member.measureBlocksIn(holes)
+			e.addHolesLocked(member.extent.file, len(holes))
 		}
 	}
 	for _, running := range p.merges {
@@ -64,10 +56,16 @@ func (e *Engine) recordErasureLocked(p *partitionState, deleted keys.RangeSet) {
 	}
 }
 
-// measureBlocksIn returns the size of the segment's blocks that may have a key of ranges.
-func (s segment) measureBlocksIn(ranges keys.RangeSet) (byteCount int64) {
+func (e *Engine) addHolesLocked(file *dataFile, count int) {
+	if file.holeCount += count; file.holeCount > maxHoleCount && !file.isSparse {
+		e.markSparseLocked(file)
+	}
+}
+
+// measureBlocksIn returns the size of the segment's blocks that may have a key of holes, which all overlap it.
+func (s segment) measureBlocksIn(holes keys.RangeSet) (byteCount int64) {
 	index, countedEnd := s.extent.index, 0
-	for _, hole := range ranges.ListOverlapping(s.Range) {
+	for _, hole := range holes {
 		if first, end := index.FindBlocks(s.Intersect(hole)); end > countedEnd {
 			byteCount += index.GetBlockOffset(end) - index.GetBlockOffset(max(first, countedEnd))
 			countedEnd = end
@@ -78,8 +76,10 @@ func (s segment) measureBlocksIn(ranges keys.RangeSet) (byteCount int64) {
 
 // recordMergeErasureLocked lists the files to which a merge has written rows that were deleted meanwhile.
 func (e *Engine) recordMergeErasureLocked(job *mergeJob) {
+	erased := keys.MakeRangeSet(job.erased)
 	for _, written := range job.segments {
-		if slices.ContainsFunc(job.erased, written.Overlaps) {
+		if holeCount := len(erased.ListOverlapping(written.Range)); holeCount > 0 {
+			e.addHolesLocked(written.extent.file, holeCount)
 			e.erasure.deletionCount++
 			e.erasure.files[written.extent.file.number] = written.extent.file
 		}

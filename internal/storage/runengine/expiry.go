@@ -68,8 +68,8 @@ func (d *expiryDebt) computeScore(inputBytes int64) float64 {
 // scheduleExpiryLocked follows the installation of a version.
 func (e *Engine) scheduleExpiryLocked(p *partitionState) {
 	var next id.Time
-	for member := range p.current.iterateSegments {
-		summary := member.extent.index.Expiry
+	for source := range p.current.iterateExtents {
+		summary := source.index.Expiry
 		if summary == nil {
 			continue
 		}

@@ -18,6 +18,13 @@ import (
 // readRetryInterval is the shortest time between two retries in one partition.
 const readRetryInterval = time.Second
 
+// readRetrier marks segments as unreadable, and reads them again.
+type readRetrier struct {
+	engine *Engine
+	// queue holds the partitions whose retry is due. Engine.mutex guards it.
+	queue []*partitionState
+}
+
 // listRanges returns the keys of the segments that isSelected accepts.
 func (v *version) listRanges(isSelected func(sequence uint64, candidate *segment) bool) keys.RangeSet {
 	var ranges []keys.Range
@@ -34,7 +41,8 @@ func (v *version) listRanges(isSelected func(sequence uint64, candidate *segment
 func selectUnreadable(_ uint64, candidate *segment) bool { return candidate.isUnreadable }
 
 // replaceSegmentsLocked applies replace to the parts in ranges of the current segments that isSelected accepts.
-func (e *Engine) replaceSegmentsLocked(p *partitionState, ranges keys.RangeSet, isSelected func(uint64, *segment) bool, replace func(segment) segment) {
+func (r *readRetrier) replaceSegmentsLocked(p *partitionState, ranges keys.RangeSet, isSelected func(uint64, *segment) bool, replace func(segment) segment) {
+	e := r.engine
 	runs := removeRanges(p.current.runs, ranges, isSelected)
 	for _, stored := range p.current.runs {
 		var replaced []segment
@@ -52,7 +60,8 @@ func (e *Engine) replaceSegmentsLocked(p *partitionState, ranges keys.RangeSet, 
 }
 
 // markUnreadable makes queries skip a range of one extent.
-func (e *Engine) markUnreadable(partitionID id.Partition, source *extent, keyRange keys.Range) {
+func (r *readRetrier) markUnreadable(partitionID id.Partition, source *extent, keyRange keys.Range) {
+	e := r.engine
 	var marked keys.RangeSet
 	now := e.options.GetTime()
 	e.mutex.Lock()
@@ -62,7 +71,7 @@ func (e *Engine) markUnreadable(partitionID id.Partition, source *extent, keyRan
 			e.common.Damage.AddUnreadableRanges(marked)
 			e.requestSyncLocked(0) // The manifest names the damaged file.
 			p.readRetryTime = max(p.readRetryTime, now+readRetryInterval)
-			e.replaceSegmentsLocked(p, marked, isSelected, func(part segment) segment {
+			r.replaceSegmentsLocked(p, marked, isSelected, func(part segment) segment {
 				part.isUnreadable = true
 				return part
 			})
@@ -87,22 +96,23 @@ func (e *Engine) RetryUnreadable(partitionID id.Partition) keys.RangeSet {
 	unreadable := p.current.listRanges(selectUnreadable)
 	if len(unreadable) > 0 && now >= p.readRetryTime {
 		p.readRetryTime = math.MaxInt64
-		e.damage.retryQueue = append(e.damage.retryQueue, p)
+		e.retrier.queue = append(e.retrier.queue, p)
 		e.common.OnWork()
 	}
 	return unreadable
 }
 
 // retryReads reads the unreadable segments of one partition.
-func (e *Engine) retryReads() (hasWorked bool, err error) {
+func (r *readRetrier) retryReads() (hasWorked bool, err error) {
+	e := r.engine
 	start := e.options.GetTime()
 	e.mutex.Lock()
-	if len(e.damage.retryQueue) == 0 {
+	if len(r.queue) == 0 {
 		e.mutex.Unlock()
 		return false, nil
 	}
-	p := e.damage.retryQueue[0]
-	e.damage.retryQueue = fifo.DropPrefix(e.damage.retryQueue, 1)
+	p := r.queue[0]
+	r.queue = fifo.DropPrefix(r.queue, 1)
 	pinned := p.current
 	pinned.referenceCount.Add(1)
 	e.mutex.Unlock()
@@ -119,9 +129,9 @@ func (e *Engine) retryReads() (hasWorked bool, err error) {
 	}
 	for index := 0; index < len(sources) && err == nil; index++ {
 		if source := sources[index]; source.isIndexUnreadable {
-			err = e.retryIndex(p, source)
+			err = r.retryIndex(p, source)
 		} else {
-			err = e.retryBlocks(p, source, segments[source])
+			err = r.retryBlocks(p, source, segments[source])
 		}
 	}
 	end := e.options.GetTime()
@@ -133,7 +143,8 @@ func (e *Engine) retryReads() (hasWorked bool, err error) {
 }
 
 // retryBlocks takes unreadable segments of source.
-func (e *Engine) retryBlocks(p *partitionState, source *extent, segments []segment) error {
+func (r *readRetrier) retryBlocks(p *partitionState, source *extent, segments []segment) error {
+	e := r.engine
 	c := e.newCursor(p.id, segments, keys.MakeFullRange(), readForMerge)
 	defer c.Close()
 	var readable, invalid []keys.Range
@@ -151,12 +162,13 @@ func (e *Engine) retryBlocks(p *partitionState, source *extent, segments []segme
 		}
 	}
 	e.removeDamage(p.id, source, keys.MakeRangeSet(invalid))
-	e.markReadable(p, source, source, keys.MakeRangeSet(readable))
+	r.markReadable(p, source, source, keys.MakeRangeSet(readable))
 	return nil
 }
 
 // retryIndex replaces an extent whose index Open could not read.
-func (e *Engine) retryIndex(p *partitionState, placeholder *extent) error {
+func (r *readRetrier) retryIndex(p *partitionState, placeholder *extent) error {
+	e := r.engine
 	loaded := &extent{Descriptor: placeholder.Descriptor, file: placeholder.file, offset: placeholder.offset}
 	switch err := e.readIndex(loaded); {
 	case err != nil || loaded.isIndexUnreadable:
@@ -164,17 +176,18 @@ func (e *Engine) retryIndex(p *partitionState, placeholder *extent) error {
 	case loaded.index == nil:
 		e.removeDamage(p.id, placeholder, keys.RangeSet{keys.MakeFullRange()})
 	default:
-		e.markReadable(p, placeholder, loaded, keys.RangeSet{loaded.index.Range})
+		r.markReadable(p, placeholder, loaded, keys.RangeSet{loaded.index.Range})
 	}
 	return nil
 }
 
 // markReadable replaces the unreadable segments of source in ranges with readable ones of replacement.
-func (e *Engine) markReadable(p *partitionState, source, replacement *extent, ranges keys.RangeSet) {
+func (r *readRetrier) markReadable(p *partitionState, source, replacement *extent, ranges keys.RangeSet) {
+	e := r.engine
 	isSelected := func(_ uint64, candidate *segment) bool { return candidate.extent == source && candidate.isUnreadable }
 	e.mutex.Lock()
 	if ranges = p.current.listRanges(isSelected).Intersect(ranges); len(ranges) > 0 {
-		e.replaceSegmentsLocked(p, ranges, isSelected, func(part segment) segment { return makeSegment(replacement, part.Range) })
+		r.replaceSegmentsLocked(p, ranges, isSelected, func(part segment) segment { return makeSegment(replacement, part.Range) })
 	}
 	e.mutex.Unlock()
 	if len(ranges) > 0 {

@@ -2,6 +2,7 @@ package runengine
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -92,10 +93,10 @@ func (s segment) clipTo(keyRange keys.Range) (segment, bool) {
 	}
 }
 
-// appendRemainder appends the parts of s that are outside removed.
-func (s segment) appendRemainder(segments []segment, removed keys.RangeSet) []segment {
+// appendRemainder appends the parts of s that are outside holes, which all overlap it.
+func (s segment) appendRemainder(segments []segment, holes keys.RangeSet) []segment {
 	start := s.Start
-	for _, hole := range removed.ListOverlapping(s.Range) {
+	for _, hole := range holes {
 		if before, exists := s.clipTo(keys.Range{Start: start, End: hole.Start}); exists {
 			segments = append(segments, before)
 		}
@@ -204,32 +205,45 @@ func removeRanges(runs []sortedRun, removed keys.RangeSet, isSelected func(seque
 		return slices.Clone(runs)
 	}
 	result := make([]sortedRun, 0, len(runs)+1)
-	span := getSpan(removed)
 	for _, original := range runs {
-		affected := original.findSegments(span)
-		if len(affected) == 0 {
-			result = append(result, original)
-			continue
-		}
-		first := countSegmentsBefore(original.segments, span.Start)
-		segments := append(make([]segment, 0, len(original.segments)), original.segments[:first]...)
-		for index, member := range affected {
-			if isSelected(original.sequence, &affected[index]) {
-				segments = member.appendRemainder(segments, removed)
-			} else {
-				segments = append(segments, member)
+		var segments []segment
+		copiedCount := 0
+		for index, holes := range original.iterateOverlapping(removed) {
+			if member := &original.segments[index]; isSelected(original.sequence, member) {
+				if segments == nil {
+					segments = make([]segment, 0, len(original.segments)+len(removed))
+				}
+				segments = member.appendRemainder(append(segments, original.segments[copiedCount:index]...), holes)
+				copiedCount = index + 1
 			}
 		}
-		if segments = append(segments, original.segments[first+len(affected):]...); len(segments) > 0 {
+		if copiedCount == 0 {
+			result = append(result, original)
+		} else if segments = append(segments, original.segments[copiedCount:]...); len(segments) > 0 {
+			if cap(segments) > 2*len(segments) {
+				segments = slices.Clone(segments)
+			}
 			result = append(result, makeRun(original.sequence, segments))
 		}
 	}
 	return result
 }
 
-// getSpan returns the smallest range that contains ranges, which is not empty.
-func getSpan(ranges keys.RangeSet) keys.Range {
-	return keys.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}
+// iterateOverlapping yields the index of each segment that overlaps ranges, with those that it overlaps. It compares no key
+// of most other segments, of which purges can leave tens of thousands.
+func (r *sortedRun) iterateOverlapping(ranges keys.RangeSet) iter.Seq2[int, keys.RangeSet] {
+	return func(yield func(int, keys.RangeSet) bool) {
+		for index := 0; len(ranges) > 0; index++ {
+			if index += countSegmentsBefore(r.segments[index:], ranges[0].Start); index == len(r.segments) {
+				return
+			}
+			member := &r.segments[index]
+			if overlapping := ranges.ListOverlapping(member.Range); len(overlapping) > 0 && !yield(index, overlapping) {
+				return
+			}
+			ranges = ranges[sort.Search(len(ranges), func(next int) bool { return bytes.Compare(ranges[next].End, member.End) > 0 }):]
+		}
+	}
 }
 
 func selectAll(uint64, *segment) bool { return true }
@@ -263,12 +277,24 @@ func (v *version) iterateSegments(yield func(*segment) bool) {
 	}
 }
 
+// iterateExtents yields each extent at least once.
+func (v *version) iterateExtents(yield func(*extent) bool) {
+	var source *extent
+	for member := range v.iterateSegments {
+		if source != member.extent {
+			if source = member.extent; !yield(source) {
+				return
+			}
+		}
+	}
+}
+
 // iterateFiles yields each file at least once.
 func (v *version) iterateFiles(yield func(*dataFile) bool) {
 	var file *dataFile
-	for member := range v.iterateSegments {
-		if file != member.extent.file {
-			if file = member.extent.file; !yield(file) {
+	for source := range v.iterateExtents {
+		if file != source.file {
+			if file = source.file; !yield(file) {
 				return
 			}
 		}

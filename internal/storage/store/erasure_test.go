@@ -1,6 +1,9 @@
 package store
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -28,5 +31,22 @@ func TestErasureIsPendingBeforeFlushOfItsDeletion(t *testing.T) {
 			runCleanup(shard)
 			testutil.RequireValue(t, "the status after the flush", shard.db.GetErasureStatus(), partition.ErasureStatus{DeletionCount: 1})
 		})
+	}
+}
+
+func TestRangeDeletionsAndWritesOfOneEntryApplyInOrder(t *testing.T) {
+	shard, model, random := openQuietShard(t), newPartitionModel(0), rand.New(rand.NewPCG(0, 0))
+	for range 300 {
+		var batch partition.Batch
+		for range 20 {
+			if keyRange := model.drawRange(random); random.IntN(4) == 0 {
+				batch.DeleteRange(keyRange.Start, keyRange.End)
+			} else {
+				batch.Put(model.drawKey(random), fmt.Append(nil, random.Uint32()))
+			}
+		}
+		shard.Apply(model.id, batch, model.recordBatch(batch))
+		model.checkScan(t, shard, model.keyRange, false, math.MaxInt)
+		runCleanup(shard)
 	}
 }

@@ -277,21 +277,60 @@ func (m *memtable) iterateRecords(yield func(rowAddress, rowRecord) bool) {
 	}
 }
 
+// deleteRange takes a range that needs no erasure.
 func (m *memtable) deleteRange(keyRange keys.Range) {
-	m.deleted = m.deleted.Add(keyRange)
-	if isChangeKey(keyRange.Start) && !keyRange.NeedsErasure() {
-		m.changes = slices.DeleteFunc(m.changes, func(at rowAddress) (isRemoved bool) {
-			record := m.getRecord(at)
-			if isRemoved = keyRange.Contains(record.getKey()); isRemoved {
-				record.setState(rowRemoved)
-			}
-			return isRemoved
-		})
+	if !isChangeKey(keyRange.Start) {
+		(&pendingDeletions{ranges: keys.RangeSet{keyRange}}).applyTo(m)
 		return
 	}
+	m.deleted = m.deleted.AddInPlace(keyRange)
+	m.changes = slices.DeleteFunc(m.changes, func(at rowAddress) (isRemoved bool) {
+		record := m.getRecord(at)
+		if isRemoved = keyRange.Contains(record.getKey()); isRemoved {
+			record.setState(rowRemoved)
+		}
+		return isRemoved
+	})
+}
+
+// pendingDeletions gathers the range deletions of one entry. Their application visits all records of the memtable, and an
+// entry of a restore has thousands.
+type pendingDeletions struct {
+	ranges keys.RangeSet
+	// isSpared is true for the keys in ranges that have been written after their deletion.
+	isSpared map[string]bool
+}
+
+func (d *pendingDeletions) addRange(m *memtable, keyRange keys.Range) {
+	if len(d.isSpared) > 0 && len(d.ranges.ListOverlapping(keyRange)) > 0 {
+		d.applyTo(m)
+	}
+	d.ranges = d.ranges.AddInPlace(keyRange)
+}
+
+func (d *pendingDeletions) spareKey(key []byte) {
+	if len(d.ranges) == 0 || !d.ranges.Contains(key) {
+		return
+	}
+	if d.isSpared == nil {
+		d.isSpared = map[string]bool{}
+	}
+	d.isSpared[string(key)] = true
+}
+
+func (d *pendingDeletions) applyTo(m *memtable) {
+	if len(d.ranges) == 0 {
+		return
+	}
+	for _, keyRange := range d.ranges {
+		m.deleted = m.deleted.AddInPlace(keyRange)
+	}
+	// For a single range, the span rejects the other records without a search.
+	span := keys.Range{Start: d.ranges[0].Start, End: d.ranges[len(d.ranges)-1].End}
 	for _, record := range m.iterateRecords {
-		if keyRange.Contains(record.getKey()) {
+		if key := record.getKey(); span.Contains(key) && d.ranges.Contains(key) && !d.isSpared[string(key)] {
 			record.setState(rowRemoved)
 		}
 	}
+	*d = pendingDeletions{}
 }

@@ -118,8 +118,8 @@ func (r *layeredRead) startMerge(rows *partition.Rows, cursors []engine.Cursor) 
 	var hidden keys.RangeSet
 	for _, pending := range r.layers {
 		r.merger.AddSource(&layerCursor{layer: pending, query: r.query}, hidden)
-		for _, deleted := range pending.deleted.ListOverlapping(r.query.Range) {
-			hidden = hidden.Add(deleted)
+		if deleted := pending.deleted.ListOverlapping(r.query.Range); len(deleted) > 0 {
+			hidden = keys.MakeRangeSet(slices.Concat(hidden, deleted))
 		}
 	}
 	for _, cursor := range cursors {

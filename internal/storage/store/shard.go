@@ -78,21 +78,25 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 	table := p.active
 	previousBytes := table.sizeBytes
 	needsFreeze, hadDeletes := false, table.deletesOlderRows
+	var erased pendingDeletions
 	for mutation := range batch.IterateMutations() {
 		switch {
 		case mutation.Operation != partition.OperationDeleteRange:
+			erased.spareKey(mutation.Key)
 			p.writeRow(mutation)
 		case mutation.GetRange().IsEmpty():
 		case !mutation.GetRange().NeedsErasure():
-			p.deleteRange(mutation.GetRange())
+			table.deleteRange(mutation.GetRange())
 		default:
-			// Each range deletion visits all records, so only a small memtable gathers those of several purges.
-			needsFreeze = table.recordCount+len(table.deleted) > maxRangeDeletionRecords
+			// Only a small memtable gathers the purges of several entries.
+			needsFreeze = table.recordCount+len(table.deleted)+len(erased.ranges) > maxRangeDeletionRecords
 			table.deletesOlderRows = true
-			p.deleteRange(mutation.GetRange())
+			p.recordErasure(mutation.GetRange())
+			erased.addRange(table, mutation.GetRange())
 			p.Clear()
 		}
 	}
+	erased.applyTo(table)
 	s.activeBytes += table.sizeBytes - previousBytes
 	// A merge frees expired items only once the engine has the horizon.
 	table.deletesOlderRows = table.deletesOlderRows || !bytes.Equal(p.horizon, progress.GetExpiryHorizon())
@@ -121,11 +125,6 @@ func (p *partitionStore) writeRow(mutation partition.Mutation) {
 	if !isUncachedKey(mutation.Key) {
 		p.UpdateRow(mutation.Key, mutation.Value, isAbsent)
 	}
-}
-
-func (p *partitionStore) deleteRange(keyRange keys.Range) {
-	p.recordErasure(keyRange)
-	p.active.deleteRange(keyRange)
 }
 
 // setProgress removes the progress if it is nil.
