@@ -32,6 +32,8 @@ Only committed forks are evidence. Crashes alone can leave a fork on one replica
 | Any other failover, reads and writes | Unchanged |
 | A partition's record | 8 more bytes in the state, and 16 in the leader's copy |
 
+One run of `go test ./test/durability/rollback -run Measure -measure`, on 4 cores of a busy machine, matches [the earlier times](restart-evidence.md#measurements): 20.4 s after a reboot of all machines without one rack (20.3 to 20.4 s before), and 22.8 s if the leader also restarts (23.0 to 23.3 s). The cost in a large cluster is not measured.
+
 ## What is left
 
 - If the lost history has skipped further, the numbers are lower than its until its holder returns. A consumer that has seen those takes new changes for old ones meanwhile.
