@@ -5,8 +5,11 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/layout"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 // Layout is a node's view of where the partitions of a table are. It is a hint and may be out of date.
@@ -14,6 +17,8 @@ type Layout struct {
 	TableID uint64
 	// InitialPartitionCount is the number of partitions with which the table was created.
 	InitialPartitionCount uint32
+	// Settings may be nil.
+	Settings *keelsonv1.TableSettings
 	// Routes has one element for each partition, in the order of their hash ranges. Until the first split of the
 	// table, that is the order of their indexes.
 	Routes []Route
@@ -60,6 +65,7 @@ func (c *Client) GetLayout(ctx context.Context) (Layout, error) {
 	}
 	leaves := routes.GetLeaves(id.Table(table.Id))
 	result := Layout{TableID: table.Id, InitialPartitionCount: table.PartitionCount, Routes: make([]Route, 0, leaves.Count())}
+	result.Settings = proto.CloneOf(table.Settings)
 	for index := range leaves.Iterate() {
 		route, _ := routes.GetRoute(id.MakePartition(id.Table(table.Id), index))
 		described := Route{

@@ -2,7 +2,9 @@ package workflow
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -15,7 +17,8 @@ type Subscription struct {
 	// partition's later ones wait.
 	HandleChanges func(ctx context.Context, table string, changes []Change) error
 	// HandleGap may be nil. It is called every few seconds for each partition in which the subscription has lost changes,
-	// and which therefore delivers no more. The worker also logs an error.
+	// and which therefore delivers no more. The worker also logs an error. A subscription that replaces the one that this
+	// worker has served counts as such, until the worker restarts.
 	HandleGap func(table, reason string)
 }
 
@@ -60,6 +63,43 @@ func (w *Worker) RegisterSubscription(name string, subscription Subscription) {
 	w.subscriptions[name] = subscription
 }
 
+var errSubscriptionReplaced = errors.New("the subscription or its table was deleted and created again; build the copy again, and restart the worker")
+
+// servedSubscriptions implements the rule of keelsonv1.Delivery.SubscriptionId. Its zero value is usable.
+type servedSubscriptions struct {
+	mutex sync.Mutex
+	// entries has a table and a subscription's name as its key.
+	entries map[[2]string]servedSubscription
+}
+
+// servedSubscription has the ID whose changes the worker accepts, and the highest one with a reported gap, or 0.
+type servedSubscription struct{ id, gapID uint64 }
+
+// checkDelivery returns an error if the worker must report a gap, and refuse delivery.
+func (s *servedSubscriptions) checkDelivery(delivery *keelsonv1.Delivery) (err error) {
+	key, subscriptionID := [2]string{delivery.Table, delivery.Subscription}, delivery.SubscriptionId
+	if subscriptionID == 0 {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	served, isKnown := s.entries[key]
+	if !isKnown || served.gapID >= served.id && subscriptionID > served.gapID {
+		served = servedSubscription{id: subscriptionID}
+	}
+	if subscriptionID != served.id {
+		err = errSubscriptionReplaced
+	}
+	if err != nil || delivery.Gap != "" {
+		served.gapID = max(served.gapID, subscriptionID)
+	}
+	if s.entries == nil {
+		s.entries = map[[2]string]servedSubscription{}
+	}
+	s.entries[key] = served
+	return err
+}
+
 func (w *Worker) deliverChanges(current *execution, result *keelsonv1.DeliveryResult) error {
 	delivery := current.delivery
 	subscription, isRegistered := w.subscriptions[delivery.Subscription]
@@ -69,12 +109,16 @@ func (w *Worker) deliverChanges(current *execution, result *keelsonv1.DeliveryRe
 	if err := w.limiter.waitForStart(current, delivery.ConcurrencyLimit); err != nil {
 		return err
 	}
-	if delivery.Gap != "" {
-		w.config.Logger.Error("the subscription has lost changes", "table", delivery.Table, "subscription", delivery.Subscription, "reason", delivery.Gap)
+	gap, err := delivery.Gap, w.servedSubscriptions.checkDelivery(delivery)
+	if err != nil {
+		gap = err.Error()
+	}
+	if gap != "" {
+		w.config.Logger.Error("the subscription has lost changes", "table", delivery.Table, "subscription", delivery.Subscription, "reason", gap)
 		if subscription.HandleGap != nil {
-			subscription.HandleGap(delivery.Table, delivery.Gap)
+			subscription.HandleGap(delivery.Table, gap)
 		}
-		return nil
+		return err
 	}
 	changes := make([]Change, len(delivery.Changes))
 	for index, change := range delivery.Changes {

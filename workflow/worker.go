@@ -72,8 +72,10 @@ type Worker struct {
 	types         map[string]Definition
 	sinks         map[string]sinkFunction
 	subscriptions map[string]Subscription
-	queue         *startQueue
-	limiter       concurrencyLimiter
+
+	servedSubscriptions servedSubscriptions
+	queue               *startQueue
+	limiter             concurrencyLimiter
 	// runs has the executions of the Run functions that have not returned as keys, including those of closed streams.
 	runs sync.Map
 }

@@ -110,4 +110,36 @@ func checkSubscription(s suite, key string) {
 		}
 		return nil
 	})
+	requireSuccess(nil, os.Remove(downPath))
+	checkReplacedSubscription(s, downPath, requireSuccess)
+}
+
+func checkReplacedSubscription(s suite, downPath string, requireSuccess func(any, error)) {
+	const replacedTable = "resubscribed"
+	admin := s.client.GetAdmin()
+	requireSuccess(admin.CreateTable(s.Context(), &keelsonv1.CreateTableRequest{Name: replacedTable, PartitionCount: 1}))
+	subscribeAndWrite := func() {
+		requireSuccess(admin.UpdateTable(s.Context(), &keelsonv1.UpdateTableRequest{Table: replacedTable, AddSubscription: "conformance"}))
+		requireSuccess(s.client.SelectTable(replacedTable).Put(s.Context(), replacedTable, "", nil))
+	}
+	subscribeAndWrite()
+	s.waitUntil("a worker has served the second table", func() error {
+		if len(s.listEvents("changed", replacedTable)) == 0 {
+			return errors.New("it has received no change")
+		}
+		return nil
+	})
+
+	// Failed deliveries alternate between the workers, so they reach the one that has served the earlier subscription.
+	requireSuccess(nil, os.WriteFile(downPath, nil, 0o600))
+	removal := &keelsonv1.UpdateTableRequest{Table: replacedTable, RemoveSubscription: "conformance"}
+	requireSuccess(admin.UpdateTable(s.Context(), removal))
+	subscribeAndWrite()
+	s.waitUntil("the replacement is reported", func() error {
+		if gaps := s.listEvents("gap", replacedTable); len(gaps) == 0 || !strings.Contains(gaps[0].Value, "created again") {
+			return fmt.Errorf("the gaps are %v, expected one that names the replacement", gaps)
+		}
+		return nil
+	})
+	requireSuccess(admin.UpdateTable(s.Context(), removal))
 }

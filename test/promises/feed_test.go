@@ -170,6 +170,17 @@ func (f *fixture) createSubscriptions() {
 	}
 }
 
+// replaceSubscriptions follows a round that may have ended them with a gap, so that the next one checks every change again.
+func (f *fixture) replaceSubscriptions() {
+	f.Kill(f.ListWorkers()...)
+	f.readLiveFeed(&feedCollector{})
+	for _, name := range []string{liveSubscription, delayedSubscription} {
+		harness.CallAdmin(f.Cluster, adminClient.UpdateTable, &keelsonv1.UpdateTableRequest{Table: "default", RemoveSubscription: name})
+	}
+	f.createSubscriptions()
+	f.StartProcesses(f.ListWorkers()...)
+}
+
 // startLaggingFeed creates a subscription whose consumer starts before or after feedRetention.
 func (f *fixture) startLaggingFeed(l *load) {
 	l.laggingFeed = &feedCollector{prefix: l.prefix, record: feedRecord{Name: l.prefix + "lagging", Table: resizedTable, MayHaveGap: true}}
@@ -180,14 +191,18 @@ func (f *fixture) startLaggingFeed(l *load) {
 // drainFeeds records the feeds once they lack no change, or after drainTimeout. checkRecord reports what they lack.
 func (f *fixture) drainFeeds() {
 	l := f.load
-	collectors := []*feedCollector{{prefix: l.prefix, record: feedRecord{Name: liveSubscription, Table: "default"}}}
+	mayHaveGap := f.combined != nil && f.combined.undoesCommits
+	collectors := []*feedCollector{{prefix: l.prefix, record: feedRecord{Name: liveSubscription, Table: "default", MayHaveGap: mayHaveGap}}}
+	if mayHaveGap {
+		defer f.replaceSubscriptions()
+	}
 	if f.combined != nil {
 		collectors = append(collectors, l.laggingFeed)
 		defer f.runCommand("subscription", "delete", l.laggingFeed.record.Name, "--table", resizedTable, "--yes")
 		defer l.stopLaggingFeed()
 	}
 	if f.hasDelayedSubscription() {
-		delayed := &feedCollector{prefix: l.prefix, record: feedRecord{Name: delayedSubscription, Table: "default"}}
+		delayed := &feedCollector{prefix: l.prefix, record: feedRecord{Name: delayedSubscription, Table: "default", MayHaveGap: mayHaveGap}}
 		collectors = append(collectors, delayed)
 		defer f.startConsumer(delayed, 0)()
 	}

@@ -7,8 +7,10 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -32,6 +34,7 @@ const (
 	maxRecentBytes, maxShardRecentBytes = 4 << 20, 32 << 20
 
 	discardGap = "the operator has discarded damaged data"
+	lossGap    = "a forced recovery or a rolled-back disk has left a gap in a partition's writes"
 )
 
 // Status describes a subscription in one partition. Its zero value means that nothing is pending.
@@ -93,14 +96,27 @@ func (e *Engine) NewFeed(records *record.Partition, jobs *job.Scope) *Feed {
 	f := &Feed{engine: e, records: records, jobs: jobs, lastVersion: records.GetNextVersion() - 1}
 	f.recent.startVersion = f.lastVersion
 	for _, subscription := range records.GetTable().GetSettings().GetSubscriptions() {
+		gap := ""
+		if subscription.Id <= records.GetTable().GetFailedSubscriptionId() {
+			gap = lossGap
+		}
 		f.readers = append(f.readers, &reader{
-			feed: f, subscription: subscription, changeLimit: maxDeliveryChanges,
+			feed: f, subscription: subscription, gap: gap, changeLimit: maxDeliveryChanges,
 			earliestPurgeTime: jobs.GetTime() + maxConfirmationAge + StartTimeout, uncertainVersion: f.lastVersion,
 		})
 		f.subscriptionID = max(f.subscriptionID, subscription.Id)
 		f.changePrefix = records.MakePrefix(keys.KindChange)
 	}
 	return f
+}
+
+// AnnounceGaps follows the start of the primary. Of the idle partitions only the first announces a gap of the whole table,
+// because there can be 100,000.
+func (f *Feed) AnnounceGaps() {
+	if slices.ContainsFunc(f.readers, func(r *reader) bool { return r.gap != "" }) &&
+		f.records.GetTable().GetLayout().GetRange(f.records.GetID().GetIndex()).First == 0 {
+		f.StartWork()
+	}
 }
 
 // StopFeed follows the end of the primary.
@@ -216,7 +232,7 @@ func (f *Feed) loadState() {
 		} else if r := f.findReader(suffix); r == nil {
 			f.obsoleteCursors = append(f.obsoleteCursors, bytes.Clone(row.Key))
 		} else {
-			r.cursor, r.gap, r.hasRow = binary.BigEndian.Uint64(row.Value), string(row.Value[integerBytes:]), true
+			r.cursor, r.gap, r.hasRow = binary.BigEndian.Uint64(row.Value), cmp.Or(string(row.Value[integerBytes:]), r.gap), true
 		}
 	}
 	f.isLoaded = true

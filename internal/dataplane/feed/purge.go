@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -65,6 +66,12 @@ func (f *Feed) RecordPurge(batch *partition.Batch, partitionKey string) {
 	for _, r := range f.readers {
 		if r.cursor < r.uncertainVersion {
 			r.uncertainVersion = f.lastVersion
+		}
+		// The lag and the retention count from the oldest change that is not hidden, which the next attempt finds.
+		if r.hasOldestAge && r.oldestKeyHash == layout.HashKey(partitionKey) {
+			if r.hasOldestAge = false; r.attempt == nil || !r.attempt.isInFlight {
+				r.advanceCursor(r.cursor, 0)
+			}
 		}
 	}
 }

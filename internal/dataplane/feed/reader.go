@@ -8,6 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/intrusive"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/layout"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
@@ -49,9 +50,11 @@ type reader struct {
 	// gap is the reason why the subscription has failed, or empty.
 	gap               string
 	isUnsaved, hasRow bool
-	// oldestAge is the partition's age at the first change above cursor, if hasOldestAge is true.
-	oldestAge    id.Time
-	hasOldestAge bool
+	// oldestAge is the partition's age at the first change above cursor, if hasOldestAge is true. oldestKeyHash is that of its
+	// partition key.
+	oldestAge     id.Time
+	oldestKeyHash uint64
+	hasOldestAge  bool
 	// isBehind is true if the last delivery left committed changes. The lag then uses oldestAge until the next is known.
 	isBehind bool
 
@@ -281,7 +284,7 @@ func (a *attempt) prepareDelivery() {
 		if !isUsable {
 			return
 		}
-		r.oldestAge, r.hasOldestAge = first.firstAge, true
+		r.oldestAge, r.oldestKeyHash, r.hasOldestAge = first.firstAge, layout.HashKey(first.changes[0].PartitionKey), true
 	}
 	member := a.reserveBudget()
 	if member == nil {
@@ -349,7 +352,7 @@ func (a *attempt) sendDelivery(member *dispatch.Member, selected selection) {
 		a.startDeadline, workerDeadline = f.jobs.GetTime()+timeout, a.Worker.ComputeDeadline(timeout)
 	}
 	a.Worker.SendBatch(&keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{{
-		Id: a.ID, Table: f.records.GetTable().GetName(), Subscription: r.subscription.Name,
+		Id: a.ID, Table: f.records.GetTable().GetName(), Subscription: r.subscription.Name, SubscriptionId: r.subscription.Id,
 		Changes: selected.changes, Gap: r.gap, ConcurrencyLimit: a.ConcurrencyLimit, RequestDeadlineUs: workerDeadline,
 	}}})
 }

@@ -366,6 +366,7 @@ func (rh *RecoveryHandler) recoverPartition(
 	if request.Confirm {
 		rh.term.Options.Logger.Warn("forced recovery", "partition", p.GetName(), "voters",
 			rh.nodes.ListNames(next.Voters), "recovery_count", next.RecoveryCount)
+		rh.tables.FailSubscriptions(p.Table, p.Table.Info)
 		rh.work.GetTask(p).FailureCount = 0
 		p.Task.FailedPrimaries = nil
 		next.EditChange().IsRestartingEmpty = len(survivors) == 0

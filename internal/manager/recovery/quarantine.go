@@ -25,6 +25,10 @@ func (sc *InventoryScanner) recordQuarantinedReplicas(n *view.Node, inventory []
 		}
 		recordQuarantinedReplica(n, response)
 		partition := id.Partition(response.Partition)
+		// A table that is being rebuilt may lack its latest revision. The inventory is repeated soon then.
+		if t := sc.tables.ByID[partition.GetTable()]; t != nil && response.Quarantine.HasEvidence && (!t.IsDiscovered || t.VoterlessCount == 0) {
+			sc.tables.FailSubscriptions(t, response.Configuration.GetTable())
+		}
 		if p := sc.tables.FindPartition(partition); p != nil && previous[partition] == nil {
 			sc.term.Options.Logger.Warn("a replica is quarantined", "node", n.GetName(), "partition", p.GetName(),
 				"reason", ExplainQuarantine(response))

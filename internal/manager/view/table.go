@@ -208,6 +208,25 @@ func (ts *TableSet) ReplaceTableInfo(t *Table, info *wire.Table) {
 	})
 }
 
+// FailSubscriptions gives a gap to the subscriptions that t shares with affected, a revision under which a partition has
+// committed entries that it has lost.
+func (ts *TableSet) FailSubscriptions(t *Table, affected *wire.Table) {
+	failedID := t.Info.FailedSubscriptionId
+	for _, subscription := range affected.GetSettings().GetSubscriptions() {
+		if routing.FindSubscription(t.Info.Settings, subscription.Name).GetId() == subscription.Id {
+			failedID = max(failedID, subscription.Id)
+		}
+	}
+	if failedID == t.Info.FailedSubscriptionId || t.IsDropped || ts.term.State.GetClusterVersion() < id.ClusterVersion6 {
+		return
+	}
+	info := proto.CloneOf(t.Info)
+	info.FailedSubscriptionId, info.Revision = failedID, ts.MakeRevision()
+	info.SettingsRevision = info.Revision
+	ts.ReplaceTableInfo(t, info)
+	ts.term.Options.Logger.Warn("the table's subscriptions have a gap, because a partition has lost writes", "table", info.Name)
+}
+
 // GetPrimaryZone returns the zone that the primaries prefer, or "".
 func (t *Table) GetPrimaryZone() string { return t.Info.Settings.GetPrimaryZone() }
 

@@ -140,7 +140,8 @@ func (o *feedOracle) observeCommit(event commitEvent) {
 		const versionBytes = 8
 		if suffix := mutation.Key[keys.MeasurePrefix(mutation.Key):]; mutation.Operation == partition.OperationPut &&
 			findKind(mutation.Key) == keys.KindFeedState && suffix[0] == 'c' && len(mutation.Value) > versionBytes {
-			o.observeGap(event.partition, binary.BigEndian.Uint64(suffix[1:]), isDiscard || limits.GetFeedRetention(settings) < time.Minute)
+			o.observeGap(event.partition, binary.BigEndian.Uint64(suffix[1:]), isDiscard || limits.GetFeedRetention(settings) < time.Minute ||
+				binary.BigEndian.Uint64(suffix[1:]) <= o.findFailedSubscriptionID())
 		}
 	}
 	// The backup family proposes extents in a serving table. A real restore precedes every subscription.
@@ -247,11 +248,23 @@ func (o *feedOracle) isSettled(change *expectedChange) bool {
 	if !slices.ContainsFunc(settings.GetSubscriptions(), func(s *keelsonv1.Subscription) bool { return s.Id == change.subscriptionID }) {
 		return true
 	}
-	return o.hasReportedGap[change.subscription] &&
-		slices.ContainsFunc(o.gaps[change.subscriptionID], func(failed *partitionRecord) bool { return o.holdsKey(failed, change.subscribedKey) })
+	return o.hasReportedGap[change.subscription] && (change.subscriptionID <= o.findFailedSubscriptionID() ||
+		slices.ContainsFunc(o.gaps[change.subscriptionID], func(failed *partitionRecord) bool { return o.holdsKey(failed, change.subscribedKey) }))
+}
+
+// findFailedSubscriptionID returns the highest wire.Table.FailedSubscriptionId that a replica has received.
+func (o *feedOracle) findFailedSubscriptionID() (failedID uint64) {
+	for _, table := range getState[settingsState](o.world).tablesByTerm {
+		failedID = max(failedID, table.GetFailedSubscriptionId())
+	}
+	return failedID
 }
 
 func (o *feedOracle) checkCompleteness() {
+	if o.findFailedSubscriptionID() != 0 &&
+		!slices.ContainsFunc(o.world.oracle.allPartitions, func(record *partitionRecord) bool { return record.forks.permitsQuarantine() }) {
+		o.world.reportViolation("feed: the subscriptions have a gap without a forced recovery or a rollback")
+	}
 	pending := slices.Clone(o.changes)
 	if !o.world.runUntil(quiescenceTimeout, func() bool {
 		for len(pending) > 0 && o.isSettled(pending[0]) {

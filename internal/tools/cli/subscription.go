@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -50,13 +51,13 @@ func newSubscriptionListCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "List the table's subscriptions", Example: "  keelson subscription list", Args: requireArguments,
 		RunE: connection.withSession(func(s *commandSession, _ []string) error {
-			table, err := s.findTable(s.table)
+			settings, err := s.fetchTableSettings()
 			if err != nil {
 				return err
 			}
 			rows, subscriptions := [][]any{{"NAME", "RETENTION"}}, []any{}
-			retention := model.Duration(limits.GetFeedRetention(table.Settings))
-			for _, subscription := range table.Settings.GetSubscriptions() {
+			retention := model.Duration(limits.GetFeedRetention(settings))
+			for _, subscription := range settings.GetSubscriptions() {
 				rows = append(rows, []any{subscription.Name, retention})
 				subscriptions = append(subscriptions, map[string]any{"name": subscription.Name, "retention": retention})
 			}
@@ -68,11 +69,25 @@ func newSubscriptionListCommand(connection *connectionFlags) *cobra.Command {
 	}
 }
 
+// fetchTableSettings reads the routing, which can be out of date, if the credential is confined to some tables.
+func (s *commandSession) fetchTableSettings() (*keelsonv1.TableSettings, error) {
+	table, err := s.findTable(s.table)
+	if errors.Is(err, client.ErrPermissionDenied) {
+		layout, err := s.client.GetLayout(s.command.Context())
+		return layout.Settings, err
+	}
+	return table.GetSettings(), err
+}
+
+func (s *commandSession) makeNoSubscriptionError(name string) error {
+	return fmt.Errorf("%w: table %q has no subscription %.80q", client.ErrNotFound, s.table, name)
+}
+
 // findSubscribedTable returns the session's table, if that has the subscription.
 func (s *commandSession) findSubscribedTable(name string) (*keelsonv1.TableInfo, error) {
 	table, err := s.findTable(s.table)
 	if err == nil && routing.FindSubscription(table.Settings, name) == nil {
-		return nil, fmt.Errorf("%w: table %q has no subscription %.80q", client.ErrNotFound, table.Name, name)
+		return nil, s.makeNoSubscriptionError(name)
 	}
 	return table, err
 }
@@ -105,25 +120,62 @@ func newSubscriptionTailCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "tail NAME", Short: "Consume a subscription, and print each change as a line of JSON",
 		Long: `Consume a subscription until SIGINT or SIGTERM. A change is acknowledged after its line was written, so no other
-consumer of this subscription receives it. The command fails if the subscription has lost changes.`,
+consumer of this subscription receives it. The command fails if the subscription has lost changes, or is deleted.`,
 		Example: "  keelson subscription tail search >> changes.jsonl", Args: requireArguments,
 		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
-			table, err := s.findSubscribedTable(arguments[0])
+			subscriptionID, err := s.waitForSubscription(arguments[0])
 			if err != nil {
 				return err
 			}
 			config := connection.makeWorkerConfig()
-			config.Tables = []string{table.Name}
+			config.Tables = []string{s.table}
 			config.Logger = slog.New(slog.NewTextHandler(s.command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-			return s.tailSubscription(workflow.NewWorker(config), arguments[0])
+			return s.tailSubscription(workflow.NewWorker(config), arguments[0], subscriptionID)
 		}),
 	}
 }
 
-func (s *commandSession) tailSubscription(worker *workflow.Worker, name string) error {
+const (
+	// routingLagTimeout bounds the wait for a new subscription to appear in a node's routing.
+	routingLagTimeout, routingPollInterval = 3 * time.Second, 100 * time.Millisecond
+	subscriptionCheckInterval              = 2 * time.Second
+)
+
+// waitForSubscription returns its ID. It reads the routing, which needs no manager and only a grant on the table.
+func (s *commandSession) waitForSubscription(name string) (subscriptionID uint64, _ error) {
+	for deadline := time.Now().Add(routingLagTimeout); ; time.Sleep(routingPollInterval) {
+		layout, err := s.client.GetLayout(s.command.Context())
+		if subscription := routing.FindSubscription(layout.Settings, name); err != nil || subscription != nil {
+			return subscription.GetId(), err
+		}
+		if time.Now().After(deadline) {
+			return 0, s.makeNoSubscriptionError(name)
+		}
+	}
+}
+
+// watchSubscription returns once the subscription or its table is deleted, or with nil once ctx has ended.
+func (s *commandSession) watchSubscription(ctx context.Context, name string, subscriptionID uint64) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(subscriptionCheckInterval):
+		}
+		layout, err := s.client.GetLayout(ctx)
+		if errors.Is(err, client.ErrNotFound) || err == nil && routing.FindSubscription(layout.Settings, name).GetId() != subscriptionID {
+			return fmt.Errorf("%w: subscription %q of table %q, or that table, has been deleted", client.ErrNotFound, name, s.table)
+		}
+	}
+}
+
+func (s *commandSession) tailSubscription(worker *workflow.Worker, name string, subscriptionID uint64) error {
 	ctx, stop := context.WithCancelCause(s.command.Context())
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
 	defer stop(nil)
 	printChanges := makeChangePrinter(s.writer)
+	watcher.Go(func() { stop(s.watchSubscription(ctx, name, subscriptionID)) })
 	worker.RegisterSubscription(name, workflow.Subscription{
 		HandleChanges: func(delivery context.Context, _ string, changes []workflow.Change) error {
 			err := printChanges(delivery, changes)

@@ -1577,9 +1577,13 @@ type Delivery struct {
 	Changes []*Change `protobuf:"bytes,41,rep,name=changes,proto3" json:"changes,omitempty"`
 	// If not empty, the subscription has lost changes for this reason, and the partition delivers no more. The worker logs
 	// an error, tells the application, and answers with an empty result. The node repeats this delivery.
-	Gap           string `protobuf:"bytes,42,opt,name=gap,proto3" json:"gap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gap string `protobuf:"bytes,42,opt,name=gap,proto3" json:"gap,omitempty"`
+	// It differs for a subscription, or a table, that was created again with the same name. A node of 0.5.0 sends 0. A worker
+	// that has served another ID treats the delivery as a gap, and returns an error. Once it has reported a gap for the served
+	// ID or a higher one, it accepts an ID above all of those.
+	SubscriptionId uint64 `protobuf:"varint,43,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -1701,6 +1705,13 @@ func (x *Delivery) GetGap() string {
 		return x.Gap
 	}
 	return ""
+}
+
+func (x *Delivery) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
 }
 
 // Change is one committed write, step or purge of one partition key. It can be delivered more than once. A consumer drops
@@ -2077,7 +2088,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\vStepOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xc5\x03\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xee\x03\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x12\n" +
@@ -2093,7 +2104,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	" \x01(\rR\ffailureCount\x12\"\n" +
 	"\fsubscription\x18( \x01(\tR\fsubscription\x12,\n" +
 	"\achanges\x18) \x03(\v2\x12.keelson.v1.ChangeR\achanges\x12\x10\n" +
-	"\x03gap\x18* \x01(\tR\x03gapJ\x04\b\b\x10\t\"\xda\x01\n" +
+	"\x03gap\x18* \x01(\tR\x03gap\x12'\n" +
+	"\x0fsubscription_id\x18+ \x01(\x04R\x0esubscriptionIdJ\x04\b\b\x10\t\"\xda\x01\n" +
 	"\x06Change\x12#\n" +
 	"\rpartition_key\x18\x01 \x01(\tR\fpartitionKey\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +

@@ -19,7 +19,7 @@ import { decodeReply, encodeOutput, getReplyHandler, PermanentError } from "./re
 import type { StartQueue } from "./start-queue.js";
 import { type ItemReader, Step } from "./step.js";
 import type { Stream } from "./stream.js";
-import { convertChange, type Subscription } from "./subscription.js";
+import { convertChange, REPLACEMENT_GAP, type ServedSubscriptions, type Subscription } from "./subscription.js";
 import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
 
 /** The node checks the exact limits of a step. A result or a read above these would instead close the whole stream. */
@@ -41,6 +41,7 @@ export interface Registry {
   workflows: Map<string, AnyWorkflow>;
   sinks: Map<string, Sink>;
   subscriptions?: Map<string, Subscription>;
+  servedSubscriptions?: ServedSubscriptions;
   warn?: (message: string) => void;
   limiter: ConcurrencyLimiter;
   queue: StartQueue;
@@ -230,15 +231,18 @@ export class Executor {
   }
 
   async #answerChanges(delivery: Delivery, signal: AbortSignal): Promise<void> {
-    const { id, subscription: name, table, changes, gap } = delivery;
+    const { id, subscription: name, table, changes } = delivery;
     try {
       const subscription = this.registry.subscriptions?.get(name);
       if (!subscription) throw new Error(`subscription "${name}" is not registered`);
       if (delivery.concurrencyLimit > 0) await this.#waitForStart(delivery, true, signal);
       checkStart(delivery, signal);
+      const isReplaced = this.registry.servedSubscriptions?.acceptDelivery(delivery) === false;
+      const gap = isReplaced ? REPLACEMENT_GAP : delivery.gap;
       if (gap) {
         this.registry.warn?.(`keelson worker: subscription "${name}" of table "${table}" has lost changes: ${gap}`);
         checkResult(await subscription.handleGap?.(gap, table));
+        if (isReplaced) throw new Error(gap);
       } else {
         checkResult(await subscription.handleChanges(changes.map(convertChange), table, signal));
       }

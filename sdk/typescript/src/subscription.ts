@@ -1,5 +1,5 @@
 import { timestampDate } from "@bufbuild/protobuf/wkt";
-import type { Change as ChangeMessage } from "./gen/keelson/v1/worker_pb.js";
+import type { Change as ChangeMessage, Delivery } from "./gen/keelson/v1/worker_pb.js";
 
 /** A put or a delete. An increment is a put of its result. The expiry of an item causes no change. */
 export type ChangeMutation =
@@ -27,9 +27,33 @@ export interface Subscription {
   handleChanges(changes: Change[], table: string, signal: AbortSignal): void | Promise<void>;
   /**
    * Runs every few seconds for each partition in which the subscription has lost changes, and which therefore delivers
-   * no more. The worker also calls `onWarning`.
+   * no more. The worker also calls `onWarning`. A subscription that replaces the one that this worker has served counts
+   * as such, until the worker restarts.
    */
   handleGap?(reason: string, table: string): void | Promise<void>;
+}
+
+export const REPLACEMENT_GAP =
+  "the subscription or its table was deleted and created again; build the copy again, and restart the worker";
+
+/** Implements the rule of Delivery.subscriptionId. */
+export class ServedSubscriptions {
+  /** By table and name: the ID whose changes the worker accepts, and the highest one with a reported gap, or 0. */
+  readonly #entries = new Map<string, { id: bigint; gapId: bigint }>();
+
+  /** Returns false if the worker must report a gap, and refuse the delivery. */
+  acceptDelivery({ table, subscription, subscriptionId, gap }: Delivery): boolean {
+    if (subscriptionId === 0n) return true;
+    const key = `${table}/${subscription}`;
+    let served = this.#entries.get(key);
+    if (!served || (served.gapId >= served.id && subscriptionId > served.gapId)) {
+      served = { id: subscriptionId, gapId: 0n };
+      this.#entries.set(key, served);
+    }
+    const isAccepted = subscriptionId === served.id;
+    if ((gap || !isAccepted) && subscriptionId > served.gapId) served.gapId = subscriptionId;
+    return isAccepted;
+  }
 }
 
 type Position = Pick<Change, "configurationNumber" | "version">;

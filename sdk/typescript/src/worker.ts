@@ -14,7 +14,7 @@ import { ConcurrencyLimiter } from "./limiter.js";
 import { StartQueue } from "./start-queue.js";
 import { getDefaults } from "./state.js";
 import { RegistrationError, Stream } from "./stream.js";
-import type { Subscription } from "./subscription.js";
+import { ServedSubscriptions, type Subscription } from "./subscription.js";
 import type { AnyWorkflow, Sink } from "./workflow.js";
 
 const RECONNECT_DELAY_MS = 250;
@@ -113,6 +113,7 @@ class Worker {
       workflows: new Map(workflows.map((workflow) => [workflow.name, workflow])),
       sinks: new Map(Object.entries(sinks)),
       subscriptions: new Map(Object.entries(subscriptions)),
+      servedSubscriptions: new ServedSubscriptions(),
       warn: options.onWarning ?? console.warn,
       limiter: new ConcurrencyLimiter(),
       queue: new StartQueue(),

@@ -59,6 +59,13 @@ func TestForcedRecoveryDeletesNoCopyAndCanBeUndone(t *testing.T) {
 	f.requireItems("lost")
 }
 
+func TestForcedRecoveryEndsSubscriptionWithGap(t *testing.T) {
+	f := startFixture(t, 3)
+	f.runCommand("subscription", "create", "search")
+	f.abandonQuorum()
+	f.requireRefusal("has lost changes: a forced recovery", "subscription", "tail", "search")
+}
+
 func TestQuarantineOutlastsRepairAndEndsWithItsDisk(t *testing.T) {
 	f := startFixture(t, 5)
 	abandoned, _ := f.abandonQuorum()

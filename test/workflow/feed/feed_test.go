@@ -12,7 +12,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -178,6 +180,22 @@ func TestRestoredTableHasNoSubscriptionAndNoBacklog(t *testing.T) {
 	f.waitForCounters(1)
 	testutil.RequireNoError(t, stop(os.Interrupt))
 	testutil.RequireValue(t, "the changes of the original", len(f.readFirstDeliveries()["old"]), 0)
+}
+
+func TestTailFailsOnceItsSubscriptionIsDeleted(t *testing.T) {
+	f := startFixture(t)
+	for round, deletion := range [][]string{{"subscription", "delete", "search", "--yes"}, {"table", "drop", "default", "--yes"}} {
+		f.runCommand("subscription", "create", "search")
+		stop, key := f.startTail(), fmt.Sprint("key-", round)
+		f.runCommand("put", key, "", "value")
+		testutil.WaitUntil(t, harness.RecoveryTimeout, "the change is printed", func() bool { return len(f.readFirstDeliveries()[key]) > 0 })
+		f.runCommand(deletion...)
+		timer := time.AfterFunc(harness.RecoveryTimeout, func() { _ = stop(os.Kill) })
+		// Signal 0 only makes stop wait.
+		if err := stop(syscall.Signal(0)); !timer.Stop() || err == nil {
+			t.Fatalf("tail has not failed after keelson %q; its result is %v", deletion, err)
+		}
+	}
 }
 
 func TestGapFailsTailAndShowsInStatus(t *testing.T) {

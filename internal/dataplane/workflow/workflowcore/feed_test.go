@@ -24,10 +24,12 @@ type feedFixture struct {
 	*fixture
 	settings *keelsonv1.TableSettings
 	reported map[string]feed.Status
+
+	failedSubscriptionID uint64
 }
 
 func newFeedFixture(t *testing.T) *feedFixture {
-	f := &feedFixture{newFixture(t), &keelsonv1.TableSettings{}, map[string]feed.Status{}}
+	f := &feedFixture{newFixture(t), &keelsonv1.TableSettings{}, map[string]feed.Status{}, 0}
 	f.changeConfig(func(config *Config) {
 		config.ReportSubscription = func(_, name string, _ id.Partition, status feed.Status) { f.reported[name] = status }
 	})
@@ -46,7 +48,7 @@ func (f *feedFixture) startTerm(keepUncommitted bool) {
 	f.service.StopPrimary(f.primary)
 	f.items.StopPrimary(f.primary)
 	f.primary, f.deliveries = next, nil
-	next.GetTable().Settings = proto.CloneOf(f.settings)
+	next.GetTable().Settings, next.GetTable().FailedSubscriptionId = proto.CloneOf(f.settings), f.failedSubscriptionID
 	f.service.StartPrimary(next)
 	f.finishLoads()
 }
@@ -296,6 +298,29 @@ func TestRetentionEndsInAGap(t *testing.T) {
 	f.expectChanges("x=3")
 	f.advanceTime(feed.MaintenanceInterval)
 	testutil.RequireValue(t, "the rows of the feed", f.countFeedRows(""), 0)
+}
+
+func TestPurgedChangeCausesNoGap(t *testing.T) {
+	f := newFeedFixture(t)
+	f.settings.FeedRetention = durationpb.New(time.Minute)
+	f.startTerm(true)
+	f.putValues("x=1")
+	f.advanceTime(50 * time.Second)
+	f.putValues("y=2")
+	f.purgeKey("x")
+	f.advanceTime(30 * time.Second)
+	f.addConsumer()
+	f.expectChanges("y=2 x=purged")
+}
+
+func TestLossOfWritesEndsEarlierSubscriptionsInAGap(t *testing.T) {
+	f := newFeedFixture(t)
+	f.addConsumer()
+	f.failedSubscriptionID = 1
+	f.setSubscriptions(f.settings.Subscriptions[0], &keelsonv1.Subscription{Name: "b", Id: 2})
+	f.expectChanges("gap")
+	f.putValues("x=1")
+	testutil.RequireValue(t, "the changes", fmt.Sprint(f.consumeChanges(10*time.Second)), "map[a:gap b:x=1]")
 }
 
 func TestDiscardEndsInAGap(t *testing.T) {

@@ -50,6 +50,7 @@ func (s *Service) StartPrimary(primary partition.Primary) {
 		state.Schedule.LoadQueues()
 		state.retention.ScheduleFirstPass()
 		state.Outboxes.AuditEffects()
+		state.Feed.AnnounceGaps()
 	}
 }
 

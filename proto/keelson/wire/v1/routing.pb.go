@@ -34,8 +34,11 @@ type Table struct {
 	Settings *v1.TableSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The revision at which settings last changed, or 0 if they are those of the creation.
 	SettingsRevision uint64 `protobuf:"varint,7,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From cluster version 6 on: the subscriptions with IDs up to this one have a gap, because a partition has lost committed
+	// entries. It counts as a setting for settings_revision.
+	FailedSubscriptionId uint64 `protobuf:"varint,8,opt,name=failed_subscription_id,json=failedSubscriptionId,proto3" json:"failed_subscription_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -113,6 +116,13 @@ func (x *Table) GetSettings() *v1.TableSettings {
 func (x *Table) GetSettingsRevision() uint64 {
 	if x != nil {
 		return x.SettingsRevision
+	}
+	return 0
+}
+
+func (x *Table) GetFailedSubscriptionId() uint64 {
+	if x != nil {
+		return x.FailedSubscriptionId
 	}
 	return 0
 }
@@ -547,7 +557,7 @@ var File_keelson_wire_v1_routing_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/routing.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/v1/table_settings.proto\"\xf9\x01\n" +
+	"\x1dkeelson/wire/v1/routing.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/v1/table_settings.proto\"\xaf\x02\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
@@ -555,7 +565,8 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\x125\n" +
 	"\bsettings\x18\x06 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12+\n" +
-	"\x11settings_revision\x18\a \x01(\x04R\x10settingsRevision\"J\n" +
+	"\x11settings_revision\x18\a \x01(\x04R\x10settingsRevision\x124\n" +
+	"\x16failed_subscription_id\x18\b \x01(\x04R\x14failedSubscriptionId\"J\n" +
 	"\x0eRoutingRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

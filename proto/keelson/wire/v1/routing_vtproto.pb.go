@@ -52,6 +52,11 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailedSubscriptionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedSubscriptionId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.SettingsRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsRevision))
 		i--
@@ -564,6 +569,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.SettingsRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsRevision))
 	}
+	if m.FailedSubscriptionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedSubscriptionId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -933,6 +941,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SettingsRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedSubscriptionId", wireType)
+			}
+			m.FailedSubscriptionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedSubscriptionId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2370,6 +2397,25 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SettingsRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedSubscriptionId", wireType)
+			}
+			m.FailedSubscriptionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedSubscriptionId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -15,6 +15,7 @@ from keelson._codec import decode_value, encode_output
 from keelson._concurrency import Cancellation, ConcurrencyLimiter, logger
 from keelson._signature import check_result
 from keelson._start_queue import StartQueue
+from keelson._subscriptions import REPLACEMENT_GAP, ServedSubscriptions
 from keelson.errors import FencedError, PermanentError, StepRefusedError
 from keelson.sink import Change, Effect, Sink, Subscription
 from keelson.step import Step, convert_time
@@ -42,6 +43,7 @@ class Registry:
     subscriptions: dict[str, Subscription]
     start_queue: StartQueue = dataclasses.field(default_factory=StartQueue)
     limiter: ConcurrencyLimiter = dataclasses.field(default_factory=ConcurrencyLimiter)
+    served_subscriptions: ServedSubscriptions = dataclasses.field(default_factory=ServedSubscriptions)
     # The run functions that have not returned, including those of closed streams.
     runs: set[Cancellation] = dataclasses.field(default_factory=set)
 
@@ -250,7 +252,7 @@ class Executor:
             self._wait_for_start(delivery, True, cancellation)
             if delivery.subscription:
                 _check_start(delivery, cancellation)
-                _deliver_changes(self._registry.subscriptions[delivery.subscription], delivery)
+                _deliver_changes(self._registry, delivery)
                 result.delivered_count = len(delivery.changes)
             else:
                 self._deliver_effects(delivery, deadline, cancellation, result)
@@ -291,11 +293,15 @@ class Executor:
                 return
 
 
-def _deliver_changes(subscription: Subscription, delivery: Delivery) -> None:
-    if delivery.gap:
-        logger.error("subscription %r of table %r has a gap: %s", delivery.subscription, delivery.table, delivery.gap)
+def _deliver_changes(registry: Registry, delivery: Delivery) -> None:
+    subscription = registry.subscriptions[delivery.subscription]
+    is_accepted = registry.served_subscriptions.accept_delivery(delivery)
+    if gap := delivery.gap if is_accepted else REPLACEMENT_GAP:
+        logger.error("subscription %r of table %r has a gap: %s", delivery.subscription, delivery.table, gap)
         if subscription.handle_gap:
-            check_result(subscription.handle_gap(delivery.table, delivery.gap))
+            check_result(subscription.handle_gap(delivery.table, gap))
+        if not is_accepted:
+            raise FencedError(gap)
         return
     changes = [
         Change(

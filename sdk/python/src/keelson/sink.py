@@ -63,6 +63,7 @@ class Subscription:
     Attributes:
         handle_changes: Receives changes of one partition, in order. After an exception it receives them again.
         handle_gap: Receives the table and the reason, repeatedly, if the subscription has lost changes and stopped.
+            One that replaces the subscription that this worker has served counts as such, until the worker restarts.
     """
 
     handle_changes: Callable[[list[Change]], object]

@@ -37,7 +37,7 @@ class Change(_message.Message):
     def __init__(self, partition_key: _Optional[str] = ..., version: _Optional[int] = ..., configuration_number: _Optional[int] = ..., time: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[_store_pb2.Mutation, _Mapping]]] = ..., purged: bool = ...) -> None: ...
 
 class Delivery(_message.Message):
-    __slots__ = ["changes", "concurrency_limit", "effects", "failure_count", "gap", "id", "request_deadline_us", "request_timeout_ms", "sink", "subscription", "table", "type", "workflow_id"]
+    __slots__ = ["changes", "concurrency_limit", "effects", "failure_count", "gap", "id", "request_deadline_us", "request_timeout_ms", "sink", "subscription", "subscription_id", "table", "type", "workflow_id"]
     CHANGES_FIELD_NUMBER: _ClassVar[int]
     CONCURRENCY_LIMIT_FIELD_NUMBER: _ClassVar[int]
     EFFECTS_FIELD_NUMBER: _ClassVar[int]
@@ -48,6 +48,7 @@ class Delivery(_message.Message):
     REQUEST_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     SINK_FIELD_NUMBER: _ClassVar[int]
     SUBSCRIPTION_FIELD_NUMBER: _ClassVar[int]
+    SUBSCRIPTION_ID_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     TYPE_FIELD_NUMBER: _ClassVar[int]
     WORKFLOW_ID_FIELD_NUMBER: _ClassVar[int]
@@ -61,10 +62,11 @@ class Delivery(_message.Message):
     request_timeout_ms: int
     sink: str
     subscription: str
+    subscription_id: int
     table: str
     type: str
     workflow_id: str
-    def __init__(self, id: _Optional[int] = ..., sink: _Optional[str] = ..., type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., effects: _Optional[_Iterable[_Union[SinkEffect, _Mapping]]] = ..., table: _Optional[str] = ..., concurrency_limit: _Optional[int] = ..., request_timeout_ms: _Optional[int] = ..., request_deadline_us: _Optional[int] = ..., failure_count: _Optional[int] = ..., subscription: _Optional[str] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., gap: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[int] = ..., sink: _Optional[str] = ..., type: _Optional[str] = ..., workflow_id: _Optional[str] = ..., effects: _Optional[_Iterable[_Union[SinkEffect, _Mapping]]] = ..., table: _Optional[str] = ..., concurrency_limit: _Optional[int] = ..., request_timeout_ms: _Optional[int] = ..., request_deadline_us: _Optional[int] = ..., failure_count: _Optional[int] = ..., subscription: _Optional[str] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., gap: _Optional[str] = ..., subscription_id: _Optional[int] = ...) -> None: ...
 
 class DeliveryResult(_message.Message):
     __slots__ = ["delivered_count", "error", "id", "is_permanent", "output"]
