@@ -14,4 +14,7 @@ Only the timeout remains a timer.
 
 **Cost.** Release 0.5.0 would miscount the open requests, so this needs cluster version 6. Until `finalize-upgrade`, replies keep the old order.
 
+The simulator's check of paused tables took every delete of a timer's key for a step, and so reported a reply that arrived during a pause, in 1 of 400 seeds.
+It now accepts the delete of a request record only if the same entry puts a result into that workflow's inbox.
+
 **Tests.** `TestRepliesAndMessagesRunInOrderOfSending` and `TestCallFollowsReplyAfterStepBack` fail without the fix. The simulator's responders send a message with each reply, and it checks their order (mutant `reply-ordered-by-time`).

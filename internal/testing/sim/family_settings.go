@@ -6,7 +6,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	workflowrecord "github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -77,12 +79,31 @@ func (s *settingsState) checkEntry(w *world, event commitEvent) {
 		return
 	}
 	w.counters["path: entry of a paused table"]++
+	var deletedKeys [][]byte
 	for mutation := range event.batch.IterateMutations() {
 		if kind := findKind(mutation.Key); mutation.Operation == partition.OperationDelete &&
 			(kind == kindInbox || kind == kindTimer || kind == kindEffect) {
-			w.reportViolation("pause ignored: entry %d of partition %v deletes the record %q", event.index, record.id, mutation.Key)
+			deletedKeys = append(deletedKeys, mutation.Key)
+		} else if last := len(deletedKeys) - 1; last >= 0 && isReplyToRequest(mutation, deletedKeys[last]) {
+			deletedKeys = deletedKeys[:last]
 		}
 	}
+	if len(deletedKeys) > 0 {
+		w.reportViolation("pause ignored: entry %d of partition %v deletes the records %q", event.index, record.id, deletedKeys)
+	}
+}
+
+// isReplyToRequest reports whether deletedKey is that of a request record, and mutation stores a result in the inbox of the same
+// workflow ID. Together they move the record, and consume nothing.
+func isReplyToRequest(mutation partition.Mutation, deletedKey []byte) bool {
+	if mutation.Operation != partition.OperationPut || findKind(mutation.Key) != kindInbox || findKind(deletedKey) != kindTimer {
+		return false
+	}
+	_, timerName := workflowrecord.SplitName(deletedKey[keys.MeasurePrefix(deletedKey):])
+	message := &wire.StoredMessage{}
+	mustSucceed(message.UnmarshalVT(mutation.Value))
+	return workflowrecord.IsRequestName(string(timerName)) && workflowrecord.HasResult(message) &&
+		keys.DecodePartitionKey(mutation.Key) == keys.DecodePartitionKey(deletedKey)
 }
 
 // pollTable checks a listing, and resumes the workflows after the faults.
