@@ -45,6 +45,10 @@ type Reading struct {
 	Revision Revision
 }
 
+// SuspectsLongPause reports whether no delay or time to live may start, since it could be too short or too long by over
+// StepThreshold.
+func (r Reading) SuspectsLongPause() bool { return r.SuspectedPause > stepThreshold }
+
 // GetDeletionTime returns the time up to which expired data may be deleted. Items that are due only by ExpiryTime are
 // hidden, so that a correction of the clocks can restore them.
 func (r Reading) GetDeletionTime() id.Time { return r.ExpiryTime - r.UnsettledOutage }

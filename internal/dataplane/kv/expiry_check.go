@@ -19,8 +19,8 @@ var ErrTimeUnknown = &partition.LoadError{
 	Message: "the node does not have the cluster's time yet; `keelson status` names the clocks that it waits for",
 }
 
-// errPauseSuspected refuses a time to live that would be too short or too long by over a second.
-var errPauseSuspected = &partition.LoadError{
+// ErrPauseSuspected refuses a time to live or a delay while Reading.SuspectsLongPause is true.
+var ErrPauseSuspected = &partition.LoadError{
 	Code:    wire.Code_CODE_UNAVAILABLE,
 	Message: "the node's wall clock has jumped forward, and the node is checking whether its machine has been paused",
 }

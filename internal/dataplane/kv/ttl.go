@@ -79,8 +79,8 @@ func (c *expiryCheck) computeExpiry(ttl *durationpb.Duration) (expireTime, expir
 	clock := c.primary.ReadClock()
 	if !clock.IsKnown {
 		c.refusal = ErrTimeUnknown
-	} else if clock.SuspectedPause > clustertime.ConvertDuration(clustertime.StepThreshold) {
-		c.refusal = errPauseSuspected
+	} else if clock.SuspectsLongPause() {
+		c.refusal = ErrPauseSuspected
 	}
 	lifetime := clustertime.ConvertDuration(ttl.AsDuration() + time.Microsecond - 1)
 	return clock.LifetimeStart + clock.SuspectedPause + lifetime, partition.ComputeExpireAge(c.primary, lifetime)

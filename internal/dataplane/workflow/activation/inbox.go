@@ -40,7 +40,7 @@ func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responde
 	if !t.TryReadRequest(key, &operation) {
 		return record.ErrNotLoaded
 	}
-	if !items.AdmitOperation(t.records.Primary, &operation, respond) || t.refuseMessage(delay > 0, respond) {
+	if !items.AdmitOperation(t.records.Primary, &operation, respond) || t.refuseMessage(delay > 0, false, respond) {
 		return nil
 	}
 	t.sweep.recordTimeOffset()
@@ -71,8 +71,12 @@ func (t *LiveTable) HandleSend(request *wire.Request, respond partition.Responde
 }
 
 // refuseMessage is RefuseWithoutTime for a message that needs the time. Release 0.4.0 does not read an arrival's age.
-func (t *LiveTable) refuseMessage(needsTime bool, respond partition.Responder) (isRefused bool) {
-	return (needsTime || t.records.GetClusterVersion() < id.ClusterVersion5) && t.RefuseWithoutTime(respond)
+func (t *LiveTable) refuseMessage(isDelayed, hasReply bool, respond partition.Responder) (isRefused bool) {
+	if isDelayed && t.records.ReadClock().SuspectsLongPause() {
+		respond(kv.MakeError(kv.ErrPauseSuspected.Code, kv.ErrPauseSuspected.Message))
+		return true
+	}
+	return (isDelayed || hasReply || t.records.GetClusterVersion() < id.ClusterVersion5) && t.RefuseWithoutTime(respond)
 }
 
 // setSendHash makes an omitted delay equal to a delay of 0. Releases up to 0.3.0 stored the hash of the encoding.
@@ -96,10 +100,9 @@ func (t *LiveTable) HandleTransfer(request *wire.TransferRequest, respond partit
 		respond(kv.MakeError(code, message))
 		return nil
 	}
-	needsTime := slices.ContainsFunc(request.Messages, func(message *wire.StoredMessage) bool {
-		return message.DelayMs > 0 || message.Reply != nil
-	})
-	if t.refuseMessage(needsTime, respond) {
+	isDelayed := slices.ContainsFunc(request.Messages, func(message *wire.StoredMessage) bool { return message.DelayMs > 0 })
+	hasReply := slices.ContainsFunc(request.Messages, func(message *wire.StoredMessage) bool { return message.Reply != nil })
+	if t.refuseMessage(isDelayed, hasReply, respond) {
 		return nil
 	}
 	key := record.Key{Type: request.Type, ID: request.Id}

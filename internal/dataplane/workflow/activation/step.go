@@ -152,6 +152,9 @@ func (t *task) finishStep(result *keelsonv1.TaskResult) {
 		response = makeHandlerError(err.Error())
 	} else if t.call != nil && t.call.isReadOnly && hasChanges(result) {
 		response = kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, t.call.describeForbiddenChange())
+	} else if t.clocks.SuspectsLongPause() && hasDelay(result) {
+		t.refuseStep(kv.ErrPauseSuspected)
+		return
 	} else if err := t.commitStep(result, evaluationTime, ""); err != nil {
 		if refusal, isRefused := errors.AsType[*partition.LoadError](err); isRefused {
 			t.refuseStep(refusal)

@@ -201,3 +201,8 @@ func (s *timerSet) applyChanges(
 	}
 	return nil
 }
+
+// hasDelay reports whether result starts a timer with a delay, or the timeout of a request.
+func hasDelay(result *keelsonv1.TaskResult) bool {
+	return slices.ContainsFunc(result.Timers, (*keelsonv1.TimerChange).GetRelative) || record.CountRequests(result.Effects) > 0
+}

@@ -117,7 +117,6 @@ func (r Clocks) DescribeDueTime(timer *wire.StoredMessage) id.Time {
 
 // SetDelay makes a new timer due at delay after the reading.
 func (r Clocks) SetDelay(primary *Partition, timer *wire.StoredMessage, delay id.Time) {
-	// If the suspected pause is a step of the node's wall clock, the age ends the delay.
 	condition := timerCondition{isDelay: true, endTime: r.Time + r.SuspectedPause + delay, endAge: r.Age + delay + delay/driftDivisor}
 	r.encodeCondition(timer, condition, r.Time+delay)
 	// The step may have begun before a step back, whose sweep may have ended since.

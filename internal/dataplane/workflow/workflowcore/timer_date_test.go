@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/job"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -92,7 +95,7 @@ func TestDriftOfAgeDuringPauseAdvancesNoTimer(t *testing.T) {
 }
 
 func TestDelayThatStartsDuringSuspectedPauseKeepsItsLength(t *testing.T) {
-	const pause, delay = 8 * time.Second, 15 * time.Second
+	const pause, delay = 800 * time.Millisecond, 15 * time.Second
 	for _, isReal := range []bool{true, false} {
 		f := newFixture(t)
 		f.addWorker(1)
@@ -107,4 +110,24 @@ func TestDelayThatStartsDuringSuspectedPauseKeepsItsLength(t *testing.T) {
 		f.advanceTime(delay / 1000)
 		testutil.RequireEqual(t, f.takeTask().WorkflowId, "a")
 	}
+}
+
+// If the jump is a step of one clock, a delay that allowed for it would be late after a restart, which the age omits.
+func TestNoDelayStartsWhileLongPauseIsSuspected(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.primary.SuspectedPause = clustertime.ConvertDuration(8 * time.Second)
+	timer, delayed := f.makeTimer("a", time.Minute), makeSend("a", "")
+	timer.Relative, delayed.Send.Delay = true, durationpb.New(time.Minute)
+	f.expectCode(f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{timer}}), wire.Code_CODE_UNAVAILABLE)
+	f.expectCode(f.submitRequest(delayed), wire.Code_CODE_UNAVAILABLE)
+	f.expectCode(f.runCall("a", makeState("1")), wire.Code_CODE_OK)
+
+	f.expectCode(f.submitRequest(makeSend("b", "")), wire.Code_CODE_OK)
+	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{timer}})
+	testutil.RequireValue(t, "the number of timers", len(f.describeWorkflow("b").Timers), 0)
+	f.primary.SuspectedPause = 0
+	f.advanceTime(job.PollInterval)
+	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{timer}})
+	testutil.RequireValue(t, "the number of timers after the second run", len(f.describeWorkflow("b").Timers), 1)
 }
