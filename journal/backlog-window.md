@@ -28,6 +28,8 @@ Only the last was built. The first three were rejected on paper or in a queueing
 
 The first version had no limit across a worker's budgets, except at a window of 1. With 48 budgets and one step a second, those without any answer stayed at 16 each,
 and 180 of 480 workflows parked. Late retries now share a concurrency limit of 16 on the worker.
+The second never parked a single handler that is always too slow if `MaxAttempts` was above 10: its own late answers looked like a queue, and its window expired during
+each backoff. Beside slow answers, late retries now run at the lowest limit at once.
 
 ## Results
 
@@ -49,4 +51,6 @@ for 100 ms, so that is 91% of the capacity. 40,369 attempts timed out, all in th
 
 - A handler that ignores its cancellation runs the whole first wave for nothing. Only a slow start could prevent that, and it would delay healthy messages behind hanging ones.
 - Hanging handlers park at 16 attempts for each timeout and worker: about 4 hours for 1,200, against 6 minutes (computed). A healthy message of their type that has timed out waits among them.
+- Three alternating runs of `workflow`, `shipment-steps` and `large-value` against 0.5.0, and four of `BenchmarkSteps`, had overlapping ranges and equal allocations.
+  The machine was busy, so a difference below about 20% would not have shown.
 - Calls have no window, because their handlers may wait for each other.

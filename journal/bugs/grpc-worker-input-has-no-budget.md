@@ -12,4 +12,6 @@ a registered type. A valid registration has at most 10,000 names, so none is aff
 
 **Cost.** Streams that share one HTTP/2 connection also share its window of 1 MiB, so a waiting stream can stall the others of a multiplexing proxy.
 
+**Left.** The 128 streams now peak at 340 MiB. Each waiting connection still holds its window of 1 MiB outside the budget, so many hundreds of workers that upload large batches to one node at once can exceed a small `--memory`.
+
 **Tests.** `TestStreamHoldsTheBudgetFromHeaderUntilNextRead`, `TestWorkerStreamsTakeTurnsAtTheirBudget` and `TestFieldLimitCoversTheListsOfARegisteredType`.

@@ -50,7 +50,7 @@ type Task struct {
 	// MayHaveQueued is set before a timeout that a lower concurrency may avoid.
 	MayHaveQueued bool
 
-	// isAtMinimum is true if the task has started under a window of 1.
+	// isAtMinimum is true if the task has started under the lowest limit.
 	isAtMinimum, hasTimedOut bool
 	// hasStartRequest is true once the worker has asked to start the task.
 	hasStartRequest bool

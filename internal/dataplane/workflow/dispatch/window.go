@@ -14,7 +14,7 @@ const (
 	// RetryWindow is the initial window of Member.Retries, and its minimum without slow answers.
 	RetryWindow = 16
 	// A worker has many budgets, so their windows alone can exceed its capacity. OverloadLimit is the concurrency limit of the
-	// steps of a window of 1, and RetryLimit that of a Task.IsLateRetry unless the window has grown.
+	// steps of a window of 1. Unless the window has grown, a Task.IsLateRetry has it beside slow answers, and RetryLimit otherwise.
 	OverloadLimit, RetryLimit = 4, 16
 	// MaxWaitingRetries bounds the waiters of Member.Retries, which hold no permit.
 	MaxWaitingRetries = MaxPermits
@@ -145,13 +145,16 @@ func (t *Task) canLowerConcurrency(now time.Duration, peerCount int) bool {
 // applyWindow precedes the start of a task that has a budget.
 func (t *Task) applyWindow() {
 	b := t.budget
-	t.startOutcomes, t.isAtMinimum = b.outcomes, b.window.size == 1
+	isLimitedRetry := t.IsLateRetry && b.isForRetries() && b.window.size <= RetryWindow
+	// The window of a single message expires during its backoff.
+	t.isAtMinimum = b.window.size == 1 || isLimitedRetry && b.hasSlowAnswer(t.dispatcher.config.Now()-windowTimeouts*t.Timeout)
+	t.startOutcomes = b.outcomes
 	if _, isStep := t.Owner.(Handler); !isStep || t.ConcurrencyLimit != 0 || !t.Worker.registration.SupportsConcurrencyLimits {
 		return
 	}
 	if t.isAtMinimum {
 		t.ConcurrencyLimit = OverloadLimit
-	} else if t.IsLateRetry && b.isForRetries() && b.window.size <= RetryWindow {
+	} else if isLimitedRetry {
 		t.ConcurrencyLimit = RetryLimit
 	}
 	t.IsWaitingToStart = t.ConcurrencyLimit != 0

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -98,11 +99,11 @@ func (w *finiteWorker) receiveBatches(f *fixture) {
 	}
 }
 
-// runRound lasts for a quarter of serviceTime.
 func (w *finiteWorker) runRound() {
-	w.now += w.serviceTime / 4
+	duration := min(w.serviceTime/4, backlogTimeout/8)
+	w.now += duration
 	for _, f := range w.shards {
-		f.advanceTime(w.serviceTime / 4)
+		f.advanceTime(duration)
 		w.receiveBatches(f)
 	}
 	w.limited = slices.DeleteFunc(w.limited, func(next *queuedTask) bool {
@@ -203,10 +204,18 @@ func TestWaitingRetriesHoldNoPermitsAndBoundedMemory(t *testing.T) {
 }
 
 func TestHandlerThatIsAlwaysTooSlowParks(t *testing.T) {
-	w := &finiteWorker{slotCount: 100, serviceTime: backlogTimeout * 3 / 2, ignoresCancellation: true}
-	w.connectShards(t, 1, 3, "", 3)
-	for w.now < 30*backlogTimeout {
-		w.runRound()
+	for serviceTime := backlogTimeout * 3 / 2; serviceTime < 10*backlogTimeout; serviceTime += backlogTimeout / 2 {
+		for _, maxAttempts := range []uint32{3, activation.DefaultMaxAttempts, 15} {
+			for _, messageCount := range []int{1, 3} {
+				w := &finiteWorker{slotCount: 100, serviceTime: serviceTime, ignoresCancellation: true}
+				w.connectShards(t, 1, messageCount, "", maxAttempts)
+				for w.now < 120*backlogTimeout {
+					w.runRound()
+				}
+				_, parkedCount := w.countOutcomes()
+				testutil.RequireValue(t, fmt.Sprintf("the count of parked workflows with handlers of %v and %d attempts", serviceTime, maxAttempts),
+					parkedCount, messageCount)
+			}
+		}
 	}
-	testutil.RequireValue(t, "the count of parked workflows", w.shards[0].service.GetStats().ParkedWorkflows, 3)
 }
