@@ -102,7 +102,7 @@ var _ = registerMutants([]mutant{
 		storePath + "shard.go", "s.freezePartition(p)\n\tp.Clear()", "p.Clear()",
 	}}},
 	{name: "layer-deletion-hides-nothing", test: "TestShardMatchesModelAcrossCrashes", testPackage: "storage/store", edits: []edit{{
-		storePath + "read.go", "hidden = hidden.Add(deleted)", "_ = deleted",
+		storePath + "read.go", "hidden = keys.MakeRangeSet(slices.Concat(hidden, deleted))", "_ = deleted",
 	}}},
 	{name: "snapshot-sees-later-commits", edits: []edit{{
 		storePath + "read.go", "p.shard.db.pushJob(&commitJob{snapshot: snapshot, change: engine.Change{Partition: p.id}})", "",
