@@ -16,13 +16,21 @@ import (
 // latency of the scheduler. journal/start-queue.md has the alternatives.
 const (
 	turnInterval = 10 * time.Millisecond
-	// A turn doubles a window, by at most maxWindowGrowth, because handlers may compute after they have blocked.
+	// A turn doubles a window, by at most maxWindowGrowth.
 	minWindowPerProcessor, maxWindowGrowth = 2, 32
+	// Handlers may compute after they have blocked, which shows only then. A lane of steps or deliveries therefore has a capacity,
+	// of burstFactor minimum windows at first, which grows with each return at a low latency. Beyond it, the number of running
+	// executions doubles in about rampDuration.
+	burstFactor, rampDuration = 32, time.Second
+	// From graceFactor minimum windows of such executions on, and above maxLatency, a backlog renews pingGracePeriod once in each
+	// rampDuration.
+	graceFactor, pingGracePeriod = 8, 10 * time.Second
 	// A turn after which the latency has risen by maxLatencyRise has started handlers that compute.
 	maxLatencyRise = 15 * time.Millisecond
 	// Above idleLatency, only one lane has a turn at a time, so that a rise has one cause. Above maxLatency, no window grows.
 	idleLatency, maxLatency = 5 * time.Millisecond, 100 * time.Millisecond
 	// The turn after a rise waits for the latency, doubled for each of up to maxRiseCount rises, and at most for maxTurnDelay.
+	// An idle latency ends that wait.
 	maxRiseCount, maxTurnDelay = 6, 10 * time.Second
 	// laneIdleTimeout without a new execution resets a window.
 	laneIdleTimeout = time.Second
@@ -42,13 +50,18 @@ type lane struct {
 	link intrusive.Link[*lane]
 	// activeCount counts the executions that have started in the turn with turnNumber, and have not returned.
 	window, activeCount, riseCount int
-	turnNumber                     uint64
-	useTime, nextTurnTime          time.Time
+	// runningCount also counts those of earlier turns. finishedCount counts the returns since the last turn.
+	runningCount, finishedCount, capacity int
+	isForRuns                             bool
+	turnNumber                            uint64
+	useTime, turnTime, nextTurnTime       time.Time
 }
 
 // startQueue decides when the executions of a worker start.
 type startQueue struct {
 	runners runnerPool
+	// sessions has the registered streams as keys.
+	sessions sync.Map
 	// measureLatency returns the time that a runnable goroutine waits for a processor.
 	measureLatency func() time.Duration
 
@@ -98,11 +111,12 @@ func (q *startQueue) findLane(next *execution, now time.Time) *lane {
 		if len(q.lanes) >= maxLaneCount {
 			maps.DeleteFunc(q.lanes, func(_ laneKey, other *lane) bool { return !other.link.IsLinked() })
 		}
-		found = &lane{}
+		found = &lane{isForRuns: key.kind == keelsonv1.TaskKind_TASK_KIND_RUN}
 		q.lanes[key] = found
 	}
 	if now.Sub(found.useTime) > laneIdleTimeout && !found.link.IsLinked() {
-		found.window, found.riseCount = q.minWindow, 0
+		found.window, found.capacity, found.riseCount, found.finishedCount = q.minWindow, burstFactor*q.minWindow, 0, 0
+		found.turnTime = now
 	}
 	found.useTime = now
 	return found
@@ -116,6 +130,7 @@ func (l *lane) takeNext() *execution {
 	next := l.waiting.PopFirst()
 	next.turnNumber = l.turnNumber
 	l.activeCount++
+	l.runningCount++
 	return next
 }
 
@@ -133,6 +148,8 @@ func (q *startQueue) finishExecution(finished *execution) *execution {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	l.runningCount--
+	l.finishedCount++
 	if finished.turnNumber == l.turnNumber {
 		l.activeCount--
 	}
@@ -146,6 +163,9 @@ func (q *startQueue) runTurns() {
 		time.Sleep(turnInterval)
 		latency := q.measureLatency()
 		q.mutex.Lock()
+		if latency > maxLatency {
+			q.renewGracePeriod(time.Now())
+		}
 		for _, l := range served {
 			q.adaptWindow(l, latency, latency-previousLatency)
 		}
@@ -160,6 +180,7 @@ func (q *startQueue) runTurns() {
 func (q *startQueue) adaptWindow(l *lane, latency, rise time.Duration) {
 	if rise >= maxLatencyRise {
 		l.window, l.riseCount = max(l.window/2, q.minWindow), min(l.riseCount+1, maxRiseCount)
+		l.capacity = max(l.capacity/2, burstFactor*q.minWindow)
 		l.nextTurnTime = time.Now().Add(min(latency<<l.riseCount, maxTurnDelay))
 		return
 	}
@@ -177,15 +198,39 @@ func (q *startQueue) startTurns(served []*lane, latency time.Duration) []*lane {
 			continue
 		}
 		q.backlogged.PushLink(&l.link, l)
-		if now.Before(l.nextTurnTime) {
+		if now.Before(l.nextTurnTime) && latency > idleLatency {
 			continue
 		}
+		if !l.isForRuns {
+			q.applyCapacity(l, latency, now)
+		}
 		l.turnNumber++
-		l.activeCount = 0
+		l.activeCount, l.finishedCount, l.turnTime = 0, 0, now
 		q.startWaiting(l)
 		if served = append(served, l); latency > idleLatency {
 			break
 		}
 	}
 	return served
+}
+
+// applyCapacity precedes a turn.
+func (q *startQueue) applyCapacity(l *lane, latency time.Duration, now time.Time) {
+	if latency <= idleLatency {
+		l.capacity = max(l.capacity, min(l.capacity+l.finishedCount, 2*l.runningCount))
+	}
+	rampCount := int(time.Duration(l.runningCount) * min(now.Sub(l.turnTime), rampDuration) / rampDuration)
+	l.window = min(l.window, max(l.capacity-l.runningCount, l.finishedCount+rampCount, q.minWindow))
+	if l.runningCount >= graceFactor*q.minWindow && l.runningCount > 2*l.finishedCount && l.waiting.GetLength() > l.window {
+		q.renewGracePeriod(now)
+	}
+}
+
+func (q *startQueue) renewGracePeriod(now time.Time) {
+	for key := range q.sessions.Range {
+		if session := key.(*streamSession); now.Sub(session.graceTime) >= rampDuration {
+			session.graceTime = now
+			go session.stream.Send(&keelsonv1.WorkerBatch{PingGracePeriodMs: uint32(pingGracePeriod.Milliseconds())})
+		}
+	}
 }

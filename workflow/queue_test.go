@@ -13,7 +13,7 @@ import (
 )
 
 // runTasks sends taskCount tasks for each handler, in the order of the handlers, and waits for their results.
-func runTasks(t *testing.T, measureLatency func() time.Duration, taskCount int, handlers ...func()) {
+func runTasks(t *testing.T, measureLatency func() time.Duration, taskCount int, handlers ...func()) (gracePeriodCount int) {
 	definition, batch := NewType[int]("type"), &keelsonv1.NodeBatch{}
 	for index, handler := range handlers {
 		method := string(rune('a' + index))
@@ -31,9 +31,12 @@ func runTasks(t *testing.T, measureLatency func() time.Duration, taskCount int, 
 	stream := startStream(t, worker)
 	stream.toWorker <- batch
 	for range batch.Tasks {
-		<-stream.fromWorker
+		for (<-stream.fromWorker).PingGracePeriodMs != 0 {
+			gracePeriodCount++
+		}
 	}
 	time.Sleep(time.Minute) // runTurns returns.
+	return gracePeriodCount
 }
 
 // simulatedProcessor gives time slices to its users in the order of their arrival.
@@ -70,8 +73,8 @@ func TestHandlersThatComputeStartFewAtATimeAndDelayNoOtherMethod(t *testing.T) {
 			}
 		}, func() {
 			blocked.Done()
-			if blocked.Wait(); time.Since(startTime) > 3*time.Second {
-				t.Errorf("the handlers that block have all started after %v, expected at most 3s", time.Since(startTime))
+			if blocked.Wait(); time.Since(startTime) > 20*time.Second {
+				t.Errorf("the handlers that block have all started after %v, expected at most 20s", time.Since(startTime))
 			}
 		})
 	})
@@ -104,5 +107,24 @@ func TestHandlerThatEndsItsGoroutineLeavesTheWindow(t *testing.T) {
 			runtime.Goexit()
 		})
 		testutil.RequireValue(t, "the time of the last result", time.Since(startTime), time.Minute)
+	})
+}
+
+func TestHandlersThatComputeAfterBlockingStartGradually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const taskCount = 2000
+		processor := make(simulatedProcessor, 1)
+		var runningCount atomic.Int64
+		gracePeriodCount := runTasks(t, processor.measureLatency, taskCount, func() {
+			if count := runningCount.Add(1); count > taskCount/10 {
+				t.Errorf("%d handlers run at once, expected at most %d", count, taskCount/10)
+			}
+			defer runningCount.Add(-1)
+			time.Sleep(200 * time.Millisecond)
+			for range 5 {
+				processor.compute(timeSlice)
+			}
+		})
+		testutil.RequireValue(t, "whether the worker has asked for a grace period", gracePeriodCount > 0, true)
 	})
 }

@@ -44,6 +44,8 @@ type streamSession struct {
 	// follow receives assignments and connect requests. It may be nil.
 	follow          func(batch *keelsonv1.NodeBatch)
 	isAnsweringPing atomic.Bool
+	// graceTime is that of the last renewal of pingGracePeriod. It belongs to the startQueue.
+	graceTime time.Time
 
 	mutex         sync.Mutex
 	executions    map[uint64]*execution
@@ -89,6 +91,8 @@ func (s *streamSession) serveStream(ctx context.Context, registration *keelsonv1
 	s.executions = map[uint64]*execution{}
 	s.requests = map[uint64]*pendingRequest{}
 	s.stream.Send(&keelsonv1.WorkerBatch{Registration: registration, ClockUs: readClock()})
+	s.worker.queue.sessions.Store(s, nil)
+	defer s.worker.queue.sessions.Delete(s)
 	finished, finish := context.WithCancel(context.Background())
 	defer finish()
 	defer context.AfterFunc(ctx, func() {

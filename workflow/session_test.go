@@ -21,6 +21,7 @@ type scriptedStream struct {
 func (s scriptedStream) Send(batch *keelsonv1.WorkerBatch) {
 	s.fromWorker <- &keelsonv1.WorkerBatch{
 		Results: slices.Clone(batch.Results), StepRequests: batch.StepRequests, DeliveryResults: batch.DeliveryResults, ClockUs: batch.ClockUs,
+		PingGracePeriodMs: batch.PingGracePeriodMs,
 	}
 }
 

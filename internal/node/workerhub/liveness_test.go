@@ -31,3 +31,19 @@ func TestRegistrationExtendsPingTimeout(t *testing.T) {
 		t.Fatal("a ping timeout above the limit was accepted")
 	}
 }
+
+func TestGracePeriodPostponesPingTimeout(t *testing.T) {
+	for periodMs, expectedSeconds := range map[uint32]int{10_000: 10, 1 << 31: 60} {
+		served, output := newFakeCluster(t, 1).attachWorker("1", nil, &keelsonv1.Registration{WorkerName: "worker"})
+		if err := served.handleBatch(&keelsonv1.WorkerBatch{PingGracePeriodMs: periodMs}); err != nil {
+			t.Fatal(err)
+		}
+		tickCount := 0
+		for ; output.reason == nil && tickCount < 100*ticksPerSecond; tickCount++ {
+			served.checkLiveness()
+		}
+		if expected := expectedSeconds * ticksPerSecond; tickCount != expected {
+			t.Fatalf("the stream of a silent worker was closed after %d ticks, expected %d", tickCount, expected)
+		}
+	}
+}

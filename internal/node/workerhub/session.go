@@ -63,6 +63,8 @@ type workerSession struct {
 	// lowers it, so a deadline that is converted with it is never late. It is valid once hasClock is true.
 	clockOffsetUs atomic.Int64
 	hasClock      atomic.Bool
+	// graceTicks is what remains of WorkerBatch.PingGracePeriodMs.
+	graceTicks atomic.Int64
 
 	// These fields belong to Hub.runTicks. pingAge is 0 if no ping is unanswered.
 	silentTicks, pingAge, ticksSincePing int
@@ -96,6 +98,9 @@ func (s *workerSession) handleBatch(batch *keelsonv1.WorkerBatch) error {
 	s.isHandling.Store(true)
 	defer s.isHandling.Store(false)
 	defer s.hasReceived.Store(true)
+	if periodMs := batch.PingGracePeriodMs; periodMs != 0 {
+		s.graceTicks.Store(int64(min(periodMs, record.MaxPingTimeoutMs)) / tickInterval.Milliseconds())
+	}
 	if batch.ClockUs != 0 {
 		s.clockOffsetUs.Store(batch.ClockUs - s.hub.config.GetTime().Microseconds())
 		s.hasClock.Store(true)
@@ -235,8 +240,8 @@ func (s *workerSession) checkLiveness() {
 		s.pingAge = 0
 	}
 	timeout := max(pingTimeoutTicks*tickInterval, time.Duration(s.registration.GetPingTimeoutMs())*time.Millisecond)
-	switch {
-	case time.Duration(s.pingAge)*tickInterval >= timeout:
+	switch isInGracePeriod := s.graceTicks.Add(-1) > 0; {
+	case time.Duration(s.pingAge)*tickInterval >= timeout && !isInGracePeriod:
 		s.stream.Close(fmt.Errorf("no answer to a ping within %v", timeout))
 	case s.pingAge > 0:
 		s.pingAge++

@@ -141,9 +141,12 @@ type WorkerBatch struct {
 	// A reading of the worker's monotonic clock in microseconds, from any origin, or 0. It must be taken before the batch is
 	// sent. A worker sets it in its first batch, in each answer to a ping, and with each failed delivery or missed deadline.
 	// Without it in the first batch, the worker gets no request to a sink and no reply step.
-	ClockUs       int64 `protobuf:"varint,7,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockUs int64 `protobuf:"varint,7,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// The node does not close the stream for an unanswered ping within this time, up to 60,000. A worker sends it before it starts
+	// many handlers that may stall it together.
+	PingGracePeriodMs uint32 `protobuf:"varint,8,opt,name=ping_grace_period_ms,json=pingGracePeriodMs,proto3" json:"ping_grace_period_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkerBatch) Reset() {
@@ -221,6 +224,13 @@ func (x *WorkerBatch) GetDrain() bool {
 func (x *WorkerBatch) GetClockUs() int64 {
 	if x != nil {
 		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *WorkerBatch) GetPingGracePeriodMs() uint32 {
+	if x != nil {
+		return x.PingGracePeriodMs
 	}
 	return 0
 }
@@ -701,8 +711,8 @@ type Task struct {
 	// If not 0, earlier attempts have lost their workers, and the node looks for the cause. Of the uncancelled tasks with one
 	// limit, on all its streams, the worker runs at most that many at once. Before it runs the task, it sends a StepRequest
 	// with the task's ID and waits for the StepOutcome or a cancellation. The handler's timeout begins then. A Run task counts against the
-	// limit only for its first 2 s. Under a limit of 1, the worker may count a group of Run tasks and deliveries as one task. The
-	// first group of a process has one member, and the size doubles after each full group.
+	// limit only for its first 2 s. The worker may count a group of Run tasks and deliveries as one task. The first
+	// groups of a process have one member, and the size doubles once a full group has ended.
 	ConcurrencyLimit uint32 `protobuf:"varint,15,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
 	// Set if the step handles the reply to a request. method is then ReplyTarget.method, and input is the output of the sink or
 	// workflow, which may be empty. The worker must fail the step unless the presence of reply matches the kind of the handler.
@@ -1950,7 +1960,7 @@ var File_keelson_v1_worker_proto protoreflect.FileDescriptor
 const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x17keelson/v1/worker.proto\x12\n" +
-	"keelson.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\"\xdf\x02\n" +
+	"keelson.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\"\x90\x03\n" +
 	"\vWorkerBatch\x12<\n" +
 	"\fregistration\x18\x01 \x01(\v2\x18.keelson.v1.RegistrationR\fregistration\x120\n" +
 	"\aresults\x18\x02 \x03(\v2\x16.keelson.v1.TaskResultR\aresults\x12*\n" +
@@ -1958,7 +1968,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\rstep_requests\x18\x04 \x03(\v2\x17.keelson.v1.StepRequestR\fstepRequests\x12E\n" +
 	"\x10delivery_results\x18\x05 \x03(\v2\x1a.keelson.v1.DeliveryResultR\x0fdeliveryResults\x12\x14\n" +
 	"\x05drain\x18\x06 \x01(\bR\x05drain\x12\x19\n" +
-	"\bclock_us\x18\a \x01(\x03R\aclockUs\"\xc2\x03\n" +
+	"\bclock_us\x18\a \x01(\x03R\aclockUs\x12/\n" +
+	"\x14ping_grace_period_ms\x18\b \x01(\rR\x11pingGracePeriodMs\"\xc2\x03\n" +
 	"\tNodeBatch\x12&\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x10.keelson.v1.TaskR\x05tasks\x12=\n" +
 	"\fread_results\x18\x02 \x03(\v2\x1a.keelson.v1.ItemReadResultR\vreadResults\x12<\n" +

@@ -50,6 +50,11 @@ func (m *WorkerBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PingGracePeriodMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PingGracePeriodMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ClockUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
 		i--
@@ -1764,6 +1769,9 @@ func (m *WorkerBatch) SizeVT() (n int) {
 	if m.ClockUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
 	}
+	if m.PingGracePeriodMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PingGracePeriodMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2670,6 +2678,25 @@ func (m *WorkerBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PingGracePeriodMs", wireType)
+			}
+			m.PingGracePeriodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PingGracePeriodMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7451,6 +7478,25 @@ func (m *WorkerBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PingGracePeriodMs", wireType)
+			}
+			m.PingGracePeriodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PingGracePeriodMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -114,7 +114,7 @@ export class Executor {
     };
     // Work with a limit waits in the limiter instead, and the node's answer resumes it through the queue.
     if (work.concurrencyLimit > 0) this.registry.queue.addResumption(() => void runWork());
-    else this.registry.queue.addJob(laneName, runWork);
+    else this.registry.queue.addJob(laneName, "kind" in work && work.kind === TaskKind.RUN, runWork);
   }
 
   async #answerTask(task: Task, signal: AbortSignal): Promise<void> {

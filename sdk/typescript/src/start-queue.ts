@@ -3,9 +3,15 @@ import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 /** After jobs have run for this long, the event loop serves the streams. */
 const TIME_SLICE_MS = 10;
 const TURN_INTERVAL_MS = 20;
-/** A turn raises a window only by WINDOW_GROWTH, because handlers may compute after they have waited. */
-const MIN_WINDOW = 8;
-const WINDOW_GROWTH = 8;
+const MIN_WINDOW = 4;
+const WINDOW_GROWTH = 16;
+/**
+ * Handlers may compute after they have waited, which shows only then. A lane of steps or deliveries therefore has a
+ * capacity, which grows with each end at a low latency. Beyond it, a turn raises the number of running jobs only by
+ * 1/RAMP_DIVISOR, which doubles it in about a second.
+ */
+const MIN_CAPACITY = 64;
+const RAMP_DIVISOR = 50;
 /** A turn halves the windows if the rest of the event loop has taken this long. */
 const MAX_LATENCY_MS = 20;
 /** This time without a new job resets a window. */
@@ -19,8 +25,13 @@ type Job = () => Promise<void> | void;
 interface Lane {
   waiting: Fifo<Job>;
   window: number;
+  capacity: number;
   /** The jobs that have started in the turn with turnNumber, and have not ended. */
   activeCount: number;
+  /** runningCount also counts those of earlier turns. finishedCount counts the ends since the last turn. */
+  runningCount: number;
+  finishedCount: number;
+  isForRuns: boolean;
   turnNumber: number;
   useTime: number;
 }
@@ -62,8 +73,11 @@ export class StartQueue {
   /** The longest yield since the last turn. */
   #latencyMs = 0;
 
-  addJob(laneName: string, job: Job): void {
-    const lane = this.#findLane(laneName);
+  /** announceBacklog precedes each turn of handlers that wait, and may then compute without a yield between them. */
+  constructor(private readonly announceBacklog = () => {}) {}
+
+  addJob(laneName: string, isRun: boolean, job: Job): void {
+    const lane = this.#findLane(laneName, isRun);
     lane.waiting.push(job);
     this.#backlogged.add(lane);
     void this.#runJobs();
@@ -75,16 +89,27 @@ export class StartQueue {
     void this.#runJobs();
   }
 
-  #findLane(name: string): Lane {
+  #findLane(name: string, isForRuns: boolean): Lane {
     let lane = this.#lanes.get(name);
     if (!lane) {
       if (this.#lanes.size >= MAX_LANE_COUNT)
         for (const [otherName, other] of this.#lanes) if (other.waiting.length === 0) this.#lanes.delete(otherName);
-      lane = { waiting: new Fifo(), window: MIN_WINDOW, activeCount: 0, turnNumber: 0, useTime: 0 };
+      lane = {
+        waiting: new Fifo(),
+        window: MIN_WINDOW,
+        capacity: MIN_CAPACITY,
+        activeCount: 0,
+        runningCount: 0,
+        finishedCount: 0,
+        isForRuns,
+        turnNumber: 0,
+        useTime: 0,
+      };
       this.#lanes.set(name, lane);
     }
     const now = performance.now();
-    if (now - lane.useTime > LANE_IDLE_TIMEOUT_MS && lane.waiting.length === 0) lane.window = MIN_WINDOW;
+    if (now - lane.useTime > LANE_IDLE_TIMEOUT_MS && lane.waiting.length === 0)
+      [lane.window, lane.capacity, lane.finishedCount] = [MIN_WINDOW, MIN_CAPACITY, 0];
     lane.useTime = now;
     return lane;
   }
@@ -96,10 +121,13 @@ export class StartQueue {
       if (lane.activeCount >= lane.window) continue;
       const [job, turnNumber] = [lane.waiting.shift(), lane.turnNumber];
       lane.activeCount++;
+      lane.runningCount++;
       this.#backlogged.delete(lane);
       if (lane.waiting.length > 0) this.#backlogged.add(lane);
       return async () => {
         await job?.();
+        lane.runningCount--;
+        lane.finishedCount++;
         if (lane.turnNumber === turnNumber) lane.activeCount--;
         if (lane.waiting.length > 0) void this.#runJobs();
       };
@@ -144,15 +172,26 @@ export class StartQueue {
       // While jobs run, their time delays this timer too, and the yields measure the latency.
       const latencyMs = this.#isRunning ? this.#latencyMs : performance.now() - startTime - TURN_INTERVAL_MS;
       this.#latencyMs = 0;
-      for (const lane of this.#backlogged) {
-        if (lane.activeCount < lane.window) continue;
-        lane.window =
-          latencyMs < MAX_LATENCY_MS ? lane.window + WINDOW_GROWTH : Math.max(Math.floor(lane.window / 2), MIN_WINDOW);
-        lane.activeCount = 0;
-        lane.turnNumber++;
-      }
+      for (const lane of this.#backlogged) if (lane.activeCount >= lane.window) this.#takeTurn(lane, latencyMs);
       void this.#runJobs();
     }
     this.#isTakingTurns = false;
+  }
+
+  #takeTurn(lane: Lane, latencyMs: number): void {
+    const { window, capacity, runningCount, finishedCount } = lane;
+    if (latencyMs < MAX_LATENCY_MS) {
+      lane.window += WINDOW_GROWTH;
+      lane.capacity = Math.max(capacity, Math.min(capacity + finishedCount, 2 * runningCount));
+    } else {
+      lane.window = Math.max(Math.floor(window / 2), MIN_WINDOW);
+      lane.capacity = Math.max(Math.floor(capacity / 2), MIN_CAPACITY);
+    }
+    const rampCount = finishedCount + Math.floor(runningCount / RAMP_DIVISOR);
+    if (!lane.isForRuns)
+      lane.window = Math.min(lane.window, Math.max(lane.capacity - runningCount, rampCount, MIN_WINDOW));
+    lane.activeCount = lane.finishedCount = 0;
+    lane.turnNumber++;
+    if (!lane.isForRuns) this.announceBacklog();
   }
 }

@@ -17,6 +17,7 @@ const RECEIVE_TIMEOUT_MS = 3000;
 /** While input arrives, a batch is sent at least this often, because the node's ping can be far behind that input. */
 const KEEP_ALIVE_INTERVAL_MS = 200;
 const CHECK_INTERVAL_MS = 200;
+const GRACE_RENEWAL_INTERVAL_MS = 1000;
 /**
  * A batch holds what became ready in one turn of the event loop up to this size, or one larger message. A field has at
  * least 2 bytes, so this also keeps it within the node's limit of 131,072 fields.
@@ -35,6 +36,7 @@ export class Stream {
   #outgoing: WorkerBatch[] = [];
   #wakeSender: (() => void) | undefined;
   #sendTime = 0;
+  #graceTime = Number.NEGATIVE_INFINITY;
   /** The longest time between two checks of the event loop. It is valid once receiveBatches has ended. */
   longestStallMs = 0;
 
@@ -51,6 +53,12 @@ export class Stream {
     this.#sendTime = performance.now();
     this.#outgoing.push(create(WorkerBatchSchema, content));
     this.#wakeSender?.();
+  }
+
+  renewGracePeriod(pingGracePeriodMs: number): void {
+    if (performance.now() - this.#graceTime < GRACE_RENEWAL_INTERVAL_MS) return;
+    this.#graceTime = performance.now();
+    this.send({ pingGracePeriodMs });
   }
 
   close(reason = new Error("the stream was closed")): void {
@@ -126,6 +134,7 @@ function* mergeBatches(batches: WorkerBatch[]): Generator<WorkerBatch> {
       merged.stepRequests.push(...batch.stepRequests);
       merged.deliveryResults.push(...batch.deliveryResults);
       merged.drain ||= batch.drain;
+      merged.pingGracePeriodMs ||= batch.pingGracePeriodMs;
     }
     merged ??= batch;
     byteCount += addedBytes;

@@ -116,7 +116,9 @@ class Worker {
       servedSubscriptions: new ServedSubscriptions(),
       warn: options.onWarning ?? console.warn,
       limiter: new ConcurrencyLimiter(),
-      queue: new StartQueue(),
+      queue: new StartQueue(() => {
+        for (const stream of this.#streams.keys()) stream.renewGracePeriod(USUAL_MAX_PING_TIMEOUT_MS);
+      }),
     };
     if (this.#registry.workflows.size < workflows.length) throw new TypeError("two workflows have the same name");
     for (const workflow of workflows) checkWorkflow(workflow);

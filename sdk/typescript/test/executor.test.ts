@@ -196,3 +196,12 @@ test("the ping timeout covers a stall within the handler's timeout", () => {
   const timeouts = [1000, 10_000, 25_000, 40_000].map((stallMs) => computePingTimeout(stallMs, registration));
   assert.deepEqual(timeouts, [4000, 20_000, 30_000, 20_000]);
 });
+
+test("the queue announces a backlog before it starts more than a few handlers that wait", async () => {
+  let startCount = 0;
+  const announced = new Promise<number>((resolve) => {
+    const queue = new StartQueue(() => resolve(startCount));
+    for (let index = 0; index < 20; index++) queue.addJob("method", false, () => new Promise(() => startCount++));
+  });
+  assert.equal(await announced, 4);
+});

@@ -35,7 +35,8 @@ const (
 	MaxErrorBytes = 2 << 10
 	// maxRegistrationNames bounds the types, sinks, methods and resident IDs of one worker.
 	maxRegistrationNames = 10_000
-	maxPingTimeoutMs     = 60_000
+	// MaxPingTimeoutMs also bounds a grace period.
+	MaxPingTimeoutMs = 60_000
 )
 
 // TruncateError returns valid UTF-8 of a bounded size.
@@ -165,8 +166,8 @@ func ValidateRegistration(registration *keelsonv1.Registration) error {
 		return fmt.Errorf("the registration has %d tables, types, sinks, subscriptions, methods and resident IDs; the limit is %d",
 			count, maxRegistrationNames)
 	}
-	if timeoutMs := registration.PingTimeoutMs; timeoutMs > maxPingTimeoutMs {
-		return fmt.Errorf("the ping timeout is %d ms; the limit is %d ms", timeoutMs, maxPingTimeoutMs)
+	if timeoutMs := registration.PingTimeoutMs; timeoutMs > MaxPingTimeoutMs {
+		return fmt.Errorf("the ping timeout is %d ms; the limit is %d ms", timeoutMs, MaxPingTimeoutMs)
 	}
 	problems := []error{ValidateName("worker name", registration.WorkerName)}
 	registered := map[PoolKey]bool{}

@@ -7,7 +7,7 @@ import math
 import queue
 import threading
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from typing import Any
 
 from keelson import items
@@ -94,16 +94,14 @@ class Executor:
         # Work may start at once, so it must see a cancellation that has arrived with it.
         cancelled_ids = set(batch.cancelled_ids)
         for task in batch.tasks:
-            lane_key: Hashable = (task.kind, task.type, task.method, task.concurrency_limit)
-            self._add_work(task.id, lane_key, task.id in cancelled_ids, functools.partial(self._answer_task, task))
+            self._add_work(task, task.id in cancelled_ids, functools.partial(self._answer_task, task))
         for answers in batch.read_results, batch.step_outcomes:
             for answer in answers:
                 if waiter := self._answers.get(answer.id):
                     waiter.put(answer)
         for delivery in batch.deliveries:
             make_answer = functools.partial(self._answer_delivery, delivery, _compute_deadline(delivery))
-            lane_key = (delivery.sink, delivery.subscription, delivery.concurrency_limit)
-            self._add_work(delivery.id, lane_key, delivery.id in cancelled_ids, make_answer)
+            self._add_work(delivery, delivery.id in cancelled_ids, make_answer)
         for work_id in batch.cancelled_ids:
             if cancellation := self._running.get(work_id):
                 cancellation.cancel()
@@ -116,19 +114,21 @@ class Executor:
         return len(live)
 
     def _add_work(
-        self, work_id: int, lane_key: Hashable, is_cancelled: bool, make_answer: Callable[[Cancellation], WorkerBatch]
+        self, work: Task | Delivery, is_cancelled: bool, make_answer: Callable[[Cancellation], WorkerBatch]
     ) -> None:
-        cancellation = self._running[work_id] = Cancellation()
+        cancellation = self._running[work.id] = Cancellation()
         if is_cancelled:
             cancellation.cancel()
 
         def run_work() -> None:
             answer = make_answer(cancellation)
-            del self._running[work_id]
+            del self._running[work.id]
             self._send_batch(answer)
             cancellation.cancel()
 
-        self._registry.start_queue.add_job(lane_key, run_work)
+        is_run = isinstance(work, Task) and work.kind == worker_pb2.TASK_KIND_RUN
+        name = (work.kind, work.type, work.method) if isinstance(work, Task) else (work.sink, work.subscription)
+        self._registry.start_queue.add_job((name, work.concurrency_limit), run_work, is_run=is_run)
 
     def _answer_task(self, task: Task, cancellation: Cancellation) -> WorkerBatch:
         try:

@@ -10,9 +10,14 @@ from collections.abc import Callable, Hashable
 from keelson._concurrency import ThreadPool
 
 _TURN_INTERVAL_SECONDS = 0.01
-# A turn doubles a window, by at most _MAX_WINDOW_GROWTH, because handlers may compute after they have blocked.
+# A turn doubles a window, by at most _MAX_WINDOW_GROWTH.
 _MIN_WINDOW = 2
 _MAX_WINDOW_GROWTH = 8
+# Handlers may compute after they have blocked, which shows only then. A lane of steps or deliveries therefore has a
+# capacity, which grows with each return at a low latency. Beyond it, a turn raises the number of running jobs only by
+# 1/_RAMP_DIVISOR, which doubles it in about a second.
+_MIN_CAPACITY = 64
+_RAMP_DIVISOR = 100
 # The latency is the mean wait for the GIL. Each thread that computes adds about 5 ms. Windows grow below the first of
 # these latencies, those of lanes that compute shrink above the second, and only overdue turns start above the third.
 _IDLE_LATENCY_SECONDS = 0.004
@@ -31,20 +36,26 @@ _Job = Callable[[], None]
 
 @dataclasses.dataclass(eq=False)
 class _Lane:
+    is_for_runs: bool
     waiting: collections.deque[_Job] = dataclasses.field(default_factory=collections.deque)
     window: int = _MIN_WINDOW
+    capacity: int = _MIN_CAPACITY
     # The jobs that have started in the turn with turn_number, and have not returned.
     active_count: int = 0
+    # running_count also counts those of earlier turns. finished_count counts the returns since the last turn.
+    running_count: int = 0
+    finished_count: int = 0
     turn_number: int = 0
     use_time: float = 0
-    overdue_time: float = 0
-    # The CPU time of its jobs postpones it.
+    # The time of the last turn, or since which jobs wait. The CPU time of the jobs postpones next_turn_time.
+    turn_time: float = 0
     next_turn_time: float = 0
 
     def take_job(self) -> _Job | None:
         if not self.waiting or self.active_count >= self.window:
             return None
         self.active_count += 1
+        self.running_count += 1
         return self.waiting.popleft()
 
 
@@ -64,29 +75,29 @@ class StartQueue:
         self._is_taking_turns = False
         self._latency_seconds = 0.0
 
-    def add_job(self, lane_key: Hashable, job: _Job) -> None:
+    def add_job(self, lane_key: Hashable, job: _Job, *, is_run: bool = False) -> None:
         """job must not raise an exception."""
         with self._lock:
-            lane = self._find_lane_locked(lane_key)
+            lane = self._find_lane_locked(lane_key, is_run)
             lane.waiting.append(job)
             started = self._take_jobs_locked(lane)
             if lane.waiting and lane not in self._backlogged:
                 self._backlogged.add(lane)
-                lane.overdue_time = time.monotonic() + _MAX_TURN_DELAY_SECONDS
+                lane.turn_time = time.monotonic()
                 if not self._is_taking_turns:
                     self._is_taking_turns = True
                     started.append(self._take_turns)
         for runner in started:
             self._threads.submit_job(runner)
 
-    def _find_lane_locked(self, key: Hashable) -> _Lane:
+    def _find_lane_locked(self, key: Hashable, is_run: bool) -> _Lane:
         lane, now = self._lanes.get(key), time.monotonic()
         if lane is None:
             if len(self._lanes) >= _MAX_LANE_COUNT:
                 self._lanes = {other_key: other for other_key, other in self._lanes.items() if other.waiting}
-            lane = self._lanes[key] = _Lane()
+            lane = self._lanes[key] = _Lane(is_run)
         if now - lane.use_time > _LANE_IDLE_TIMEOUT_SECONDS and not lane.waiting:
-            lane.window = _MIN_WINDOW
+            lane.window, lane.capacity, lane.finished_count = _MIN_WINDOW, _MIN_CAPACITY, 0
         lane.use_time = now
         return lane
 
@@ -100,9 +111,11 @@ class StartQueue:
             cpu_seconds, now = time.thread_time() - start_time, time.monotonic()
             with self._lock:
                 # The higher the latency, the smaller the share of the CPU at which a lane's turns stop.
-                delay_seconds = cpu_seconds * (1 + 2 * self._latency_seconds / _IDLE_LATENCY_SECONDS)
+                delay_seconds = cpu_seconds * max(10 * self._latency_seconds / _HIGH_LATENCY_SECONDS - 6, 1)
                 latest_time = max(now + max(delay_seconds, _HIGH_LATENCY_SECONDS), lane.next_turn_time)
                 lane.next_turn_time = min(max(lane.next_turn_time, now) + delay_seconds, latest_time)
+                lane.running_count -= 1
+                lane.finished_count += 1
                 lane.active_count -= turn_number == lane.turn_number
                 job, turn_number = lane.take_job(), lane.turn_number
 
@@ -125,14 +138,19 @@ class StartQueue:
     def _take_turn_locked(self, lane: _Lane, now: float) -> list[_Job]:
         """Returns no job unless the lane's turn is due."""
         latency_seconds = self._latency_seconds
-        is_computing = now < lane.next_turn_time - _TURN_INTERVAL_SECONDS
+        is_computing = now < lane.next_turn_time - _TURN_INTERVAL_SECONDS and latency_seconds > _IDLE_LATENCY_SECONDS
         if is_computing and latency_seconds > _HIGH_LATENCY_SECONDS:
-            lane.window = max(lane.window // 2, _MIN_WINDOW)
-        if now < lane.overdue_time and (is_computing or latency_seconds > _MAX_LATENCY_SECONDS):
+            lane.window, lane.capacity = max(lane.window // 2, _MIN_WINDOW), max(lane.capacity // 2, _MIN_CAPACITY)
+        is_overdue = now - lane.turn_time >= max(_MAX_TURN_DELAY_SECONDS, _MAX_TURN_DELAY_FACTOR * latency_seconds)
+        if not is_overdue and (is_computing or latency_seconds > _MAX_LATENCY_SECONDS):
             return []
-        if latency_seconds < _IDLE_LATENCY_SECONDS and not is_computing:
+        if latency_seconds < _IDLE_LATENCY_SECONDS:
             lane.window += min(lane.window, _MAX_WINDOW_GROWTH)
-        lane.overdue_time = now + max(_MAX_TURN_DELAY_SECONDS, _MAX_TURN_DELAY_FACTOR * latency_seconds)
-        lane.active_count = 0
+            lane.capacity = max(lane.capacity, min(lane.capacity + lane.finished_count, 2 * lane.running_count))
+        lane.turn_time = now
+        if not lane.is_for_runs:
+            ramp_count = lane.finished_count + lane.running_count // _RAMP_DIVISOR
+            lane.window = min(lane.window, max(lane.capacity - lane.running_count, ramp_count, _MIN_WINDOW))
+        lane.active_count = lane.finished_count = 0
         lane.turn_number += 1
         return self._take_jobs_locked(lane)

@@ -332,10 +332,11 @@ class TimerChange(_message.Message):
     def __init__(self, name: _Optional[str] = ..., cancel: bool = ..., due_time: _Optional[int] = ..., method: _Optional[str] = ..., input: _Optional[bytes] = ..., relative: bool = ...) -> None: ...
 
 class WorkerBatch(_message.Message):
-    __slots__ = ["clock_us", "delivery_results", "drain", "reads", "registration", "results", "step_requests"]
+    __slots__ = ["clock_us", "delivery_results", "drain", "ping_grace_period_ms", "reads", "registration", "results", "step_requests"]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     DELIVERY_RESULTS_FIELD_NUMBER: _ClassVar[int]
     DRAIN_FIELD_NUMBER: _ClassVar[int]
+    PING_GRACE_PERIOD_MS_FIELD_NUMBER: _ClassVar[int]
     READS_FIELD_NUMBER: _ClassVar[int]
     REGISTRATION_FIELD_NUMBER: _ClassVar[int]
     RESULTS_FIELD_NUMBER: _ClassVar[int]
@@ -343,11 +344,12 @@ class WorkerBatch(_message.Message):
     clock_us: int
     delivery_results: _containers.RepeatedCompositeFieldContainer[DeliveryResult]
     drain: bool
+    ping_grace_period_ms: int
     reads: _containers.RepeatedCompositeFieldContainer[ItemRead]
     registration: Registration
     results: _containers.RepeatedCompositeFieldContainer[TaskResult]
     step_requests: _containers.RepeatedCompositeFieldContainer[StepRequest]
-    def __init__(self, registration: _Optional[_Union[Registration, _Mapping]] = ..., results: _Optional[_Iterable[_Union[TaskResult, _Mapping]]] = ..., reads: _Optional[_Iterable[_Union[ItemRead, _Mapping]]] = ..., step_requests: _Optional[_Iterable[_Union[StepRequest, _Mapping]]] = ..., delivery_results: _Optional[_Iterable[_Union[DeliveryResult, _Mapping]]] = ..., drain: bool = ..., clock_us: _Optional[int] = ...) -> None: ...
+    def __init__(self, registration: _Optional[_Union[Registration, _Mapping]] = ..., results: _Optional[_Iterable[_Union[TaskResult, _Mapping]]] = ..., reads: _Optional[_Iterable[_Union[ItemRead, _Mapping]]] = ..., step_requests: _Optional[_Iterable[_Union[StepRequest, _Mapping]]] = ..., delivery_results: _Optional[_Iterable[_Union[DeliveryResult, _Mapping]]] = ..., drain: bool = ..., clock_us: _Optional[int] = ..., ping_grace_period_ms: _Optional[int] = ...) -> None: ...
 
 class WorkflowType(_message.Message):
     __slots__ = ["handler_timeout_ms", "max_attempts", "methods", "name", "resident", "resident_ids", "resident_table"]
