@@ -59,10 +59,7 @@ type Builder struct {
 	compressed []byte
 	offered    [2]offeredBlock
 	// size is the length of the finished blocks.
-	size int64
-	// digest is the sum of hashRow over the rows of the open block.
-	digest                       uint64
-	decoder                      BlockDecoder
+	size                         int64
 	blocks, separators, suffixes []byte
 }
 
@@ -73,7 +70,7 @@ func (b *Builder) Reset(salt uint64, blockBytes int) {
 		filterHashes: b.filterHashes[:0], payload: b.payload[:0], compressed: b.compressed,
 		blocks: b.blocks[:0], separators: b.separators[:0], suffixes: b.suffixes[:0],
 		itemHashes: b.itemHashes[:0], sortKeys: sortKeyCollector{ranges: b.sortKeys.ranges[:0]},
-		expiry: expirySampler{samples: b.expiry.samples[:0]}, offered: b.offered, decoder: b.decoder,
+		expiry: expirySampler{samples: b.expiry.samples[:0]}, offered: b.offered,
 	}
 }
 
@@ -117,7 +114,6 @@ func (b *Builder) AddRow(row *partition.Mutation) {
 		b.filterHashes = append(b.filterHashes, hashLargeRow(key, len(value) >= hugeValueBytes))
 	}
 	b.rowCount++
-	b.digest += hashRow(row.Operation, key, value)
 	payload := binary.AppendUvarint(binary.AppendUvarint(b.payload, uint64(shared)), uint64(len(key)-shared))
 	payload = append(append(binary.AppendUvarint(payload, tag), key[shared:]...), value...)
 	if partition.HasExpiry(value) {
@@ -202,30 +198,9 @@ func (b *Builder) finishBlock() {
 	b.Output = append(append(binary.LittleEndian.AppendUint64(b.Output, 0), codec), content...)
 	block := b.Output[start:]
 	binary.LittleEndian.PutUint64(block, hashBlock(b.salt, len(b.blocks)/blockEntryBytes, block))
-	b.verifyRows(block)
 	b.size += int64(len(block))
 	b.blocks = binary.LittleEndian.AppendUint32(b.blocks, uint32(b.size))
 	b.payload = b.payload[:0]
-}
-
-func hashRow(operation partition.Operation, key, value []byte) uint64 {
-	return (xxh3.Hash(key)+uint64(operation))*0x9e3779b97f4a7c15 ^ xxh3.Hash(value)
-}
-
-// verifyRows panics unless the finished block decodes to the rows that AddRow has received.
-func (b *Builder) verifyRows(block []byte) {
-	rows, err := b.decoder.DecodeBlock(&Index{salt: b.salt}, len(b.blocks)/blockEntryBytes, block, Bounds{})
-	for ; err == nil; rows, err = b.decoder.DecodeSlice() {
-		for _, row := range rows {
-			b.digest -= hashRow(row.Operation, row.Key, row.Value)
-		}
-		if !b.decoder.HasSlice() {
-			break
-		}
-	}
-	if err != nil || b.digest != 0 {
-		panic("a new block differs from its rows")
-	}
 }
 
 // Finish appends the rest of an extent that is not empty to Output.
