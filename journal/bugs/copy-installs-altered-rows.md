@@ -10,6 +10,6 @@ decodes from the bytes that it will store, and otherwise asks the next source. A
 
 **Cost.** Two XXH3 calls for each row on both sides.
 
-**What remains.** Memory that changes between a block's verification and that hash, as in any flush or merge. Only the scrub finds that.
+**What remains.** Memory that changes between a block's verification and that hash, as in [any flush or merge](memory-faults-between-checksums.md). Only the scrub finds that.
 
 **Test.** `TestChunkThatDiffersFromItsSnapshotIsNotInstalled`.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -54,6 +55,21 @@ func (e *testExtent) getBlock(blockNumber int) []byte {
 func mayContain(index *Index, keyRange keys.Range) bool {
 	lookup := MakeLookup(keyRange)
 	return index.MatchLookup(&lookup) == MatchPossible
+}
+
+func TestFlippedBitInOpenBlockIsDetected(t *testing.T) {
+	row := partition.Mutation{Operation: partition.OperationPut, Key: keys.AppendKeyPrefix(nil, 7, "key", keys.KindItem), Value: []byte("value")}
+	var builder Builder
+	builder.Reset(0, DefaultBlockBytes)
+	builder.AddRow(&row)
+	builder.payload[len(builder.payload)-1] ^= 1
+	index, descriptor := builder.Finish(DefaultFilterBits)
+	var violation error
+	rows, err := new(BlockDecoder).DecodeBlock(index, 0, builder.Output[:descriptor.BlockBytes], Bounds{})
+	if err == nil && !bytes.Equal(rows[0].Value, row.Value) {
+		violation = fmt.Errorf("a valid block has the value %q, expected %q", rows[0].Value, row.Value)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestEveryRowIsFoundInItsBlock(t *testing.T) {

@@ -57,15 +57,23 @@ func (l *layer) getRow(index int) partition.Mutation {
 	return l.rows[index]
 }
 
+// getKey is getRow without the verification of the row's checksum.
+func (l *layer) getKey(index int) []byte {
+	if l.table != nil {
+		return l.table.getRecord(l.addresses[index]).getKey()
+	}
+	return l.rows[index].Key
+}
+
 // findRows returns the indexes of keyRange. A nil End means the single key Start.
 func (l *layer) findRows(keyRange keys.Range) (start, end int) {
 	rowCount := l.sortRows()
-	start = sort.Search(rowCount, func(index int) bool { return bytes.Compare(l.getRow(index).Key, keyRange.Start) >= 0 })
+	start = sort.Search(rowCount, func(index int) bool { return bytes.Compare(l.getKey(index), keyRange.Start) >= 0 })
 	return start, start + sort.Search(rowCount-start, func(offset int) bool {
 		if keyRange.End == nil {
-			return !bytes.Equal(l.getRow(start+offset).Key, keyRange.Start)
+			return !bytes.Equal(l.getKey(start+offset), keyRange.Start)
 		}
-		return bytes.Compare(l.getRow(start+offset).Key, keyRange.End) >= 0
+		return bytes.Compare(l.getKey(start+offset), keyRange.End) >= 0
 	})
 }
 

@@ -31,11 +31,14 @@ const (
 // rowAddress is the index of a chunk, above an offset in units of 4 bytes.
 type rowAddress uint32
 
-// rowRecord is a row in a chunk: a header of three little-endian 32-bit fields, the key, the value and unused capacity.
-// The fields are the record's size, the key's length above the rowState, and the value's length.
+// rowRecord is a row in a chunk: a header of four little-endian 32-bit fields, the key, the value and unused capacity.
+// The fields are the record's size, the key's length above the rowState, the value's length, and a checksum of the row.
+//
+// A row stays here for up to minutes, between the checksums of its entry and of its block. Without its own, a fault of the memory
+// would reach the files as a valid row.
 type rowRecord []byte
 
-const rowHeaderBytes = 12
+const rowHeaderBytes = 16
 
 type rowState byte
 
@@ -43,7 +46,8 @@ const (
 	rowPut rowState = iota
 	rowDeleted
 	// rowRemoved is a record that a larger one has replaced, or that a range deletion covers.
-	rowRemoved
+	// No checksum covers it, so it differs from the other states in many bits.
+	rowRemoved rowState = 0xfe
 )
 
 func (r rowRecord) getState() rowState      { return rowState(r[4]) }
@@ -51,12 +55,21 @@ func (r rowRecord) setState(state rowState) { r[4] = byte(state) }
 func (r rowRecord) getKeyEnd() int          { return rowHeaderBytes + int(binary.LittleEndian.Uint32(r[4:])>>8) }
 func (r rowRecord) getKey() []byte          { return r[rowHeaderBytes:r.getKeyEnd():r.getKeyEnd()] }
 
+// computeChecksum covers the state, both lengths, the key and the value, which ends at end.
+func (r rowRecord) computeChecksum(end int) uint32 {
+	return uint32(xxh3.Hash(r[rowHeaderBytes:end])) ^ binary.LittleEndian.Uint32(r[4:])
+}
+
+// getMutation panics if the record has changed since its write. The next process replays the row from the WAL.
 func (r rowRecord) getMutation() partition.Mutation {
 	keyEnd := r.getKeyEnd()
+	end := keyEnd + int(binary.LittleEndian.Uint32(r[8:]))
+	if r.getState() != rowRemoved && (end > len(r) || r.computeChecksum(end) != binary.LittleEndian.Uint32(r[12:])) {
+		panic("a row of a write buffer fails its checksum, so the machine's memory is probably faulty")
+	}
 	if r.getState() != rowPut {
 		return partition.Mutation{Operation: partition.OperationDelete, Key: r[rowHeaderBytes:keyEnd:keyEnd]}
 	}
-	end := keyEnd + int(binary.LittleEndian.Uint32(r[8:]))
 	return partition.Mutation{Operation: partition.OperationPut, Key: r[rowHeaderBytes:keyEnd:keyEnd], Value: r[keyEnd:end:end]}
 }
 
@@ -162,7 +175,9 @@ func (m *memtable) writeRow(key, value []byte, state rowState) {
 	m.deletesOlderRows = m.deletesOlderRows || isFirstWrite && state == rowDeleted
 	record.setState(state)
 	binary.LittleEndian.PutUint32(record[8:], uint32(len(value)))
-	copy(record[record.getKeyEnd():], value)
+	keyEnd := record.getKeyEnd()
+	end := keyEnd + copy(record[keyEnd:], value)
+	binary.LittleEndian.PutUint32(record[12:], record.computeChecksum(end))
 }
 
 // prepareRecord returns the record of a key that is no session key, with room for a value of valueLength.
