@@ -26,8 +26,6 @@ const (
 	convertedName = datadir.PebbleName + ".converted"
 	// quarantineName holds the files that a node has set aside as damaged.
 	quarantineName = datadir.PebbleName + ".quarantine"
-	// keptName receives Pebble's files if they may hold a row that runs lacks. No server reads it.
-	keptName = "unmigrated"
 )
 
 // spareBytes is the space for the manifest and the partly filled files of runs.
@@ -187,7 +185,7 @@ func markConverted(storePath string, isComplete bool) error {
 		return err
 	}
 	if !isComplete || hasQuarantine {
-		if err := errors.Join(os.MkdirAll(filepath.Join(storePath, keptName), 0o700), medium.SyncDirectory(storePath)); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Join(storePath, datadir.UnmigratedName), 0o700), medium.SyncDirectory(storePath)); err != nil {
 			return err
 		}
 	}
@@ -198,9 +196,9 @@ func markConverted(storePath string, isComplete bool) error {
 	return err
 }
 
-// removePebble deletes Pebble's files, or moves them to keptName if that exists.
+// removePebble deletes Pebble's files, or moves them to datadir.UnmigratedName if that exists.
 func removePebble(storePath string, output io.Writer) error {
-	isKept, err := hasEntry(storePath, keptName)
+	isKept, err := hasEntry(storePath, datadir.UnmigratedName)
 	if err != nil {
 		return err
 	}
@@ -214,7 +212,7 @@ func removePebble(storePath string, output io.Writer) error {
 			names = append(names, entry.Name())
 		}
 	}
-	keptPath := filepath.Join(storePath, keptName)
+	keptPath := filepath.Join(storePath, datadir.UnmigratedName)
 	for _, name := range append(names, convertedName) {
 		// The sync orders the removal after the creation of convertedName, and after the previous removal.
 		if err := medium.SyncDirectory(storePath); err != nil {

@@ -41,7 +41,8 @@ func newMetrics(n *node) *metrics {
 	}
 	addGauge("keelson_disk_full", "1 if the node refuses writes for lack of space.", func() float64 { return countTrue(n.core.IsDiskFull()) })
 	addGauge("keelson_disk_stalled", "1 if a disk operation has run for over a second.", func() float64 { return countTrue(n.core.IsDiskStalled()) })
-	addGauge("keelson_erasure_pending", "1 if the files may still hold bytes of a purged key.", func() float64 { return countTrue(n.core.IsErasurePending()) })
+	addGauge("keelson_erasure_pending", "1 if the files may still hold bytes of a purged key, also in the quarantine or a saved suffix.",
+		func() float64 { return countTrue(n.core.IsErasurePending() || hasRetainedData(n)) })
 	addGauge("keelson_wal_bytes", "Size of the retained WAL.", func() float64 { return float64(n.core.GetLogBytes()) })
 	addCounter("keelson_wal_written_bytes_total", "Bytes written to the WAL, padding included.",
 		func() float64 { return float64(n.log.CountWrittenBytes()) })
@@ -128,6 +129,13 @@ func sumStatistic[T int | uint64](n *node, getValue func(replica.Statistics) T) 
 		n.enterShards(allShards, func(runner *shardRunner) { sum += float64(getValue(runner.shard.GetStatistics())) })
 		return sum
 	}
+}
+
+// hasRetainedData reports whether the node keeps a copy that no purge changes, because it may be the last one of some write.
+// The node cannot know which keys were purged since, on any node.
+func hasRetainedData(n *node) bool {
+	_, hasDamagedFiles := n.database.MeasureQuarantine()
+	return hasDamagedFiles || n.directory.HasRetainedData() || sumStatistic(n, func(s replica.Statistics) int { return s.Quarantined })() > 0
 }
 
 // recordSample ignores the requests that are not in traffic.Operations.

@@ -17,6 +17,9 @@ const (
 	RunsName = "runs"
 	// PebbleName is the directory of the engine of formats 1 and 2, which only keelson-migrate reads.
 	PebbleName = "pebble"
+	// UnmigratedName is the directory in which keelson-migrate keeps Pebble's files if they may hold a row that runs lacks. No
+	// server reads it.
+	UnmigratedName = "unmigrated"
 )
 
 // ErrNeedsMigration means that a directory or a store has a format that servers no longer read.

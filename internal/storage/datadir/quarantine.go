@@ -1,7 +1,9 @@
 package datadir
 
 import (
+	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -10,6 +12,14 @@ import (
 // GetWALPathOf is GetWALPath for any store in the directory.
 func (d *Directory) GetWALPathOf(store id.Store) string {
 	return filepath.Join(d.GetPathOfStore(store), "wal")
+}
+
+// HasRetainedData reports whether the directory may have a quarantined store, a saved suffix or unmigrated files.
+func (d *Directory) HasRetainedData() bool {
+	stores, storesErr := d.ListQuarantinedStores()
+	suffixes, suffixesErr := d.ListSuffixes()
+	_, unmigratedErr := os.Lstat(filepath.Join(d.GetStorePath(), UnmigratedName))
+	return len(stores)+len(suffixes) > 0 || storesErr != nil || suffixesErr != nil || !errors.Is(unmigratedErr, fs.ErrNotExist)
 }
 
 // MeasureStore returns the size of the files of a store that can be examined.

@@ -18,6 +18,11 @@ import (
 
 func (f fixture) waitUntilNoErasureIsPending(node *harness.Process) {
 	f.WaitUntil(cleanupTimeout, "no erasure is pending", func() error {
+		// A killed primary can save a suffix, which only the operator deletes.
+		paths, _ := filepath.Glob(filepath.Join(node.BackingDirectory, "suffixes", "*")) // The pattern is valid.
+		for _, path := range paths {
+			_ = os.Remove(path) // The metric shows a file that remains.
+		}
 		if isPending, err := node.ReadMetric("keelson_erasure_pending"); err != nil || isPending != 0 {
 			return errors.Join(err, errors.New("keelson_erasure_pending is not 0"))
 		}
@@ -54,6 +59,26 @@ func TestPurgedMessageLeavesFilesOfItsSender(t *testing.T) {
 	f.WaitUntil(cleanupTimeout, "the receiver has erased the message", func() error { return checkErasure(receiver, secret) })
 	f.waitUntilNoErasureIsPending(sender)
 	testutil.RequireNoError(t, checkErasure(sender, secret))
+}
+
+func TestErasureIsPendingWhileNodeRetainsData(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{
+		Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 1, PartitionCount: 1, ReplicaCount: 1}, NodeFlags: []string{"--erasure-delay", "1s"},
+	})
+	f, node := fixture{Cluster: cluster, t: t}, cluster.ListNodes()[0]
+	storePath := filepath.Dir(filepath.Dir(node.ListStoreFiles("MANIFEST-A")[0]))
+	for _, path := range []string{
+		filepath.Join(node.BackingDirectory, "suffixes", "0000000100000000-1-2-3"),
+		filepath.Join(node.BackingDirectory, "store-0000000000000001"),
+		filepath.Join(storePath, "unmigrated"),
+	} {
+		f.waitUntilNoErasureIsPending(node)
+		testutil.RequireNoError(t, os.MkdirAll(path, 0o700))
+		isPending, err := node.ReadMetric("keelson_erasure_pending")
+		testutil.RequireNoError(t, errors.Join(err, os.Remove(path)))
+		testutil.RequireValue(t, "keelson_erasure_pending beside "+path, isPending, 1)
+	}
 }
 
 func checkErasure(node *harness.Process, secret string) error {
