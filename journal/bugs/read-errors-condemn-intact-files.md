@@ -17,7 +17,9 @@ repair made the other replicas read the same range, so the verdict spread. With 
 identity files, now need an operator, who deletes the two files. The simulator's operator does that.
 
 **What remains.** If only pages of the WAL fail for 3 s at a start, while the disk reads other files, they count as damaged. The store is then quarantined
-with its files, from which `force-recover` can import. An unreadable last batch after a crash is discarded like a torn one.
+with its files, and without another quorum the operator needs `force-recover --source`. A start that failed instead would need an operator for every lasting bad sector
+of a WAL, which today needs none. The right fix lets the manager take a quarantined store back once it reads, and was not built.
+`TestStoreServesAgainOnceItsWALReads` is expected to fail, and requires that the forced recovery returns every item.
 
 **Tests.** `TestRangeThatWasUnreadableEverywhereIsServedAgain` (real nodes, one and three replicas, a restart), `TestReadErrorsLoseNoRow` and the others in
-`runengine/unreadable_test.go`, `TestFailureOfWholeDiskMakesNoFileUnreadable`.
+`runengine/unreadable_test.go`, `TestLostRangeThatIsAlsoUnreadableStaysLost`, `TestFailureOfWholeDiskMakesNoFileUnreadable`.

@@ -110,6 +110,26 @@ func damageRunFile(damage fileDamage, stopsNode bool) func(*injector) bool {
 	}
 }
 
+// failSectorOfRun makes a sector unreadable, in half of the cases only for some seconds. The replica can then repair the
+// range from its own rows.
+func failSectorOfRun(i *injector) bool {
+	w := i.world
+	var failing *memdisk.Disk
+	isInjected := damageRunFile(func(files *memdisk.Disk, path string, offset int) {
+		failing = files
+		markUnreadable(files, path, offset)
+	}, false)(i)
+	if isInjected && w.drawChance(0.5) {
+		w.runAfter(w.drawDelay(8*time.Second), func() {
+			// The model of a node that is down already has the ranges that its start will report.
+			if slices.ContainsFunc(w.nodes, func(n *node) bool { return n.database != nil && n.data.files == failing }) {
+				failing.RestoreSectors()
+			}
+		})
+	}
+	return isInjected
+}
+
 // scheduleFullRead lets the engine find most damage soon, as a scrub would. The rest waits for a merge, a read or a restart.
 func (n *node) scheduleFullRead() {
 	w := n.world

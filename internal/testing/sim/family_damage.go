@@ -15,7 +15,7 @@ import (
 // may then fail, but no answer may be wrong.
 var _ = registerFamily(family{name: "damage", setUp: setUpDamage, faults: []fault{
 	{"flipped bit in a run", 3, damageRunFile(flipBit, false)},
-	{"unreadable sector in a run", 1, damageRunFile(markUnreadable, false)},
+	{"unreadable sector in a run", 1, failSectorOfRun},
 	{"missing run file", 1, damageRunFile(removeFile, true)},
 	{"truncated run file", 1, damageRunFile(truncateFile, true)},
 	{"damaged progress record", 1, damageProgress},

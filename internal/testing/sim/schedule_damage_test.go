@@ -273,6 +273,26 @@ func TestLostRangeFailsAloneUntilItIsDiscarded(t *testing.T) {
 	})
 }
 
+// A replica takes only unreadable ranges from its own store, and the store can read the wrong rows of a lost one.
+func TestLostRangeThatIsAlsoUnreadableStaysLost(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.damage.exceeded[s.getPartitionID()] = true
+		keyRange := s.writeUnrecordedItem()
+		s.damageRange(keyRange, s.nodes...)
+		s.runFor(time.Second)
+		for _, n := range s.nodes {
+			n.data.lost = n.data.lost.Add(keyRange)
+			n.database.damage.AddUnreadableRanges(keys.RangeSet{keyRange})
+			n.database.handleDamage()
+		}
+		s.runFor(3 * time.Second)
+		if !s.tryDiscard() {
+			s.reportViolation("the lost range was not discarded")
+		}
+		s.waitForDamageRepair(s.nodes...)
+	})
+}
+
 func TestRangeOfSilentVoterIsNotDiscarded(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		keyRange := s.writeUnrecordedItem()

@@ -1,12 +1,15 @@
 package damage_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -81,4 +84,19 @@ func TestRangeThatWasUnreadableEverywhereIsServedAgain(t *testing.T) {
 			f.requireSameStores()
 		})
 	}
+}
+
+func TestStoreServesAgainOnceItsWALReads(t *testing.T) {
+	f := startFixture(t, 1, 1, true)
+	node := f.ListNodes()[0]
+	f.Kill(node)
+	testutil.RequireNoError(t, node.Disk.FailSector(slices.Min(node.ListStoreFiles("*.wal")), 0))
+	f.StartProcesses(node)
+	f.WaitForLogText(waitTimeout, node, harness.StoreQuarantineLogText)
+	node.Disk.RestoreSectors()
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	knownbug.ExpectFailure(t, f.readItem(ctx, 0, 0))
+	f.runCommand("partition", "force-recover", "0", "--source", node.Name+":store-"+f.storeIDs[node.Name], "--yes")
+	f.requireKeys()
 }

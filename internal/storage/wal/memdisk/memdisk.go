@@ -66,6 +66,15 @@ func (d *Disk) MarkUnreadable(path string, offset int) {
 	marked.unreadableSectors = append(slices.Clip(marked.unreadableSectors), offset/sectorSize)
 }
 
+// RestoreSectors ends the effect of MarkUnreadable, except in earlier clones.
+func (d *Disk) RestoreSectors() {
+	for _, files := range []map[string]*file{d.files, d.durableFiles} {
+		for _, restored := range files {
+			restored.unreadableSectors = nil
+		}
+	}
+}
+
 func (d *Disk) beginOperation() error {
 	if d.failureCountdown > 0 {
 		d.failureCountdown--

@@ -30,6 +30,9 @@ var damageMutants = []mutant{
 	{name: "damaged-range-in-scrub", test: "TestDamagedRangeIsNoSourceAndOutvotesNoScrub", edits: []edit{
 		{"dataplane/transfer/scrub.go", "if isIntact {", "if true {"},
 	}},
+	{name: "lost-range-from-own-store", test: "TestLostRangeThatIsAlsoUnreadableStaysLost", edits: []edit{
+		{"dataplane/transfer/damage.go", "damaged.Subtract(d.ranges)", "damaged"},
+	}},
 	{name: "damage-not-saved", test: "TestDamageSurvivesCrashAfterItsAcknowledgement", edits: []edit{
 		{"dataplane/transfer/damage.go", "data.host.config.DamageLog.SaveProgress(data.partition, data.getSavedProgress())", ""},
 	}},
