@@ -42,21 +42,22 @@ func TestRestoredRangeDeletionSparesJobRecord(t *testing.T) {
 	c.requireSuccess("backup", "restore", url, "--table", "restored")
 }
 
-// Backups to four other URLs end the hold of the log, so the second backup has the purge only as a patch.
+// The log does not continue the first backup, so the second has the purge only as a patch.
 func TestRestoreWritesNoRowThatPatchHasDeleted(t *testing.T) {
 	t.Parallel()
 	const purgedValue = "7345918273645901qzxwvk"
-	url, c, items := openDirectory(t).url, startCluster(t, 1, 3, "--erasure-delay", "1s"), make(itemSet, 400)
+	url, c, items := openDirectory(t).url, startCluster(t, 1, 3), make(itemSet, 400)
 	items.changeItems(t, c.client, 1, 8<<10)
 	_, err := c.client.Put(t.Context(), "customer", "name", []byte(purgedValue))
 	testutil.RequireNoError(t, err)
 	full := c.createBackup(url)
 	c.requireSuccess("purge", "customer", "--yes")
 	items.changeItems(t, c.client, 50, 64)
-	for range 4 {
-		c.createBackup(openDirectory(t).url)
-	}
-	c.WaitUntil(timeout, "the log and the runs have lost the value", func() error { return c.checkAbsenceFromDisks(purgedValue) })
+	changeOnlyManifest(t, url, func(manifest *wire.BackupManifest) {
+		for _, backedUp := range manifest.Partitions {
+			backedUp.LastEntry.Age++
+		}
+	})
 	if patched := c.createBackup(url); patched.TransferredBytes*10 > full.TransferredBytes {
 		t.Fatalf("backup %+v does not continue %+v", patched, full)
 	}

@@ -125,13 +125,19 @@ func TestScheduleReplacesDecayedObjectWithinVerifyInterval(t *testing.T) {
 
 // storeVersion4Pass gives the only backup the pass that cluster version 4 stores, with its last reads unreadDuration earlier.
 func (b *largeBackup) storeVersion4Pass(unreadDuration time.Duration) {
-	t, opened := b.t, openRepository(b.t, b.url)
+	changeOnlyManifest(b.t, b.url, func(manifest *wire.BackupManifest) {
+		age := manifest.Verification.StartAge - unreadDuration.Microseconds()
+		manifest.Verification = &wire.VerificationPass{StartAge: age, VerifiedAge: age}
+	})
+}
+
+func changeOnlyManifest(t *testing.T, url string, change func(*wire.BackupManifest)) {
+	opened := openRepository(t, url)
 	backupID, err := opened.SelectBackup(t.Context(), "", "")
 	testutil.RequireNoError(t, err)
 	summary, manifest, err := opened.ReadBackup(t.Context(), backupID)
 	testutil.RequireNoError(t, err)
-	age := manifest.Verification.StartAge - unreadDuration.Microseconds()
-	manifest.Verification = &wire.VerificationPass{StartAge: age, VerifiedAge: age}
+	change(manifest)
 	summary.Manifest, err = opened.GetManifestDirectory(backupID.Table).WriteMessage(t.Context(), backupID.Sequence, manifest)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, opened.DeleteSummary(t.Context(), backupID))
