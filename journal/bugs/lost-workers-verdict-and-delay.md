@@ -17,7 +17,7 @@ produce two such losses in a row, because the required uptime doubles.
 | Park after isolated exits of distinct processes | A crash loop with another cause has those too |
 
 **Results,** in the engine's tests. A handler that exits at once parks at the ninth exit. After ten minutes of kills every 1 to 14 s, a message, a `Run` function and a delivery all
-start again within 7 to 32 s, and nothing parks.
+start again within 7 to 30 s, and nothing parks.
 
 **Cost.** After a fix is deployed, work with a backoff waits up to a minute for the new worker's uptime, unless an operator retries it.
 
@@ -26,3 +26,4 @@ function that does so after over 30 s has no backoff: it looks like any resident
 
 **Tests.** `TestMessageThatKeepsEndingItsWorkerParks` and `TestRepeatedKillsOfWorkersParkNothingAndLeaveAShortDelay`.
 `TestMessagesThatEndTheirWorkerLateParkOnlyTheirWorkflows` replaces a test that required the culprits not to park.
+`TestWorkRunsWithin30SecondsOfKillsEvery28Seconds` and `TestRunFunctionThatEndsItsWorkerAfter30SecondsBacksOff` are expected to fail.

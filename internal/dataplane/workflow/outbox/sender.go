@@ -231,7 +231,10 @@ func (s *Sender) moveOutbox(batch *partition.Batch, moved record.Outbox, delay t
 // RetryOutboxes ends the backoffs of page in batch, and those of the later pages of workflow in the background.
 func (s *Sender) RetryOutboxes(batch *partition.Batch, workflow record.Key, page record.OutboxPage) {
 	for _, stored := range page.Outboxes {
-		if stored.Control.FailureCount > 0 {
+		if control := stored.Control; control.FailureCount > 0 {
+			// The delivery stays isolated, but does not wait for a worker's uptime.
+			const maxLossCount = uint32(dispatch.BackoffLossCount - 1)
+			control.LossCount, control.LateLossCount = min(control.LossCount, maxLossCount), min(control.LateLossCount, maxLossCount)
 			s.moveOutbox(batch, stored, 0)
 		}
 	}

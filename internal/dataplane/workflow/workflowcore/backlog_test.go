@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -165,6 +166,20 @@ func TestBacklogParksNoWorkflowAndKeepsTheWorkerBusy(t *testing.T) {
 			testutil.RequireValue(t, "whether the throughput is reached", percent >= test.minPercent, true)
 		})
 	}
+}
+
+func TestBacklogOfHandlersThatIgnoreCancellationWastesLittle(t *testing.T) {
+	const shardCount, messageCount, stepsPerSecond = 4, 1000, 20
+	w := &finiteWorker{slotCount: stepsPerSecond, serviceTime: time.Second, ignoresCancellation: true}
+	w.connectShards(t, shardCount, messageCount, "", 0)
+	for w.now < shardCount*messageCount/stepsPerSecond*time.Second*100/80 {
+		w.runRound()
+	}
+	var violation error
+	if stepCount, _ := w.countOutcomes(); stepCount < shardCount*messageCount {
+		violation = fmt.Errorf("%d of %d steps have committed in the time that 80%% of the capacity needs", stepCount, shardCount*messageCount)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestHangingHandlersDelayNoOtherMessageAndPark(t *testing.T) {
