@@ -14,7 +14,8 @@ repair made the other replicas read the same range, so the verdict spread. With 
 - The WAL and the small files need evidence that the disk can read (`medium.RetryFileRead`).
 
 **Cost.** None without read errors. While a range is unreadable, its partition merges only newer runs. Lasting bad sectors in both manifests, or in both
-identity files, now need an operator, who deletes the two files. The simulator's operator does that.
+identity files, now need an operator, who deletes the two files. The operators of the simulator and of the promise tests now do that; both had required a start without it.
+The other choices were worse: a rebuild in place loses every row of a table with one replica, and a quarantine of the store costs its votes.
 
 **What remains.** If only pages of the WAL fail for 3 s at a start, while the disk reads other files, they count as damaged. The store is then quarantined
 with its files, and without another quorum the operator needs `force-recover --source`. A start that failed instead would need an operator for every lasting bad sector

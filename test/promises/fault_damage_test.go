@@ -50,37 +50,38 @@ func (f *fixture) listDamagedNodes() []*harness.Process {
 
 // damageFile damages a random offset, often in the metadata that precedes the padding at the file's end. It ignores
 // errors, because the running node may delete the file.
-func (f *fixture) damageFile(node *harness.Process, path string) {
+func (f *fixture) damageFile(node *harness.Process, path string) (isUnreadable bool) {
 	const metadataBytes = 2 << 10
 	// After a failed sector this is the content before it.
 	content, _ := os.ReadFile(path)
 	size := len(bytes.TrimRight(content, "\x00"))
 	if size == 0 {
-		return
+		return false
 	}
 	offset := f.Random.IntN(size)
 	if f.Random.IntN(3) == 0 {
 		offset = size - 1 - offset%metadataBytes
 	}
-	f.damageOffset(node, path, int64(offset))
+	return f.damageOffset(node, path, int64(offset))
 }
 
 // damageOffset flips a bit or fails a sector.
-func (f *fixture) damageOffset(node *harness.Process, path string, offset int64) {
+func (f *fixture) damageOffset(node *harness.Process, path string, offset int64) (isUnreadable bool) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
-		return
+		return false
 	}
 	defer file.Close()
 	if f.Random.IntN(4) == 0 {
 		f.Logf("fail the sector at offset %d of %s: %v", offset, path, node.Disk.FailSector(path, offset))
-		return
+		return true
 	}
 	content := make([]byte, 1)
 	if _, err = file.ReadAt(content, offset); err == nil {
 		_, err = file.WriteAt([]byte{content[0] ^ 1<<f.Random.IntN(8)}, offset)
 	}
 	f.Logf("flip a bit at offset %d of %s: %v", offset, path, err)
+	return false
 }
 
 func (f *fixture) damageRuns(node *harness.Process) {
@@ -119,8 +120,16 @@ func (f *fixture) damageManifests() {
 			continue
 		}
 		// One damaged copy costs nothing, and two a rebuild.
-		for _, path := range node.ListStoreFiles([...]string{"MANIFEST-A", "MANIFEST-B", "MANIFEST-?", "MANIFEST-?"}[f.Random.IntN(4)]) {
-			f.damageFile(node, path)
+		pattern := [...]string{"MANIFEST-A", "MANIFEST-B", "MANIFEST-?", "MANIFEST-?"}[f.Random.IntN(4)]
+		paths, isUnreadable := node.ListStoreFiles(pattern), false
+		for _, path := range paths {
+			isUnreadable = f.damageFile(node, path) || isUnreadable
+		}
+		// A node replaces no unreadable manifest without an intact one. Its error tells the operator to delete both.
+		if isUnreadable && pattern == "MANIFEST-?" {
+			for _, path := range paths {
+				f.requireNoError(os.Remove(path))
+			}
 		}
 	}
 	f.StartProcesses(nodes...)
