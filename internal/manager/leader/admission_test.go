@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/manager/nodes"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -441,10 +443,16 @@ func TestPrimaryIgnoresProcessBeforeOneThatWasSealed(t *testing.T) {
 }
 
 // A clone below the file system looks like a volume that has moved, so the guarantees assume that its original has stopped.
-func TestBlockLevelCloneOfCutOffNodeIsAdmitted(t *testing.T) {
+func TestOriginalOfAdmittedCloneAcknowledgesNoWrite(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{})
-	original := c.listVoters(0)[0]
-	original.isMuted = true
+	voters := c.listVoters(0)
+	partitionID, original := c.getPartition(0).ID, voters[1]
+	voters[0].isMuted, original.isMuted, voters[2].isCutOff = true, true, true
 	testutil.RequireValue(t, "the admission of the clone",
 		c.awaitVerdict(c.cloneProcess(original), time.Minute), wire.Admission_ADMISSION_ADMITTED)
+	var violation error
+	if c.writeEntry(partitionID) {
+		violation = errors.New("the original and its primary have acknowledged a write that the clone lacks")
+	}
+	knownbug.ExpectFailure(t, violation)
 }

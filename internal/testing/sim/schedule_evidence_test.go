@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -85,13 +87,16 @@ func TestBlockRollbackLosesNoWriteWhoseHolderReturnsInTime(t *testing.T) {
 	})
 }
 
-func TestBlockRollbackLosesWriteWhoseHolderStaysSilent(t *testing.T) {
+// An overwrite of the files, followed by a reboot, leaves the same disk.
+func TestBlockRollbackLosesNoWriteWhoseHolderStaysSilent(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		_, rolledBack, lagging := s.rollBackWrite()
 		s.startWithManager(rolledBack, lagging)
-		if s.commitWrite(); s.oracle.partitions[0].forks.firstNumber == 0 {
-			s.reportViolation("the partition has a primary with every write, expected the loss of the rolled-back one")
+		var violation error
+		if s.commitWrite(); s.oracle.partitions[0].forks.firstNumber != 0 {
+			violation = errors.New("the partition has a primary without the rolled-back write")
 		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 
