@@ -190,10 +190,15 @@ func TestTailFailsOnceItsSubscriptionIsDeleted(t *testing.T) {
 		f.runCommand("put", key, "", "value")
 		testutil.WaitUntil(t, harness.RecoveryTimeout, "the change is printed", func() bool { return len(f.readFirstDeliveries()[key]) > 0 })
 		f.runCommand(deletion...)
-		timer := time.AfterFunc(harness.RecoveryTimeout, func() { _ = stop(os.Kill) })
-		// Signal 0 only makes stop wait.
-		if err := stop(syscall.Signal(0)); !timer.Stop() || err == nil {
-			t.Fatalf("tail has not failed after keelson %q; its result is %v", deletion, err)
+		result := make(chan error, 1)
+		go func() { result <- stop(syscall.Signal(0)) }() // Signal 0 only makes stop wait.
+		select {
+		case err := <-result:
+			if err == nil {
+				t.Fatalf("tail has succeeded after keelson %q, expected an error", deletion)
+			}
+		case <-time.After(harness.RecoveryTimeout):
+			t.Fatalf("tail still runs after keelson %q", deletion)
 		}
 	}
 }
