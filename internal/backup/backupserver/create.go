@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -252,13 +253,9 @@ func (b *backupJob) startCut() (summary *wire.BackupSummary, epoch uint64, _ err
 			ParentSequence: record.ParentSequence, ClusterId: b.service.config.GetClusterID(), Token: b.claim.Token,
 			Age: state.Age, StepTotal: state.StepTotal + state.UnacceptedStep, ClockRevision: state.ClockRevision,
 			ProtectedSeconds: max(record.KeepSeconds, schedule.GetKeepSeconds(), 2*schedule.GetIntervalSeconds()),
-		}
-		for _, predecessor := range b.claim.Predecessors {
-			if predecessor.TableId != b.table.Id {
-				listed := proto.CloneOf(predecessor)
-				listed.IsTakenOver = b.claim.Number == 0 // Release 0.4.0 then lets no copy of that table continue.
-				summary.Predecessors = append(summary.Predecessors, listed)
-			}
+			Predecessors: slices.DeleteFunc(slices.Clone(b.claim.Predecessors), func(predecessor *wire.BackupPredecessor) bool {
+				return predecessor.TableId == b.table.Id
+			}),
 		}
 	})
 	if err == nil && summary.Backup.Time.Seconds == 0 {

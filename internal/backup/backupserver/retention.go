@@ -20,6 +20,8 @@ const maxExpiredListCount = 64
 
 // sweep names the objects that are left of the expired backups.
 type sweep struct {
+	// predecessors are the expired tables that had this one's name.
+	predecessors []*wire.BackupPredecessor
 	// oldest is the oldest kept backup, or nil if none has expired.
 	oldest         *wire.BackupSummary
 	oldestManifest *wire.BackupManifest
@@ -35,7 +37,7 @@ func (b *backupJob) releasePartitions(ctx context.Context) error {
 	var s sweep
 	expiryErr := b.retryOperation(ctx, func(ctx context.Context) (err error) {
 		if s = (sweep{}); b.record.KeepSeconds != 0 {
-			err = b.deleteExpiredBackups(ctx, &s)
+			err = cmp.Or(b.deleteExpiredPredecessors(ctx, &s), b.deleteExpiredBackups(ctx, &s))
 		}
 		return err
 	})
@@ -59,15 +61,59 @@ func (b *backupJob) releasePartitions(ctx context.Context) error {
 		_, err := b.runTask(ctx, index, request)
 		return err
 	})
-	if err != nil || s.oldest == nil {
+	if err != nil {
 		return cmp.Or(expiryErr, err)
 	}
-	return b.retryOperation(ctx, func(ctx context.Context) error {
-		return b.manifests.DeleteUnreferenced(ctx, s.sequences, []*wire.ObjectReference{s.oldest.Manifest})
-	})
+	return cmp.Or(expiryErr, b.retryOperation(ctx, func(ctx context.Context) (err error) {
+		if s.oldest != nil {
+			err = b.manifests.DeleteUnreferenced(ctx, s.sequences, []*wire.ObjectReference{s.oldest.Manifest})
+		}
+		for _, predecessor := range s.predecessors {
+			sequences := repository.SequenceRange{Last: predecessor.Sequence}
+			err = cmp.Or(err, b.repository.DeleteDirectory(ctx, id.Table(predecessor.TableId), sequences, repository.ManifestDirectoryName))
+		}
+		return err
+	}))
 }
 
-// listExpiredDirectories sets s.directories to those of the partitions that neither the oldest kept backup nor the new one
+// deleteExpiredPredecessors deletes the summaries and manifests of earlier tables with this one's name, and adds the rest to s.
+func (b *backupJob) deleteExpiredPredecessors(ctx context.Context, s *sweep) error {
+	retention := coordinator.Retention{Summary: b.record.Summary, Manifest: b.manifest, KeepSeconds: b.record.KeepSeconds}
+	for _, predecessor := range b.claim.GetPredecessors() {
+		if predecessor.TableId == b.table.Id || !retention.IsPredecessorExpired(predecessor, false) {
+			continue
+		}
+		last := repository.BackupID{Table: id.Table(predecessor.TableId), Sequence: predecessor.Sequence}
+		backups, err := b.repository.ListTableBackups(ctx, last.Table)
+		// A later backup shows that a copy of the cluster still has the table, at cluster version 4.
+		isDeleted := len(backups) == 0 || backups[len(backups)-1].Sequence <= last.Sequence
+		var expiredPinnedIDs, names []string
+		if err == nil && retention.IsPredecessorExpired(predecessor, true) {
+			expiredPinnedIDs, err = b.repository.ListPinnedBackups(ctx)
+		}
+		if err == nil && isDeleted {
+			isDeleted, err = b.deleteSummaries(ctx, backups, expiredPinnedIDs)
+		}
+		if err == nil && isDeleted {
+			names, err = b.repository.ListTableDirectories(ctx, last.Table)
+			err = cmp.Or(err, deleteManifests(ctx, b.repository, last, repository.SequenceRange{Last: last.Sequence}))
+		}
+		if err != nil {
+			return err
+		} else if !isDeleted {
+			continue
+		}
+		s.predecessors = append(s.predecessors, predecessor)
+		for _, name := range names {
+			if name != repository.ManifestDirectoryName {
+				s.directories = append(s.directories, &wire.ExpiredDirectory{TableId: predecessor.TableId, LastSequence: last.Sequence, Name: name})
+			}
+		}
+	}
+	return nil
+}
+
+// listExpiredDirectories adds to s.directories those of the partitions that neither the oldest kept backup nor the new one
 // lists. A later backup needs none of their objects in s.sequences.
 func (b *backupJob) listExpiredDirectories(ctx context.Context, s *sweep) error {
 	if len(s.oldestManifest.GetLeafIndexes()) == 0 {
@@ -212,7 +258,11 @@ func (t *task) releasePartition(ctx context.Context, isOwnPartition bool) (err e
 		return repository.NewError(client.ErrConditionFailed, "the objects of a dropped table stay until the upgrade is finalized")
 	}
 	for _, directory := range request.ExpiredDirectories {
-		if sequences := (repository.SequenceRange{First: request.FirstSequence, Last: directory.LastSequence}); err == nil {
+		sequences := repository.SequenceRange{Last: directory.LastSequence}
+		if directory.TableId == t.table.Id {
+			sequences.First = request.FirstSequence
+		}
+		if err == nil {
 			err = t.repository.DeleteDirectory(ctx, id.Table(directory.TableId), sequences, directory.Name)
 		}
 	}

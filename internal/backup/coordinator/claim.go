@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -163,28 +164,27 @@ func (c *Chain) MakeClaim(control *wire.BackupControl, now Instant, random uint6
 	return claim, nil
 }
 
-// listPredecessors continues the list of the newest claim. A takeover and a first claim add the chain's backups. Their owner may
-// still run, so they never expire. Without the flags, earlier releases do not delete them either.
+// listPredecessors continues the list of the newest claim. A takeover and a first claim add the chain's backups, and restart
+// the time after which those expire, because the ages of two tables or copies are not comparable.
 func (c *Chain) listPredecessors(now Instant, isTakeover bool) (predecessors []*wire.BackupPredecessor) {
 	add := func(added *wire.BackupPredecessor) {
 		if known := FindPredecessor(predecessors, added.TableId); known == nil {
-			predecessors = append(predecessors, &wire.BackupPredecessor{
-				TableId: added.TableId, Sequence: added.Sequence, PartitionCount: added.PartitionCount,
-				ProtectedSeconds: added.ProtectedSeconds, Age: now.Age,
-			})
+			predecessors = append(predecessors, proto.CloneOf(added))
 		} else {
-			known.Sequence = max(known.Sequence, added.Sequence)
+			known.Sequence, known.IsTakenOver = max(known.Sequence, added.Sequence), known.IsTakenOver || added.IsTakenOver
 			known.ProtectedSeconds = max(known.ProtectedSeconds, added.ProtectedSeconds)
 		}
 	}
 	if c.Claim != nil && isTakeover {
-		add(&wire.BackupPredecessor{TableId: c.Claim.TableId, Sequence: c.Claim.Sequence, PartitionCount: c.Claim.PartitionCount})
+		add(&wire.BackupPredecessor{
+			TableId: c.Claim.TableId, Sequence: c.Claim.Sequence, PartitionCount: c.Claim.PartitionCount, IsTakenOver: true,
+		})
 	}
 	for _, table := range c.StoredTables {
 		if c.containsTable(table) && (isTakeover || c.Claim == nil && table.ID != c.Table.Id) {
 			add(&wire.BackupPredecessor{
 				TableId: table.ID, Sequence: table.NewestSequence, PartitionCount: table.Summary.GetBackup().GetPartitionCount(),
-				ProtectedSeconds: table.Summary.GetProtectedSeconds(),
+				ProtectedSeconds: table.Summary.GetProtectedSeconds(), IsTakenOver: true,
 			})
 		}
 	}
@@ -194,8 +194,20 @@ func (c *Chain) listPredecessors(now Instant, isTakeover bool) (predecessors []*
 	for _, table := range c.StoredTables {
 		for _, known := range table.Summary.GetPredecessors() {
 			if c.Claim == nil && c.containsTable(table) && known.TableId != c.Table.Id {
+				known = proto.CloneOf(known)
+				known.IsTakenOver = known.IsDropped // Release 0.4.0 also sets it for the tables of other clusters.
 				add(known)
 			}
+		}
+	}
+	for _, predecessor := range predecessors {
+		if predecessor.TableId == c.Table.Id {
+			predecessor.IsTakenOver = false // Another copy of this table may still run, so its backups never expire.
+		}
+		if c.Claim == nil || isTakeover {
+			predecessor.Age = now.Age
+		} else {
+			predecessor.Age = min(predecessor.Age+measureAgeJump(Instant{c.Claim.Age, c.Claim.Time}, now), now.Age)
 		}
 	}
 	// The table's own entry protects an earlier owner's backups from retention, so the limit must not drop it.

@@ -92,19 +92,24 @@ func TestOnlyOwnerContinuesChain(t *testing.T) {
 	}
 }
 
-// Release 0.5.0 deletes the backups of a predecessor with is_taken_over, and release 0.4.0 those of one with is_dropped.
-func TestTakeoverLetsNoReleaseExpirePredecessors(t *testing.T) {
-	foreign := &wire.BackupPredecessor{TableId: 9, Sequence: 2, IsTakenOver: true, IsDropped: true, Age: 5}
+func TestTakeoverRestartsExpiryOfChainOnly(t *testing.T) {
+	foreign := &wire.BackupPredecessor{TableId: 9, Sequence: 2, IsTakenOver: true, Age: 5}
 	dropped := makeStoredTable(2, 4, 0, foreign)
 	dropped.Summary.ProtectedSeconds = 60
 	claim, err := makeChain(nil, dropped).MakeClaim(&wire.BackupControl{}, Instant{Age: 100}, 0, true)
 	testutil.RequireNoError(t, err)
 	expected := &wire.BackupClaim{Predecessors: []*wire.BackupPredecessor{
-		{TableId: 2, Sequence: 4, Age: 100, ProtectedSeconds: 60}, {TableId: 9, Sequence: 2, Age: 100},
+		{TableId: 2, Sequence: 4, Age: 100, ProtectedSeconds: 60, IsTakenOver: true}, {TableId: 9, Sequence: 2, Age: 100},
 	}}
 	if !proto.Equal(&wire.BackupClaim{Predecessors: claim.Predecessors}, expected) {
 		t.Fatalf("the predecessors are %v, expected %v", claim.Predecessors, expected.Predecessors)
 	}
+
+	// The age advances by 900 more than the time.
+	control := &wire.BackupControl{Tokens: []*wire.BackupToken{{Token: claim.Token, LastSequence: claim.Sequence}}}
+	next, err := makeChain(claim).MakeClaim(control, Instant{Age: 1100, Time: 100}, 0, false)
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the age of the takeover", next.Predecessors[0].Age, 1000)
 }
 
 func TestFullListOfPredecessorsHasOwnTable(t *testing.T) {
@@ -115,6 +120,7 @@ func TestFullListOfPredecessorsHasOwnTable(t *testing.T) {
 	claim, err := makeChain(nil, tables...).MakeClaim(&wire.BackupControl{}, Instant{}, 0, true)
 	testutil.RequireNoError(t, err)
 	testutil.RequireValue(t, "the last sequence of the earlier owner", FindPredecessor(claim.Predecessors, 1).GetSequence(), 4)
+	testutil.RequireValue(t, "whether its backups expire", FindPredecessor(claim.Predecessors, 1).GetIsTakenOver(), false)
 }
 
 func TestFailedClaimsAndOtherURLsEvictNoNeededToken(t *testing.T) {

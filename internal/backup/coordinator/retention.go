@@ -46,11 +46,17 @@ type Retention struct {
 
 // isExpired counts from the verification, and not from the cut. A backup is therefore deleted only if every object of a later
 // one has been found intact since it expired.
-func (r Retention) isExpired(age int64, isPinned bool) bool {
+func (r Retention) isExpired(age int64, isPinned bool, protectedSeconds uint64) bool {
 	if isPinned {
 		age += pinDuration.Microseconds()
 	}
-	return age < min(GetVerifiedAge(r.Manifest), r.Summary.Age)-convertSeconds(r.KeepSeconds)
+	return age < min(GetVerifiedAge(r.Manifest), r.Summary.Age)-convertSeconds(r.KeepSeconds) &&
+		age < r.Summary.Age-convertSeconds(protectedSeconds)
+}
+
+// IsPredecessorExpired reports whether the backups of predecessor, which may be nil, have expired.
+func (r Retention) IsPredecessorExpired(predecessor *wire.BackupPredecessor, isPinned bool) bool {
+	return predecessor.GetIsTakenOver() && r.isExpired(predecessor.Age, isPinned, predecessor.ProtectedSeconds)
 }
 
 // StoredBackup is a backup of the job's table. Summary is nil if it is damaged.
@@ -73,7 +79,7 @@ func (r Retention) CountExpired(backups []StoredBackup) (count int, isFinal bool
 		ages[index] = age
 	}
 	for index, backup := range backups[:len(backups)-1] {
-		if !r.isExpired(ages[index], backup.IsPinned) {
+		if !r.isExpired(ages[index], backup.IsPinned, 0) {
 			break
 		}
 		count = index + 1

@@ -94,7 +94,7 @@ func TestScheduleErasesRowWithinBound(t *testing.T) {
 			if replacementAge == 0 || m.now.Age-replacementAge < ReplacementDuration.Microseconds() {
 				lastAgeWithRow = m.now.Age
 			}
-			isErased = Retention{makeSummary(m.now.Age, 0), m.manifest, schedule.KeepSeconds}.isExpired(lastAgeWithRow, false)
+			isErased = Retention{makeSummary(m.now.Age, 0), m.manifest, schedule.KeepSeconds}.isExpired(lastAgeWithRow, false, 0)
 		}
 		duration := time.Duration(m.now.Age-deletionAge)*time.Microsecond - keep
 		if t.Logf("intervals %v: %.1f days", test, duration.Hours()/24); duration > erasureDuration {

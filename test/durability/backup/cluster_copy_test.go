@@ -45,14 +45,14 @@ func TestCopyThatReusesTableNameDeletesNoBackupOfOriginal(t *testing.T) {
 	c.requireSuccess("backup", "verify", url, "--backup", originalID)
 }
 
-// The copy's table is the earlier one.
+// The copy's table is the earlier one. The backups of both expire by the original's --keep.
 func TestCopyDeletesNoBackupOfTableThatOriginalHasCreatedSince(t *testing.T) {
 	t.Parallel()
 	url, c := openDirectory(t).url, startCluster(t, 1, 3)
 	var originalID string
 	c.undoOnAllDisks(func() {
 		c.recreateDefaultTable()
-		originalID = c.createBackup(url).BackupID
+		originalID = c.createBackup(url, "--keep", "1h").BackupID
 	})
 	c.requireFailure("another table with this name", "backup", "create", url)
 	c.createBackup(url, "--full")
@@ -267,7 +267,7 @@ func TestBackupsAndRetentionContinueAfterRestarts(t *testing.T) {
 	c.recreateDefaultTable()
 	c.createBackup(url, "--full")
 	c.runShortRetention(url)
-	c.requireDeletionOnlyByCommand(url, droppedID)
+	c.requireFailure("has no backup", "backup", "verify", url, "--backup", droppedID)
 }
 
 func openRepository(t *testing.T, url string) *repository.Repository {

@@ -65,7 +65,7 @@ func TestRestoreUnderNameOfSmallerTableSucceeds(t *testing.T) {
 	}
 }
 
-// The backups of the restored table are deleted, so no summary lists it.
+// Retention has deleted the backups of the restored table, so no summary lists it.
 func TestCopyOfRestoredTableDoesNotSupersedeItsSuccessor(t *testing.T) {
 	t.Parallel()
 	url, archiveURL, c := openDirectory(t).url, openDirectory(t).url, startCluster(t, 1, 3)
@@ -73,10 +73,10 @@ func TestCopyOfRestoredTableDoesNotSupersedeItsSuccessor(t *testing.T) {
 	c.dropDefaultTable()
 	c.requireSuccess("backup", "restore", archiveURL)
 	c.undoOnAllDisks(func() {
-		restoredID := c.createBackup(url).BackupID
+		c.createBackup(url)
 		c.recreateDefaultTable()
 		c.createBackup(url, "--full")
-		c.requireDeletionOnlyByCommand(url, restoredID)
+		c.runShortRetention(url)
 		c.createBackup(url)
 	})
 	c.requireFailure("another table with this name", "backup", "create", url)

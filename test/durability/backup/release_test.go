@@ -81,7 +81,7 @@ func TestChainContinuesAcrossUpgradeAndRollback(t *testing.T) {
 	testutil.RequireValue(t, "the pins of complete restores", len(store.listObjects(t, "pins/")), 0)
 	c.runShortRetention(store.url)
 	c.createBackup(store.url, "--keep", "1s")
-	c.requireDeletionOnlyByCommand(store.url, droppedID)
+	c.requireFailure("has no backup", "backup", "verify", store.url, "--backup", droppedID)
 }
 
 func TestScheduleRunsDuringRollingUpgrade(t *testing.T) {

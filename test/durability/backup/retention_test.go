@@ -36,20 +36,34 @@ func (c *cluster) requireDeletionOnlyByCommand(url, backupID string) {
 	}
 }
 
-func TestOnlyCommandDeletesBackupsFromBeforeRestore(t *testing.T) {
+func TestRetentionDeletesBackupsFromBeforeRestore(t *testing.T) {
 	t.Parallel()
 	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 50)
 	url := server.makeURL("repository")
 	c.requireSuccess("table", "create", "orders", "--partitions", "1")
 	c.createBackup(url, "--table", "orders")
 	items.changeItems(t, c.client, 1, 64)
-	earlierID := c.createBackup(url, "--keep", "1s").BackupID
+	earlierID := c.createBackup(url).BackupID
 	earlierTableID, _, _ := strings.Cut(earlierID, "-")
 	c.requireSuccess("table", "drop", "default", "--yes")
 	c.requireRestoredItems(url, "default", items)
-	c.createBackup(url, "--full")
-	c.runShortRetention(url)
-	c.requireDeletionOnlyByCommand(url, earlierID)
+	c.createBackup(url, "--keep", "1h", "--full")
+	time.Sleep(time.Second)
+	c.createBackup(url, "--keep", "1h")
+	pinKey := "repository/pins/" + earlierID + ".1"
+	server.putObject(pinKey, []byte(earlierID), false)
+	c.createBackup(url, "--keep", "1s")
+	c.requireSuccess("backup", "verify", url, "--backup", earlierID)
+	server.deleteObject(pinKey)
+
+	// This job deletes only the summary, so a later one must find the objects without it.
+	server.refuseRequests(http.MethodDelete, "repository/tables/"+earlierTableID)
+	c.requireSuccess("backup", "create", url, "--keep", "1s", "--wait=false")
+	c.waitForJob("default", "retries or ends", func(job *keelsonv1.BackupJob) bool { return job.Error != "" || hasSucceeded(job) })
+	c.requireSuccess("backup", "cancel")
+	c.createBackup(url)
+	server.clearHook()
+	c.createBackup(url, "--keep", "1s")
 	remainingKeys := slices.DeleteFunc(server.listKeys(""), func(key string) bool { return !strings.Contains(key, earlierTableID) })
 	testutil.RequireValue(t, "the objects of the dropped table", fmt.Sprint(remainingKeys), "[]")
 	c.requireSuccess("backup", "verify", url, "--table", "default")
@@ -117,7 +131,7 @@ func TestPinDuringDeletionOfSummaryKeepsBackup(t *testing.T) {
 	c.requireSuccess("backup", "verify", url, "--backup", pinnedID)
 }
 
-func TestRetentionSparesBackupsOfDroppedTableAndOfOtherCluster(t *testing.T) {
+func TestRetentionDeletesBackupsOfDroppedTableButNotOfOtherCluster(t *testing.T) {
 	t.Parallel()
 	url, c, other := startS3Mock(t).makeURL("repository"), startCluster(t, 1, 3), startCluster(t, 1, 3)
 	otherID, droppedID := other.createBackup(url).BackupID, c.createBackup(url).BackupID
@@ -129,10 +143,11 @@ func TestRetentionSparesBackupsOfDroppedTableAndOfOtherCluster(t *testing.T) {
 		time.Sleep(1100 * time.Millisecond)
 	}
 	c.requireSuccess("backup", "verify", url, "--backup", otherID)
-	c.requireDeletionOnlyByCommand(url, droppedID)
+	isListed := strings.Contains(c.requireSuccess("backup", "list", url), droppedID)
+	testutil.RequireValue(t, "whether the backup of the dropped table is listed", isListed, false)
 }
 
-// runShortRetention makes backups until the first of them is older than --keep.
+// runShortRetention makes backups until the first of them, and each predecessor that it lists, is older than --keep.
 func (c *cluster) runShortRetention(url string) {
 	c.createBackup(url, "--keep", "1s")
 	time.Sleep(1100 * time.Millisecond)

@@ -458,13 +458,13 @@ type BackupPredecessor struct {
 	TableId        uint64                 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	// The age of partition 0 from which earlier releases count the expiry of the backups.
+	// The age of partition 0 at the takeover.
 	Age int64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
 	// Copied from its BackupSummary.
 	ProtectedSeconds uint64 `protobuf:"varint,6,opt,name=protected_seconds,json=protectedSeconds,proto3" json:"protected_seconds,omitempty"`
 	// Set by release 0.4.0 for a table that its cluster has dropped.
 	IsDropped bool `protobuf:"varint,7,opt,name=is_dropped,json=isDropped,proto3" json:"is_dropped,omitempty"`
-	// In a summary, it makes release 0.4.0 refuse the jobs of table_id. In a claim, it makes release 0.5.0 expire the backups.
+	// The backups are of an earlier table of this chain, so they expire.
 	IsTakenOver   bool `protobuf:"varint,8,opt,name=is_taken_over,json=isTakenOver,proto3" json:"is_taken_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
