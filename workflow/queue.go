@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"maps"
 	"runtime"
 	"sync"
@@ -34,6 +35,8 @@ const (
 	maxRiseCount, maxTurnDelay = 6, 10 * time.Second
 	// laneIdleTimeout without a new execution resets a window.
 	laneIdleTimeout = time.Second
+	// defaultTimeout is that of a delivery, and of a step without Type.HandlerTimeout.
+	defaultTimeout = 30 * time.Second
 	// maxLaneCount is the number of lanes at which the idle ones are deleted.
 	maxLaneCount = 1024
 )
@@ -45,7 +48,10 @@ type laneKey struct {
 
 // lane has the executions of one laneKey, from all streams.
 type lane struct {
-	waiting intrusive.List[*execution]
+	// late has the executions that have waited for maxWait, and start only if no other waits. In a full queue, each would
+	// otherwise start just before its timeout, and be cancelled.
+	waiting, late intrusive.List[*execution]
+	maxWait       time.Duration
 	// link is in startQueue.backlogged from the first waiting execution until a turn finds none.
 	link intrusive.Link[*lane]
 	// activeCount counts the executions that have started in the turn with turnNumber, and have not returned.
@@ -91,7 +97,7 @@ func (q *startQueue) addExecutions(executions []*execution) {
 			q.runners.startTask(next) // It waits in the concurrencyLimiter instead.
 			continue
 		}
-		next.lane = q.findLane(next, now)
+		next.lane, next.arrivalTime = q.findLane(next, now), now
 		next.lane.waiting.PushLink(&next.laneLink, next)
 		q.startWaiting(next.lane)
 		if next.laneLink.IsLinked() && !next.lane.link.IsLinked() {
@@ -112,7 +118,11 @@ func (q *startQueue) findLane(next *execution, now time.Time) *lane {
 			maps.DeleteFunc(q.lanes, func(_ laneKey, other *lane) bool { return !other.link.IsLinked() })
 		}
 		found = &lane{isForRuns: key.kind == keelsonv1.TaskKind_TASK_KIND_RUN}
-		q.lanes[key] = found
+		timeout := defaultTimeout
+		if definition := next.session.worker.types[key.workflowType]; definition != nil {
+			timeout = cmp.Or(time.Duration(definition.describeType().HandlerTimeoutMs)*time.Millisecond, timeout)
+		}
+		found.maxWait, q.lanes[key] = timeout/8*7, found
 	}
 	if now.Sub(found.useTime) > laneIdleTimeout && !found.link.IsLinked() {
 		found.window, found.capacity, found.riseCount, found.finishedCount = q.minWindow, burstFactor*q.minWindow, 0, 0
@@ -122,12 +132,22 @@ func (q *startQueue) findLane(next *execution, now time.Time) *lane {
 	return found
 }
 
+func (l *lane) countWaiting() int { return l.waiting.GetLength() + l.late.GetLength() }
+
 // takeNext returns nil unless an execution waits and the window has room for it.
 func (l *lane) takeNext() *execution {
-	if l.activeCount >= l.window || l.waiting.GetLength() == 0 {
+	if l.activeCount >= l.window || l.countWaiting() == 0 {
 		return nil
 	}
-	next := l.waiting.PopFirst()
+	for l.link.IsLinked() && l.waiting.GetLength() > 0 && time.Since(l.waiting.GetFirst().arrivalTime) >= l.maxWait {
+		first := l.waiting.PopFirst()
+		l.late.PushLink(&first.laneLink, first)
+	}
+	source := &l.waiting
+	if source.GetLength() == 0 || l.late.GetLength() > 0 && l.late.GetFirst().cancelled.Load() {
+		source = &l.late
+	}
+	next := source.PopFirst()
 	next.turnNumber = l.turnNumber
 	l.activeCount++
 	l.runningCount++
@@ -194,7 +214,7 @@ func (q *startQueue) startTurns(served []*lane, latency time.Duration) []*lane {
 	now := time.Now()
 	for range q.backlogged.GetLength() {
 		l := q.backlogged.PopFirst()
-		if l.waiting.GetLength() == 0 {
+		if l.countWaiting() == 0 {
 			continue
 		}
 		q.backlogged.PushLink(&l.link, l)
@@ -221,7 +241,7 @@ func (q *startQueue) applyCapacity(l *lane, latency time.Duration, now time.Time
 	}
 	rampCount := int(time.Duration(l.runningCount) * min(now.Sub(l.turnTime), rampDuration) / rampDuration)
 	l.window = min(l.window, max(l.capacity-l.runningCount, l.finishedCount+rampCount, q.minWindow))
-	if l.runningCount >= graceFactor*q.minWindow && l.runningCount > 2*l.finishedCount && l.waiting.GetLength() > l.window {
+	if l.runningCount >= graceFactor*q.minWindow && l.runningCount > 2*l.finishedCount && l.countWaiting() > l.window {
 		q.renewGracePeriod(now)
 	}
 }

@@ -128,3 +128,16 @@ func TestHandlersThatComputeAfterBlockingStartGradually(t *testing.T) {
 		testutil.RequireValue(t, "whether the worker has asked for a grace period", gracePeriodCount > 0, true)
 	})
 }
+
+func TestExecutionNearItsTimeoutStartsLastOrAtItsCancellation(t *testing.T) {
+	l := &lane{window: 3, maxWait: time.Minute}
+	newStartQueue().backlogged.PushLink(&l.link, l)
+	late, cancelled, recent := &execution{}, &execution{}, &execution{arrivalTime: time.Now()}
+	cancelled.cancelled.Store(true)
+	for _, next := range []*execution{cancelled, late, recent} {
+		l.waiting.PushLink(&next.laneLink, next)
+	}
+	for _, expected := range []*execution{cancelled, recent, late} {
+		testutil.RequireValue(t, "the next execution", l.takeNext(), expected)
+	}
+}

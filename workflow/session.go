@@ -62,9 +62,10 @@ type execution struct {
 	result   keelsonv1.TaskResult
 
 	// These fields belong to the startQueue. lane is nil for an execution with a concurrency limit.
-	lane       *lane
-	laneLink   intrusive.Link[*execution]
-	turnNumber uint64
+	lane        *lane
+	laneLink    intrusive.Link[*execution]
+	turnNumber  uint64
+	arrivalTime time.Time
 
 	// The context is created on demand, because most handlers never use it. session.mutex guards these fields,
 	// except for the read of cancelled before each handler.

@@ -1,6 +1,7 @@
 """The worker's answers to scripted batches of a node."""
 
 import asyncio
+import math
 import queue
 import threading
 import time
@@ -13,7 +14,7 @@ import pytest
 import keelson
 from keelson._concurrency import ConcurrencyLimiter, ThreadPool
 from keelson._executor import Executor, Registry
-from keelson._start_queue import StartQueue
+from keelson._start_queue import StartQueue, WaitingJob, _WaitingJobs
 from keelson.v1 import store_pb2
 from keelson.v1.worker_pb2 import (
     TASK_KIND_RESIDENT_STEP,
@@ -135,6 +136,22 @@ def test_pool_runs_jobs_that_wait_for_each_other() -> None:
         wait_for_others()
 
 
+def test_pool_keeps_few_idle_threads() -> None:
+    pool, barrier, threads = ThreadPool(), threading.Barrier(101), queue.SimpleQueue[threading.Thread]()
+
+    def wait_for_others() -> None:
+        threads.put(threading.current_thread())
+        barrier.wait(TIMEOUT_SECONDS)
+
+    for _ in range(100):
+        pool.submit_job(wait_for_others)
+    barrier.wait(TIMEOUT_SECONDS)
+    remaining = [threads.get() for _ in range(100)]
+    while sum(thread.is_alive() for thread in remaining) > len(pool._idle_threads):
+        time.sleep(0.01)
+    assert len(pool._idle_threads) <= 64
+
+
 def test_limiter_doubles_its_groups_and_isolates_steps() -> None:
     limiter = ConcurrencyLimiter()
     permits = [limiter.request_permit(1, may_never_end=index != 3) for index in range(8)]
@@ -165,7 +182,7 @@ def test_queue_runs_jobs_that_wait_for_each_other() -> None:
         barrier.wait(TIMEOUT_SECONDS)
 
     for _ in range(100):
-        start_queue.add_job("method", wait_for_others)
+        start_queue.add_job("method", WaitingJob(wait_for_others, math.inf, threading.Event()))
     wait_for_others()
 
 
@@ -218,3 +235,12 @@ def test_cancelled_or_expired_work_does_not_start() -> None:
     assert node.exchange_batches(deliveries=[delivery], cancelled_ids=[3]).delivery_results[0].error
     assert node.deliver(subscription="search", changes=[Change()], request_deadline_us=1).error
     assert started == []
+
+
+def test_job_near_its_timeout_starts_last_or_at_its_cancellation() -> None:
+    cancelled, late, recent = (WaitingJob(lambda: None, late_time, threading.Event()) for late_time in (0, 0, math.inf))
+    cancelled.cancelled.set()
+    waiting = _WaitingJobs()
+    for job in cancelled, late, recent:
+        waiting.add_job(job)
+    assert [waiting.pop_job() for _ in range(3)] == [cancelled, recent, late]

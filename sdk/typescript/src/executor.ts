@@ -27,8 +27,8 @@ const MAX_RESULT_BYTES = (8 << 20) - 1024;
 const MAX_RESULT_CHANGE_COUNT = 100_000;
 /** After this time a delivery starts no further effect. The node stores the progress and sends the rest again. */
 const DELIVERY_REPORT_INTERVAL_MS = 1000;
-/** The node cancels an attempt after this time. */
-const MAX_ATTEMPT_MS = 30_000;
+/** The node cancels a delivery after this time, and a step whose workflow has no handlerTimeoutMs. */
+export const DEFAULT_TIMEOUT_MS = 30_000;
 /** The time for which a run function or a delivery counts against the limit that it shares with steps. */
 const EARLY_LOSS_WINDOW_MS = 2000;
 
@@ -113,8 +113,14 @@ export class Executor {
       controller.abort(new Error("the task has ended"));
     };
     // Work with a limit waits in the limiter instead, and the node's answer resumes it through the queue.
-    if (work.concurrencyLimit > 0) this.registry.queue.addResumption(() => void runWork());
-    else this.registry.queue.addJob(laneName, "kind" in work && work.kind === TaskKind.RUN, runWork);
+    if (work.concurrencyLimit > 0) {
+      this.registry.queue.addResumption(() => void runWork());
+      return;
+    }
+    const task = "kind" in work ? work : undefined;
+    const timeoutMs = (task && this.registry.workflows.get(task.type)?.handlerTimeoutMs) || DEFAULT_TIMEOUT_MS;
+    const job = { run: runWork, lateTime: performance.now() + (timeoutMs / 8) * 7, signal: controller.signal };
+    this.registry.queue.addJob(laneName, task?.kind === TaskKind.RUN, job);
   }
 
   async #answerTask(task: Task, signal: AbortSignal): Promise<void> {
@@ -258,7 +264,9 @@ export class Executor {
     // A paused node would not cancel the attempt at the timeout.
     const abortAttempt = () => this.#running.get(delivery.id)?.abort(new FencedError("the request has timed out"));
     const timer =
-      timeoutMs > 0 && timeoutMs <= MAX_ATTEMPT_MS ? setTimeout(abortAttempt, deadline - performance.now()) : undefined;
+      timeoutMs > 0 && timeoutMs <= DEFAULT_TIMEOUT_MS
+        ? setTimeout(abortAttempt, deadline - performance.now())
+        : undefined;
     try {
       const sink = this.registry.sinks.get(delivery.sink);
       if (!sink) throw new Error(`sink "${delivery.sink}" is not registered`);

@@ -12,6 +12,8 @@ const WINDOW_GROWTH = 16;
  */
 const MIN_CAPACITY = 64;
 const RAMP_DIVISOR = 50;
+/** The arrival or the cancellation of a multiple of this many jobs can itself stall the event loop. */
+const LARGE_BACKLOG_COUNT = 1024;
 /** A turn halves the windows if the rest of the event loop has taken this long. */
 const MAX_LATENCY_MS = 20;
 /** This time without a new job resets a window. */
@@ -22,8 +24,15 @@ const MAX_LANE_COUNT = 1024;
 /** It must not throw or reject. */
 type Job = () => Promise<void> | void;
 
+interface WaitingJob {
+  run: Job;
+  /** From this time of performance.now on, little of the job's timeout remains. */
+  lateTime?: number;
+  signal?: AbortSignal;
+}
+
 interface Lane {
-  waiting: Fifo<Job>;
+  waiting: WaitingJobs;
   window: number;
   capacity: number;
   /** The jobs that have started in the turn with turnNumber, and have not ended. */
@@ -49,9 +58,34 @@ class Fifo<T> {
     this.#added.push(value);
   }
 
+  getFirst(): T | undefined {
+    return this.#reversed.at(-1) ?? this.#added[0];
+  }
+
   shift(): T | undefined {
     if (this.#reversed.length === 0) [this.#reversed, this.#added] = [this.#added.reverse(), this.#reversed];
     return this.#reversed.pop();
+  }
+}
+
+/** A late job starts only if no other waits. In a full queue, each would otherwise start just before its timeout. */
+class WaitingJobs {
+  readonly #recent = new Fifo<WaitingJob>();
+  readonly #late = new Fifo<WaitingJob>();
+
+  get length(): number {
+    return this.#recent.length + this.#late.length;
+  }
+
+  push(job: WaitingJob): void {
+    this.#recent.push(job);
+  }
+
+  shift(): Job | undefined {
+    while ((this.#recent.getFirst()?.lateTime ?? Number.POSITIVE_INFINITY) <= performance.now())
+      this.#late.push(this.#recent.shift() as WaitingJob);
+    const isLateFirst = this.#recent.length === 0 || this.#late.getFirst()?.signal?.aborted;
+    return (isLateFirst ? this.#late : this.#recent).shift()?.run;
   }
 }
 
@@ -73,12 +107,13 @@ export class StartQueue {
   /** The longest yield since the last turn. */
   #latencyMs = 0;
 
-  /** announceBacklog precedes each turn of handlers that wait, and may then compute without a yield between them. */
+  /** announceBacklog runs during a large backlog, and before each turn of handlers that may compute together later. */
   constructor(private readonly announceBacklog = () => {}) {}
 
-  addJob(laneName: string, isRun: boolean, job: Job): void {
+  addJob(laneName: string, isRun: boolean, job: WaitingJob): void {
     const lane = this.#findLane(laneName, isRun);
     lane.waiting.push(job);
+    if (lane.waiting.length === LARGE_BACKLOG_COUNT) this.announceBacklog();
     this.#backlogged.add(lane);
     void this.#runJobs();
   }
@@ -95,7 +130,7 @@ export class StartQueue {
       if (this.#lanes.size >= MAX_LANE_COUNT)
         for (const [otherName, other] of this.#lanes) if (other.waiting.length === 0) this.#lanes.delete(otherName);
       lane = {
-        waiting: new Fifo(),
+        waiting: new WaitingJobs(),
         window: MIN_WINDOW,
         capacity: MIN_CAPACITY,
         activeCount: 0,
@@ -172,7 +207,10 @@ export class StartQueue {
       // While jobs run, their time delays this timer too, and the yields measure the latency.
       const latencyMs = this.#isRunning ? this.#latencyMs : performance.now() - startTime - TURN_INTERVAL_MS;
       this.#latencyMs = 0;
-      for (const lane of this.#backlogged) if (lane.activeCount >= lane.window) this.#takeTurn(lane, latencyMs);
+      for (const lane of this.#backlogged) {
+        if (lane.waiting.length >= LARGE_BACKLOG_COUNT) this.announceBacklog();
+        if (lane.activeCount >= lane.window) this.#takeTurn(lane, latencyMs);
+      }
       void this.#runJobs();
     }
     this.#isTakingTurns = false;

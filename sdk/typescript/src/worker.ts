@@ -6,7 +6,7 @@ import { create } from "@bufbuild/protobuf";
 import { ConnectError } from "@connectrpc/connect";
 import { type ConnectionOptions, getEndpoints } from "./connection.js";
 import { checkInteger, checkString, formatError } from "./encoding.js";
-import { Executor, type Registry } from "./executor.js";
+import { DEFAULT_TIMEOUT_MS, Executor, type Registry } from "./executor.js";
 import { type NodeBatch, type Registration, RegistrationSchema } from "./gen/keelson/v1/worker_pb.js";
 import { checkFunction } from "./generator.js";
 import { CREDENTIAL_CODES } from "./invoker.js";
@@ -27,7 +27,6 @@ const MIN_PING_TIMEOUT_MS = 700;
 const USUAL_MAX_PING_TIMEOUT_MS = 20_000;
 /** The node refuses a longer one. */
 const MAX_PING_TIMEOUT_MS = 60_000;
-const DEFAULT_HANDLER_TIMEOUT_MS = 30_000;
 /** A stall that is at most this much shorter than the ping timeout may have ended its stream. */
 const STALL_TOLERANCE_MS = 100;
 /** After such a stall, the ping timeout is this multiple of it. */
@@ -82,8 +81,8 @@ function checkWorkflow({
 /** Returns the ping timeout after a stall. It exceeds the usual maximum only if a handler that blocks for as long can commit. */
 export function computePingTimeout(stallMs: number, { types, sinks, subscriptions }: Registration): number {
   const workTimeoutMs = Math.max(
-    sinks.length + subscriptions.length > 0 ? DEFAULT_HANDLER_TIMEOUT_MS : 0,
-    ...types.map(({ handlerTimeoutMs }) => handlerTimeoutMs || DEFAULT_HANDLER_TIMEOUT_MS),
+    sinks.length + subscriptions.length > 0 ? DEFAULT_TIMEOUT_MS : 0,
+    ...types.map(({ handlerTimeoutMs }) => handlerTimeoutMs || DEFAULT_TIMEOUT_MS),
   );
   const needsLonger = stallMs >= USUAL_MAX_PING_TIMEOUT_MS - STALL_TOLERANCE_MS && stallMs < workTimeoutMs;
   const limitMs = needsLonger ? Math.min(workTimeoutMs, MAX_PING_TIMEOUT_MS) : USUAL_MAX_PING_TIMEOUT_MS;

@@ -201,7 +201,24 @@ test("the queue announces a backlog before it starts more than a few handlers th
   let startCount = 0;
   const announced = new Promise<number>((resolve) => {
     const queue = new StartQueue(() => resolve(startCount));
-    for (let index = 0; index < 20; index++) queue.addJob("method", false, () => new Promise(() => startCount++));
+    for (let index = 0; index < 20; index++)
+      queue.addJob("method", false, { run: () => new Promise(() => startCount++) });
   });
   assert.equal(await announced, 4);
+});
+
+test("the queue announces a large backlog as it arrives", () => {
+  let announcementCount = 0;
+  const queue = new StartQueue(() => announcementCount++);
+  for (let index = 0; index < 1024; index++) queue.addJob("method", false, { run: () => {} });
+  assert.equal(announcementCount, 1);
+});
+
+test("a job near its timeout starts last or at its cancellation", async () => {
+  const [queue, started] = [new StartQueue(), [] as string[]];
+  const jobs = { cancelled: { lateTime: 0, signal: AbortSignal.abort() }, late: { lateTime: 0 }, recent: {} };
+  for (const [name, job] of Object.entries(jobs))
+    queue.addJob("method", false, { ...job, run: () => void started.push(name) });
+  while (started.length < 3) await setTimeout(10);
+  assert.deepEqual(started, ["cancelled", "recent", "late"]);
 });

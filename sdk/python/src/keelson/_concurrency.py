@@ -9,6 +9,8 @@ import threading
 from collections.abc import Callable
 
 _IDLE_THREAD_TIMEOUT_SECONDS = 10
+# Thousands of idle threads would time out together, and stall the process in their competition for the GIL.
+_MAX_IDLE_THREAD_COUNT = 64
 
 logger = logging.getLogger("keelson")
 
@@ -91,6 +93,8 @@ class ThreadPool:
                 job = self._jobs.popleft() if self._jobs else None
                 needs_thread = self._ensure_taker_locked()
                 if job is None:
+                    if len(self._idle_threads) >= _MAX_IDLE_THREAD_COUNT:
+                        return
                     self._idle_threads.append(wakeup)
             if needs_thread:
                 self._start_thread()

@@ -14,7 +14,7 @@ from keelson import items
 from keelson._codec import decode_value, encode_output
 from keelson._concurrency import Cancellation, ConcurrencyLimiter, logger
 from keelson._signature import check_result
-from keelson._start_queue import StartQueue
+from keelson._start_queue import StartQueue, WaitingJob
 from keelson._subscriptions import REPLACEMENT_GAP, ServedSubscriptions
 from keelson.errors import FencedError, PermanentError, StepRefusedError
 from keelson.sink import Change, Effect, Sink, Subscription
@@ -28,6 +28,8 @@ _MAX_RESULT_BYTES = (8 << 20) - 1024
 _MAX_RESULT_CHANGE_COUNT = 100_000
 _MAX_OUTPUT_BYTES = 1 << 20
 _MAX_ERROR_LENGTH = 2048
+# The timeout of a delivery, and of a step whose type has none.
+_DEFAULT_TIMEOUT_MS = 30_000
 # After this time a delivery starts no further effect. The node stores the progress and sends the rest again.
 _DELIVERY_REPORT_INTERVAL_SECONDS = 1
 # The time for which a run function or a delivery counts against the limit that it shares with steps.
@@ -128,7 +130,10 @@ class Executor:
 
         is_run = isinstance(work, Task) and work.kind == worker_pb2.TASK_KIND_RUN
         name = (work.kind, work.type, work.method) if isinstance(work, Task) else (work.sink, work.subscription)
-        self._registry.start_queue.add_job((name, work.concurrency_limit), run_work, is_run=is_run)
+        workflow_type = self._registry.workflow_types.get(work.type) if isinstance(work, Task) else None
+        timeout_ms = (workflow_type._description.handler_timeout_ms if workflow_type else 0) or _DEFAULT_TIMEOUT_MS
+        job = WaitingJob(run_work, time.monotonic() + timeout_ms / 1000 * 7 / 8, cancellation.event)
+        self._registry.start_queue.add_job((name, work.concurrency_limit), job, is_run=is_run)
 
     def _answer_task(self, task: Task, cancellation: Cancellation) -> WorkerBatch:
         try:

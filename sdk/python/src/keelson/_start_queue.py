@@ -34,10 +34,39 @@ _MAX_LANE_COUNT = 1024
 _Job = Callable[[], None]
 
 
+@dataclasses.dataclass
+class WaitingJob:
+    """run must not raise an exception. From late_time on, little of the job's timeout remains."""
+
+    run: _Job
+    late_time: float
+    cancelled: threading.Event
+
+
+class _WaitingJobs:
+    """A late job starts only if no other waits. In a full queue, each would otherwise start just before its timeout."""
+
+    def __init__(self) -> None:
+        self._recent: collections.deque[WaitingJob] = collections.deque()
+        self._late: collections.deque[WaitingJob] = collections.deque()
+
+    def __bool__(self) -> bool:
+        return bool(self._recent or self._late)
+
+    def add_job(self, job: WaitingJob) -> None:
+        self._recent.append(job)
+
+    def pop_job(self) -> WaitingJob:
+        while self._recent and self._recent[0].late_time <= time.monotonic():
+            self._late.append(self._recent.popleft())
+        is_late_first = not self._recent or (self._late and self._late[0].cancelled.is_set())
+        return (self._late if is_late_first else self._recent).popleft()
+
+
 @dataclasses.dataclass(eq=False)
 class _Lane:
     is_for_runs: bool
-    waiting: collections.deque[_Job] = dataclasses.field(default_factory=collections.deque)
+    waiting: _WaitingJobs = dataclasses.field(default_factory=_WaitingJobs)
     window: int = _MIN_WINDOW
     capacity: int = _MIN_CAPACITY
     # The jobs that have started in the turn with turn_number, and have not returned.
@@ -56,7 +85,7 @@ class _Lane:
             return None
         self.active_count += 1
         self.running_count += 1
-        return self.waiting.popleft()
+        return self.waiting.pop_job().run
 
 
 class StartQueue:
@@ -75,11 +104,10 @@ class StartQueue:
         self._is_taking_turns = False
         self._latency_seconds = 0.0
 
-    def add_job(self, lane_key: Hashable, job: _Job, *, is_run: bool = False) -> None:
-        """job must not raise an exception."""
+    def add_job(self, lane_key: Hashable, job: WaitingJob, *, is_run: bool = False) -> None:
         with self._lock:
             lane = self._find_lane_locked(lane_key, is_run)
-            lane.waiting.append(job)
+            lane.waiting.add_job(job)
             started = self._take_jobs_locked(lane)
             if lane.waiting and lane not in self._backlogged:
                 self._backlogged.add(lane)
