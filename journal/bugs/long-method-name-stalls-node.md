@@ -4,6 +4,6 @@ An independent test of access control found it. A denied admin call whose method
 
 **Cause.** The audit record looked the name up in the protobuf registry, which hashes it again after removing each component. The call held its size in the budget of audited requests before any authorization.
 
-**Fix.** A method's name, and that of a table to resolve, has at most 1 KiB. A call that will be denied waits for no record, and so takes nothing from that budget. A denial quotes at most 256 bytes of a table's name: one of 8 MB had cost 160 MiB.
+**Fix.** A method's name has at most 1 KiB, and a table is resolved by that much of its name. The first version refused a longer table name, which an independent test of the fix saw clients retry until their timeout. A call that will be denied waits for no record, and so takes nothing from that budget. A denial quotes at most 256 bytes of a table's name: one of 8 MB had cost 160 MiB.
 
 **Test.** `TestBadInput/refused_requests`. It costs a permitted, audited call one more check of its grants.

@@ -15,6 +15,6 @@ With 37 stalled HTTP bodies, a node refused 327 of 327 writes of 20 kB.
 
 **Cost.** Up to 8 MiB more for each budget, with TLS and several identities.
 
-**Left.** Two identities that stall together can still exhaust a budget. The numbers of connections and calls, and the processor time of handshakes, have no share for an identity.
+**Left.** The others get only those 8 MiB, and the HTTP port refuses instead of waiting: in an independent test of the fix, 23 of 64 puts of 1 MB failed at 16 at a time, against all 64 before. Two identities that stall together can still exhaust a budget. The numbers of connections and calls, and the processor time of handshakes, have no share for an identity.
 
 **Test.** `TestStalledUploadsOfOneIdentityFailNoOther`.

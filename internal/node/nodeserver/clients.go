@@ -1,6 +1,8 @@
 package nodeserver
 
 import (
+	"strings"
+
 	"github.com/dilworth-freight/keelson/internal/backup/backupserver"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
@@ -127,7 +129,10 @@ func (c *clientConnection) handleControlRequest(request *wire.Request) {
 	n := c.node
 	respond := func(response *wire.Response) { c.sendResponse(request, response) }
 	if request.ResolveTable != "" {
-		n.control.ResolveTable(request.ResolveTable, respond)
+		// The lookup can wait for the manager. A longer name is as absent as its prefix.
+		name := strings.Clone(request.ResolveTable[:min(len(request.ResolveTable), wire.MaxNameBytes)])
+		reduced := &wire.Request{Id: request.Id}
+		n.control.ResolveTable(name, func(response *wire.Response) { c.sendResponse(reduced, response) })
 	} else if request.Admin == nil {
 		respond(n.control.ServeRouting(request.Routing))
 	} else if err := n.auditor.AuditAdmin(c.conn.GetCaller(), request.Admin); err != nil {

@@ -69,6 +69,7 @@ func checkBadWrites(t *testing.T, c *client.Client, node *harness.Process) {
 		{&keelsonv1.WriteRequest{PartitionKey: longKey, Mutations: makeWrite().Mutations}, client.ErrInvalidArgument, "partition key is 1025 bytes; the limit is 1024"},
 		{&keelsonv1.WriteRequest{PartitionKey: "k"}, client.ErrInvalidArgument, "write has no mutations"},
 		{&keelsonv1.WriteRequest{Table: "<b>\x1b[2J\n", PartitionKey: "k", Mutations: makeWrite().Mutations}, client.ErrNotFound, "does not exist"},
+		{&keelsonv1.WriteRequest{Table: longKey, PartitionKey: "k", Mutations: makeWrite().Mutations}, client.ErrNotFound, "not_found"},
 		{makeWrite(makePut(longKey, 1)), client.ErrInvalidArgument, "sort key is 1025 bytes; the limit is 1024"},
 		{makeWrite(makePut("a", 1<<20+1)), client.ErrInvalidArgument, "value is 1048577 bytes; the limit is 1048576"},
 		{makeWrite(largest, largest, largest, largest), client.ErrInvalidArgument, "write is 4194316 bytes; the limit is 4194304"},
@@ -170,9 +171,8 @@ func checkRefusedRequests(t *testing.T, node *harness.Process) {
 	responses := exchangeFrames(t, node,
 		encodeRequest(t, &wire.Request{Id: 1, Write: makeMalformedWrite()}),
 		encodeRequest(t, &wire.Request{Id: 2, Admin: &wire.Invocation{Method: longName}}),
-		encodeRequest(t, &wire.Request{Id: 3, ResolveTable: longName}),
-		encodeRequest(t, &wire.Request{Id: 4, Admin: &wire.Invocation{Method: "ListNodes"}}))
-	for index, expected := range []string{"CODE_INVALID_ARGUMENT", "the limit is 1024 bytes", "the limit is 1024 bytes", "CODE_OK"} {
+		encodeRequest(t, &wire.Request{Id: 3, Admin: &wire.Invocation{Method: "ListNodes"}}))
+	for index, expected := range []string{"CODE_INVALID_ARGUMENT", "the limit is 1024 bytes", "CODE_OK"} {
 		checkText(t, fmt.Sprint("request ", index+1), responses[uint64(index+1)], expected)
 	}
 	body, err := makeMalformedWrite().MarshalVT()

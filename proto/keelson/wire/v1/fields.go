@@ -49,13 +49,13 @@ func checkRequestSize(encoded []byte, maxBytes int) error {
 	return nil
 }
 
-// maxNameBytes bounds the name of a method, and that of a table to resolve. Both are looked up before any authorization.
-const maxNameBytes = 1024
+// MaxNameBytes exceeds the name of every method and table. Both are looked up before any authorization.
+const MaxNameBytes = 1024
 
-// CheckListSize applies CheckListRequestSize to the request's invocation, and bounds its names.
+// CheckListSize applies CheckListRequestSize to the request's invocation, and bounds its method's name.
 func (x *Request) CheckListSize() error {
-	if size := max(len(x.Admin.GetMethod()), len(x.Workflow.GetMethod()), len(x.ResolveTable)); size > maxNameBytes {
-		return fmt.Errorf("the name of the method or the table is %d bytes; the limit is %d bytes", size, maxNameBytes)
+	if size := max(len(x.Admin.GetMethod()), len(x.Workflow.GetMethod())); size > MaxNameBytes {
+		return fmt.Errorf("the name of the method is %d bytes; the limit is %d bytes", size, MaxNameBytes)
 	}
 	if x.Workflow.GetMethod() == "DeleteDeadLetters" {
 		if err := CheckListRequestSize(x.Workflow.Body); err != nil {
