@@ -1,4 +1,4 @@
-# From the repository root: docker build -f deploy/Dockerfile --build-arg VERSION=v0.5.0 -t keelson:v0.6.0 .
+# From the repository root: docker build -f deploy/Dockerfile --build-arg VERSION=v0.6.0 -t keelson:v0.6.0 .
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./

@@ -21,6 +21,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [Judging a restart by local evidence](restart-evidence.md)
 - [Rollbacks that no high-water mark shows](replicas-in-doubt.md), revised in [restart-evidence.md](restart-evidence.md)
 - [Rollbacks and copies that no protocol can detect](undetectable-rollbacks.md)
+- [A witness for each commit](witness.md), modelled and not built
+- [A manager that is rolled back](manager-rollback.md)
+- [An unreadable range stays in its run](unreadable-ranges.md)
 - [Verdicts about directories](directory-verdicts.md)
 - [Keeping the losing history](quarantine.md)
 - [Counters that go back when disks are restored](restored-disks.md)
@@ -105,9 +108,12 @@ Each file records one design decision: the problem, the options with their numbe
 - [Age and cluster time](cluster-time.md), revised in [steady-time.md](steady-time.md)
 - [Time to live](expiry.md)
 - [Purge and erasure](purge.md)
+- [Hiding items after an outage](hidden-items.md)
 
 ## Workflows
 
+- [A window for tasks that time out in a worker's queue](backlog-window.md)
+- [A worker's start queue](start-queue.md)
 - [The change feed](change-feed.md)
 - [The workflow model](workflow-model.md)
 - [Timers, inboxes and outboxes in storage](workflow-schedule.md)
