@@ -18,3 +18,14 @@ but formed a quorum with a lagging voter within 5 s, and 20 of 20 acknowledged p
 **Left.** If the machines of a whole quorum and of the manager are restored, the writes since their copies are given up, and a holder that returns is quarantined.
 
 **Test.** `TestRestoredCleanStopEndsNoSuspicion`, and the mutant `clean-stop-ends-suspicion`.
+
+## A snapshot of a clean stop
+
+An independent test of the fix restored a machine from a volume snapshot instead, beside a voter that had been shut down and booted. It lost 20 of 20 puts in two ways, as 0.5.0 does.
+
+| Case | Cause | State |
+|---|---|---|
+| With `--assume-disk-rollback` | The flag made the booted voter suspected too, so the quorum looked like a moved cluster | Fixed: with that flag, a suspected node uses no clean stop. `TestAssumedRollbackTrustsNoCleanStop` |
+| Without it | A clean stop ends the doubt of a reboot, so the holder does not get its 20 s | Open: `TestSnapshotOfCleanStopWaitsForHolder` is expected to fail |
+
+The fix for the second is to give a replica that rests on a clean stop the same 20 s. It would add them to every planned reboot beside a dead voter, and only narrows the loss to that of [any snapshot](../witness.md). It has not been tried.

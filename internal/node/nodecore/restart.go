@@ -16,7 +16,7 @@ const doubtCheckInterval = 200 * time.Millisecond
 // RestartEvidence is the local evidence about the WAL. See restart.Evidence.
 type RestartEvidence interface {
 	GetDoubtLevel() wire.DoubtLevel
-	HasLostBounds() bool
+	RefusesCleanStop() bool
 	RaiseDoubtLevel(level wire.DoubtLevel) error
 	AddIncarnation(incarnation uint64) (marked []uint64)
 	ClearDoubt() (isFinal bool, err error)
@@ -43,8 +43,7 @@ func (h agentHost) SetAdmissionNumber(number uint64) {
 // admitReplicas precedes the node's first peer message and command.
 func (n *Node) admitReplicas(admission *wire.ReplicaAdmission, incarnation uint64) {
 	level := n.restart.evidence.GetDoubtLevel()
-	if admission.GetCleanStop() != nil && n.restart.evidence.HasLostBounds() {
-		// A clean stop proves the end of the WAL, and only the bounds prove its start.
+	if admission.GetCleanStop() != nil && n.restart.evidence.RefusesCleanStop() {
 		admission = proto.CloneOf(admission)
 		admission.CleanStop = nil
 	}

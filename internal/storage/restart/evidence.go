@@ -69,8 +69,11 @@ func (e *Evidence) GetDoubtLevel() wire.DoubtLevel {
 	return wire.DoubtLevel(e.mark.unsavedLevel.Load())
 }
 
-// HasLostBounds reports, until ClearDoubt, whether the log may lack its start. A proof of its end then ends no doubt.
-func (e *Evidence) HasLostBounds() bool { return e.log.HasLostBounds() }
+// RefusesCleanStop reports, until ClearDoubt, whether the manager's record of a clean stop proves nothing. It proves the end
+// of the log, and only the bounds prove its start. Where rollbacks are assumed, a reboot cannot be told from a copy.
+func (e *Evidence) RefusesCleanStop() bool {
+	return e.log.HasLostBounds() || e.options.AssumesRollback && e.GetDoubtLevel() == wire.DoubtLevel_DOUBT_LEVEL_SUSPECTED
+}
 
 // RaiseDoubtLevel adds evidence from elsewhere. It holds for the next process too, and a suspicion also after a reboot.
 func (e *Evidence) RaiseDoubtLevel(level wire.DoubtLevel) error {

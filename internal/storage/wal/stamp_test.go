@@ -233,6 +233,20 @@ func TestDroppedStampedBatchAfterProcessCrashIsCorruption(t *testing.T) {
 	testutil.RequireValue(t, "whether the WAL is corrupt", errors.Is(err, wal.ErrCorrupt), true)
 }
 
+// Release 0.5.0 lost power while it wrote the first batch of a new segment, before the bounds had named that segment.
+func TestStampedRangeOfEarlierSegmentJudgesNoBatch(t *testing.T) {
+	disk := loadStampedLog(t, "first-batch")
+	newest := slices.Max(listSegments(disk))
+	log, _, err := openOnDisk(disk.Clone())
+	testutil.RequireNoError(t, err)
+	_, suffix, _ := strings.Cut(newest, "-")
+	file, _, err := disk.OpenFile(fmt.Sprintf("wal/%016x-%s", uint64(log.GetEnd()), suffix))
+	testutil.RequireNoError(t, errors.Join(err, file.Allocate(wal.PageSize)))
+	if log, _, err = openOnDisk(disk); err != nil || log.IsCopy() {
+		t.Fatalf("error %v, expected a log without a doubt", err)
+	}
+}
+
 // Two segments with one start would be read in the order of their names, or be released by one position.
 func TestEmptyStampedSegmentTakesOneBatch(t *testing.T) {
 	disk := loadStampedLog(t, "first-batch")

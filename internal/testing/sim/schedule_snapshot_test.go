@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -126,6 +127,49 @@ func TestRestoredCleanStopEndsNoSuspicion(t *testing.T) {
 		})
 		s.startNodes(holder)
 		s.commitWrite()
+	})
+}
+
+// restoreSnapshotOfCleanStop stops two voters cleanly, and rolls one of them back to that stop together with the manager.
+func (s *script) restoreSnapshotOfCleanStop() (holder, restored, lagging *node) {
+	holder, restored, lagging = s.primary, s.secondaries[0], s.secondaries[1]
+	s.stopCleanly(lagging)
+	restored.process.runAction(func() { restored.agent.BeginHandover(restored.process.getTime()) })
+	s.waitUntil("the handover is complete", restored.agent.IsHandoverComplete)
+	snapshot := captureSnapshot(s.world, restored)
+	s.stopNodes(restored)
+	s.startNodes(restored)
+	s.commitWrite()
+	restoreSnapshot(s.world, snapshot)
+	return holder, restored, lagging
+}
+
+func TestAssumedRollbackTrustsNoCleanStop(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, restored, lagging := s.restoreSnapshotOfCleanStop()
+		restored.device.assumesRollback, lagging.device.assumesRollback = true, true
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(restored, lagging)
+			s.runFor(time.Minute)
+		})
+		s.startNodes(holder)
+		s.commitWrite()
+	})
+}
+
+func TestSnapshotOfCleanStopWaitsForHolder(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		_, restored, lagging := s.restoreSnapshotOfCleanStop()
+		// The oracle would end the run at the loss.
+		s.oracle.getStore(restored.storeID).rollback.time -= minRestartWait
+		s.runFor(minHolderWait)
+		s.startWithManager(restored, lagging)
+		startTime := s.now
+		var violation error
+		if s.commitWrite(); s.now-startTime < minRestartWait/2 {
+			violation = fmt.Errorf("the partition has a primary without the holder after %v", s.now-startTime)
+		}
+		knownbug.ExpectFailure(t, violation)
 	})
 }
 

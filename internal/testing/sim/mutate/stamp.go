@@ -27,6 +27,7 @@ var _ = registerMutants([]mutant{
 	makeStampMutant("one-copy-of-bounds", "TestDestroyedSectorOfBoundsCostsNoRecordAndNoProof", boundsPath, "copy(sector, pages)", "clear(sector)"),
 	makeStampMutant("segment-precedes-bounds", "TestRecoveryMatchesModelAfterCrashes", "storage/wal/segment.go", "if s.active == nil {", "if false {"),
 	makeStampMutant("truncation-inside-stamped-range", stampModelTest, boundsPath, "if s.active.format != formatStamped {", "if true {"),
+	makeStampMutant("stamped-range-of-other-segment", "TestStampedRangeOfEarlierSegmentJudgesNoBatch", boundsPath, " && source.start == r.segmentStart", ""),
 	makeStampMutant("end-not-synced", "TestDamageToLastSyncedBatchAfterPowerLossIsCorruption", boundsPath, "return b.file.Sync()", "return nil"),
 	makeStampMutant("one-page-of-bounds", "TestPowerLossThatDestroysSectorLeavesNoDoubt", boundsPath, "pages = b.page\n", "_, _ = b.file.WriteAt(getZeroes()[:PageSize], PageSize)\n"),
 	makeStampMutant("stale-second-page-of-bounds", "TestSecondBoundsPageStaysCurrentAfterOpen", "storage/wal/recovery.go", "_, _, s.bounds.hasSecondPage =", "_, _, _ ="),
