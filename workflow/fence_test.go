@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -48,6 +50,40 @@ type brokenStream struct{ scriptedStream }
 func (s brokenStream) Receive(handle func(*keelsonv1.NodeBatch)) error {
 	_ = s.scriptedStream.Receive(handle) // It always returns errDrained.
 	return io.ErrUnexpectedEOF
+}
+
+// The node delivers a purge once the deadline of an abandoned delivery has passed. No code of the SDK follows its check, so
+// the pause is the first statement of the handler.
+func TestConsumerPausedAfterItsCheckGetsNoChangeAfterPurge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resume, handled := make(chan struct{}), make(chan Change, 2)
+		worker := NewWorker(Config{})
+		worker.RegisterSubscription("subscription", Subscription{HandleChanges: func(_ context.Context, _ string, changes []Change) error {
+			if !changes[0].Purged {
+				<-resume
+			}
+			handled <- changes[0]
+			return nil
+		}})
+		stream := scriptedStream{make(chan *keelsonv1.NodeBatch), make(chan *keelsonv1.WorkerBatch, 16)}
+		go func() { _ = worker.Serve(t.Context(), stream) }()
+		deadline := (<-stream.fromWorker).ClockUs + time.Minute.Microseconds()
+		stream.toWorker <- &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{
+			{Id: 1, Subscription: "subscription", Changes: []*keelsonv1.Change{{Version: 1}}, RequestDeadlineUs: deadline},
+		}}
+		time.Sleep(time.Minute)
+		stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1}, Deliveries: []*keelsonv1.Delivery{
+			{Id: 2, Subscription: "subscription", Changes: []*keelsonv1.Change{{Version: 2, Purged: true}}},
+		}}
+		time.Sleep(time.Second)
+		close(resume)
+		var violation error
+		if first, second := <-handled, <-handled; first.Purged && !second.Purged {
+			violation = errors.New("the consumer has handled version 1 after the purge with version 2")
+		}
+		close(stream.toWorker)
+		knownbug.ExpectFailure(t, violation)
+	})
 }
 
 func TestCancelledOrExpiredWorkDoesNotStart(t *testing.T) {

@@ -79,6 +79,8 @@ type Feed struct {
 	// No stored change has a version above lastVersion, or up to trimmedVersion. Both include uncommitted entries.
 	lastVersion, trimmedVersion uint64
 	recent                      recentChanges
+	// inheritedVersion is the lastVersion at the start of the term.
+	inheritedVersion uint64
 	// maintainedVersion is the lastVersion of the previous maintenance.
 	maintainedVersion uint64
 	purges            purgeSet
@@ -94,7 +96,7 @@ type Feed struct {
 // NewFeed returns the feed of a primary that has started.
 func (e *Engine) NewFeed(records *record.Partition, jobs *job.Scope) *Feed {
 	f := &Feed{engine: e, records: records, jobs: jobs, lastVersion: records.GetNextVersion() - 1}
-	f.recent.startVersion = f.lastVersion
+	f.recent.startVersion, f.inheritedVersion = f.lastVersion, f.lastVersion
 	for _, subscription := range records.GetTable().GetSettings().GetSubscriptions() {
 		gap := ""
 		if subscription.Id <= records.GetTable().GetFailedSubscriptionId() {
@@ -102,7 +104,7 @@ func (e *Engine) NewFeed(records *record.Partition, jobs *job.Scope) *Feed {
 		}
 		f.readers = append(f.readers, &reader{
 			feed: f, subscription: subscription, gap: gap, changeLimit: maxDeliveryChanges,
-			earliestPurgeTime: jobs.GetTime() + maxConfirmationAge + StartTimeout, uncertainVersion: f.lastVersion,
+			earliestPurgeTime: jobs.GetTime() + maxStartDelay, uncertainVersion: f.lastVersion,
 		})
 		f.subscriptionID = max(f.subscriptionID, subscription.Id)
 		f.changePrefix = records.MakePrefix(keys.KindChange)
@@ -217,12 +219,22 @@ func (f *Feed) loadState() {
 	}
 	prefix := f.records.MakePrefix(keys.KindFeedState)
 	var rows partition.Batch
+	inheritedRange, hasInheritedChange := keys.Range{Start: f.makeChangeBound(0), End: f.makeChangeBound(f.inheritedVersion)}, false
 	if !f.records.TryScan(partition.Query{Range: record.MakePrefixRange(prefix)}, func(key, value []byte) bool {
 		rows.Put(key, value)
 		return true
+	}) || !f.records.TryScan(partition.Query{Range: inheritedRange, RowLimit: 1}, func(_, _ []byte) bool {
+		hasInheritedChange = true
+		return false
 	}) {
 		f.jobs.LoadAndRetry(f.loadState)
 		return
+	}
+	if !hasInheritedChange {
+		// Every change of an earlier primary is acknowledged, so a late delivery is a duplicate.
+		for _, r := range f.readers {
+			r.earliestPurgeTime, r.uncertainVersion = 0, 0
+		}
 	}
 	f.purges.pending = nil
 	for row := range rows.IterateMutations() {

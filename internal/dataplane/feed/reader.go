@@ -35,6 +35,9 @@ const (
 	// maxConfirmationAge bounds the wait for a worker after which a quorum must confirm the primary again. A primary that is
 	// cut off does not learn of a purge, or of the deletion of a subscription.
 	maxConfirmationAge = 500 * time.Millisecond
+	// maxStartDelay bounds the time from the start of a confirmation to the start of its delivery on the worker. It is
+	// therefore the time for which a new primary must expect the deliveries of earlier ones to start.
+	maxStartDelay = maxConfirmationAge + DeliveryTimeout
 	// stuckFailureCount consecutive failures are reported. They take 1.5 s.
 	stuckFailureCount = 5
 	maxFailureBytes   = 256
@@ -216,6 +219,8 @@ type attempt struct {
 	// The changes up to committedVersion had committed at confirmationTime.
 	committedVersion uint64
 	confirmationTime time.Duration
+	// latestStartTime is maxStartDelay after the start of that confirmation.
+	latestStartTime time.Duration
 
 	member     *dispatch.Member
 	isInFlight bool
@@ -231,10 +236,11 @@ func (a *attempt) confirmPrimary() {
 		return
 	}
 	r.earliestTime = f.jobs.GetTime() + deliveryInterval
-	version := f.lastVersion
+	version, latestStartTime := f.lastVersion, f.jobs.GetTime()+maxStartDelay
 	f.records.AddBarrier(func(succeeded bool) {
 		if succeeded {
 			a.committedVersion, a.confirmationTime = version, f.jobs.GetTime()
+			a.latestStartTime = latestStartTime
 			a.prepareDelivery()
 		}
 	})
@@ -276,6 +282,10 @@ func (a *attempt) reserveBudget() *dispatch.Member {
 func (a *attempt) prepareDelivery() {
 	r := a.reader
 	if r.attempt != a {
+		return
+	}
+	if a.latestStartTime-r.feed.jobs.GetTime() < StartTimeout {
+		r.advanceCursor(r.cursor, 0)
 		return
 	}
 	// The lag and the retention need the oldest change, also without a worker.
@@ -347,7 +357,7 @@ func (a *attempt) sendDelivery(member *dispatch.Member, selected selection) {
 	if len(selected.changes) > 0 {
 		timeout := StartTimeout
 		if r.failureCount > 0 {
-			timeout = DeliveryTimeout
+			timeout = min(DeliveryTimeout, a.latestStartTime-f.jobs.GetTime())
 		}
 		a.startDeadline, workerDeadline = f.jobs.GetTime()+timeout, a.Worker.ComputeDeadline(timeout)
 	}

@@ -256,7 +256,7 @@ func TestPurgeHidesAndErasesChanges(t *testing.T) {
 		testutil.RequireValue(t, "the rows with a purged value", f.countFeedRows("secret"), 0)
 		f.startTerm(true)
 		// The worker may still start the earlier primary's delivery.
-		testutil.RequireValue(t, "the changes", f.consumeChanges(feed.StartTimeout)["a"], "y=1 y=2")
+		testutil.RequireValue(t, "the changes", f.consumeChanges(feed.DeliveryTimeout)["a"], "y=1 y=2")
 		f.expectChanges("x=purged x=new")
 		f.advanceTime(3 * time.Minute)
 		testutil.RequireValue(t, "the rows of the feed", f.countFeedRows(""), 0)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/feed"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/dispatch"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -238,6 +239,61 @@ func TestPurgeWaitsForDeadlineOfAbandonedDeliveryOfChanges(t *testing.T) {
 	f.addConsumer()
 	testutil.RequireValue(t, "the changes before the deadline", f.consumeChanges(feed.StartTimeout - 100*time.Millisecond)["a"], "y=2")
 	f.expectChanges("x=purged x=later")
+}
+
+func TestPurgeWaitsForRetryOfEarlierPrimary(t *testing.T) {
+	f := newFeedFixture(t)
+	f.changeConfig(addWorkerClocks)
+	f.addConsumer()
+	f.putValues("x=secret")
+	f.finishDelivery(f.takeDelivery(), 0)
+	f.advanceTime(time.Second)
+	deadline := time.Duration(f.takeDelivery().RequestDeadlineUs)*time.Microsecond - time.Second
+	f.startTerm(true)
+	f.purgeKey("x")
+	f.advanceTime(deadline - f.now)
+	testutil.RequireValue(t, "the deliveries before the retry's deadline", len(f.deliveries), 0)
+	f.advanceTime(2 * time.Second)
+	f.expectChanges("x=purged")
+}
+
+func TestPurgeDoesNotWaitAfterFailoverWithoutBacklog(t *testing.T) {
+	f := newFeedFixture(t)
+	f.addConsumer()
+	f.putValues("x=1")
+	f.expectChanges("x=1")
+	f.advanceTime(2 * feed.MaintenanceInterval)
+	f.startTerm(true)
+	f.purgeKey("x")
+	f.expectChanges("x=purged")
+}
+
+// delayedBarrierPrimary holds the completions of barriers.
+type delayedBarrierPrimary struct {
+	partition.Primary
+	completions []partition.Completion
+}
+
+func (p *delayedBarrierPrimary) AddBarrier(done partition.Completion) {
+	p.completions = append(p.completions, done)
+}
+
+// A primary that is paused during a confirmation may have a successor when it reads the answers.
+func TestDeadlineOfChangesCountsFromStartOfConfirmation(t *testing.T) {
+	f := newFeedFixture(t)
+	f.changeConfig(addWorkerClocks)
+	f.addConsumer()
+	f.putValues("x=secret")
+	f.finishDelivery(f.takeDelivery(), 0)
+	records, pauseTime := f.getRecords(), f.now
+	delayed := &delayedBarrierPrimary{Primary: records.Primary}
+	records.Primary = delayed
+	f.advanceTime(20 * time.Second)
+	records.Primary = delayed.Primary
+	testutil.RequireValue(t, "the barrier count and the delivery count", fmt.Sprint(len(delayed.completions), len(f.deliveries)), "1 0")
+	delayed.completions[0](true)
+	deadline := time.Duration(f.takeDelivery().RequestDeadlineUs)*time.Microsecond - time.Second
+	testutil.RequireValue(t, "whether the deadline precedes a successor's purge", deadline < pauseTime+feed.DeliveryTimeout+time.Second, true)
 }
 
 func TestEndedConnectionDoesNotFailReplyStep(t *testing.T) {
