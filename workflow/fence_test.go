@@ -120,3 +120,29 @@ func TestCancelledOrExpiredWorkDoesNotStart(t *testing.T) {
 		close(stream.toWorker)
 	})
 }
+
+func TestSuspendCountsTowardsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startCount, suspendedTime atomic.Int64
+		worker := NewWorker(Config{})
+		worker.readSuspendedTime = func() time.Duration { return time.Duration(suspendedTime.Load()) }
+		worker.sinks["sink"] = func(context.Context, Effect) ([]byte, error) { startCount.Add(1); return nil, nil }
+		worker.RegisterSubscription("subscription", Subscription{
+			HandleChanges: func(context.Context, string, []Change) error { startCount.Add(1); return nil },
+		})
+		stream := scriptedStream{make(chan *keelsonv1.NodeBatch), make(chan *keelsonv1.WorkerBatch, 16)}
+		go func() { _ = worker.Serve(t.Context(), stream) }()
+		deadline := (<-stream.fromWorker).ClockUs + time.Minute.Microseconds()
+		suspendedTime.Store(int64(time.Hour))
+		for _, expectedCount := range []int64{0, 2} {
+			stream.toWorker <- &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{
+				{Id: 1, Sink: "sink", Effects: []*keelsonv1.SinkEffect{{}}, RequestTimeoutMs: 60_000, RequestDeadlineUs: deadline},
+				{Id: 2, Subscription: "subscription", Changes: []*keelsonv1.Change{{}}, RequestDeadlineUs: deadline},
+			}}
+			<-stream.fromWorker
+			deadline = (<-stream.fromWorker).ClockUs + time.Minute.Microseconds()
+			testutil.RequireValue(t, "the number of handlers that have started", startCount.Load(), expectedCount)
+		}
+		close(stream.toWorker)
+	})
+}

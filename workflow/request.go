@@ -156,15 +156,25 @@ var errRequestTimedOut = errors.New("the request has timed out before its attemp
 // clockOrigin is the origin of readClock. Only its monotonic reading is used.
 var clockOrigin = time.Now().Add(-time.Second)
 
-// readClock returns keelsonv1.WorkerBatch.ClockUs.
+// readClock omits the suspends of the machine.
 func readClock() (microseconds int64) { return time.Since(clockOrigin).Microseconds() }
 
+// readDeadlineClock returns keelsonv1.WorkerBatch.ClockUs, which includes the suspends of the machine.
+func (w *Worker) readDeadlineClock() (microseconds int64) {
+	return w.readSuspendedTime().Microseconds() + readClock()
+}
+
+// hasDeadlinePassed takes a RequestDeadlineUs, of which 0 means none.
+func (w *Worker) hasDeadlinePassed(deadlineUs int64) bool {
+	return deadlineUs != 0 && w.readDeadlineClock() >= deadlineUs
+}
+
 // computeRequestDeadline returns the time from which the sink of a request that has just arrived must not be called.
-func computeRequestDeadline(delivery *keelsonv1.Delivery) time.Time {
+func (w *Worker) computeRequestDeadline(delivery *keelsonv1.Delivery) time.Time {
 	now := time.Now()
 	remaining := time.Duration(delivery.RequestTimeoutMs) * time.Millisecond
 	if delivery.RequestDeadlineUs != 0 {
-		remaining = min(remaining, time.Duration(delivery.RequestDeadlineUs)*time.Microsecond-now.Sub(clockOrigin))
+		remaining = min(remaining, time.Duration(delivery.RequestDeadlineUs-w.readDeadlineClock())*time.Microsecond)
 	}
 	return now.Add(remaining)
 }

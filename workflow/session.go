@@ -91,7 +91,7 @@ type pendingRequest struct {
 func (s *streamSession) serveStream(ctx context.Context, registration *keelsonv1.Registration) (retiredCount int, _ error) {
 	s.executions = map[uint64]*execution{}
 	s.requests = map[uint64]*pendingRequest{}
-	s.stream.Send(&keelsonv1.WorkerBatch{Registration: registration, ClockUs: readClock()})
+	s.stream.Send(&keelsonv1.WorkerBatch{Registration: registration, ClockUs: s.worker.readDeadlineClock()})
 	s.worker.queue.sessions.Store(s, nil)
 	defer s.worker.queue.sessions.Delete(s)
 	finished, finish := context.WithCancel(context.Background())
@@ -177,7 +177,7 @@ func (s *streamSession) handleBatch(batch *keelsonv1.NodeBatch) {
 	if batch.Ping && !s.isAnsweringPing.Swap(true) {
 		go func() {
 			defer s.isAnsweringPing.Store(false)
-			s.stream.Send(&keelsonv1.WorkerBatch{ClockUs: readClock()})
+			s.stream.Send(&keelsonv1.WorkerBatch{ClockUs: s.worker.readDeadlineClock()})
 		}()
 	}
 	if s.follow != nil && (batch.Assignment != nil || len(batch.Invitations) > 0) {
@@ -232,7 +232,7 @@ func (e *execution) checkStart() error {
 	if e.cancelled.Load() {
 		return ErrFenced
 	}
-	if deadline := e.task.GetRequestDeadlineUs() + e.delivery.GetRequestDeadlineUs(); deadline != 0 && readClock() >= deadline {
+	if e.session.worker.hasDeadlinePassed(e.task.GetRequestDeadlineUs() + e.delivery.GetRequestDeadlineUs()) {
 		return errMissedDeadline
 	}
 	return nil
@@ -328,14 +328,14 @@ func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveryResult *kee
 	if e.task == nil {
 		batch := &keelsonv1.WorkerBatch{DeliveryResults: []*keelsonv1.DeliveryResult{deliveryResult}}
 		if deliveryResult.Error = message; message != "" {
-			batch.ClockUs = readClock() // A delayed reading may have made the attempt's deadline early.
+			batch.ClockUs = e.session.worker.readDeadlineClock() // A delayed reading may have made the attempt's deadline early.
 		}
 		s.stream.Send(batch)
 		return
 	}
 	e.result.Id = e.task.Id
 	if reply.Results, reply.ClockUs = append(reply.Results[:0], &e.result), 0; e.result.MissedDeadline {
-		reply.ClockUs = readClock()
+		reply.ClockUs = e.session.worker.readDeadlineClock()
 	}
 	s.stream.Send(reply)
 	clear(reply.Results)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/monotonic"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/workflow/internal/codec"
 )
@@ -76,6 +77,7 @@ type Worker struct {
 	servedSubscriptions servedSubscriptions
 	queue               *startQueue
 	limiter             concurrencyLimiter
+	readSuspendedTime   func() time.Duration
 	// runs has the executions of the Run functions that have not returned as keys, including those of closed streams.
 	runs sync.Map
 }
@@ -89,6 +91,8 @@ func NewWorker(config Config) *Worker {
 	config.DrainTimeout = cmp.Or(config.DrainTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	return &Worker{
+		readSuspendedTime: monotonic.ReadSuspendedTime,
+
 		config: config, types: map[string]Definition{}, sinks: map[string]sinkFunction{}, subscriptions: map[string]Subscription{},
 		queue: newStartQueue(),
 	}
@@ -173,7 +177,7 @@ func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryR
 	}
 	if delivery.RequestTimeoutMs != 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, computeRequestDeadline(delivery))
+		ctx, cancel = context.WithDeadline(ctx, w.computeRequestDeadline(delivery))
 		defer cancel()
 	}
 	sink := w.sinks[delivery.Sink]
@@ -186,7 +190,7 @@ func (w *Worker) executeDelivery(current *execution, result *keelsonv1.DeliveryR
 	start, failureCount := time.Now(), int(delivery.FailureCount)
 	for _, effect := range delivery.Effects {
 		sinkContext := w.extractMetadata(ctx, effect.Metadata)
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 {
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 || w.hasDeadlinePassed(delivery.RequestDeadlineUs) {
 			return errRequestTimedOut
 		}
 		if ctx.Err() != nil {

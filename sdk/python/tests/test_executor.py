@@ -15,7 +15,7 @@ import keelson
 from keelson._concurrency import ConcurrencyLimiter, ThreadPool
 from keelson._executor import Executor, Registry
 from keelson._start_queue import StartQueue, WaitingJob, _WaitingJobs
-from keelson.v1 import store_pb2
+from keelson.v1 import store_pb2, worker_pb2
 from keelson.v1.worker_pb2 import (
     TASK_KIND_RESIDENT_STEP,
     TASK_KIND_RUN,
@@ -235,6 +235,20 @@ def test_cancelled_or_expired_work_does_not_start() -> None:
     assert node.exchange_batches(deliveries=[delivery], cancelled_ids=[3]).delivery_results[0].error
     assert node.deliver(subscription="search", changes=[Change()], request_deadline_us=1).error
     assert started == []
+
+
+@pytest.mark.skipif(not hasattr(time, "CLOCK_BOOTTIME"), reason="only Linux has CLOCK_BOOTTIME")
+def test_suspend_counts_towards_deadline(monkeypatch: pytest.MonkeyPatch) -> None:
+    started: list[Any] = []
+    node = ScriptedNode(Registry({}, {"sink": (started.append, int)}, {"search": keelson.Subscription(started.append)}))
+    monkeypatch.setattr(time, "clock_gettime_ns", lambda _: time.monotonic_ns() + 3600 * 10**9)
+    effects = [worker_pb2.SinkEffect(payload=b"1")]
+    for seconds, expected_count in (60, 0), (3660, 2):
+        deadline_us = time.monotonic_ns() // 1000 + seconds * 10**6
+        node.deliver(sink="sink", effects=effects, request_timeout_ms=600_000, request_deadline_us=deadline_us)
+        node.deliver(subscription="search", changes=[Change()], request_deadline_us=deadline_us)
+        assert len(started) == expected_count
+    assert started[0].deadline <= time.monotonic() + 61
 
 
 def test_job_near_its_timeout_starts_last_or_at_its_cancellation() -> None:

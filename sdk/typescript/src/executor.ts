@@ -1,4 +1,5 @@
 import { create, toBinary } from "@bufbuild/protobuf";
+import { readClockUs } from "./clock.js";
 import { formatError } from "./encoding.js";
 import {
   type Delivery,
@@ -49,18 +50,23 @@ export interface Registry {
 
 class MissedDeadlineError extends Error {}
 
+function hasDeadlinePassed({ requestDeadlineUs }: Task | Delivery): boolean {
+  return requestDeadlineUs !== 0n && readClockUs() >= requestDeadlineUs;
+}
+
 /** Directly precedes the user's code, and throws if the node no longer permits that to start. */
 function checkStart(work: Task | Delivery, signal: AbortSignal): void {
   signal.throwIfAborted();
-  if (work.requestDeadlineUs !== 0n && performance.now() * 1000 >= work.requestDeadlineUs)
-    throw new MissedDeadlineError("the deadline for the handler's start has passed");
+  if (hasDeadlinePassed(work)) throw new MissedDeadlineError("the deadline for the handler's start has passed");
 }
 
 /** Returns the time of performance.now from which the sink of a delivery that has just arrived must not be called. */
 function computeDeadline({ requestTimeoutMs, requestDeadlineUs }: Delivery): number {
   return Math.min(
     requestTimeoutMs > 0n ? performance.now() + Number(requestTimeoutMs) : Number.POSITIVE_INFINITY,
-    Number(requestDeadlineUs) / 1000 || Number.POSITIVE_INFINITY,
+    requestDeadlineUs !== 0n
+      ? performance.now() + (Number(requestDeadlineUs) - readClockUs()) / 1000
+      : Number.POSITIVE_INFINITY,
   );
 }
 
@@ -284,7 +290,8 @@ export class Executor {
           failureCount: result.deliveredCount === 0 ? delivery.failureCount : 0,
           payload: decodeJson<never>("payload", payload),
         };
-        if (performance.now() >= deadline) throw new Error("the request has timed out before its attempt");
+        if (performance.now() >= deadline || hasDeadlinePassed(delivery))
+          throw new Error("the request has timed out before its attempt");
         const output = checkResult(await sink(effect, signal));
         if (timeoutMs > 0) result.output = encodeOutput(output);
         result.deliveredCount++;

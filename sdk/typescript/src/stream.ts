@@ -1,5 +1,6 @@
 import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { createClient } from "@connectrpc/connect";
+import { readClockUs } from "./clock.js";
 import { Connection, type ConnectionOptions } from "./connection.js";
 import {
   type NodeBatch,
@@ -112,7 +113,7 @@ export class Stream {
         await new Promise(setImmediate);
       }
       for (const batch of mergeBatches(this.#outgoing.splice(0))) {
-        batch.clockUs = BigInt(Math.floor(performance.now() * 1000));
+        batch.clockUs = BigInt(readClockUs());
         yield batch;
       }
     }

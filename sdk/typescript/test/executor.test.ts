@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
+import os from "node:os";
 import { test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { readClockUs } from "../src/clock.js";
 import { Executor, type Registry } from "../src/executor.js";
 import {
   NodeBatchSchema,
@@ -144,6 +146,33 @@ test("cancelled or expired work does not start", async () => {
   });
   const expired = sent.flatMap((batch) => batch.results).filter((result) => result.missedDeadline);
   assert.deepEqual([startCount, sent.length, expired.map((result) => result.id)], [0, 6, [3n]]);
+});
+
+test("a suspend counts towards a deadline", async (context) => {
+  let startCount = 0;
+  const countStart = async () => void startCount++;
+  const { deliverBatch } = startExecutor({
+    workflows: new Map(),
+    sinks: new Map([["sink", countStart]]),
+    subscriptions: new Map([["subscription", { handleChanges: countStart }]]),
+    limiter: new ConcurrencyLimiter(),
+  });
+  const effects = [{ payload: new TextEncoder().encode("1") }];
+  const deliverBoth = (requestDeadlineUs: bigint) =>
+    deliverBatch({
+      deliveries: [
+        { id: 1n, subscription: "subscription", changes: [{}], requestDeadlineUs },
+        { id: 2n, sink: "sink", effects, requestTimeoutMs: 60_000n, requestDeadlineUs },
+      ],
+    });
+  const deadlineUs = BigInt(readClockUs() + 60e6);
+  const [readUptime, readDate] = [os.uptime, Date.now];
+  context.mock.method(os, "uptime", () => readUptime() + 3600);
+  context.mock.method(Date, "now", () => readDate() + 3600e3);
+  await deliverBoth(deadlineUs);
+  assert.equal(startCount, 0);
+  await deliverBoth(BigInt(readClockUs() + 60e6));
+  assert.equal(startCount, 2);
 });
 
 test("groups grow under every limit after they have survived", async () => {

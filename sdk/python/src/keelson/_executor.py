@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from keelson import items
+from keelson._clock import read_clock_us
 from keelson._codec import decode_value, encode_output
 from keelson._concurrency import Cancellation, ConcurrencyLimiter, logger
 from keelson._signature import check_result
@@ -67,7 +68,13 @@ def _compute_deadline(delivery: Delivery) -> float | None:
     """Returns Effect.deadline for a delivery that has just arrived."""
     if not delivery.request_timeout_ms:
         return None
-    return min(time.monotonic() + delivery.request_timeout_ms / 1000, delivery.request_deadline_us / 1e6 or math.inf)
+    now = time.monotonic()
+    remaining_us = delivery.request_deadline_us - read_clock_us() if delivery.request_deadline_us else math.inf
+    return now + min(delivery.request_timeout_ms / 1000, remaining_us / 1e6)
+
+
+def _has_deadline_passed(work: Task | Delivery) -> bool:
+    return work.request_deadline_us != 0 and read_clock_us() >= work.request_deadline_us
 
 
 class _MissedDeadlineError(FencedError):
@@ -78,7 +85,7 @@ def _check_start(work: Task | Delivery, cancellation: Cancellation) -> None:
     """Directly precedes the user's code, and raises if the node no longer permits that to start."""
     if cancellation.event.is_set():
         raise FencedError("the node has cancelled the task")
-    if work.request_deadline_us and time.monotonic_ns() // 1000 >= work.request_deadline_us:
+    if _has_deadline_passed(work):
         raise _MissedDeadlineError("the deadline for the handler's start has passed")
 
 
@@ -285,7 +292,7 @@ class Executor:
             )
             if cancellation.event.is_set():
                 raise FencedError("the delivery is cancelled")
-            if deadline is not None and time.monotonic() >= deadline:
+            if deadline is not None and (time.monotonic() >= deadline or _has_deadline_passed(delivery)):
                 raise FencedError("the request has timed out before its attempt")
             output = check_result(sink(effect))
             if deadline is not None:

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import grpc
 
 from keelson._channel import Channel
+from keelson._clock import read_clock_us
 from keelson.errors import RegistrationError
 from keelson.v1 import worker_pb2
 
@@ -22,7 +23,7 @@ _MAX_BATCH_BYTES = 256 << 10
 
 
 def _encode_clock() -> bytes:
-    return worker_pb2.WorkerBatch(clock_us=time.monotonic_ns() // 1000).SerializeToString()
+    return worker_pb2.WorkerBatch(clock_us=read_clock_us()).SerializeToString()
 
 
 class Stream:
