@@ -30,6 +30,10 @@ These came from reading the code, before the first run.
 
 A correction does not cancel the unsettled outage. The deletion time is then early by the error for another hour, which only delays the freeing of space.
 
+## What an independent test found
+
+The revision does not name every way in which the time [goes back](bugs/hiding-bound-hides-new-writes.md), and [settling logged nothing](bugs/hidden-item-returns-after-settling.md).
+
 ## What remains
 
 A real outage followed by a wrong step back within the hour equals a correction, so it restores expired items. A write that finds a hidden item absent, such as an increment,
@@ -38,8 +42,8 @@ replaces it. A restored item that had been written under the wrong date lives lo
 ## Checks that changed
 
 The simulator had excused any early expiry after a wrong majority. It now fails if an expiry entry deletes an item before its true time, unless the cluster was created
-with wrong clocks or below version 6. A read may still miss an item by the injected error. It has one new excuse: an item may return in a run in which a node has followed a step back
-during an unsettled outage.
+with wrong clocks or below version 6. A read may miss an item early only by the errors of the nodes' times during its put and that read. An item may return only if an outage
+was unsettled during the read that missed it, and the time has gone back since. The first versions of both checks held for the rest of a run, and would have passed both bugs above.
 
 The promise check still uses unsynchronized clocks for errors below `--max-outage`. With synchronized ones its timers fire early, and its reads miss items until the correction,
 which no design can avoid without a wait after every power loss.

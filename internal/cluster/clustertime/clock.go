@@ -110,6 +110,8 @@ type Clock struct {
 	wallLead id.Time
 	suspends suspendDetector
 	stored   *wire.ClusterTime
+	// heartbeatTime is Follower.heartbeatTime.
+	heartbeatTime time.Duration
 }
 
 // Read returns the reading at the monotonic time now. A nil Clock estimates the date by wallTime.
@@ -160,8 +162,12 @@ func (r *Reader) Read(current *Clock, now time.Duration, wallTime id.Time) Readi
 // HasJumpedSince reports whether c has the time, and deadlines that were computed from previous are outdated.
 func (c *Clock) HasJumpedSince(previous *Clock) bool {
 	return c != nil && c.isKnown &&
-		(previous == nil || !previous.isKnown || previous.steps.revision != c.steps.revision || c.offset > previous.offset+minPause)
+		(previous == nil || !previous.isKnown || previous.steps.revision != c.steps.revision || c.offset > previous.offset+minPause ||
+			previous.steps.unsettledOutage != c.steps.unsettledOutage)
 }
+
+// HasReadingSince reports whether the leader has confirmed c after the monotonic time start.
+func (c *Clock) HasReadingSince(start time.Duration) bool { return c != nil && c.heartbeatTime > start }
 
 // GetStoredTime returns the message for a WAL record, or nil. It must not be modified.
 func (c *Clock) GetStoredTime() *wire.ClusterTime {

@@ -186,6 +186,10 @@ func (e *Estimator) startClock(now time.Duration, median interval, votes ballot)
 		e.steps.unsettledOutage += outage
 		e.steps.settleTime = e.getDate(now) + ConvertDuration(SettleDelay)
 	}
+	if latest := e.getDate(now) + ConvertDuration(SettleDelay); e.steps.settleTime > latest+stepThreshold {
+		// A running clock has refuted an outage, so the time has gone back.
+		e.steps.settleTime = latest
+	}
 	e.hasTime, e.hasStoredTime, e.isRebuilt = true, true, false
 }
 

@@ -26,8 +26,8 @@ type Follower struct {
 	offset    id.Time
 	isRunning bool
 	steps     stepState
-	// readingTime is the monotonic time of the latest reading.
-	readingTime time.Duration
+	// readingTime is the monotonic time of the latest reading, and heartbeatTime that of its request, or 0.
+	readingTime, heartbeatTime time.Duration
 	// isOutdated is true while the node knows of a step that it has not received.
 	isOutdated bool
 	// The node ignores the responses to heartbeats that it has sent before minSendTime.
@@ -62,6 +62,7 @@ func (f *Follower) mayVote(now time.Duration) bool {
 
 func (f *Follower) publishClock(now time.Duration) {
 	f.clock = &Clock{isKnown: f.hasTime(), offset: f.offset, steps: f.steps, wallLead: f.pauses.confirmedLead, suspends: f.suspends}
+	f.clock.heartbeatTime = f.heartbeatTime
 	if f.mayVote(now) {
 		f.clock.stored = encodeTime(f.readingTime, f.offset, f.steps, true)
 		f.suspends.addAnchor(f.clock.stored, f.readingTime)
@@ -143,7 +144,7 @@ func (f *Follower) takeReading(now time.Duration, wallTime id.Time, response *wi
 		f.offset, f.pauses = wallOffset, makePauseDetector()
 	}
 	f.offset, f.steps, f.readingTime = allowed.clampOffset(f.offset), steps, now
-	f.isRunning, f.isOutdated = true, false
+	f.isRunning, f.isOutdated, f.heartbeatTime = true, false, time.Duration(response.HeartbeatTime)
 }
 
 // HandleRevision takes the revision of the time in the leader's commands, so that a promoted replica does not use the

@@ -105,7 +105,7 @@ func FindExpiringItem(key, value []byte) (header ItemHeader, found bool) {
 // The version keeps a time that was wrong from deleting the items that are written after its correction.
 //
 // A hiding bound has the version 0, so it deletes nothing. A primary treats the items that are due at its ExpireTime as
-// absent, for as long as the time has the revision in its ExpireAge.
+// absent, for as long as the time has the revision in its ExpireAge, and has not gone back.
 //
 // The encoding is that of one ItemHeader for each bound. There are several only after the cluster's time has stepped
 // back, or after an outage. A Horizon is immutable, and nil deletes nothing.
@@ -129,9 +129,7 @@ func (h Horizon) AddBound(bound ItemHeader) Horizon {
 		earlier, h = DecodeItem(h)
 		switch {
 		case earlier.isHidingBound() && bound.isHidingBound():
-			if earlier.ExpireAge == bound.ExpireAge {
-				bound.ExpireTime = max(bound.ExpireTime, earlier.ExpireTime)
-			}
+			// A hiding bound replaces the earlier one, even with a lower time.
 		case bound.isHidingBound(), earlier.isHidingBound() && bound.ExpireAge != 0, !earlier.IsDueAtBound(bound):
 			result = earlier.AppendTo(result)
 		}
@@ -149,15 +147,19 @@ func (h Horizon) AddBounds(bounds Horizon) Horizon {
 	return h
 }
 
-// GetHiddenTime returns the ExpireTime of the hiding bound if that applies at clock, and otherwise 0.
-func (h Horizon) GetHiddenTime(clock clustertime.Reading) id.Time {
+// GetHiddenTime returns the ExpireTime of the hiding bound if that applies at clock, and otherwise 0. The time can go back
+// within a revision. isAhead is then true: the bound is later than a lag of the node's clock explains, and does not apply.
+func (h Horizon) GetHiddenTime(clock clustertime.Reading) (hiddenTime id.Time, isAhead bool) {
 	for len(h) > 0 && clock.IsKnown {
 		var bound ItemHeader
 		if bound, h = DecodeItem(h); bound.isHidingBound() && bound.ExpireAge == id.Time(clock.Revision) {
-			return bound.ExpireTime
+			if bound.ExpireTime > clock.ExpiryTime+clustertime.ConvertDuration(clustertime.StepThreshold) {
+				return 0, true
+			}
+			return bound.ExpireTime, false
 		}
 	}
-	return 0
+	return 0, false
 }
 
 // CoverHiddenItems returns a Horizon for readers, which also covers the items that are due at hiddenTime. It must

@@ -14,6 +14,12 @@ type primaryClock struct {
 	ageOffset id.Time
 	// latestTime is the latest known Reading.Time.
 	latestTime id.Time
+	// hiddenTime is the time of the log's hiding bound if that applies, and otherwise 0.
+	hiddenTime id.Time
+	// startTime is the monotonic time of the promotion. mayLag is true while the hiding bound is ahead of a clock without a
+	// reading since then: the machine may have been paused, so the primary does not have the time.
+	startTime time.Duration
+	mayLag    bool
 }
 
 // hostClock is the cluster's time during a Host's events.
@@ -23,13 +29,17 @@ type hostClock struct {
 	reading clustertime.Reading
 	// recorded is the latest clock whose time a WAL record has carried.
 	recorded *clustertime.Clock
+	// hasHidingBounds is true if a primary may have a hiding bound of the present revision.
+	hasHidingBounds bool
 }
 
-// setTime reports whether the node has received or lost the time, or has followed a step.
+// setTime reports whether the node has received or lost the time, or has followed a step. With hiding bounds, any new
+// Clock counts, since the time can settle or go back within a revision.
 func (c *hostClock) setTime(current *clustertime.Clock, now time.Duration, wallTime id.Time) (hasChanged bool) {
 	wasKnown, revision := c.reading.IsKnown, c.reading.Revision
+	hasChanged = c.hasHidingBounds && c.current != current
 	c.current, c.reading = current, c.reader.Read(current, now, wallTime)
-	return c.reading.IsKnown != wasKnown || c.reading.Revision != revision
+	return hasChanged || c.reading.IsKnown != wasKnown || c.reading.Revision != revision
 }
 
 // stampRecord sets record.ClusterTime. Checkpoints rewrite state records, so the WAL always retains a time.
@@ -50,7 +60,7 @@ func (r *replica) makePrimaryClock() primaryClock {
 	if age != 0 && r.log.GetAppendTime() != 0 {
 		age += clustertime.ConvertDuration(r.host.now - r.log.GetAppendTime())
 	}
-	return primaryClock{ageOffset: age - r.host.getMonotonicTime()}
+	return primaryClock{ageOffset: age - r.host.getMonotonicTime(), startTime: r.host.now}
 }
 
 // startClock runs when the term's ConfigChange entry has committed, and before the primary serves.
@@ -75,10 +85,15 @@ func (p *Primary) ReadClock() clustertime.Reading {
 	if !reading.IsKnown {
 		return reading
 	}
+	if p.clock.mayLag {
+		return clustertime.Reading{Time: reading.Time}
+	}
 	if lag := p.clock.latestTime - reading.Time; lag < 0 || lag > clustertime.ConvertDuration(clustertime.StepThreshold) {
 		p.clock.latestTime = reading.Time
 	}
 	reading.Time = p.clock.latestTime
+	// A hiding bound from a clock that was slightly ahead covers every version, and must not shorten a new time to live.
+	reading.LifetimeStart = max(reading.LifetimeStart, p.clock.hiddenTime-reading.SuspectedPause)
 	reading.StepTotal += id.Time(p.GetTable().GetSettings().GetOrigin().GetClockStepOffset())
 	return reading
 }

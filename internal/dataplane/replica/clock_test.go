@@ -15,11 +15,14 @@ const hour = id.Time(time.Hour / time.Microsecond)
 func (n *testNode) GetClusterClock() *clustertime.Clock { return n.clusterClock }
 
 // setClusterTime gives the node a running clock that has date now.
-func (n *testNode) setClusterTime(date id.Time) {
+func (n *testNode) setClusterTime(date id.Time) { n.setTimeAfterOutage(date, 0) }
+
+func (n *testNode) setTimeAfterOutage(date, unsettledOutage id.Time) {
 	now := n.cluster.now
 	follower := clustertime.NewFollower(now, clustertime.Boot{}, nil)
 	follower.HandleResponse(now, 0, &wire.HeartbeatResponse{
-		HeartbeatTime: int64(now), ClusterTime: &wire.ClusterTime{Time: int64(date)}, LeaderClock: &wire.LeaderClock{},
+		HeartbeatTime: int64(now), LeaderClock: &wire.LeaderClock{},
+		ClusterTime: &wire.ClusterTime{Time: int64(date), UnsettledOutage: int64(unsettledOutage)},
 	})
 	n.clusterClock = follower.GetClock()
 	n.host.SetTime(now, 0)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
@@ -23,32 +24,57 @@ func (p *Primary) getLoggedHorizon() partition.Horizon {
 // GetHorizon implements partition.Primary.
 func (p *Primary) GetHorizon() partition.Horizon {
 	logged := p.getLoggedHorizon()
-	if hiddenTime := logged.GetHiddenTime(p.host.clock.reading); hiddenTime != 0 {
-		return p.readerHorizon.getHorizon(logged, hiddenTime)
+	if p.clock.hiddenTime != 0 {
+		return p.readerHorizon.getHorizon(logged, p.clock.hiddenTime)
 	}
 	return logged
 }
 
 // readerHorizon caches the result of partition.Horizon.CoverHiddenItems, which a scan needs for each item.
-type readerHorizon struct{ logged, covering partition.Horizon }
+type readerHorizon struct {
+	logged, covering partition.Horizon
+	hiddenTime       id.Time
+}
 
 func (r *readerHorizon) getHorizon(logged partition.Horizon, hiddenTime id.Time) partition.Horizon {
-	if !bytes.Equal(r.logged, logged) {
-		r.logged, r.covering = logged, logged.CoverHiddenItems(hiddenTime)
+	if !bytes.Equal(r.logged, logged) || r.hiddenTime != hiddenTime {
+		*r = readerHorizon{logged, logged.CoverHiddenItems(hiddenTime), hiddenTime}
 	}
 	return r.covering
 }
 
-// updateLoaderHorizon follows each applied expiry entry, and each change of the time's revision.
-func (p *Primary) updateLoaderHorizon() {
-	applied := p.replica.data.GetHorizon()
-	p.loader.SetHorizon(applied, applied.GetHiddenTime(p.host.clock.reading))
+// updateLoaderHorizon follows each expiry entry and each change of the time. It decides for the loader and for GetHorizon
+// together, because a read would wait forever for an item that only GetHorizon covers.
+func (p *Primary) updateLoaderHorizon() (isBoundAhead bool) {
+	clock, applied := &p.host.clock, p.replica.data.GetHorizon()
+	appliedTime, _ := applied.GetHiddenTime(clock.reading)
+	p.loader.SetHorizon(applied, appliedTime)
+	p.clock.hiddenTime, isBoundAhead = p.getLoggedHorizon().GetHiddenTime(clock.reading)
+	clock.hasHidingBounds = clock.hasHidingBounds || isBoundAhead || max(appliedTime, p.clock.hiddenTime) != 0
+	p.clock.mayLag = isBoundAhead && !clock.current.HasReadingSince(p.clock.startTime)
+	return isBoundAhead && !p.clock.mayLag
 }
 
-func updateLoaderHorizons(replicas map[id.Partition]*replica) {
-	for _, r := range replicas {
-		if r.primary != nil {
-			r.primary.updateLoaderHorizon()
+// updateHidingBounds follows a change of the time. It lowers each hiding bound that is ahead, which would apply again
+// before its items are due. It deletes the items of each that the deletion time has reached, which a step would restore.
+func updateHidingBounds(h *Host) {
+	var outdated []id.Partition
+	h.clock.hasHidingBounds = false
+	for partitionID, r := range h.replicas {
+		if p := r.primary; p != nil {
+			if p.updateLoaderHorizon() || p.clock.hiddenTime != 0 && p.clock.hiddenTime <= h.clock.reading.GetDeletionTime() {
+				outdated = append(outdated, partitionID)
+			}
+		}
+	}
+	slices.Sort(outdated)
+	for _, partitionID := range outdated {
+		switch p := findExpiringPrimary(h, partitionID); {
+		case p == nil:
+		case p.clock.hiddenTime != 0:
+			p.ProposeExpiry(p.clock.hiddenTime)
+		default:
+			proposeBounds(p, partition.MakeHidingBound(max(h.clock.reading.ExpiryTime, 1), h.clock.reading.Revision).AppendTo(nil))
 		}
 	}
 }
@@ -65,13 +91,15 @@ func (p *Primary) makeExpiryBounds(expiryTime id.Time) (bounds partition.Horizon
 	}
 	// A time to live that the age has measured has ended, whatever the outage was. The age can lag slightly behind the date.
 	bound.ExpireAge = p.GetAge() + clustertime.ConvertDuration(clustertime.StepThreshold)
-	return bounds.AddBound(bound).AddBound(partition.MakeHidingBound(expiryTime, clock.Revision))
+	return bounds.AddBound(bound).AddBound(partition.MakeHidingBound(max(expiryTime, p.clock.hiddenTime), clock.Revision))
 }
 
 // ProposeExpiry implements partition.Primary.
-func (p *Primary) ProposeExpiry(expiryTime id.Time) {
-	bounds := p.makeExpiryBounds(expiryTime)
+func (p *Primary) ProposeExpiry(expiryTime id.Time) { proposeBounds(p, p.makeExpiryBounds(expiryTime)) }
+
+func proposeBounds(p *Primary, bounds partition.Horizon) {
 	p.proposedHorizon = p.getLoggedHorizon().AddBounds(bounds)
+	p.updateLoaderHorizon()
 	p.appendEntry(wire.EntryKind_ENTRY_KIND_EXPIRY, bounds)
 }
 
@@ -85,12 +113,19 @@ func (p *Primary) MakeDeletionHorizon() partition.Horizon {
 
 // ExpireItems deletes the items of a partition whose time has come, if the Host has its primary.
 func (h *Host) ExpireItems(partitionID id.Partition) {
-	p, _ := h.FindPrimary(partitionID)
-	if p == nil || p.GetTable().GetSettings().GetRestoring() {
-		return
-	}
-	code, _ := p.CheckDeleteCapacity()
-	if expiryTime := p.ReadClock().GetDeletionTime(); expiryTime > 0 && code == wire.Code_CODE_OK {
+	if p, expiryTime := findExpiringPrimary(h, partitionID), h.clock.reading.GetDeletionTime(); p != nil && expiryTime > 0 {
 		p.ProposeExpiry(expiryTime)
 	}
+}
+
+// findExpiringPrimary returns the partition's primary if that can log an expiry entry without a request, or nil.
+func findExpiringPrimary(h *Host, partitionID id.Partition) *Primary {
+	p, _ := h.FindPrimary(partitionID)
+	if p == nil || p.GetTable().GetSettings().GetRestoring() {
+		return nil
+	}
+	if code, _ := p.CheckDeleteCapacity(); code != wire.Code_CODE_OK {
+		return nil
+	}
+	return p
 }

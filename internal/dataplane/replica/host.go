@@ -174,7 +174,7 @@ func (h *Host) SetTime(now time.Duration, wallTime id.Time) {
 	h.now, h.startTime = now, cmp.Or(h.startTime, now)
 	h.transfers.SetTime(now)
 	if h.clock.setTime(h.environment.GetClusterClock(), now, wallTime) {
-		updateLoaderHorizons(h.replicas)
+		updateHidingBounds(h)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -61,10 +62,8 @@ type clockFaults struct {
 	lackingNodes map[*node]bool
 	// errorSum adds up the largest change of a node's clock in each fault. No wrong outage is longer.
 	errorSum time.Duration
-	// hasReversedOutage is true once a node has followed a step back during an unsettled outage.
-	hasReversedOutage bool
-	// stepTotals holds each node's latest sum of the steps.
-	stepTotals map[*node]id.Time
+	// offsets holds the offsets of each node's latest known reading.
+	offsets map[*node]clockOffsets
 	// canaryTimes holds the true time at which each canary was requested.
 	canaryTimes []id.Time
 	// requestTimes holds the true time at which each request ID was first appended to a log.
@@ -88,7 +87,7 @@ func setUpClock(w *world) {
 	c := getState[clockFaults](w)
 	c.maxOutage = plausibleOutage
 	c.wrongNodes, c.lackingNodes = map[*machine]bool{}, map[*node]bool{}
-	c.stepTotals = map[*node]id.Time{}
+	c.offsets = map[*node]clockOffsets{}
 	c.requestTimes = map[string]id.Time{}
 	c.entries = map[entryName]entryTimes{}
 	w.hooks.onRecord.subscribe(func(event recordEvent) { c.checkRecord(w, event) })
@@ -286,7 +285,7 @@ func (c *clockFaults) checkNodeTime(w *world, checked *node) {
 	reading := checked.core.ReadClock()
 	offset := convertTime(reading.Time - w.getTrueTime())
 	c.hasHadTime = c.hasHadTime || reading.IsKnown
-	c.recordSteps(checked)
+	c.recordOffsets(w, checked)
 	steadyOffset := offset - convertTime(reading.StepTotal)
 	switch {
 	case !reading.IsKnown:
@@ -298,14 +297,46 @@ func (c *clockFaults) checkNodeTime(w *world, checked *node) {
 	}
 }
 
-func (c *clockFaults) recordSteps(nodes ...*node) {
-	for _, n := range nodes {
-		if n.process != nil && !n.lacksTime() {
-			reading := n.core.ReadClock()
-			c.hasReversedOutage = c.hasReversedOutage || reading.UnsettledOutage > 0 && reading.StepTotal < c.stepTotals[n]
-			c.stepTotals[n] = reading.StepTotal
+// clockOffsets bounds the nodes' times minus the true time.
+type clockOffsets struct {
+	minExpiry, maxExpiry, minLifetimeStart id.Time
+	isKnown, hasUnsettledOutage            bool
+}
+
+func (o clockOffsets) mergeOffsets(other clockOffsets) clockOffsets {
+	if !o.isKnown || !other.isKnown {
+		return cmp.Or(o, other)
+	}
+	return clockOffsets{
+		minExpiry: min(o.minExpiry, other.minExpiry), maxExpiry: max(o.maxExpiry, other.maxExpiry),
+		minLifetimeStart: min(o.minLifetimeStart, other.minLifetimeStart),
+		isKnown:          true, hasUnsettledOutage: o.hasUnsettledOutage || other.hasUnsettledOutage,
+	}
+}
+
+func (c *clockFaults) recordOffsets(w *world, n *node) {
+	if n.process != nil && !n.lacksTime() {
+		reading, trueTime := n.core.ReadClock(), w.getTrueTime()
+		c.offsets[n] = clockOffsets{
+			minExpiry: reading.ExpiryTime - trueTime, maxExpiry: reading.ExpiryTime - trueTime,
+			minLifetimeStart: reading.LifetimeStart - trueTime, isKnown: true, hasUnsettledOutage: reading.UnsettledOutage > 0,
 		}
 	}
+}
+
+// measureClockOffsets merges the latest offsets of all nodes.
+func (w *world) measureClockOffsets() (merged clockOffsets) {
+	c := getState[clockFaults](w)
+	for _, n := range w.nodes {
+		c.recordOffsets(w, n)
+		merged = merged.mergeOffsets(c.offsets[n])
+	}
+	return merged
+}
+
+// mayDeleteEarly reports whether wrong clocks can delete an item. An older cluster version has no field for an unsettled outage.
+func (c *clockFaults) mayDeleteEarly(w *world) bool {
+	return c.hasWrongFirstClock || w.creationVersion != 0 && c.mayTakeWrongOutage()
 }
 
 // checkStatus requires that pauses, delays, restarts and outages never look like a step.
@@ -350,9 +381,7 @@ func (c *clockFaults) checkRecord(w *world, event recordEvent) {
 // checkExpiryBounds requires that no wrong outage deletes an item. No run lasts until an outage or a step settles.
 func (c *clockFaults) checkExpiryBounds(w *world, bounds partition.Horizon) {
 	item := partition.ItemHeader{Version: 1, ExpireTime: w.getTrueTime() + clustertime.ConvertDuration(canaryTolerance)}
-	// An older cluster version has no field for an unsettled outage.
-	isExcused := c.hasWrongFirstClock || w.creationVersion != 0 && c.mayTakeWrongOutage()
-	if bounds.CoversItem(item) && !isExcused {
+	if bounds.CoversItem(item) && !c.mayDeleteEarly(w) {
 		w.reportViolation("item deleted early: the bounds %x cover an item that expires at %d", []byte(bounds), item.ExpireTime)
 	}
 }

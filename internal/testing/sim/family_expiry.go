@@ -38,6 +38,8 @@ type itemAccess struct {
 	version uint64
 	// trueTime is the earliest expiry time of a put, and the end of a read.
 	trueTime id.Time
+	// offsets covers the nodes' clocks at start and at end.
+	offsets clockOffsets
 }
 
 func (w *world) getErasureDelay() time.Duration {
@@ -70,11 +72,12 @@ func (e *expiryState) runLoad(w *world) {
 }
 
 func (e *expiryState) startPut(w *world, partitionKey, sortKey string, ttl time.Duration, done func(succeeded bool)) {
-	access := itemAccess{partitionKey: partitionKey, sortKey: sortKey, isPut: true, start: w.now}
+	access := itemAccess{partitionKey: partitionKey, sortKey: sortKey, isPut: true, start: w.now, offsets: w.measureClockOffsets()}
 	access.trueTime = w.getTrueTime() + clustertime.ConvertDuration(ttl)
 	put := &keelsonv1.Put{SortKey: sortKey, Value: fmt.Append(nil, ttl), Ttl: durationpb.New(ttl)}
 	write := &keelsonv1.WriteRequest{PartitionKey: partitionKey, Mutations: []*keelsonv1.Mutation{{Operation: &keelsonv1.Mutation_Put{Put: put}}}}
 	w.callKey(partitionKey, &wire.Request{Write: write}, func(response *wire.Response, isUncertain bool) {
+		access.offsets = access.offsets.mergeOffsets(w.measureClockOffsets())
 		if access.end, access.version = w.now, response.GetWrite().GetVersion(); access.version != 0 || isUncertain {
 			e.accesses = append(e.accesses, access)
 		}
@@ -85,7 +88,7 @@ func (e *expiryState) startPut(w *world, partitionKey, sortKey string, ttl time.
 // startRead gets one sort key, or scans all.
 func (e *expiryState) startRead(w *world, partitionKey string, sortKeys []string, done func(succeeded bool)) {
 	request, start := &wire.Request{Scan: &keelsonv1.ScanRequest{PartitionKey: partitionKey}}, w.now
-	trueStart := w.getTrueTime()
+	trueStart, offsets := w.getTrueTime(), w.measureClockOffsets()
 	if len(sortKeys) == 1 {
 		request = &wire.Request{Get: &keelsonv1.GetRequest{PartitionKey: partitionKey, SortKey: sortKeys[0]}}
 	}
@@ -94,7 +97,7 @@ func (e *expiryState) startRead(w *world, partitionKey string, sortKeys []string
 			done(false)
 			return
 		}
-		getState[clockFaults](w).recordSteps(w.nodes...)
+		offsets = offsets.mergeOffsets(w.measureClockOffsets())
 		versions := map[string]uint64{}
 		for _, item := range append(response.Scan.GetItems(), response.Get.GetItem()) {
 			versions[item.GetSortKey()] = item.GetVersion()
@@ -105,6 +108,7 @@ func (e *expiryState) startRead(w *world, partitionKey string, sortKeys []string
 		for _, sortKey := range sortKeys {
 			e.accesses = append(e.accesses, itemAccess{
 				partitionKey: partitionKey, sortKey: sortKey, start: start, end: w.now, version: versions[sortKey], trueTime: w.getTrueTime(),
+				offsets: offsets,
 			})
 		}
 		done(true)
@@ -153,14 +157,34 @@ func findKnownVersion(accesses []itemAccess, before time.Duration) (version uint
 	return version
 }
 
+// mayRestoreItem reports whether the item that miss has not found may have been only hidden, and the time has gone back
+// since. That equals the correction of clocks that were ahead at a reboot.
+func mayRestoreItem(miss, read itemAccess) bool {
+	const minStep = clustertime.StepThreshold / 2
+	return miss.offsets.hasUnsettledOutage && convertTime(miss.offsets.maxExpiry-read.offsets.minExpiry) > minStep
+}
+
+// computeEarlyTolerance returns by how much read may miss the item of put early. Unless wrong clocks can delete it, only the
+// errors of the time during the two accesses count. A put with an unknown outcome can be applied after its end.
+func computeEarlyTolerance(w *world, put, read itemAccess) id.Time {
+	clocks, tolerance := getState[clockFaults](w), time.Duration(0)
+	if clocks.hasWrongClock {
+		tolerance = clocks.getTolerance()
+	}
+	if put.version != 0 && !clocks.mayDeleteEarly(w) {
+		timeError := max(read.offsets.maxExpiry, 0) - put.offsets.minLifetimeStart
+		tolerance = min(tolerance, canaryTolerance+convertTime(max(timeError, 0)))
+	}
+	return clustertime.ConvertDuration(expiryTolerance + tolerance)
+}
+
 // checkExpiringRead takes the accesses of the same item that began before the end of read.
 func checkExpiringRead(w *world, read itemAccess, accesses []itemAccess) {
 	knownVersion := findKnownVersion(accesses, read.start)
 	if read.version != 0 {
-		// A step back after an outage equals the correction of clocks that were ahead, which restores the hidden items.
-		mayReturn := getState[clockFaults](w).hasReversedOutage
-		if read.version < knownVersion || !mayReturn && slices.ContainsFunc(accesses, func(earlier itemAccess) bool {
-			return !earlier.isPut && earlier.version == 0 && earlier.end < read.start && read.version <= findKnownVersion(accesses, earlier.start)
+		if read.version < knownVersion || slices.ContainsFunc(accesses, func(earlier itemAccess) bool {
+			return !earlier.isPut && earlier.version == 0 && earlier.end < read.start && read.version <= findKnownVersion(accesses, earlier.start) &&
+				!mayRestoreItem(earlier, read)
 		}) {
 			w.reportViolation("expired item returned: %+v follows a newer version, or a read that has missed this one", read)
 		}
@@ -170,12 +194,8 @@ func checkExpiringRead(w *world, read itemAccess, accesses []itemAccess) {
 		return
 	}
 	w.counters["path: read of an expired item"]++
-	latestTime := read.trueTime + clustertime.ConvertDuration(expiryTolerance)
-	if clocks := getState[clockFaults](w); clocks.hasWrongClock {
-		latestTime += clustertime.ConvertDuration(clocks.getTolerance())
-	}
 	if !slices.ContainsFunc(accesses, func(put itemAccess) bool {
-		return put.isPut && (put.version == 0 || put.version >= knownVersion) && put.trueTime <= latestTime
+		return put.isPut && (put.version == 0 || put.version >= knownVersion) && put.trueTime <= read.trueTime+computeEarlyTolerance(w, put, read)
 	}) {
 		w.reportViolation("item expired early: %+v has missed version %d", read, knownVersion)
 	}

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
@@ -113,10 +116,7 @@ func TestCorrectionOfClocksAfterRebootLosesNoItem(t *testing.T) {
 		s.rebootWithClockError(longOutage)
 		s.requireExpired("a", true)
 		// The time of the put has passed only by the wrong clocks.
-		put := &keelsonv1.Put{SortKey: "b", Value: fmt.Append(nil, canaryDelay), ExpireTime: timestamppb.New(time.UnixMicro(int64(s.getTrueTime())).Add(canaryDelay))}
-		s.executeRequest("expiring", &wire.Request{Write: &keelsonv1.WriteRequest{
-			PartitionKey: "expiring", Mutations: []*keelsonv1.Mutation{{Operation: &keelsonv1.Mutation_Put{Put: put}}},
-		}})
+		s.executeRequest("expiring", makeExpiringPut("b", s.getTrueTime()+clustertime.ConvertDuration(canaryDelay)))
 		s.putExpiring("c", time.Second)
 		s.runFor(2 * time.Second)
 		s.requireScanCount(0)
@@ -126,6 +126,65 @@ func TestCorrectionOfClocksAfterRebootLosesNoItem(t *testing.T) {
 		s.requireScanCount(2)
 		s.requireExpired("a", false)
 		s.requireExpired("c", true)
+	})
+}
+
+// The node that keeps running refutes the wrong outage at the second reboot, so the time goes back within its revision.
+func TestRefutedOutageHidesNoItem(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.putExpiring("a", canaryDelay)
+		running := s.secondaries[0]
+		rebooted := slices.DeleteFunc(s.listServers(), func(server *machine) bool { return server == running.machine })
+		getState[clockFaults](s.world).hidesClockErrors = true
+		reboot := func(clockError time.Duration) {
+			for _, server := range rebooted {
+				server.stopProcess(true)
+			}
+			setClocks(s.world, rebooted, clockError)
+			for _, server := range rebooted {
+				server.startMachine()
+			}
+		}
+		s.dropMessages(func(from, to *machine, _ any) bool { return from == running.machine || to == running.machine })
+		reboot(longOutage)
+		s.requireExpired("a", true)
+		s.dropMessages()
+		reboot(0)
+		s.runFor(10 * time.Second)
+		s.requireTrueTime()
+		s.putExpiring("b", time.Hour)
+		s.requireExpired("b", false)
+		s.requireExpired("a", false)
+		// The bound of this item is below the earlier one.
+		s.executeRequest("expiring", makeExpiringPut("c", s.getTrueTime()+clustertime.ConvertDuration(time.Second)))
+		s.runFor(2 * time.Second)
+		s.requireScanCount(2)
+	})
+}
+
+func makeExpiringPut(sortKey string, expireTime id.Time) *wire.Request {
+	put := &keelsonv1.Put{SortKey: sortKey, Value: fmt.Append(nil, canaryDelay), ExpireTime: timestamppb.New(time.UnixMicro(int64(expireTime)))}
+	return &wire.Request{Write: &keelsonv1.WriteRequest{
+		PartitionKey: "expiring", Mutations: []*keelsonv1.Mutation{{Operation: &keelsonv1.Mutation_Put{Put: put}}},
+	}}
+}
+
+func TestStepBackAfterSettledOutageRestoresNoItem(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.putExpiring("a", canaryDelay)
+		s.rebootServers(func() { s.outageDuration += canaryDelay + time.Minute })
+		s.requireExpired("a", true)
+		s.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{Settle: true}, nil)
+		s.waitUntil("the outage settles", func() bool { return s.counters["admin: AcceptTime"] > 0 })
+		s.counters["admin: AcceptTime"] = 0
+		s.requireExpired("a", true)
+		setClocks(s.world, s.listServers(), -time.Hour)
+		s.runFor(2 * time.Second)
+		s.acceptTime()
+		if offset := convertTime(s.measureClockOffsets().maxExpiry); offset > -time.Hour/2 {
+			s.reportViolation("wrong time: the offset is %v after a step back by an hour", offset)
+		}
+		s.requireExpired("a", true)
 	})
 }
 

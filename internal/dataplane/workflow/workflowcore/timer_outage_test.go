@@ -146,6 +146,16 @@ func TestStepBackOfRelease040KeepsDelay(t *testing.T) {
 	f.expectTimerAfter("a", time.Hour)
 }
 
+// The same step back leaves only the age to end a timer of this release, whose delay in ages allows for 690 ppm of drift.
+func TestUnrecordedStepBackKeepsDelayOfNewTimer(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.setTimer("a", time.Hour, true)
+	f.passOutage(-year)
+	f.failOver(true)
+	f.expectTimerAfter("a", time.Hour+2500*time.Millisecond)
+}
+
 func TestNewTimerAtPastDateOvertakesNoDueTimer(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)

@@ -40,6 +40,12 @@ var _ = registerMutants([]mutant{
 	{name: "correction-restores-expired-items", test: "TestCorrectionOfClocksAfterRebootLosesNoItem", edits: []edit{{
 		"dataplane/replica/expiry.go", "bounds.AddBound(bound).AddBound(", "bounds.AddBound(",
 	}}},
+	{name: "hiding-bound-outlives-its-time", test: "TestRefutedOutageHidesNoItem", edits: []edit{{
+		"dataplane/partition/expiry.go", "return 0, true", "return bound.ExpireTime, false",
+	}}},
+	{name: "settling-deletes-no-hidden-item", test: "TestStepBackAfterSettledOutageRestoresNoItem", edits: []edit{{
+		"dataplane/replica/expiry.go", "p.ProposeExpiry(p.clock.hiddenTime)", "",
+	}}},
 	{name: "cache-loses-hidden-items", test: "TestCorrectionOfClocksAfterRebootLosesNoItem", edits: []edit{{
 		"dataplane/loading/load.go", " && !part.result.HasHiddenRows", "",
 	}}},
