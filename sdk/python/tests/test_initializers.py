@@ -2,12 +2,15 @@
 
 import json
 import uuid
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Any
 
 import pytest
 
 from keelson._codec import StoredState, decode_value
+from keelson._dataclasses import has_initializer
 
 SHARED_FEES = ["base"]
 
@@ -84,3 +87,63 @@ def test_generated_value_is_not_dropped_beside_an_unknown_field() -> None:
     stored = StoredState(b'{"cents":1,"invoices":[{"id":null,"fax":"2"}]}', Order)
     with pytest.raises(ValueError, match="would lose the unknown field"):
         stored.encode_change(stored.value, True)
+
+
+@dataclass
+class Ledger:
+    invoices: list[Invoice] = field(default_factory=lambda: [Invoice("1")])
+
+    @cached_property
+    def invoices_by_id(self) -> dict[str | None, Invoice]:
+        return {invoice.id: invoice for invoice in self.invoices}
+
+    @cached_property
+    def sorted_invoices(self) -> tuple[Invoice, ...]:
+        return tuple(self.invoices)
+
+    @cached_property
+    def invoice_view(self) -> Any:
+        return self.invoices_by_id.values()
+
+    @cached_property
+    def find_invoice(self) -> Callable[[int], Invoice]:
+        return lambda index: self.invoices[index]
+
+    @cached_property
+    def initial_count(self) -> int:
+        return len(self.invoices)
+
+
+@dataclass
+class Account:
+    ledger: Ledger = field(default_factory=Ledger)
+
+    def __post_init__(self) -> None:
+        for name in "sorted_invoices", "invoice_view", "find_invoice", "initial_count":
+            getattr(self.ledger, name)
+
+
+@pytest.mark.parametrize("data", [b"", b"{}", b'{"ledger":{"invoices":[{"id":"1","currency":"USD"}]}}'])
+def test_cached_property_refers_to_the_state_that_is_stored(data: bytes) -> None:
+    stored = StoredState(data, Account)
+    ledger = stored.value.ledger
+    ledger.invoices_by_id["1"].currency = "EUR"
+    assert b"EUR" in (stored.encode_change(stored.value, False) or b"")
+    for invoice in *ledger.sorted_invoices, *ledger.invoice_view, ledger.find_invoice(0):
+        assert invoice is ledger.invoices[0]
+    ledger.invoices.clear()
+    assert ledger.initial_count == 1
+
+
+@dataclass
+class Receipt:
+    id: str | None
+
+    def __init__(self, id: str | None = None) -> None:
+        self.id = id or uuid.uuid4().hex
+
+
+def test_step_stores_what_an_explicit_init_has_generated() -> None:
+    stored = StoredState(b'{"id":null}', Receipt)
+    assert json.loads(stored.encode_change(stored.value, True) or b"{}") == {"id": stored.value.id}
+    assert not has_initializer(Order)

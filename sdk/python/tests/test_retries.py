@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -55,7 +56,7 @@ def serve_writes(
 
 @contextlib.contextmanager
 def balance_connections(
-    select_target: Callable[[], str], is_silent: Callable[[str], bool] = lambda _: False
+    select_target: Callable[[], str], is_silent: Callable[[str], bool] = lambda _: False, bytes_per_second: int = 0
 ) -> Iterator[str]:
     """A layer 4 load balancer. It drops the bytes of a silent target, and resets no connection of one."""
 
@@ -64,6 +65,8 @@ def balance_connections(
             while data := source.recv(1 << 16):
                 if not is_silent(target):
                     destination.sendall(data)
+                if bytes_per_second:
+                    time.sleep(len(data) / bytes_per_second)
             destination.shutdown(socket.SHUT_RDWR)
 
     def accept_connections() -> None:
@@ -259,6 +262,19 @@ def test_client_leaves_a_node_behind_its_only_endpoint_that_serves_no_call() -> 
             keelson.Client([balancer], timeout_seconds=TIMEOUT_SECONDS) as client,
         ):
             assert client.put("key", "", "value") == 7
+
+
+def test_download_may_take_longer_than_the_timeout_of_a_ping() -> None:
+    value = bytes(1_000_000)
+    response = store_pb2.GetResponse(item={"value": value}).SerializeToString()
+    with (
+        serve_methods({"Get": lambda *_: response}) as endpoint,
+        balance_connections(lambda: endpoint, bytes_per_second=150_000) as balancer,
+        keelson.Client([balancer], timeout_seconds=TIMEOUT_SECONDS) as client,
+    ):
+        item = client.get("key", "")
+    assert item is not None
+    assert item.value == value
 
 
 @pytest.mark.parametrize("answers_probes", [True, False])

@@ -9,7 +9,10 @@ from typing import Any
 
 def has_initializer(dataclass_type: Any) -> bool:
     """Reports whether the constructor runs the application's code."""
-    return hasattr(dataclass_type, "__post_init__") or not dataclass_type.__dataclass_params__.init
+    # @dataclass keeps a class's own __init__. It compiles the generated one inside the function __create_fn__.
+    code = getattr(dataclass_type.__init__, "__code__", None)
+    is_generated = code is not None and code.co_qualname.startswith("__create_fn__.")
+    return hasattr(dataclass_type, "__post_init__") or not (is_generated and dataclass_type.__dataclass_params__.init)
 
 
 @functools.cache
@@ -47,13 +50,36 @@ def copy_value(value: Any, copies_by_id: dict[int, Any] | None = None) -> Any:
     elif value_type is dict:
         copied = {key: copy_value(member, copies_by_id) for key, member in value.items()}
     else:
-        copied = copy.copy(value)
-        if copies_by_id is None and has_initializer(value_type):
-            copies_by_id = {}
-        for field in dataclasses.fields(value):
-            object.__setattr__(copied, field.name, copy_value(getattr(value, field.name), copies_by_id))
+        return _copy_dataclass(value, copies_by_id)
     if copies_by_id is not None:
         copies_by_id[id(value)] = copied
+    return copied
+
+
+def _copy_dataclass(value: Any, copies_by_id: dict[int, Any] | None) -> Any:
+    """An attribute that is no field, such as a cached_property's value, refers to the copies of the fields."""
+    copied, field_names = copy.copy(value), [field.name for field in dataclasses.fields(value)]
+    attributes = {name: member for name, member in getattr(value, "__dict__", {}).items() if name not in field_names}
+    if copies_by_id is None and (attributes or has_initializer(type(value))):
+        copies_by_id = {}
+    if copies_by_id is not None:
+        copies_by_id[id(value)] = copied
+    for name in field_names:
+        object.__setattr__(copied, name, copy_value(getattr(value, name), copies_by_id))
+    for name, member in attributes.items():
+        if not isinstance(getattr(type(value), name, None), functools.cached_property):
+            vars(copied)[name] = copy_value(member, copies_by_id)
+            continue
+        # The property computes again what deepcopy cannot redirect, such as a closure or a dict's view.
+        del vars(copied)[name]
+        if not callable(member):
+            memo = {} if copies_by_id is None else copies_by_id
+            memo_size = len(memo)
+            try:
+                vars(copied)[name] = copy.deepcopy(member, memo)
+            except Exception:
+                while len(memo) > memo_size:  # These copies are incomplete.
+                    memo.popitem()
     return copied
 
 
