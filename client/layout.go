@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sort"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -78,6 +79,24 @@ func (c *Client) GetLayout(ctx context.Context) (Layout, error) {
 		result.Routes = append(result.Routes, described)
 	}
 	return result, nil
+}
+
+// GetNewestLayout is GetLayout with the newest routing among up to 16 nodes, because one that is cut off from the manager
+// answers with its old routing. It waits for a silent node for up to 2 s. Later calls of GetLayout return no older routing.
+func (c *Client) GetNewestLayout(ctx context.Context) (Layout, error) {
+	// The first routing has the addresses of the other nodes.
+	if _, err := c.GetLayout(ctx); err != nil {
+		return Layout{}, err
+	}
+	fetchContext, cancel := context.WithTimeout(ctx, maxRefreshDelay)
+	defer cancel()
+	sources, downloadPermit := c.cluster.listServers(), make(chan struct{}, 1)
+	var requests sync.WaitGroup
+	for _, source := range sources[:min(len(sources), maxRefreshSources)] {
+		requests.Go(func() { _ = c.cluster.fetchRoutingFrom(fetchContext, source, downloadPermit) })
+	}
+	requests.Wait()
+	return c.GetLayout(ctx)
 }
 
 // Connect fetches the routing of the client's table and connects to the nodes of its primaries, which the first

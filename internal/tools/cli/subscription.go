@@ -73,7 +73,7 @@ func newSubscriptionListCommand(connection *connectionFlags) *cobra.Command {
 func (s *commandSession) fetchTableSettings() (*keelsonv1.TableSettings, error) {
 	table, err := s.findTable(s.table)
 	if errors.Is(err, client.ErrPermissionDenied) {
-		layout, err := s.client.GetLayout(s.command.Context())
+		layout, err := s.client.GetNewestLayout(s.command.Context())
 		return layout.Settings, err
 	}
 	return table.GetSettings(), err
@@ -142,19 +142,27 @@ const (
 )
 
 // waitForSubscription returns its ID. It reads the routing, which needs no manager and only a grant on the table.
+// The manager confirms an absence, if the credential may ask it.
 func (s *commandSession) waitForSubscription(name string) (subscriptionID uint64, _ error) {
 	for deadline := time.Now().Add(routingLagTimeout); ; time.Sleep(routingPollInterval) {
-		layout, err := s.client.GetLayout(s.command.Context())
+		layout, err := s.client.GetNewestLayout(s.command.Context())
 		if subscription := routing.FindSubscription(layout.Settings, name); err != nil || subscription != nil {
 			return subscription.GetId(), err
 		}
-		if time.Now().After(deadline) {
-			return 0, s.makeNoSubscriptionError(name)
+		if time.Now().Before(deadline) {
+			continue
 		}
+		if _, err := s.findSubscribedTable(name); errors.Is(err, client.ErrPermissionDenied) {
+			return 0, s.makeNoSubscriptionError(name)
+		} else if err != nil {
+			return 0, err
+		}
+		deadline = time.Now().Add(routingLagTimeout)
 	}
 }
 
 // watchSubscription returns once the subscription or its table is deleted, or with nil once ctx has ended.
+// The client's routing has had subscriptionID, and only a newer one replaces it.
 func (s *commandSession) watchSubscription(ctx context.Context, name string, subscriptionID uint64) error {
 	for {
 		select {

@@ -33,9 +33,12 @@ type fixture struct {
 	outputPath string
 }
 
-func startFixture(t *testing.T) fixture {
+func startFixture(t *testing.T) fixture { return startFixtureWithOptions(t, harness.Options{}) }
+
+func startFixtureWithOptions(t *testing.T, options harness.Options) fixture {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 4}})
+	options.Shape = devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 4}
+	cluster := harness.Start(t, options)
 	f := fixture{cluster, t, cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout)), filepath.Join(t.TempDir(), "changes")}
 	f.runCommand("subscription", "create", "search")
 	return f
@@ -60,12 +63,13 @@ func (f fixture) requireFailure(text string, arguments ...string) {
 }
 
 // startTail appends to the fixture's output, until stop has sent signal.
-func (f fixture) startTail() (stop func(signal os.Signal) error) {
+func (f fixture) startTail(flags ...string) (stop func(signal os.Signal) error) {
 	output, err := os.OpenFile(f.outputPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	testutil.RequireNoError(f.t, err)
 	defer output.Close()
-	command := exec.CommandContext(f.t.Context(), harness.GetBinary(), "subscription", "tail", "search",
-		"--endpoints", strings.Join(f.ListEndpoints(), ","), "--timeout", harness.RecoveryTimeout.String())
+	command := exec.CommandContext(f.t.Context(), harness.GetBinary(), "subscription", "tail", "search", "--timeout", harness.RecoveryTimeout.String())
+	command.Args = append(command.Args, flags...)
+	command.Env = append(command.Environ(), "KEELSON_ENDPOINTS="+strings.Join(f.ListEndpoints(), ","))
 	command.Stdout = output
 	testutil.RequireNoError(f.t, command.Start())
 	return func(signal os.Signal) error { return errors.Join(command.Process.Signal(signal), command.Wait()) }
@@ -201,6 +205,18 @@ func TestTailFailsOnceItsSubscriptionIsDeleted(t *testing.T) {
 			t.Fatalf("tail still runs after keelson %q", deletion)
 		}
 	}
+}
+
+func TestTailFindsSubscriptionThatItsEndpointHasMissed(t *testing.T) {
+	f := startFixtureWithOptions(t, harness.Options{NetworkFaults: true})
+	f.runCommand("subscription", "delete", "search", "--yes")
+	isolated := f.ListNodes()[0]
+	f.Isolate(isolated)
+	f.runCommand("subscription", "create", "search")
+	stop := f.startTail("--endpoints", isolated.Address)
+	f.runCommand("put", "key", "", "value")
+	testutil.WaitUntil(t, harness.RecoveryTimeout, "the change is printed", func() bool { return len(f.readFirstDeliveries()["key"]) > 0 })
+	testutil.RequireNoError(t, stop(os.Interrupt))
 }
 
 func TestGapFailsTailAndShowsInStatus(t *testing.T) {
