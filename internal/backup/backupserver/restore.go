@@ -128,12 +128,26 @@ func makeRestoredSettings(backupID repository.BackupID, backedUp *keelsonv1.Tabl
 func (s *Service) ensureRestoredTable(ctx context.Context, session *wire.Session, creation *keelsonv1.CreateTableRequest,
 	source *repository.Repository, backupID repository.BackupID, manifest *wire.BackupManifest,
 ) (*keelsonv1.TableInfo, error) {
+	if existing, err := s.findRestoredTable(ctx, creation); existing != nil || err != nil {
+		return existing, err
+	}
+	created, err := s.createRestoredTable(ctx, session, creation, source, backupID, manifest)
+	if errors.Is(err, client.ErrAlreadyExists) {
+		// A delayed attempt of an earlier call may have created the table since, and has then started no job.
+		if existing, findErr := s.findRestoredTable(ctx, creation); existing != nil || findErr != nil {
+			return existing, findErr
+		}
+	}
+	return created, err
+}
+
+// findRestoredTable returns nil if the name in creation is free, and an error if it belongs to a table with another origin.
+func (s *Service) findRestoredTable(ctx context.Context, creation *keelsonv1.CreateTableRequest) (*keelsonv1.TableInfo, error) {
 	origin := creation.Settings.Origin
 	existing, err := s.findTable(ctx, func(table *keelsonv1.TableInfo) bool { return table.Name == creation.Name })
 	switch existingID := existing.GetSettings().GetOrigin().GetBackupId(); {
-	case err != nil:
+	case err != nil || existing == nil:
 		return nil, err
-	case existing == nil:
 	case existingID == origin.BackupId && !existing.Dropping:
 		return existing, nil // Its partition 0 knows whether an earlier attempt of this call has restored it.
 	case existing.Settings.GetRestoring() && !existing.Dropping:
@@ -142,7 +156,6 @@ func (s *Service) ensureRestoredTable(ctx context.Context, session *wire.Session
 	default:
 		return nil, makeExistenceError(existing.Name)
 	}
-	return s.createRestoredTable(ctx, session, creation, source, backupID, manifest)
 }
 
 func makeExistenceError(tableName string) error {
