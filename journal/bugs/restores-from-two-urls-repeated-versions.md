@@ -14,7 +14,7 @@ rebuilt and recovered since.
 
 The store list keeps the epoch of the latest restore of each original, so it outlasts a drop and a manager rebuild. It needs no commit of its own: a table gets partitions only
 once a confirmed list names it. A restore claims above that epoch, and above what the original can have reached in the present generation. The manager creates
-the table only if the latest restore is still the one that the node has read, and the client's next attempt claims again otherwise.
+the table only if the latest restore is still the one that the node has read, and the client's next attempt claims again otherwise. [That rule wasted versions](concurrent-restores-exhausted-versions.md), and was replaced.
 
 ## Rejected options
 

@@ -30,11 +30,11 @@ func (s *Service) createRestoredTable(ctx context.Context, session *wire.Session
 	if err != nil {
 		return nil, err
 	}
-	if s.config.GetClusterVersion() >= id.ClusterVersion6 {
-		origin.UrlHash = xxh3.HashString(source.GetURL())
-	}
 	if origin.VersionEpoch, err = claimVersionEpoch(ctx, source, manifest, generation, latest); err != nil {
 		return nil, markFinal(err)
+	}
+	if s.config.GetClusterVersion() >= id.ClusterVersion6 {
+		origin.UrlHash, origin.ReusesVersions = xxh3.HashString(source.GetURL()), origin.VersionEpoch <= latest.GetVersionEpoch()
 	}
 	var created *keelsonv1.TableInfo
 	// Retention spares a backup that still exists after its pin was written.
@@ -44,7 +44,7 @@ func (s *Service) createRestoredTable(ctx context.Context, session *wire.Session
 		_, err = source.ReadSummary(ctx, backupID)
 	}
 	if err == nil {
-		created, err = s.createTable(ctx, session, creation, manifest, latest)
+		created, err = s.createTable(ctx, session, creation, manifest, latest, generation)
 	}
 	if errors.Is(err, client.ErrConditionFailed) && !client.IsOutcomeUnknown(err) {
 		if present, readErr := s.getLatestRestore(ctx, origin); readErr == nil && present.GetVersionEpoch() != latest.GetVersionEpoch() {
@@ -96,13 +96,16 @@ func claimVersionEpoch(ctx context.Context, source *repository.Repository, manif
 
 // encodeCreation returns the manager's method and its body. latest is the result of getLatestRestore.
 func encodeCreation(
-	creation *keelsonv1.CreateTableRequest, manifest *wire.BackupManifest, latest *wire.LatestRestore,
+	creation *keelsonv1.CreateTableRequest, manifest *wire.BackupManifest, latest *wire.LatestRestore, generation id.Generation,
 ) (method string, body []byte, _ error) {
 	if latest == nil {
 		// Concatenated messages are merged.
 		return "CreateTable", append(mustMarshal(creation), mustMarshal(&keelsonv1.CreateTableRequest{LeafIndexes: manifest.LeafIndexes})...), nil
 	}
-	restore := &wire.RestoredTable{Creation: creation, PreviousVersionEpoch: latest.VersionEpoch}
+	restore := &wire.RestoredTable{
+		Creation: creation, PreviousVersionEpoch: latest.VersionEpoch,
+		EpochCount: repository.CountClaimedEpochs(creation.Settings.Origin.VersionEpoch, generation),
+	}
 	if len(manifest.LeafIndexes) > 0 {
 		leaves, err := layout.ParseLeaves(layout.New(manifest.RootCount), manifest.LeafIndexes)
 		if err != nil {
@@ -115,13 +118,13 @@ func encodeCreation(
 
 // createTable runs at most once for session.
 func (s *Service) createTable(ctx context.Context, session *wire.Session, creation *keelsonv1.CreateTableRequest,
-	manifest *wire.BackupManifest, latest *wire.LatestRestore,
+	manifest *wire.BackupManifest, latest *wire.LatestRestore, generation id.Generation,
 ) (*keelsonv1.TableInfo, error) {
 	connected, err := s.config.GetClient()
 	if err != nil {
 		return nil, err
 	}
-	method, body, err := encodeCreation(creation, manifest, latest)
+	method, body, err := encodeCreation(creation, manifest, latest, generation)
 	if err == nil {
 		body, err = connected.InvokeAdminInSession(ctx, session, method, body)
 	}

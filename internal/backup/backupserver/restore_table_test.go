@@ -32,7 +32,7 @@ func TestCreationOfLargestTableFitsOneRequest(t *testing.T) {
 		Name: strings.Repeat("n", 64), PartitionCount: 1,
 		Settings: makeRestoredSettings(repository.BackupID{}, &keelsonv1.TableSettings{BusinessKeyScope: strings.Repeat("s", 1024)}),
 	}
-	method, body, err := encodeCreation(creation, manifest, &wire.LatestRestore{})
+	method, body, err := encodeCreation(creation, manifest, &wire.LatestRestore{}, 0)
 	testutil.RequireNoError(t, err)
 	restore := &wire.RestoredTable{}
 	request := &wire.Request{Admin: &wire.Invocation{Method: method, Body: body}}

@@ -41,6 +41,14 @@ func GetReservedEpoch(versionEpoch uint32, generation id.Generation) uint64 {
 	return uint64(versionEpoch) + (countReachableBlocks(generation)-1)*blockSize
 }
 
+// CountClaimedEpochs returns the size of the range that ClaimVersionEpoch has claimed if it returns versionEpoch.
+func CountClaimedEpochs(versionEpoch uint32, generation id.Generation) uint32 {
+	if versionEpoch%blockSize != 0 {
+		return 1
+	}
+	return uint32(countReachableBlocks(generation) * blockSize)
+}
+
 // ClaimVersionEpoch returns the version epoch for a restore of manifest into a cluster whose manager has generation. No
 // other restore from the repository gets it. reservedEpoch is a result of GetReservedEpoch, and counts as an earlier claim.
 func (r *Repository) ClaimVersionEpoch(

@@ -24,6 +24,9 @@ var tableNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
 
 // TableHandler answers the calls that create, list, change and drop tables.
 type TableHandler struct {
+	// restoredEpochs has, by the ID of the original, the latest version epoch before this term's restores, and then theirs.
+	restoredEpochs map[uint64][]uint32
+
 	term      *view.Term
 	lists     *view.StoreLists
 	nodes     *view.NodeSet
@@ -96,8 +99,7 @@ func (th *TableHandler) createTable(call *Call, request *keelsonv1.CreateTableRe
 		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "table %q is being dropped", request.Name)
 	case th.tables.FindTable(request.Name) != nil:
 		call.respondWithError(wire.Code_CODE_ALREADY_EXISTS, "table %q already exists", request.Name)
-	case restore != nil &&
-		restore.PreviousVersionEpoch != th.publisher.GetLatestRestore(settings.GetOrigin().GetOriginalTableId()).VersionEpoch:
+	case restore != nil && !th.hasExclusiveEpochs(restore):
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "another restore of the same original has claimed its versions meanwhile")
 	case nodeCount < replicaCount:
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
@@ -113,6 +115,9 @@ func (th *TableHandler) createTable(call *Call, request *keelsonv1.CreateTableRe
 			totalReplicaCount/nodeCount, view.MaxNodeReplicaCount)
 	// The node that restores a backup has compared its cluster version, under which its table had these settings.
 	case call.acceptSettings(settings) && (restore != nil || call.acceptSettingsVersion(settings)):
+		if restore != nil {
+			th.recordRestoredEpoch(restore)
+		}
 		t := th.tables.CreateTable(request.Name, leaves, uint32(replicaCount), settings)
 		th.calls.recordCall(call, &wire.AdminCallRecord{TableId: t.Info.Id})
 		th.awaitListedTable(call, id.Table(t.Info.Id))

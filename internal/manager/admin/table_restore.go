@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,6 +21,37 @@ func (th *TableHandler) handleGetLatestRestore(call *Call, request *wire.LatestR
 
 func (th *TableHandler) handleCreateRestoredTable(call *Call, restore *wire.RestoredTable) {
 	th.createTable(call, cmp.Or(restore.Creation, &keelsonv1.CreateTableRequest{}), restore)
+}
+
+// hasExclusiveEpochs reports whether the claim of restore overlaps none of the restores that its node did not know. Concurrent
+// restores may arrive in any order: one that claimed again would start above all others, and waste their ranges.
+func (th *TableHandler) hasExclusiveEpochs(restore *wire.RestoredTable) bool {
+	origin, previous := restore.Creation.GetSettings().GetOrigin(), restore.PreviousVersionEpoch
+	epoch, knownEpochs := origin.GetVersionEpoch(), th.restoredEpochs[origin.GetOriginalTableId()]
+	latest := th.publisher.GetLatestRestore(origin.GetOriginalTableId()).VersionEpoch
+	if previous >= latest || epoch <= previous || len(knownEpochs) == 0 || previous < knownEpochs[0] {
+		return previous == latest
+	}
+	return !slices.ContainsFunc(knownEpochs, func(known uint32) bool {
+		return known > previous && max(known, epoch)-min(known, epoch) < max(restore.EpochCount, 1)
+	})
+}
+
+// recordRestoredEpoch precedes the creation of the table of restore.
+func (th *TableHandler) recordRestoredEpoch(restore *wire.RestoredTable) {
+	origin := restore.Creation.GetSettings().GetOrigin()
+	originalID, epoch := origin.GetOriginalTableId(), origin.GetVersionEpoch()
+	if th.restoredEpochs == nil {
+		th.restoredEpochs = map[uint64][]uint32{}
+	}
+	if epoch <= restore.PreviousVersionEpoch {
+		delete(th.restoredEpochs, originalID)
+		return
+	}
+	if th.restoredEpochs[originalID] == nil {
+		th.restoredEpochs[originalID] = []uint32{restore.PreviousVersionEpoch}
+	}
+	th.restoredEpochs[originalID] = append(th.restoredEpochs[originalID], epoch)
 }
 
 // finishRestore lets a table serve. The node that coordinates its restore calls it once every partition is complete.

@@ -21,7 +21,7 @@ func makeRestoredTable(name string, previousEpoch, epoch uint32) *wire.RestoredT
 	origin := &keelsonv1.TableOrigin{
 		BackupId: "0000000007-0000000001", OriginalTableId: originalTableID, VersionEpoch: epoch, OriginalTableName: strings.Repeat("n", 64),
 	}
-	return &wire.RestoredTable{PreviousVersionEpoch: previousEpoch, Creation: &keelsonv1.CreateTableRequest{
+	return &wire.RestoredTable{PreviousVersionEpoch: previousEpoch, EpochCount: 192, Creation: &keelsonv1.CreateTableRequest{
 		Name: name, PartitionCount: 1, Settings: &keelsonv1.TableSettings{Origin: origin, Restoring: true, WorkflowsPaused: true},
 	}}
 }
@@ -79,6 +79,37 @@ func TestLatestRestoreOutlastsDropAndRebuild(t *testing.T) {
 	requireEpoch(384)
 	c.rebuildManager(1)
 	requireEpoch(384)
+}
+
+func TestConcurrentRestoresKeepDisjointClaimsInAnyOrder(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	requireRestore := func(name string, previousEpoch, epoch uint32, expectedLatest uint32) {
+		t.Helper()
+		restore, latest := makeRestoredTable(name, previousEpoch, epoch), &wire.LatestRestore{}
+		restore.Creation.Settings.Origin.ReusesVersions = epoch <= previousEpoch
+		c.invokeMethod("CreateRestoredTable", restore, &keelsonv1.CreateTableResponse{})
+		c.runUntilIdle()
+		c.invokeMethod("GetLatestRestore", &wire.LatestRestore{OriginalTableId: originalTableID}, latest)
+		testutil.RequireValue(t, "the latest epoch after "+name, latest.VersionEpoch, expectedLatest)
+	}
+	requireConflict := func(previousEpoch, epoch uint32) {
+		t.Helper()
+		requireRefusal(t, c.invokeMethod("CreateRestoredTable", makeRestoredTable("refused", previousEpoch, epoch), nil),
+			wire.Code_CODE_FAILED_PRECONDITION, "another restore")
+	}
+	requireRestore("middle", 0, 384, 384)
+	requireRestore("highest", 0, 768, 768)
+	requireRestore("lowest", 0, 192, 768)
+	c.invokeMethod("DropTable", &keelsonv1.DropTableRequest{Table: "middle"}, &keelsonv1.DropTableResponse{})
+	for _, epoch := range []uint32{192, 384, 512, 640, 896} {
+		requireConflict(0, epoch)
+	}
+	c.replaceLeader()
+	c.runUntilIdle()
+	requireRestore("later", 768, 960, 960)
+	requireConflict(0, 384)
+	requireRestore("reusing", 960, 576, 576)
+	requireConflict(960, 384)
 }
 
 // A manager of release 0.4.0 has stored the original's setting as an unknown field.

@@ -10,7 +10,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// The claims at a URL order only the restores from that URL. The store list therefore keeps the version epoch of the latest
+// The claims at a URL order only the restores from that URL. The store list therefore keeps the version epoch of the highest
 // restore of each original. A table gets its partitions only once a confirmed list names it, and that list has its epoch.
 
 // findLatestRestores returns the latest_restores of the list that follows previous, by the ID of the original.
@@ -19,15 +19,23 @@ func (pb *Publisher) findLatestRestores(previous *view.IndexedList) map[uint64]*
 	for _, restore := range previous.GetList().GetLatestRestores() {
 		recorded[restore.OriginalTableId] = restore
 	}
+	isReused := map[uint64]bool{}
 	for _, t := range pb.tables.All {
 		origin := t.Info.Settings.GetOrigin()
 		originalID := origin.GetOriginalTableId()
 		isRecorded := recorded[originalID] != nil && previous.HasTable(id.Table(t.Info.Id))
+		if !isRecorded && origin.GetReusesVersions() {
+			isReused[originalID] = true
+		}
 		if !isRecorded && origin.GetVersionEpoch() > latest[originalID].GetVersionEpoch() {
 			latest[originalID] = &wire.LatestRestore{OriginalTableId: originalID, VersionEpoch: origin.VersionEpoch, UrlHash: origin.UrlHash}
 		}
 	}
-	maps.Copy(recorded, latest)
+	for originalID, restore := range latest {
+		if isReused[originalID] || restore.VersionEpoch > recorded[originalID].GetVersionEpoch() {
+			recorded[originalID] = restore
+		}
+	}
 	return recorded
 }
 

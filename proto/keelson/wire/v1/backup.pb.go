@@ -2262,10 +2262,12 @@ type RestoredTable struct {
 	Creation *v1.CreateTableRequest `protobuf:"bytes,1,opt,name=creation,proto3" json:"creation,omitempty"`
 	// The result of layout.Leaves.EncodeShape.
 	Shape []byte `protobuf:"bytes,2,opt,name=shape,proto3" json:"shape,omitempty"`
-	// The call fails unless this is still the LatestRestore.version_epoch of the table's original.
+	// The LatestRestore.version_epoch of the table's original from before the claim.
 	PreviousVersionEpoch uint32 `protobuf:"varint,3,opt,name=previous_version_epoch,json=previousVersionEpoch,proto3" json:"previous_version_epoch,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The number of epochs that the table has claimed. The call fails if a restore since that one may have any of them.
+	EpochCount    uint32 `protobuf:"varint,4,opt,name=epoch_count,json=epochCount,proto3" json:"epoch_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoredTable) Reset() {
@@ -2315,6 +2317,13 @@ func (x *RestoredTable) GetShape() []byte {
 func (x *RestoredTable) GetPreviousVersionEpoch() uint32 {
 	if x != nil {
 		return x.PreviousVersionEpoch
+	}
+	return 0
+}
+
+func (x *RestoredTable) GetEpochCount() uint32 {
+	if x != nil {
+		return x.EpochCount
 	}
 	return 0
 }
@@ -2555,11 +2564,13 @@ const file_keelson_wire_v1_backup_proto_rawDesc = "" +
 	"\aobjects\x18\x04 \x01(\v2 .keelson.wire.v1.ObjectReferenceR\aobjects\x12%\n" +
 	"\x0everified_count\x18\x05 \x01(\rR\rverifiedCount\"&\n" +
 	"\tSplitHold\x12\x19\n" +
-	"\btable_id\x18\x01 \x01(\x04R\atableId\"\x97\x01\n" +
+	"\btable_id\x18\x01 \x01(\x04R\atableId\"\xb8\x01\n" +
 	"\rRestoredTable\x12:\n" +
 	"\bcreation\x18\x01 \x01(\v2\x1e.keelson.v1.CreateTableRequestR\bcreation\x12\x14\n" +
 	"\x05shape\x18\x02 \x01(\fR\x05shape\x124\n" +
-	"\x16previous_version_epoch\x18\x03 \x01(\rR\x14previousVersionEpochB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x16previous_version_epoch\x18\x03 \x01(\rR\x14previousVersionEpoch\x12\x1f\n" +
+	"\vepoch_count\x18\x04 \x01(\rR\n" +
+	"epochCountB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_backup_proto_rawDescOnce sync.Once

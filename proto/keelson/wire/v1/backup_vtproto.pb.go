@@ -2039,6 +2039,11 @@ func (m *RestoredTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EpochCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.PreviousVersionEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousVersionEpoch))
 		i--
@@ -2924,6 +2929,9 @@ func (m *RestoredTable) SizeVT() (n int) {
 	}
 	if m.PreviousVersionEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousVersionEpoch))
+	}
+	if m.EpochCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8125,6 +8133,25 @@ func (m *RestoredTable) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousVersionEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochCount", wireType)
+			}
+			m.EpochCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13364,6 +13391,25 @@ func (m *RestoredTable) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousVersionEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochCount", wireType)
+			}
+			m.EpochCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -145,7 +145,7 @@ func (x *StoreList) GetLatestRestores() []*LatestRestore {
 	return nil
 }
 
-// LatestRestore has fields of the TableOrigin of the table that this cluster has last restored from an original or from
+// LatestRestore has fields of the TableOrigin of the highest table that this cluster has restored from an original or from
 // any table that descends from it. It outlasts that table. It is also the body of the manager's method "GetLatestRestore".
 type LatestRestore struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
