@@ -23,4 +23,5 @@ the subscriptions of that replica's configuration, so a quarantine that stays fa
 That ends only with the loss itself; `TestSilentHolderOfLostWritesEndsSubscriptionWithGap` is expected to fail. The evidence in a quarantined store, or in a replica that a node never reports, is not used either.
 
 **Tests.** `TestForcedRecoveryEndsSubscriptionWithGap`, `TestReturningHolderOfLostWritesEndsSubscriptionWithGap` and `TestLossOfWritesEndsEarlierSubscriptionsInAGap`. The simulator refuses such a gap in a run
-without a forced recovery or a rollback. The recovery rounds of `test/promises` now accept a gap, and create their subscriptions again for each round.
+without a forced recovery or a rollback. The recovery rounds of `test/promises` accept a gap only after a forced recovery of its table or the return of a holder of undone writes, and create their subscriptions again for each round.
+Each key's deliveries must still be a prefix of its changes. No longer prefix can be required, because a gap discards the backlog.

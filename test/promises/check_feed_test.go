@@ -99,10 +99,13 @@ func (v violations) checkFeeds(recorded *roundRecord) {
 	}
 	for _, feed := range recorded.Feeds {
 		eventsByKey, hasGap := map[string][]feedEvent{}, false
+		causeTime, hasCause := recorded.GapCauseTimes[feed.Table]
 		for _, event := range feed.Events {
-			if hasGap = hasGap || event.Gap != ""; event.Table != feed.Table || event.Gap != "" && !feed.MayHaveGap {
+			isGapAllowed := feed.MayHaveGap || hasCause && event.Time >= causeTime
+			if event.Table != feed.Table || event.Gap != "" && !isGapAllowed {
 				v.addViolation(promiseFeedContent, &keyHistory{Key: feed.Name}, "the subscription of table %s has received %+v", feed.Table, event)
 			} else {
+				hasGap = hasGap || event.Gap != ""
 				eventsByKey[event.Key] = append(eventsByKey[event.Key], event)
 			}
 		}
@@ -112,6 +115,7 @@ func (v violations) checkFeeds(recorded *roundRecord) {
 			}
 			named := &keyHistory{Key: name[1] + " in subscription " + feed.Name}
 			firstEvents := v.selectFirstDeliveries(recorded, named, changes, eventsByKey[name[1]])
+			// A gap discards the backlog, whatever its age, so it excuses a missing suffix of a key's changes, and no other.
 			if count, isOrdered := v.checkFeedOrder(named, changes, firstEvents); isOrdered && count < len(changes) && !hasGap {
 				v.addViolation(promiseFeedComplete, named, "it has received %d of %d changes, and no notice of a gap", count, len(changes))
 			}

@@ -62,6 +62,7 @@ func (f *fixture) forceRecovery(isUndone bool) {
 	lost, descriptions := f.listPartitionsWithoutQuorum(stableDuration), f.describePartitions()
 	for _, partition := range lost {
 		f.runCommand(partition.listRecoveryArguments("--dry-run")...)
+		f.recordGapCause(partition.table)
 		f.runCommand(partition.listRecoveryArguments("--yes")...)
 	}
 	f.requireProgress()
@@ -94,6 +95,7 @@ func (f *fixture) recoverCluster() {
 	f.waitForNodeStates()
 	f.interruptRecovery()
 	f.eraseManagerRandomly()
+	f.recordGapCause("default", resizedTable)
 	f.runCommand("cluster", "recover", "--lost", lost[0].Name+","+lost[1].Name, "--yes")
 	f.interruptRecovery()
 	f.requireProgress()
@@ -139,6 +141,7 @@ func (f *fixture) returnHolderAfterWait(hasEvidence bool) {
 	time.Sleep(outageDuration)
 	f.interruptRecovery()
 	f.eraseManagerRandomly()
+	f.recordGapCause("default", resizedTable)
 	f.StartProcesses(holder)
 	f.interruptRecovery()
 	f.finishRebuild()
@@ -197,6 +200,8 @@ func (f *fixture) restoreStaggeredSnapshots() {
 		f.swapDirectory(node, paths[node])
 	}
 	f.eraseManager()
+	// The latest copy holds writes that the others have lost.
+	f.recordGapCause("default", resizedTable)
 	f.StartProcesses(f.ListNodes()...)
 	f.endRollback(undone)
 }

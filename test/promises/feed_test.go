@@ -52,8 +52,9 @@ type feedMutation struct {
 // feedRecord holds the events of one subscription for the keys of one round, in the order of their arrival.
 type feedRecord struct {
 	Name, Table string
-	MayHaveGap  bool
-	Events      []feedEvent
+	// MayHaveGap is set if the consumer may lag beyond the retention.
+	MayHaveGap bool
+	Events     []feedEvent
 }
 
 // newFeedRecorder returns a consumer that fails one call in 50, after it has recorded a prefix of the changes.
@@ -78,7 +79,9 @@ func newFeedRecorder(recordEvents func([]feedEvent) error) workflow.Subscription
 			return errors.Join(err, recordEvents(events))
 		},
 		// The notice is repeated, so an error loses nothing.
-		HandleGap: func(table, reason string) { _ = recordEvents([]feedEvent{{Table: table, Gap: reason}}) },
+		HandleGap: func(table, reason string) {
+			_ = recordEvents([]feedEvent{{Time: readMonotonicClock(), Table: table, Gap: reason}})
+		},
 	}
 }
 
@@ -170,6 +173,19 @@ func (f *fixture) createSubscriptions() {
 	}
 }
 
+// recordGapCause precedes an action that may end the subscriptions of tables with a gap.
+func (f *fixture) recordGapCause(tables ...string) {
+	recorded := &f.load.record
+	if recorded.GapCauseTimes == nil {
+		recorded.GapCauseTimes = map[string]time.Duration{}
+	}
+	for _, table := range tables {
+		if _, exists := recorded.GapCauseTimes[table]; !exists {
+			recorded.GapCauseTimes[table] = readMonotonicClock()
+		}
+	}
+}
+
 // replaceSubscriptions follows a round that may have ended them with a gap, so that the next one checks every change again.
 func (f *fixture) replaceSubscriptions() {
 	f.Kill(f.ListWorkers()...)
@@ -191,9 +207,8 @@ func (f *fixture) startLaggingFeed(l *load) {
 // drainFeeds records the feeds once they lack no change, or after drainTimeout. checkRecord reports what they lack.
 func (f *fixture) drainFeeds() {
 	l := f.load
-	mayHaveGap := f.combined != nil && f.combined.undoesCommits
-	collectors := []*feedCollector{{prefix: l.prefix, record: feedRecord{Name: liveSubscription, Table: "default", MayHaveGap: mayHaveGap}}}
-	if mayHaveGap {
+	collectors := []*feedCollector{{prefix: l.prefix, record: feedRecord{Name: liveSubscription, Table: "default"}}}
+	if f.combined != nil && f.combined.undoesCommits {
 		defer f.replaceSubscriptions()
 	}
 	if f.combined != nil {
@@ -202,7 +217,7 @@ func (f *fixture) drainFeeds() {
 		defer l.stopLaggingFeed()
 	}
 	if f.hasDelayedSubscription() {
-		delayed := &feedCollector{prefix: l.prefix, record: feedRecord{Name: delayedSubscription, Table: "default", MayHaveGap: mayHaveGap}}
+		delayed := &feedCollector{prefix: l.prefix, record: feedRecord{Name: delayedSubscription, Table: "default"}}
 		collectors = append(collectors, delayed)
 		defer f.startConsumer(delayed, 0)()
 	}

@@ -65,6 +65,12 @@ func makeFeedEvent(key string, version uint64, sortKeysAndValues ...string) feed
 	return event
 }
 
+// addRecoveryAndGap ends the feed with a gap at gapDelay after a forced recovery of table.
+func (e *featureExample) addRecoveryAndGap(table string, gapDelay time.Duration) {
+	e.GapCauseTimes = map[string]time.Duration{table: time.Hour}
+	e.feed.Events = append(e.feed.Events, feedEvent{Time: time.Hour + gapDelay, Table: "default", Gap: "a forced recovery"})
+}
+
 // addFeed delivers both writes, the first one again, and of the key "purged" its first put, the purge and its last put.
 func (e *featureExample) addFeed() {
 	e.register.Table = "default"
@@ -167,6 +173,13 @@ var featureMutations = []struct {
 	{"feed lacks the last change", promiseFeedComplete, func(e *featureExample) { e.deleteFeedEvents(1, 2) }},
 	{"silent gap after the retention", promiseFeedComplete, func(e *featureExample) { e.feed.MayHaveGap, e.feed.Events = true, nil }},
 	{"gap within the retention", promiseFeedContent, func(e *featureExample) { e.feed.Events[2] = feedEvent{Table: "default", Gap: "lag"} }},
+	{"gap before the forced recovery", promiseFeedContent, func(e *featureExample) { e.addRecoveryAndGap("default", -time.Second) }},
+	{"gap after another table's recovery", promiseFeedContent, func(e *featureExample) { e.addRecoveryAndGap(resizedTable, time.Second) }},
+	{"gap without a cause hides a change", promiseFeedComplete, func(e *featureExample) { e.feed.Events[1] = feedEvent{Table: "default", Gap: "lag"} }},
+	{"feed skips a change before its gap", promiseFeedOrder, func(e *featureExample) {
+		e.feed.Events = slices.Concat(e.feed.Events[1:2], e.feed.Events[3:])
+		e.addRecoveryAndGap("default", time.Second)
+	}},
 	{"uncommitted change", promiseFeedContent, func(e *featureExample) { e.feed.Events[2].Version = 15 }},
 	{"changed value", promiseFeedContent, func(e *featureExample) { e.feed.Events[1].Mutations[0].ValueDigest++ }},
 	{"put arrives as a delete", promiseFeedContent, func(e *featureExample) { e.feed.Events[5].Mutations[0].Deleted = true }},
@@ -181,6 +194,12 @@ var featureMutations = []struct {
 func TestChecksDetectMutatedFeatureRecords(t *testing.T) {
 	if found := newFeatureExample().checkRecord(); len(found) > 0 {
 		t.Fatalf("the valid record has the violations %v", found)
+	}
+	recovered := newFeatureExample()
+	recovered.deleteFeedEvents(1, 2)
+	recovered.addRecoveryAndGap("default", time.Second)
+	if found := recovered.checkRecord(); len(found) > 0 {
+		t.Fatalf("the valid record with a gap has the violations %v", found)
 	}
 	for _, current := range featureMutations {
 		mutated := newFeatureExample()

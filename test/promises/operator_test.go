@@ -232,5 +232,6 @@ func (f *fixture) recoverFromQuarantine(partition partitionName, nodes []*harnes
 		return nil
 	})
 	source := slices.MaxFunc(copies, func(a, b *keelsonv1.QuarantineInfo) int { return int(a.LastIndex) - int(b.LastIndex) })
+	f.recordGapCause(partition.table)
 	f.runCommand(partition.listRecoveryArguments("--source", source.Id, "--yes")...)
 }

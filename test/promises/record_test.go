@@ -166,6 +166,8 @@ type roundRecord struct {
 	Tables   []*tableHistory
 	Feeds    []feedRecord
 	Splits   []*splitRecord
+	// GapCauseTimes has for each table the start of its first forced recovery, or of the return of a holder of undone writes.
+	GapCauseTimes map[string]time.Duration `json:",omitempty"`
 
 	Backups      []*backupRecord
 	TableScans   []*tableScan
