@@ -27,7 +27,6 @@ _KEEPALIVE_OPTIONS = (
     # The timeout also applies to a ping that sizes the window, whose answer waits behind a download. So the window is
     # fixed, and only a connection that receives nothing sends pings.
     ("grpc.http2.bdp_probe", 0),
-    ("grpc.http2.lookahead_bytes", 4 << 20),
 )
 
 _open_channels: "weakref.WeakSet[Channel]" = weakref.WeakSet()
