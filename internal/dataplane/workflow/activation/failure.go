@@ -21,6 +21,9 @@ import (
 // DefaultMaxAttempts applies without WorkflowType.max_attempts.
 const DefaultMaxAttempts = 10
 
+// queuedSuffix ends the stored error of a request's attempt with dispatch.Task.MayHaveQueued, which is never its last.
+const queuedSuffix = ", possibly in the worker's queue"
+
 func getMaxAttempts(member *dispatch.Member) uint32 {
 	return cmp.Or(member.Definition.MaxAttempts, DefaultMaxAttempts)
 }
@@ -129,7 +132,8 @@ func (w *Instance) findStepFailure(next work) string {
 	switch failureCount := w.Control.GetFailureCount(false); {
 	case next.message.GetReply() != nil && !w.member.Worker.SendsClock():
 		return fmt.Sprintf("worker %q sends no clock_us, so it cannot run a reply step; upgrade its SDK", w.member.Worker.GetName())
-	case record.IsRequest(next.message) && !w.Control.HasMessageLoss && failureCount >= getMaxAttempts(w.member):
+	case record.IsRequest(next.message) && !w.Control.HasMessageLoss && failureCount >= getMaxAttempts(w.member) &&
+		!strings.HasSuffix(w.Control.LastError, queuedSuffix):
 		return fmt.Sprintf("handler %q had no result within its timeout in each of %d attempts", next.message.Method, failureCount)
 	default:
 		return ""

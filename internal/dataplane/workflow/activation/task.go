@@ -22,6 +22,9 @@ const DefaultHandlerTimeout = 30 * time.Second
 // lateRetryFailureCount failures make a dispatch.Task.IsLateRetry. Earlier retries never wait for those of other types.
 const lateRetryFailureCount = 3
 
+// The last delayedAttemptCount attempts are dispatch.Task.IsNearLastAttempt.
+const delayedAttemptCount = 7
+
 // task is a step or a Run function in progress. It implements dispatch.Handler.
 type task struct {
 	dispatch.Task
@@ -102,6 +105,8 @@ func (t *task) sendToWorker(kind keelsonv1.TaskKind, input []byte) {
 	t.ChargeBudget(&w.reservation, max(len(state.Data)+len(input)+len(w.Key.ID), w.discardedBytes))
 	w.discardedBytes = 0
 	t.IsLateRetry = w.Control.FailureCount >= min(lateRetryFailureCount, getMaxAttempts(w.member)-1)
+	t.IsFirstRetry = w.Control.FailureCount == 1
+	t.IsNearLastAttempt = t.IsLateRetry && w.Control.FailureCount+delayedAttemptCount >= getMaxAttempts(w.member)
 	engine.dispatcher.StartTask(&t.Task)
 	message.Id, message.Kind, message.ConcurrencyLimit = t.ID, kind, t.ConcurrencyLimit
 	message.Type, message.WorkflowId, message.ActivationNumber = w.Key.Type, w.Key.ID, w.number
@@ -165,6 +170,9 @@ func (t *task) AbortTask(reason dispatch.Reason, message string) {
 	details := failure{message: message, maxAttempts: getMaxAttempts(w.member), isOfRun: t.call != nil}
 	if t.MayHaveQueued {
 		details.maxAttempts = math.MaxUint32
+		if t.request != nil {
+			details.message += queuedSuffix
+		}
 	}
 	isClientCall := t.isClientCall()
 	if t.call != nil {

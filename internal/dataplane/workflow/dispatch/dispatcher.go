@@ -57,13 +57,17 @@ type Dispatcher struct {
 	lastTaskID uint64
 	// timedTasks have a deadline. fencedTasks were cancelled, and their workers have not answered.
 	timedTasks, fencedTasks intrusive.List[*Task]
+	// delayedTasks have a start request that Task.startOrDelay has not passed on.
+	delayedTasks intrusive.List[*Task]
 	// blockedBudgets are examined at resumeDeadline.
 	blockedBudgets intrusive.List[*Budget]
 	resumeDeadline time.Duration
 
 	// callBytes and resultBytes are the sums over the tables.
 	callCount, callBytes, resultBytes int
-	deactivations                     [ReasonCount]uint64
+	// permitCount is the sum over the pools.
+	permitCount   int
+	deactivations [ReasonCount]uint64
 }
 
 // New returns a Dispatcher without workers.

@@ -71,7 +71,13 @@ func (d *Dispatcher) AssertInvariants(audit *Audit) {
 			panic(fmt.Sprintf("pool %q of table %q: broken invariant: %s", budget.pool.key.Name, budget.pool.table, violation))
 		}
 	}
-	var callBytes, resultBytes int
+	var callBytes, resultBytes, permitCount int
+	for pool := range d.poolList.IterateValues() {
+		permitCount += pool.permits.GetLength()
+	}
+	if d.permitCount != permitCount {
+		panic(fmt.Sprintf("broken invariant: the shard counts %d permits, and its pools hold %d", d.permitCount, permitCount))
+	}
 	for _, usage := range d.tables {
 		callBytes += usage.callBytes
 		resultBytes += usage.resultBytes

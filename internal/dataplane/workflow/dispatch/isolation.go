@@ -144,8 +144,8 @@ func (d *Dispatcher) StartLimitedTask(sender *Worker, request *keelsonv1.StepReq
 		return false
 	}
 	if !limited.hasStartRequest {
-		limited.hasStartRequest = true
-		limited.Owner.(LimitedOwner).HandleStartRequest(request.Id)
+		limited.hasStartRequest, limited.startRequestID, limited.since = true, request.Id, d.config.Now()
+		limited.startOrDelay()
 	}
 	return true
 }

@@ -14,6 +14,10 @@ const (
 	MaxPermits = 2048
 	// permitMargin is the number of free permits below which the schedule starts nothing.
 	permitMargin = 256
+	// A shard has one permit for each callBytesPerPermit of Config.MaxCallBytes, and at least MinShardPermits. Once they are
+	// taken, only a pool with fewer than MinPoolPermits starts work.
+	callBytesPerPermit              = 4 << 10
+	MinShardPermits, MinPoolPermits = 4 * MaxPermits, 64
 	// After MaxPoolFailures consecutive failed deliveries, a pool starts none for PoolPause.
 	MaxPoolFailures = 64
 	PoolPause       = time.Second
@@ -142,19 +146,29 @@ func (p *Pool) LacksWorker() bool { return len(p.members) == 0 && p.key.Kind != 
 
 // HasCapacity reports whether the schedule may start more of the pool's work.
 func (p *Pool) HasCapacity() bool {
-	return p.permits.GetLength()+permitMargin <= MaxPermits && !p.LacksWorker() && p.dispatcher.config.Now() >= p.pausedUntil
+	d, permitCount := p.dispatcher, p.permits.GetLength()
+	if permitCount >= MinPoolPermits && d.permitCount >= max(d.config.MaxCallBytes/callBytesPerPermit, MinShardPermits) {
+		return false
+	}
+	return permitCount+permitMargin <= MaxPermits && !p.LacksWorker() && d.config.Now() >= p.pausedUntil
 }
 
 // AcceptsNewWork reports whether work may start without a pass through the schedule, and overtake no earlier work.
 func (p *Pool) AcceptsNewWork() bool { return p.dueQueues.GetLength() == 0 && p.HasCapacity() }
 
 // AcquirePermit never fails. The caller has checked HasCapacity, or the work has started already.
-func (p *Pool) AcquirePermit(permit *Permit, holder PermitHolder) { p.permits.PushLink(permit, holder) }
+func (p *Pool) AcquirePermit(permit *Permit, holder PermitHolder) {
+	if !permit.IsLinked() {
+		p.dispatcher.permitCount++
+	}
+	p.permits.PushLink(permit, holder)
+}
 
 // ReleasePermit ignores a permit that is not held.
 func (p *Pool) ReleasePermit(permit *Permit) {
 	if permit.IsLinked() {
 		permit.Unlink()
+		p.dispatcher.permitCount--
 		p.resumeQueues()
 	}
 }
@@ -294,7 +308,9 @@ func (p *Pool) sweepWaiters(now time.Duration) {
 	if p.dueQueues.GetLength() > 0 {
 		// A stalled partition must not block the schedules of the others. It starts no more work, so its memory stays
 		// bounded.
+		previousCount := p.permits.GetLength()
 		p.permits.RemoveValues(func(holder PermitHolder) bool { return holder.IsStalled(p.key.Kind) })
+		p.dispatcher.permitCount -= previousCount - p.permits.GetLength()
 		p.resumeQueues()
 	}
 	if p.balanceTime != 0 && now >= p.balanceTime && p.balanceResidents() == 0 {

@@ -47,6 +47,8 @@ type Task struct {
 	IsWaitingToStart bool
 	// IsLateRetry is set by the owner if several attempts have failed, or this one is the last.
 	IsLateRetry bool
+	// The owner sets IsFirstRetry after one failure, and IsNearLastAttempt if few further ones would park the workflow.
+	IsFirstRetry, IsNearLastAttempt bool
 	// MayHaveQueued is set before a timeout that a lower concurrency may avoid.
 	MayHaveQueued bool
 
@@ -54,13 +56,14 @@ type Task struct {
 	isAtMinimum, hasTimedOut bool
 	// hasStartRequest is true once the worker has asked to start the task.
 	hasStartRequest bool
+	startRequestID  uint64
 	// hasResult is true after HoldResult.
 	hasResult  bool
 	dispatcher *Dispatcher
 	workerLink intrusive.Link[*Task]
-	// stateLink is in Dispatcher.timedTasks or Dispatcher.fencedTasks.
+	// stateLink is in Dispatcher.delayedTasks, Dispatcher.timedTasks or Dispatcher.fencedTasks.
 	stateLink intrusive.Link[*Task]
-	// since is the start time, or the time of the fence.
+	// since is the time of the start request, the start or the fence.
 	since time.Duration
 	// size is charged to budget, unless that is nil.
 	size   int
@@ -194,6 +197,9 @@ func (d *Dispatcher) sweepTasks(now time.Duration) {
 	for _, running := range expired {
 		running.recordTimeout(now)
 		running.Owner.AbortTask(ReasonTimeout, fmt.Sprintf("%s %v", TimeoutText, running.Timeout))
+	}
+	for count := d.delayedTasks.GetLength(); count > 0 && d.delayedTasks.GetLength() > 0; count-- {
+		d.delayedTasks.PopFirst().startOrDelay()
 	}
 	if d.timedTasks.GetLength() > 0 {
 		d.requestSweep()

@@ -20,6 +20,8 @@ const (
 	MaxWaitingRetries = MaxPermits
 	// A slow answer starts a window for slowAnswerTimeouts times the timeout, and sustains one for windowTimeouts.
 	slowAnswerTimeouts, windowTimeouts = 2, 16
+	// A late retry waits for up to startDelayTimeouts times its timeout for the worker's queue to drain.
+	startDelayTimeouts = 3
 	// TimeoutText is part of the message of Owner.AbortTask for ReasonTimeout. Control records store it.
 	TimeoutText = "no result within the timeout of"
 )
@@ -136,7 +138,8 @@ func (t *Task) canLowerConcurrency(now time.Duration, peerCount int) bool {
 	case b == &b.member.Messages:
 		return peerCount > 0
 	case b.isForRetries() && t.ConcurrencyLimit != 0:
-		return false
+		// A shard whose tasks all queue behind those of other shards gets no slow answer.
+		return t.IsFirstRetry && !t.isAtMinimum && peerCount > 0
 	default:
 		return peerCount >= 2*RetryWindow
 	}
@@ -158,6 +161,32 @@ func (t *Task) applyWindow() {
 		t.ConcurrencyLimit = RetryLimit
 	}
 	t.IsWaitingToStart = t.ConcurrencyLimit != 0
+}
+
+// startOrDelay passes the worker's start request to the owner, or leaves it to the next sweep. The task holds its permit
+// meanwhile, so that no other task of its concurrency limit joins the worker's queue.
+func (t *Task) startOrDelay() {
+	if d := t.dispatcher; t.mustDelayStart(d.config.Now()) {
+		d.delayedTasks.PushLink(&t.stateLink, t)
+		d.requestSweep()
+	} else {
+		t.Owner.(LimitedOwner).HandleStartRequest(t.startRequestID)
+	}
+}
+
+// mustDelayStart reports whether a late retry would queue behind tasks that have timed out and still run, which its
+// concurrency limit does not count.
+func (t *Task) mustDelayStart(now time.Duration) bool {
+	if !t.IsNearLastAttempt || !t.isAtMinimum || t.budget != &t.member.Retries || t.ConcurrencyLimit != OverloadLimit ||
+		t.member.isRemoved || now-t.since >= startDelayTimeouts*t.Timeout {
+		return false
+	}
+	for fenced := range t.dispatcher.fencedTasks.IterateValues() {
+		if fenced.member == t.member && fenced.hasTimedOut && now-fenced.since < windowTimeouts*t.Timeout {
+			return true
+		}
+	}
+	return false
 }
 
 // DelayedRetries describes the messages of a type that have timed out, and wait for the window of one worker.

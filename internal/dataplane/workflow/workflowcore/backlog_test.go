@@ -79,6 +79,14 @@ func (w *finiteWorker) answerTask(answered *queuedTask, result *keelsonv1.TaskRe
 	answered.shard.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{Results: []*keelsonv1.TaskResult{result}})
 }
 
+// startGrantedTasks takes the answers to start requests, which have the IDs of their tasks.
+func (w *finiteWorker) startGrantedTasks(f *fixture) {
+	for _, outcome := range f.outcomes {
+		w.startHandler(w.tasks[f][outcome.Id])
+	}
+	f.outcomes = nil
+}
+
 func (w *finiteWorker) receiveBatches(f *fixture) {
 	for _, sent := range f.tasks {
 		received := &queuedTask{sentTask: sent, shard: f}
@@ -89,7 +97,8 @@ func (w *finiteWorker) receiveBatches(f *fixture) {
 		}
 	}
 	cancelledIDs := f.cancelledIDs
-	f.tasks, f.cancelledIDs, f.outcomes = nil, nil, nil
+	f.tasks, f.cancelledIDs = nil, nil
+	w.startGrantedTasks(f)
 	for _, taskID := range cancelledIDs {
 		if cancelled := w.tasks[f][taskID]; cancelled != nil && w.ignoresCancellation {
 			w.releasePermit(cancelled)
@@ -110,8 +119,9 @@ func (w *finiteWorker) runRound() {
 	w.limited = slices.DeleteFunc(w.limited, func(next *queuedTask) bool {
 		if next.hasPermit = w.permitCounts[next.ConcurrencyLimit] < next.ConcurrencyLimit; next.hasPermit {
 			w.permitCounts[next.ConcurrencyLimit]++
-			next.shard.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 1, RunTaskId: next.Id}}})
-			w.startHandler(next)
+			requests := []*keelsonv1.StepRequest{{Id: next.Id, RunTaskId: next.Id}}
+			next.shard.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{StepRequests: requests})
+			w.startGrantedTasks(next.shard)
 		}
 		return next.hasPermit
 	})
@@ -182,6 +192,48 @@ func TestBacklogOfHandlersThatIgnoreCancellationWastesLittle(t *testing.T) {
 	knownbug.ExpectFailure(t, violation)
 }
 
+func TestAbandonedHandlersParkNoHealthyWorkflow(t *testing.T) {
+	const messageCount = 30
+	for _, shardCount := range []int{1, 3, 6, 10, 15} {
+		w := &finiteWorker{slotCount: 1, serviceTime: backlogTimeout / 5, ignoresCancellation: true}
+		w.connectShards(t, shardCount, messageCount/shardCount, "", 0)
+		for w.now < 200*backlogTimeout {
+			w.runRound()
+		}
+		stepCount, _ := w.countOutcomes()
+		testutil.RequireValue(t, fmt.Sprintf("the count of steps on %d shards", shardCount), stepCount, messageCount)
+	}
+}
+
+func TestBacklogOfOtherShardsParksNoWorkflowWithOneAttempt(t *testing.T) {
+	w := &finiteWorker{slotCount: 1, serviceTime: backlogTimeout / 10}
+	w.connectShards(t, 12, 20, "", 1)
+	for w.now < 20*backlogTimeout {
+		w.runRound()
+	}
+	var violation error
+	if _, parkedCount := w.countOutcomes(); parkedCount > 0 {
+		violation = fmt.Errorf("%d healthy workflows are parked", parkedCount)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestTimeoutBesideOtherTasksFailsNoRequest(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, func(registration *keelsonv1.Registration) {
+		registration.Types[0].HandlerTimeoutMs, registration.Types[0].MaxAttempts = 500, 1
+	})
+	f.runCall("a", makeRequests("b"))
+	f.relayTransfers()
+	f.takeTask()
+	f.submitRequest(makeSend("c", ""))
+	f.takeTask()
+	f.advanceTime(time.Second)
+	f.advanceTime(time.Second)
+	isRetried := slices.ContainsFunc(f.tasks, func(sent sentTask) bool { return sent.WorkflowId == "b" && sent.FailureCount == 1 })
+	testutil.RequireValue(t, "whether the request has a second attempt", isRetried, true)
+}
+
 func TestHangingHandlersDelayNoOtherMessageAndPark(t *testing.T) {
 	const hangingCount = 100
 	w := &finiteWorker{slotCount: 1, serviceTime: time.Second, ignoresCancellation: true}
@@ -216,6 +268,44 @@ func TestWaitingRetriesHoldNoPermitsAndBoundedMemory(t *testing.T) {
 		w.runRound()
 	}
 	testutil.RequireValue(t, "the count of steps", f.service.GetStats().Steps, 1)
+}
+
+func TestBacklogOfManyTypesHasBoundedMemory(t *testing.T) {
+	const typeCount, messageCount = 12, 1500
+	f := newFixture(t)
+	f.changeConfig(func(config *Config) { config.MaxCallBytes = 1 << 20 })
+	f.primary.SetCold(false)
+	var types []*keelsonv1.WorkflowType
+	for typeIndex := range typeCount {
+		types = append(types, &keelsonv1.WorkflowType{Name: fmt.Sprint("type", typeIndex)})
+		for index := range messageCount {
+			request := makeSendToType(typeIndex)
+			request.Send.Id = fmt.Sprint(index)
+			f.submitRequest(request)
+			f.primary.Commit()
+		}
+	}
+	f.addWorker(1, func(registration *keelsonv1.Registration) { registration.Types = types })
+	for range 20 {
+		f.advanceTime(dispatch.SweepInterval)
+	}
+	if count, limit := f.countInstances(), dispatch.MinShardPermits+typeCount*dispatch.MinPoolPermits; count > limit {
+		t.Errorf("%d instances are in memory, expected at most %d", count, limit)
+	}
+	startedTypes := map[string]bool{}
+	for _, sent := range f.tasks {
+		startedTypes[sent.Type] = true
+	}
+	testutil.RequireValue(t, "the count of types with a task", len(startedTypes), typeCount)
+	for range 20 {
+		tasks := f.tasks
+		f.tasks = nil
+		for _, sent := range tasks {
+			f.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{Results: []*keelsonv1.TaskResult{{Id: sent.Id, State: []byte("1")}}})
+		}
+		f.advanceTime(dispatch.SweepInterval)
+	}
+	testutil.RequireValue(t, "the count of steps", f.service.GetStats().Steps, typeCount*messageCount)
 }
 
 func TestHandlerThatIsAlwaysTooSlowParks(t *testing.T) {
