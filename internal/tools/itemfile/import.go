@@ -27,11 +27,12 @@ const (
 // pendingWrite holds adjacent lines of one partition key.
 type pendingWrite struct {
 	client.Write
-	// guardKey is the sort key of the first line.
-	guardKey  string
-	firstLine int
-	end       Position
-	byteCount int64
+	// guardKey is the sort key of the first line that expires last: an expired item would satisfy a delayed write's condition again.
+	guardKey        string
+	guardExpireTime time.Time
+	firstLine       int
+	end             Position
+	byteCount       int64
 	// err is set before done is closed.
 	done chan struct{}
 	err  error
@@ -147,6 +148,10 @@ func (i *importer) startWrites(ctx context.Context) error {
 		if write == nil {
 			write = &pendingWrite{firstLine: i.reader.position.LineCount, done: make(chan struct{})}
 			write.PartitionKey, write.guardKey = line.partitionKey, line.sortKey
+		}
+		if line.sortKey == write.guardKey ||
+			!write.guardExpireTime.IsZero() && (line.expireTime.IsZero() || line.expireTime.After(write.guardExpireTime)) {
+			write.guardKey, write.guardExpireTime = line.sortKey, line.expireTime
 		}
 		write.Mutations = append(write.Mutations, client.PutWithExpireTime(line.sortKey, line.value, line.expireTime))
 		write.byteCount += int64(byteCount)

@@ -2,6 +2,7 @@ package itemfile
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -98,6 +100,34 @@ func TestDelayedWriteOfFailedImportReplacesNoLaterLine(t *testing.T) {
 			testutil.RequireValue(t, "the value", string(store.items["status"].Value), "last")
 		})
 	}
+}
+
+// checkDelayedWriteAfterExpiredLine repeats an import without a checkpoint. firstFields belong to the second line of the delayed write.
+func checkDelayedWriteAfterExpiredLine(t *testing.T, firstFields string) (violation error) {
+	input := `{"partition_key":"shipment","sort_key":"lease","value":"x","expire_time":"1999-01-01T00:00:00Z"}
+{"partition_key":"shipment","sort_key":"status","value":"first"` + firstFields + `}
+{"partition_key":"other","value":"x"}
+{"partition_key":"shipment","sort_key":"status","value":"last"}`
+	synctest.Test(t, func(t *testing.T) {
+		store := &fakeStore{items: map[string]client.Item{}}
+		for _, store.isDelaying = range []bool{true, false} {
+			_, _, err := Import(t.Context(), store, strings.NewReader(input), Position{}, false, func(Position) error { return nil })
+			synctest.Wait()
+			testutil.RequireValue(t, "the failure", err != nil, store.isDelaying)
+		}
+		if _, err := store.Write(t.Context(), store.delayed[0]); err == nil {
+			violation = errors.New("the delayed write has replaced the last line")
+		}
+	})
+	return violation
+}
+
+func TestDelayedWriteWithExpiredFirstLineReplacesNoLaterLine(t *testing.T) {
+	testutil.RequireNoError(t, checkDelayedWriteAfterExpiredLine(t, ""))
+}
+
+func TestDelayedWriteOfOnlyExpiredLinesReplacesNoLaterLine(t *testing.T) {
+	knownbug.ExpectFailure(t, checkDelayedWriteAfterExpiredLine(t, `,"expire_time":"1999-01-01T00:00:00Z"`))
 }
 
 func TestRepeatedImportWaitsBeforeRepeatedKeysThatExpire(t *testing.T) {

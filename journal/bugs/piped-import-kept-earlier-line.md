@@ -1,0 +1,26 @@
+# A delayed write of a piped import replaced a later line
+
+## Symptom
+
+An independent test of imports held a write whose first line had expired, until the import had failed and its repetition had succeeded. The write then replaced a later line.
+
+## Cause
+
+The write's condition was that its first item is absent, and an expired item is absent again. [The wait for that case](repeated-import-kept-earlier-line.md) needs a checkpoint file, which a pipe has only with `--checkpoint`.
+
+## Fix
+
+The condition is on the write's item that expires last. It costs nothing.
+
+## What remains
+
+Without a checkpoint, the write is still applied if that item is absent again: all its lines have expired, or a later line expires that item.
+
+- Treating each piped import as repeated would close this. It would also make a first import wait 3.5 minutes if it has an expired line, and a repeated key or over 500,000 lines.
+- A condition on each item would need a read of each replaced one.
+
+Neither was built.
+
+## Tests
+
+`TestDelayedWriteWithExpiredFirstLineReplacesNoLaterLine`. `TestDelayedWriteOfOnlyExpiredLinesReplacesNoLaterLine` is expected to fail.
