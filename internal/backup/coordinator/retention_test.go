@@ -70,6 +70,22 @@ func TestExpiryNeedsBothClocksAndRespectsPins(t *testing.T) {
 	testutil.RequireValue(t, "the count after a jump of the age", count, 0)
 }
 
+func TestPredecessorExpiresOnlyAfterItsTakeover(t *testing.T) {
+	for name, test := range map[string]struct {
+		predecessor         *wire.BackupPredecessor
+		isPinned, isExpired bool
+	}{
+		"no predecessor":           {nil, false, false},
+		"another cluster's table":  {&wire.BackupPredecessor{}, false, false},
+		"recent takeover":          {&wire.BackupPredecessor{Age: 500, IsTakenOver: true}, false, false},
+		"old takeover":             {&wire.BackupPredecessor{Age: 499, IsTakenOver: true}, false, true},
+		"old takeover with a pin":  {&wire.BackupPredecessor{Age: 499, IsTakenOver: true}, true, false},
+		"takeover of a later keep": {&wire.BackupPredecessor{ProtectedSeconds: 1, IsTakenOver: true}, false, false},
+	} {
+		testutil.RequireValue(t, name, makeRetention(500).IsPredecessorExpired(test.predecessor, test.isPinned), test.isExpired)
+	}
+}
+
 // A row is deleted just after a base has copied it. The model replaces bases as the partitions do.
 func TestScheduleErasesRowWithinBound(t *testing.T) {
 	const keep = 2 * day
