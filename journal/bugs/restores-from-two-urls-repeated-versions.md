@@ -20,7 +20,7 @@ the table only if the latest restore is still the one that the node has read, an
 
 - One epoch for the whole cluster allows 159 restores of all tables together.
 - An epoch that never falls ends a nightly restore drill after five months, and with it every real restore of that table. The remedy at that limit is to delete the unused claims, so
-  the record has a hash of its URL, and gives way to the claims there once it leaves no room.
+  the record has a hash of its URL, and gives way to the claims there once it leaves no room. [A marker has replaced the hash](emptied-url-repeated-versions.md).
 
 ## What remains
 

@@ -84,6 +84,9 @@ func (s *Service) restoreSelected(ctx context.Context, invocation *wire.Invocati
 		return nil, err
 	}
 	table, err := s.ensureRestoredTable(ctx, invocation.Session, creation, source, backupID, manifest)
+	if err == nil {
+		err = source.UnpinOtherAttempts(ctx, table.GetSettings().GetOrigin(), invocation.Session)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +200,7 @@ func (j *job) fillPartitions(ctx context.Context, backupID repository.BackupID) 
 	}
 	var manifest *wire.BackupManifest
 	err = j.retryOperation(ctx, func(ctx context.Context) (err error) {
-		if err = j.repository.PinBackup(ctx, j.getPin()); err == nil {
+		if err = j.repository.PinBackup(ctx, j.getPin(), nil); err == nil {
 			manifest, err = j.readRestoredManifest(ctx, backupID)
 		}
 		return err

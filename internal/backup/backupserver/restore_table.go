@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -34,12 +32,12 @@ func (s *Service) createRestoredTable(ctx context.Context, session *wire.Session
 		return nil, markFinal(err)
 	}
 	if s.config.GetClusterVersion() >= id.ClusterVersion6 {
-		origin.UrlHash, origin.ReusesVersions = xxh3.HashString(source.GetURL()), origin.VersionEpoch <= latest.GetVersionEpoch()
+		origin.ReusesVersions = origin.VersionEpoch <= latest.GetVersionEpoch()
 	}
 	var created *keelsonv1.TableInfo
 	// Retention spares a backup that still exists after its pin was written.
 	pin := repository.MakePin(origin)
-	err = source.PinBackup(ctx, pin)
+	err = source.PinBackup(ctx, pin, session)
 	if err == nil {
 		_, err = source.ReadSummary(ctx, backupID)
 	}
@@ -76,22 +74,15 @@ func (s *Service) getLatestRestore(ctx context.Context, origin *keelsonv1.TableO
 	return latest, err
 }
 
-// claimVersionEpoch exceeds latest, which may be nil, and the original. Once latest leaves no room, the claims of its own URL
-// decide alone: the operator deletes those whose tables no client has used.
+// claimVersionEpoch exceeds latest, which may be nil, and the original. Only the operator can waive latest.
 func claimVersionEpoch(ctx context.Context, source *repository.Repository, manifest *wire.BackupManifest,
 	generation id.Generation, latest *wire.LatestRestore,
 ) (uint32, error) {
 	epoch, err := source.ClaimVersionEpoch(ctx, manifest, generation, repository.GetReservedEpoch(latest.GetVersionEpoch(), generation))
-	switch {
-	case !errors.Is(err, client.ErrResourceExhausted) || latest.GetVersionEpoch() == 0:
-		return epoch, err
-	case latest.UrlHash == 0 || latest.UrlHash == xxh3.HashString(source.GetURL()):
-		return source.ClaimVersionEpoch(ctx, manifest, generation, repository.GetReservedEpoch(0, generation))
-	default:
-		return 0, repository.NewError(client.ErrResourceExhausted, "%s. This cluster has last restored the table from another URL, with "+
-			"the version epoch %d; if that is the limit, do so at that URL and restore from it once, or use another cluster",
-			classifyError(err).Message, latest.VersionEpoch)
+	if errors.Is(err, client.ErrResourceExhausted) && latest.GetVersionEpoch() != 0 && repository.CheckVersionRoom(manifest) == nil {
+		return source.ClaimReusedVersionEpoch(ctx, manifest, generation, latest.VersionEpoch)
 	}
+	return epoch, err
 }
 
 // encodeCreation returns the manager's method and its body. latest is the result of getLatestRestore.

@@ -2,11 +2,12 @@ package backupserver
 
 import (
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
@@ -51,24 +52,28 @@ func TestClaimExceedsLatestRestoreAndOriginal(t *testing.T) {
 	for name, test := range map[string]struct {
 		generation    id.Generation
 		latestEpoch   uint32
-		isSameURL     bool
+		hasMarker     bool
 		expectedEpoch uint32
 	}{
-		"no restore":                       {first, 0, false, 192},
-		"two rebuilds since the backup":    {first.MakeNext(1).MakeNext(1), 0, false, 320},
-		"restore from another URL":         {first, 192, false, 384},
-		"repository without its claims":    {first, 192, true, 384},
-		"limit reached at another URL":     {first, lastEpoch, false, 0},
-		"claims deleted at the last epoch": {first, lastEpoch, true, 192},
+		"no restore":                    {first, 0, false, 192},
+		"two rebuilds since the backup": {first.MakeNext(1).MakeNext(1), 0, false, 320},
+		"restore from another URL":      {first, 192, false, 384},
+		"marker below the limit":        {first, 192, true, 384},
+		"limit reached, and no claims":  {first, lastEpoch, false, 0},
+		"marker at the limit":           {first, lastEpoch, true, 192},
 	} {
-		source, err := repository.Open(t.Context(), &keelsonv1.BackupLocation{Url: "file://" + t.TempDir()}, true)
+		directory := t.TempDir()
+		source, err := repository.Open(t.Context(), &keelsonv1.BackupLocation{Url: "file://" + directory}, true)
 		testutil.RequireNoError(t, err)
-		latest := &wire.LatestRestore{VersionEpoch: test.latestEpoch, UrlHash: 1}
-		if test.isSameURL {
-			latest.UrlHash = xxh3.HashString(source.GetURL())
+		latest := &wire.LatestRestore{VersionEpoch: test.latestEpoch}
+		if test.hasMarker {
+			marker := filepath.Join(directory, fmt.Sprint("restores/reuse-", test.latestEpoch))
+			testutil.RequireNoError(t, errors.Join(os.Mkdir(filepath.Dir(marker), 0o700), os.WriteFile(marker, nil, 0o600)))
 		}
 		epoch, err := claimVersionEpoch(t.Context(), source, manifest, test.generation, latest)
 		testutil.RequireValue(t, name, epoch, test.expectedEpoch)
 		testutil.RequireValue(t, name+": the refusal", errors.Is(err, client.ErrResourceExhausted), test.expectedEpoch == 0)
+		_, err = claimVersionEpoch(t.Context(), source, manifest, test.generation, latest)
+		testutil.RequireValue(t, name+": the next refusal", errors.Is(err, client.ErrResourceExhausted), test.latestEpoch == lastEpoch)
 	}
 }

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // A pin tells the retention of the original table, which may be in another cluster, that a restore needs a backup.
@@ -23,9 +25,45 @@ func MakePin(origin *keelsonv1.TableOrigin) Pin {
 	return Pin(fmt.Sprintf("%s%s.%d", pinDirectory, origin.GetBackupId(), origin.GetVersionEpoch()))
 }
 
-// PinBackup records that a restore is reading a backup. It may be repeated.
-func (r *Repository) PinBackup(ctx context.Context, pin Pin) error {
-	return r.writeBytes(ctx, string(pin), []byte(pin), false)
+// PinBackup records that a restore is reading a backup. It may be repeated. session is nil once the table exists.
+func (r *Repository) PinBackup(ctx context.Context, pin Pin, session *wire.Session) error {
+	return r.writeBytes(ctx, string(pin), encodePinOwner(session), false)
+}
+
+func encodePinOwner(session *wire.Session) []byte {
+	return fmt.Appendf(nil, "%016x-%d", session.GetId(), session.GetSequence())
+}
+
+// UnpinOtherAttempts deletes the pins that the attempts of the call with session have left, except that of the table with origin.
+func (r *Repository) UnpinOtherAttempts(ctx context.Context, origin *keelsonv1.TableOrigin, session *wire.Session) error {
+	if session.GetId() == 0 {
+		return nil
+	}
+	names, err := r.listPinNames(ctx)
+	if err != nil {
+		return err
+	}
+	owner := encodePinOwner(session)
+	for _, name := range names {
+		pin := Pin(pinDirectory + name)
+		if pin == MakePin(origin) || !strings.HasPrefix(name, origin.GetBackupId()+".") {
+			continue
+		}
+		content, err := r.readBytes(ctx, string(pin), nil, int64(len(owner)))
+		if err == nil && bytes.Equal(content, owner) {
+			err = r.UnpinBackup(ctx, pin)
+		}
+		if err != nil && !IsObjectError(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// listPinNames omits the temporary files of unfinished writes to a directory.
+func (r *Repository) listPinNames(ctx context.Context) ([]string, error) {
+	names, err := r.listNames(ctx, pinDirectory, endOfNames)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".tmp") }), err
 }
 
 // UnpinBackup reverses PinBackup.
@@ -35,7 +73,7 @@ func (r *Repository) UnpinBackup(ctx context.Context, pin Pin) error {
 
 // ListPinnedBackups returns the IDs of the backups with an incomplete restore.
 func (r *Repository) ListPinnedBackups(ctx context.Context) ([]string, error) {
-	names, err := r.listNames(ctx, pinDirectory, endOfNames)
+	names, err := r.listPinNames(ctx)
 	for index, name := range names {
 		names[index], _, _ = strings.Cut(name, ".")
 	}

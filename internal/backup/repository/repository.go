@@ -121,9 +121,6 @@ func Open(ctx context.Context, location *keelsonv1.BackupLocation, mayCreate boo
 	return r, nil
 }
 
-// GetURL returns the URL with which the repository was opened.
-func (r *Repository) GetURL() string { return r.url }
-
 func (r *Repository) makeAbsenceError() error {
 	if r.directory != "" {
 		return NewError(client.ErrNotFound,

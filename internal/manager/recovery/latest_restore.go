@@ -28,7 +28,7 @@ func (pb *Publisher) findLatestRestores(previous *view.IndexedList) map[uint64]*
 			isReused[originalID] = true
 		}
 		if !isRecorded && origin.GetVersionEpoch() > latest[originalID].GetVersionEpoch() {
-			latest[originalID] = &wire.LatestRestore{OriginalTableId: originalID, VersionEpoch: origin.VersionEpoch, UrlHash: origin.UrlHash}
+			latest[originalID] = &wire.LatestRestore{OriginalTableId: originalID, VersionEpoch: origin.VersionEpoch}
 		}
 	}
 	for originalID, restore := range latest {

@@ -253,8 +253,6 @@ type TableOrigin struct {
 	OriginalTableName string `protobuf:"bytes,4,opt,name=original_table_name,json=originalTableName,proto3" json:"original_table_name,omitempty"`
 	// The microseconds by which the forward clock steps that the table's timers have seen exceed those of this cluster.
 	ClockStepOffset int64 `protobuf:"zigzag64,5,opt,name=clock_step_offset,json=clockStepOffset,proto3" json:"clock_step_offset,omitempty"`
-	// A hash of the URL and the ID of the repository in which version_epoch was claimed. It is 0 below cluster version 6.
-	UrlHash uint64 `protobuf:"fixed64,10,opt,name=url_hash,json=urlHash,proto3" json:"url_hash,omitempty"`
 	// True if the operator has released the versions of the earlier restores. It is false below cluster version 6.
 	ReusesVersions bool `protobuf:"varint,11,opt,name=reuses_versions,json=reusesVersions,proto3" json:"reuses_versions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -326,13 +324,6 @@ func (x *TableOrigin) GetClockStepOffset() int64 {
 	return 0
 }
 
-func (x *TableOrigin) GetUrlHash() uint64 {
-	if x != nil {
-		return x.UrlHash
-	}
-	return 0
-}
-
 func (x *TableOrigin) GetReusesVersions() bool {
 	if x != nil {
 		return x.ReusesVersions
@@ -368,15 +359,13 @@ const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\x1c_split_operations_per_second\"2\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\x9b\x02\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\x80\x02\n" +
 	"\vTableOrigin\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12*\n" +
 	"\x11original_table_id\x18\x02 \x01(\x04R\x0foriginalTableId\x12#\n" +
 	"\rversion_epoch\x18\x03 \x01(\rR\fversionEpoch\x12.\n" +
 	"\x13original_table_name\x18\x04 \x01(\tR\x11originalTableName\x12*\n" +
-	"\x11clock_step_offset\x18\x05 \x01(\x12R\x0fclockStepOffset\x12\x19\n" +
-	"\burl_hash\x18\n" +
-	" \x01(\x06R\aurlHash\x12'\n" +
+	"\x11clock_step_offset\x18\x05 \x01(\x12R\x0fclockStepOffset\x12'\n" +
 	"\x0freuses_versions\x18\v \x01(\bR\x0ereusesVersionsB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
 
 var (

@@ -5,7 +5,6 @@
 package keelsonv1
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	durationpb "github.com/planetscale/vtprotobuf/types/known/durationpb"
@@ -274,12 +273,6 @@ func (m *TableOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.UrlHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UrlHash))
-		i--
-		dAtA[i] = 0x51
-	}
 	if m.ClockStepOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockStepOffset)<<1)^uint64((m.ClockStepOffset>>63))))
 		i--
@@ -413,9 +406,6 @@ func (m *TableOrigin) SizeVT() (n int) {
 	}
 	if m.ClockStepOffset != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockStepOffset))
-	}
-	if m.UrlHash != 0 {
-		n += 9
 	}
 	if m.ReusesVersions {
 		n += 2
@@ -1125,16 +1115,6 @@ func (m *TableOrigin) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.ClockStepOffset = int64(v)
-		case 10:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UrlHash", wireType)
-			}
-			m.UrlHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UrlHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReusesVersions", wireType)
@@ -1898,16 +1878,6 @@ func (m *TableOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.ClockStepOffset = int64(v)
-		case 10:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UrlHash", wireType)
-			}
-			m.UrlHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UrlHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReusesVersions", wireType)

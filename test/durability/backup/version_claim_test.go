@@ -148,3 +148,21 @@ func TestRestoreThatSpansRebuildClaimsVersionsOnce(t *testing.T) {
 	}
 	c.requireSuccess("backup", "restore", url, "--table", "restored")
 }
+
+// The first attempt's pin is copied to another version epoch, as if an earlier attempt's node had crashed after that write.
+func TestCompleteRestoreLeavesNoPinOfEarlierAttempt(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	c.createBackup(url)
+	var isCopied atomic.Bool
+	server.setHook(func(_, _ string) s3Error {
+		if pins := server.listKeys("repository/pins/"); len(pins) > 0 && isCopied.CompareAndSwap(false, true) {
+			server.putObject(pins[0]+"0", server.getObject(pins[0]), true)
+		}
+		return s3Error{}
+	})
+	c.requireSuccess("backup", "restore", url, "--table", "restored")
+	testutil.RequireValue(t, "whether a pin was copied", isCopied.Load(), true)
+	testutil.RequireValue(t, "the pins", strings.Join(server.listKeys("repository/pins/"), " "), "")
+}

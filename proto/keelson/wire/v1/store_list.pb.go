@@ -151,7 +151,6 @@ type LatestRestore struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	OriginalTableId uint64                 `protobuf:"varint,1,opt,name=original_table_id,json=originalTableId,proto3" json:"original_table_id,omitempty"`
 	VersionEpoch    uint32                 `protobuf:"varint,2,opt,name=version_epoch,json=versionEpoch,proto3" json:"version_epoch,omitempty"`
-	UrlHash         uint64                 `protobuf:"fixed64,3,opt,name=url_hash,json=urlHash,proto3" json:"url_hash,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -196,13 +195,6 @@ func (x *LatestRestore) GetOriginalTableId() uint64 {
 func (x *LatestRestore) GetVersionEpoch() uint32 {
 	if x != nil {
 		return x.VersionEpoch
-	}
-	return 0
-}
-
-func (x *LatestRestore) GetUrlHash() uint64 {
-	if x != nil {
-		return x.UrlHash
 	}
 	return 0
 }
@@ -571,11 +563,10 @@ const file_keelson_wire_v1_store_list_proto_rawDesc = "" +
 	"recoveries\x12+\n" +
 	"\x11incomplete_tables\x18\b \x03(\x04R\x10incompleteTables\x12C\n" +
 	"\x0emissing_stores\x18\t \x03(\v2\x1c.keelson.wire.v1.ListedStoreR\rmissingStores\x12G\n" +
-	"\x0flatest_restores\x18\x14 \x03(\v2\x1e.keelson.wire.v1.LatestRestoreR\x0elatestRestores\"{\n" +
+	"\x0flatest_restores\x18\x14 \x03(\v2\x1e.keelson.wire.v1.LatestRestoreR\x0elatestRestores\"`\n" +
 	"\rLatestRestore\x12*\n" +
 	"\x11original_table_id\x18\x01 \x01(\x04R\x0foriginalTableId\x12#\n" +
-	"\rversion_epoch\x18\x02 \x01(\rR\fversionEpoch\x12\x19\n" +
-	"\burl_hash\x18\x03 \x01(\x06R\aurlHash\"\x94\x01\n" +
+	"\rversion_epoch\x18\x02 \x01(\rR\fversionEpoch\"\x94\x01\n" +
 	"\x10StoreListVersion\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

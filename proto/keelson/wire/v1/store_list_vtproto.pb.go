@@ -213,12 +213,6 @@ func (m *LatestRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UrlHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UrlHash))
-		i--
-		dAtA[i] = 0x19
-	}
 	if m.VersionEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionEpoch))
 		i--
@@ -618,9 +612,6 @@ func (m *LatestRestore) SizeVT() (n int) {
 	}
 	if m.VersionEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionEpoch))
-	}
-	if m.UrlHash != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1255,16 +1246,6 @@ func (m *LatestRestore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UrlHash", wireType)
-			}
-			m.UrlHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UrlHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2461,16 +2442,6 @@ func (m *LatestRestore) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UrlHash", wireType)
-			}
-			m.UrlHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UrlHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
