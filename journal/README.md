@@ -180,6 +180,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An independent check of requests, history, the feed, splits, zones and the assumptions](promise-check-features.md)
 - [A second reading of four changes to tests](review-of-changed-tests.md)
 - [A second reading of the changed tests](second-reading-of-changed-tests.md)
+- [A second reading of the tests that changed in 0.6.0](second-reading-of-0.6.0.md)
 - [The reproduction scripts at the end of 0.5.0](reproductions.md)
 
 ## Measurements

@@ -51,3 +51,16 @@ not comparable, and the ratio is that of the least disturbed run of each.
 | `scan` | 23,760; 26,399; 23,302 | 26,230; 19,817; 23,400 | 0.99 |
 
 That is close to the previous comparison, and too noisy to show a cost of the later fixes.
+
+## The fixes of 0.6.0
+
+`compare -s kv,workflow --cores-per-node 2 --data-scale 0.1 --concurrency 2048` ran on a machine with no other work, in three alternating runs of each commit.
+
+| Figure | e52fa8eb | 45f59e1b |
+|---|---|---|
+| Workflow steps a second, in thousands | 170; 209; 203 | 203; 195; 193 |
+| Steps a second of 1,024 HTTP callers, in thousands | 35.0; 40.3; 37.7 | 39.5; 40.4; 33.4 |
+| Median step of one caller, in ms | 0.92; 0.92; 0.83 | 1.19; 0.99; 1.33 |
+| Median write under load, in ms | 6.01; 5.60; 5.47 | 5.70; 5.60; 5.86 |
+
+Only the single caller is slower by more than the spread, as expected of [the second sync](one-sync.md#undone-in-060). Data beyond memory was not measured.

@@ -12,6 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
+	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -127,6 +128,26 @@ func TestPurgeErasesRepliesFromBeforeStepBack(t *testing.T) {
 		call.Retry = true
 		f.expectCode(f.submitRequest(call), wire.Code_CODE_ALREADY_EXISTS)
 	}
+}
+
+func TestPurgeAfterStepBackKeepsReplyOfOtherKey(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.stepTime(year)
+	call := makeCall("b", "1")
+	f.submitRequest(call)
+	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{State: secret, Output: secret})
+	f.stepTime(-year)
+	call.Retry = true
+	f.expectCode(f.submitRequest(call), wire.Code_CODE_OK)
+	f.purgeKey("a")
+	retry := f.submitRequest(call)
+	f.advanceTime(0)
+	var violation error
+	if code := retry.Response.Code; code != wire.Code_CODE_OK {
+		violation = fmt.Errorf("the retry of a call to workflow b has the code %v after a purge of key a", code)
+	}
+	knownbug.ExpectFailure(t, violation)
 }
 
 func TestPurgeOfManyRepliesContinuesAfterFailover(t *testing.T) {
