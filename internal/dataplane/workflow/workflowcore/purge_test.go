@@ -144,7 +144,7 @@ func TestPurgeAfterStepBackKeepsReplyOfOtherKey(t *testing.T) {
 	retry := f.submitRequest(call)
 	f.advanceTime(0)
 	var violation error
-	if code := retry.Response.Code; code != wire.Code_CODE_OK {
+	if code := retry.Code; code != wire.Code_CODE_OK {
 		violation = fmt.Errorf("the retry of a call to workflow b has the code %v after a purge of key a", code)
 	}
 	knownbug.ExpectFailure(t, violation)
