@@ -162,6 +162,17 @@ func (h Horizon) GetHiddenTime(clock clustertime.Reading) (hiddenTime id.Time, i
 	return 0, false
 }
 
+// GetRevokedTime returns the ExpireTime of the hiding bound if that has an earlier revision than clock, and otherwise 0.
+func (h Horizon) GetRevokedTime(clock clustertime.Reading) id.Time {
+	for len(h) > 0 && clock.IsKnown {
+		var bound ItemHeader
+		if bound, h = DecodeItem(h); bound.isHidingBound() && bound.ExpireAge < id.Time(clock.Revision) {
+			return bound.ExpireTime
+		}
+	}
+	return 0
+}
+
 // CoverHiddenItems returns a Horizon for readers, which also covers the items that are due at hiddenTime. It must
 // not be stored.
 func (h Horizon) CoverHiddenItems(hiddenTime id.Time) Horizon {

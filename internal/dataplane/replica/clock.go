@@ -29,7 +29,7 @@ type hostClock struct {
 	reading clustertime.Reading
 	// recorded is the latest clock whose time a WAL record has carried.
 	recorded *clustertime.Clock
-	// hasHidingBounds is true if a primary may have a hiding bound of the present revision.
+	// hasHidingBounds is true if a primary may have a hiding bound.
 	hasHidingBounds bool
 }
 

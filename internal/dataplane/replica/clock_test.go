@@ -18,11 +18,15 @@ func (n *testNode) GetClusterClock() *clustertime.Clock { return n.clusterClock 
 func (n *testNode) setClusterTime(date id.Time) { n.setTimeAfterOutage(date, 0) }
 
 func (n *testNode) setTimeAfterOutage(date, unsettledOutage id.Time) {
+	n.setTimeOfRevision(date, unsettledOutage, 0)
+}
+
+func (n *testNode) setTimeOfRevision(date, unsettledOutage id.Time, revision uint64) {
 	now := n.cluster.now
 	follower := clustertime.NewFollower(now, clustertime.Boot{}, nil)
 	follower.HandleResponse(now, 0, &wire.HeartbeatResponse{
 		HeartbeatTime: int64(now), LeaderClock: &wire.LeaderClock{},
-		ClusterTime: &wire.ClusterTime{Time: int64(date), UnsettledOutage: int64(unsettledOutage)},
+		ClusterTime: &wire.ClusterTime{Time: int64(date), UnsettledOutage: int64(unsettledOutage), Revision: revision},
 	})
 	n.clusterClock = follower.GetClock()
 	n.host.SetTime(now, 0)

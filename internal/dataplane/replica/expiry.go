@@ -45,18 +45,21 @@ func (r *readerHorizon) getHorizon(logged partition.Horizon, hiddenTime id.Time)
 
 // updateLoaderHorizon follows each expiry entry and each change of the time. It decides for the loader and for GetHorizon
 // together, because a read would wait forever for an item that only GetHorizon covers.
-func (p *Primary) updateLoaderHorizon() (isBoundAhead bool) {
+func (p *Primary) updateLoaderHorizon() (needsNewBound bool) {
 	clock, applied := &p.host.clock, p.replica.data.GetHorizon()
 	appliedTime, _ := applied.GetHiddenTime(clock.reading)
 	p.loader.SetHorizon(applied, appliedTime)
-	p.clock.hiddenTime, isBoundAhead = p.getLoggedHorizon().GetHiddenTime(clock.reading)
-	clock.hasHidingBounds = clock.hasHidingBounds || isBoundAhead || max(appliedTime, p.clock.hiddenTime) != 0
+	hiddenTime, isBoundAhead := p.getLoggedHorizon().GetHiddenTime(clock.reading)
+	p.clock.hiddenTime = hiddenTime
+	isRevoked := p.getLoggedHorizon().GetRevokedTime(clock.reading) != 0
+	clock.hasHidingBounds = clock.hasHidingBounds || isBoundAhead || isRevoked || max(appliedTime, hiddenTime) != 0
 	p.clock.mayLag = isBoundAhead && !clock.current.HasReadingSince(p.clock.startTime)
-	return isBoundAhead && !p.clock.mayLag
+	return isRevoked || isBoundAhead && !p.clock.mayLag
 }
 
 // updateHidingBounds follows a change of the time. It lowers each hiding bound that is ahead, which would apply again
-// before its items are due. It deletes the items of each that the deletion time has reached, which a step would restore.
+// before its items are due, and renews each that a step has revoked, for the items that are still due. It deletes the
+// items of each that the deletion time has reached, which a step would restore.
 func updateHidingBounds(h *Host) {
 	var outdated []id.Partition
 	h.clock.hasHidingBounds = false
@@ -74,7 +77,11 @@ func updateHidingBounds(h *Host) {
 		case p.clock.hiddenTime != 0:
 			p.ProposeExpiry(p.clock.hiddenTime)
 		default:
-			proposeBounds(p, partition.MakeHidingBound(max(h.clock.reading.ExpiryTime, 1), h.clock.reading.Revision).AppendTo(nil))
+			hiddenTime := h.clock.reading.ExpiryTime
+			if revokedTime := p.getLoggedHorizon().GetRevokedTime(h.clock.reading); revokedTime != 0 {
+				hiddenTime = min(hiddenTime, revokedTime)
+			}
+			proposeBounds(p, partition.MakeHidingBound(max(hiddenTime, 1), h.clock.reading.Revision).AppendTo(nil))
 		}
 	}
 }

@@ -64,3 +64,17 @@ func TestSettlingDeletesHiddenItems(t *testing.T) {
 	node.setClusterTime(hiddenTime + 1)
 	testutil.RequireValue(t, "the deletion after the settling", primary.getLoggedHorizon().CoversItem(item), true)
 }
+
+func TestSettlingAfterStepDeletesOnlyHiddenItemsThatAreStillDue(t *testing.T) {
+	for _, step := range []id.Time{hour, -hour} {
+		c, node, primary := hideItems(t)
+		node.setTimeOfRevision(hiddenTime+step, 20*hour, 1)
+		c.putValue(0, "a", "2")
+		item := partition.ItemHeader{Version: 1, ExpireTime: min(hiddenTime, hiddenTime+step)}
+		testutil.RequireValue(t, "the deletion before the settling", primary.getLoggedHorizon().CoversItem(item), false)
+		node.setTimeOfRevision(hiddenTime+step+1, 0, 1)
+		testutil.RequireValue(t, "the deletion after the settling", primary.getLoggedHorizon().CoversItem(item), true)
+		item.ExpireTime++
+		testutil.RequireValue(t, "the deletion of a later item", primary.getLoggedHorizon().CoversItem(item), false)
+	}
+}
