@@ -11,4 +11,4 @@ later records. It keeps the records, since a retry would otherwise execute twice
 
 **Cost.** A partition that has had a purge adds 32 bytes to one write every 30 s. After a step back, a retry from before it can get `already_exists` in place of its output, also for another key.
 A session's record does not name its key, and the SDKs report that answer as an unknown outcome. `TestPurgeAfterStepBackKeepsReplyOfOtherKey` is expected to fail. The simulator has no exemption for it, so
-`-families clock,expiry,process -focus expiry,clock` reports it in one of 1,000 seeds (5327).
+`-families clock,expiry,process -focus expiry,clock` has reported it in 3 of 1,600 seeds.

@@ -25,8 +25,9 @@ type SplitInput struct {
 	// The thresholds are those of the table's settings.
 	MaxBytes               uint64
 	MaxOperationsPerSecond uint32
-	SizeBytes              uint64
-	// MeasureHalves returns the bytes of the partition keys of each child. The partition's own records count for neither.
+	// SizeBytes excludes the partition's own records.
+	SizeBytes uint64
+	// MeasureHalves returns the part of SizeBytes of each child.
 	MeasureHalves func() (lowerBytes, upperBytes uint64)
 }
 

@@ -50,12 +50,14 @@ func (n *Node) findSplitCandidates() {
 		for offset, table := range tables {
 			input := &inputs[first+offset]
 			partitionID, tree := input.Partition, table.GetLayout()
-			input.SizeBytes = s.store.EstimateSize(partitionID, keys.MakePartitionRange(partitionID, tree))
+			// The own area begins the range. Its records, such as a subscription's backlog, may all belong to one child.
+			keyRange := keys.MakePartitionRange(partitionID, tree)
+			keyRange.Start = keys.MakeOwnArea(partitionID, tree).GetRange().End
+			input.SizeBytes = s.store.EstimateSize(partitionID, keyRange)
 			input.MeasureHalves = func() (lowerBytes, upperBytes uint64) {
 				children := tree.GetChildren(partitionID.GetIndex())
 				lower := keys.MakeHashRange(partitionID.GetTable(), tree.GetRange(children[0]))
-				// The own area begins the lower half, but a split divides its records, such as a subscription's backlog.
-				lower.Start = keys.MakeOwnArea(partitionID, tree).GetRange().End
+				lower.Start = keyRange.Start
 				upper := keys.MakeHashRange(partitionID.GetTable(), tree.GetRange(children[1]))
 				return s.store.EstimateSize(partitionID, lower), s.store.EstimateSize(partitionID, upper)
 			}

@@ -7,6 +7,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os/exec"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -68,15 +70,17 @@ func TestTableGrowsUnderLoad(t *testing.T) {
 	})
 }
 
-func TestBacklogOfSubscriptionBlocksNoSplit(t *testing.T) {
-	t.Parallel()
+const backlogMiB = 40
+
+// startWithBacklog returns a cluster whose only partition has 2 MiB of items, a backlog of backlogMiB, and a threshold of 1 MiB.
+func startWithBacklog(t *testing.T, partitionKeyCount int) *harness.Cluster {
 	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 1}})
 	runCommand(t, cluster, "subscription", "create", "search")
 	store, value := cluster.NewClient(client.WithDefaultTimeout(harness.RecoveryTimeout)), make([]byte, 64<<10)
-	const keyCount, overwriteCount = 32, 20
-	for index := range keyCount * overwriteCount {
+	const itemCount = 32
+	for index := range backlogMiB << 20 / len(value) {
 		_, _ = rand.Read(value) // Read never fails.
-		_, err := store.Put(t.Context(), fmt.Sprint("key-", index%keyCount), "", value)
+		_, err := store.Put(t.Context(), fmt.Sprint("key-", index%partitionKeyCount), fmt.Sprint(index%itemCount), value)
 		testutil.RequireNoError(t, err)
 	}
 	// A clean stop flushes the rows into files.
@@ -84,6 +88,27 @@ func TestBacklogOfSubscriptionBlocksNoSplit(t *testing.T) {
 		cluster.Terminate(node)
 	}
 	cluster.StartProcesses(cluster.ListNodes()...)
-	runCommand(t, cluster, "table", "set", "default", "--split-bytes", "24MiB")
-	cluster.WaitForStatus(3*harness.RecoveryTimeout, "the partition has split", func(status *keelsonv1.GetStatusResponse) bool { return status.PartitionCount > 1 })
+	runCommand(t, cluster, "table", "set", "default", "--split-bytes", "1MiB")
+	return cluster
+}
+
+func TestBacklogOfSubscriptionBlocksNoSplit(t *testing.T) {
+	t.Parallel()
+	startWithBacklog(t, 32).WaitForStatus(3*harness.RecoveryTimeout, "the partition has split", func(status *keelsonv1.GetStatusResponse) bool {
+		return status.PartitionCount > 1
+	})
+}
+
+// With one partition key, the status reports the size that the threshold applies to.
+func TestBacklogOfSubscriptionCountsForNoSplit(t *testing.T) {
+	t.Parallel()
+	sizePattern := regexp.MustCompile(`is not split although it holds (\d+) MiB`)
+	var match []string
+	startWithBacklog(t, 1).WaitForStatus(3*harness.RecoveryTimeout, "the status reports the size", func(status *keelsonv1.GetStatusResponse) bool {
+		match = sizePattern.FindStringSubmatch(status.String())
+		return match != nil
+	})
+	if sizeMiB, err := strconv.Atoi(match[1]); err != nil || sizeMiB >= backlogMiB/2 {
+		t.Errorf("the partition's size is %s MiB, expected less than half of the backlog of %d MiB", match[1], backlogMiB)
+	}
 }
