@@ -11,6 +11,7 @@ Each attempt names its pin by its own version epoch, and the job deletes only th
 ## Fix
 
 A pin holds its call's session. An attempt that has the table deletes that session's other pins before it starts the job. A listing omits temporary files.
+The first fix looked only at the pins of the table's backup. A second independent test completed a backup before the retry, which then selected that one.
 
 ## Rejected options
 
@@ -18,7 +19,7 @@ With one pin for all attempts, a failed attempt would delete the pin of the one 
 
 ## Cost
 
-One listing for each restore, and one read for each other running restore of the same backup.
+One listing for each restore, and one read for each other running restore from the URL.
 
 ## Limits
 

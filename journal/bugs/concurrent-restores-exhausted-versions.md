@@ -14,6 +14,9 @@ others claimed again above all outstanding claims. So the epoch grew with the sq
 The leader remembers the epochs of its term's restores, and accepts a claim that overlaps none of them, in any order. A node that has read the latest restore before an earlier term's
 claims again. The store list keeps the highest epoch, and only a table with `reuses_versions` lowers it.
 
+That caused a bug, which a second independent test found. An interrupted restore's creation arrived after its repetition had been used and dropped. The next restore under that name continued
+the delayed table, whose versions were lower. A claim below a dropped table is now refused.
+
 ## Rejected options
 
 - Accepting a lower epoch from the latest restore's URL misses a restore from another URL between the two.
@@ -25,4 +28,4 @@ claims again. The store list keeps the highest epoch, and only a table with `reu
 
 ## Tests
 
-`TestConcurrentRestoresKeepDisjointClaimsInAnyOrder`.
+`TestConcurrentRestoresKeepDisjointClaimsInAnyOrder` and `TestDelayedRestoreBelowDroppedOneIsRefused`.

@@ -10,11 +10,12 @@ The write's condition was that its first item is absent, and an expired item is 
 
 ## Fix
 
-The condition is on the write's item that expires last. It costs nothing.
+The condition is on the write's item that expires last. The first fix chose it line by line, and a second independent test expired the chosen item with a later line of the same write.
+Each key's last line now counts, which takes a small map for each write.
 
 ## What remains
 
-Without a checkpoint, the write is still applied if that item is absent again: all its lines have expired, or a later line expires that item.
+Without a checkpoint, the write is still applied if that item is absent again: all its lines have expired, or a later write expires that item.
 
 - Treating each piped import as repeated would close this. It would also make a first import wait 3.5 minutes if it has an expired line, and a repeated key or over 500,000 lines.
 - A condition on each item would need a read of each replaced one.
@@ -23,4 +24,4 @@ Neither was built.
 
 ## Tests
 
-`TestDelayedWriteWithExpiredFirstLineReplacesNoLaterLine`. `TestDelayedWriteOfOnlyExpiredLinesReplacesNoLaterLine` is expected to fail.
+`TestDelayedWriteWithExpiredFirstLineReplacesNoLaterLine` and `TestDelayedWriteThatExpiresItsFirstItemReplacesNoLaterLine`. `TestDelayedWriteOfOnlyExpiredLinesReplacesNoLaterLine` is expected to fail.

@@ -46,7 +46,7 @@ func (r *Repository) UnpinOtherAttempts(ctx context.Context, origin *keelsonv1.T
 	owner := encodePinOwner(session)
 	for _, name := range names {
 		pin := Pin(pinDirectory + name)
-		if pin == MakePin(origin) || !strings.HasPrefix(name, origin.GetBackupId()+".") {
+		if pin == MakePin(origin) {
 			continue
 		}
 		content, err := r.readBytes(ctx, string(pin), nil, int64(len(owner)))

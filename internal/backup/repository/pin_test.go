@@ -29,6 +29,8 @@ func TestCallUnpinsOnlyItsOtherAttempts(t *testing.T) {
 	for epoch, session := range map[uint32]*wire.Session{1: call, 2: call, 3: {Id: 7, Sequence: 10}, 4: {Id: 8, Sequence: 1}, 5: nil} {
 		testutil.RequireNoError(t, source.PinBackup(t.Context(), MakePin(&keelsonv1.TableOrigin{BackupId: "id", VersionEpoch: epoch}), session))
 	}
+	// An earlier attempt may have selected another backup.
+	testutil.RequireNoError(t, source.PinBackup(t.Context(), MakePin(&keelsonv1.TableOrigin{BackupId: "earlier", VersionEpoch: 6}), call))
 	testutil.RequireNoError(t, source.UnpinOtherAttempts(t.Context(), &keelsonv1.TableOrigin{BackupId: "id", VersionEpoch: 2}, call))
 	names, err := source.listPinNames(t.Context())
 	testutil.RequireNoError(t, err)

@@ -112,6 +112,16 @@ func TestConcurrentRestoresKeepDisjointClaimsInAnyOrder(t *testing.T) {
 	requireConflict(960, 384)
 }
 
+// The next restore under its name would continue the table of a delayed creation.
+func TestDelayedRestoreBelowDroppedOneIsRefused(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	c.invokeMethod("CreateRestoredTable", makeRestoredTable("copy", 0, 384), &keelsonv1.CreateTableResponse{})
+	c.runUntilIdle()
+	c.invokeMethod("DropTable", &keelsonv1.DropTableRequest{Table: "copy"}, &keelsonv1.DropTableResponse{})
+	c.runUntilIdle()
+	requireRefusal(t, c.invokeMethod("CreateRestoredTable", makeRestoredTable("copy", 0, 192), nil), wire.Code_CODE_FAILED_PRECONDITION, "another restore")
+}
+
 // A manager of release 0.4.0 has stored the original's setting as an unknown field.
 func TestTableWithSettingOfLaterVersionIsRestoredAndChanged(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{ClusterVersion: id.ClusterVersion4})

@@ -27,12 +27,12 @@ const (
 // pendingWrite holds adjacent lines of one partition key.
 type pendingWrite struct {
 	client.Write
-	// guardKey is the sort key of the first line that expires last: an expired item would satisfy a delayed write's condition again.
-	guardKey        string
-	guardExpireTime time.Time
-	firstLine       int
-	end             Position
-	byteCount       int64
+	// sortKeys has the key of each line. expireTimes has the time of each key's last line.
+	sortKeys    []string
+	expireTimes map[string]time.Time
+	firstLine   int
+	end         Position
+	byteCount   int64
 	// err is set before done is closed.
 	done chan struct{}
 	err  error
@@ -147,16 +147,26 @@ func (i *importer) startWrites(ctx context.Context) error {
 		}
 		if write == nil {
 			write = &pendingWrite{firstLine: i.reader.position.LineCount, done: make(chan struct{})}
-			write.PartitionKey, write.guardKey = line.partitionKey, line.sortKey
+			write.PartitionKey, write.expireTimes = line.partitionKey, map[string]time.Time{}
 		}
-		if line.sortKey == write.guardKey ||
-			!write.guardExpireTime.IsZero() && (line.expireTime.IsZero() || line.expireTime.After(write.guardExpireTime)) {
-			write.guardKey, write.guardExpireTime = line.sortKey, line.expireTime
-		}
+		write.sortKeys, write.expireTimes[line.sortKey] = append(write.sortKeys, line.sortKey), line.expireTime
 		write.Mutations = append(write.Mutations, client.PutWithExpireTime(line.sortKey, line.value, line.expireTime))
 		write.byteCount += int64(byteCount)
 		write.end = i.reader.position
 	}
+}
+
+// selectGuardKey returns the sort key of the first item that expires last. An expired item would satisfy the condition of a
+// delayed write again.
+func (w *pendingWrite) selectGuardKey() string {
+	guardKey := w.sortKeys[0]
+	for _, sortKey := range w.sortKeys[1:] {
+		guardTime, expireTime := w.expireTimes[guardKey], w.expireTimes[sortKey]
+		if !guardTime.IsZero() && (expireTime.IsZero() || expireTime.After(guardTime)) {
+			guardKey = sortKey
+		}
+	}
+	return guardKey
 }
 
 func (i *importer) startWrite(ctx context.Context, write *pendingWrite) error {
@@ -176,7 +186,7 @@ func (i *importer) startWrite(ctx context.Context, write *pendingWrite) error {
 		if previousDone != nil {
 			<-previousDone
 		}
-		write.err = i.writer.writeItems(ctx, write.Write, write.guardKey)
+		write.err = i.writer.writeItems(ctx, write.Write, write.selectGuardKey())
 	}()
 	return nil
 }

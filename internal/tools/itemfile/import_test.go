@@ -102,10 +102,16 @@ func TestDelayedWriteOfFailedImportReplacesNoLaterLine(t *testing.T) {
 	}
 }
 
-// checkDelayedWriteAfterExpiredLine repeats an import without a checkpoint. firstFields belong to the second line of the delayed write.
-func checkDelayedWriteAfterExpiredLine(t *testing.T, firstFields string) (violation error) {
-	input := `{"partition_key":"shipment","sort_key":"lease","value":"x","expire_time":"1999-01-01T00:00:00Z"}
-{"partition_key":"shipment","sort_key":"status","value":"first"` + firstFields + `}
+const (
+	leaseLine         = `{"partition_key":"shipment","sort_key":"lease","value":"x"}`
+	statusLine        = `{"partition_key":"shipment","sort_key":"status","value":"first"}`
+	expiredLeaseLine  = `{"partition_key":"shipment","sort_key":"lease","value":"x","expire_time":"1999-01-01T00:00:00Z"}`
+	expiredStatusLine = `{"partition_key":"shipment","sort_key":"status","value":"first","expire_time":"1999-01-01T00:00:00Z"}`
+)
+
+// checkDelayedWriteAfterExpiredLine repeats an import without a checkpoint. delayedLines form the delayed write.
+func checkDelayedWriteAfterExpiredLine(t *testing.T, delayedLines ...string) (violation error) {
+	input := strings.Join(delayedLines, "\n") + `
 {"partition_key":"other","value":"x"}
 {"partition_key":"shipment","sort_key":"status","value":"last"}`
 	synctest.Test(t, func(t *testing.T) {
@@ -123,11 +129,15 @@ func checkDelayedWriteAfterExpiredLine(t *testing.T, firstFields string) (violat
 }
 
 func TestDelayedWriteWithExpiredFirstLineReplacesNoLaterLine(t *testing.T) {
-	testutil.RequireNoError(t, checkDelayedWriteAfterExpiredLine(t, ""))
+	testutil.RequireNoError(t, checkDelayedWriteAfterExpiredLine(t, expiredLeaseLine, statusLine))
+}
+
+func TestDelayedWriteThatExpiresItsFirstItemReplacesNoLaterLine(t *testing.T) {
+	testutil.RequireNoError(t, checkDelayedWriteAfterExpiredLine(t, leaseLine, statusLine, expiredLeaseLine))
 }
 
 func TestDelayedWriteOfOnlyExpiredLinesReplacesNoLaterLine(t *testing.T) {
-	knownbug.ExpectFailure(t, checkDelayedWriteAfterExpiredLine(t, `,"expire_time":"1999-01-01T00:00:00Z"`))
+	knownbug.ExpectFailure(t, checkDelayedWriteAfterExpiredLine(t, expiredLeaseLine, expiredStatusLine))
 }
 
 func TestRepeatedImportWaitsBeforeRepeatedKeysThatExpire(t *testing.T) {
