@@ -8,7 +8,7 @@ Every change that is not listed was found as strict or stricter.
 | Check | What it let through | Now |
 |---|---|---|
 | The simulator's excuses for [hidden items](hidden-items.md#checks-that-changed) | After one outage, any early absence or return for the rest of a run | They cover only the affected reads. A return after the settling is [still excused](bugs/hidden-item-returns-after-settling.md), and so is one where the nodes' times differ by 0.5 s without a step |
-| The feed's check in `test/promises` | Any gap in a round with a recovery | A gap needs an earlier forced recovery of its table, or the return of a holder of undone writes. This form has had no second reader |
+| The feed's check in `test/promises` | Any gap in a round with a recovery | A gap needs an earlier forced recovery of its table, or the return of a holder of undone writes. |
 | The mutant `stamped-range-of-other-segment` | It was deleted, although stamped segments are still read | It is back |
 
 ## Still weaker

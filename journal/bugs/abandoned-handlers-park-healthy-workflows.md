@@ -14,3 +14,9 @@ The retry holds its permit meanwhile, so the queue drains. No SDK changes. The s
 
 **Wrong guesses.** A delay of all late retries kept `TestHandlerThatIsAlwaysTooSlowParks` from parking in time. A delay of only the last four parked 1 of 30, and so did ignoring
 tasks that had timed out more than three timeouts before. The delay is bounded, so a much longer queue of abandoned handlers may still park a workflow. That was not measured.
+
+## Still open for larger backlogs
+
+A second independent test ran Python handlers that hold one connection for a fifth of their timeout. Of 150 messages, 7 had committed after 220 s, and 84 parked (144 in 0.5.0). Of 100, 18 parked.
+By reading, first attempts and early retries refill the queue of abandoned handlers, because the SDK releases a permit at the cancellation, although its thread still runs.
+With `MaxAttempts` 1, a backlog also still failed 40 to 50 of 240 requests. Neither has a test.

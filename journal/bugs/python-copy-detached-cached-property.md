@@ -6,11 +6,12 @@
 
 **Cause.** `copy_value` replaced only the fields. The cached index still referred to the original elements.
 
-**Fix.** The other attributes are copied with the same map of copies. A cached value goes through `copy.deepcopy`, which also covers tuples and other containers.
-One that is callable or cannot be copied is dropped, and the property computes it again. Dropping all of them would change a value that `__post_init__` caches as a snapshot.
+**Fix.** The other attributes are copied with the same map of copies. A cached scalar is kept. Any other cached value is computed again on the finished copy, at once,
+because a later computation would change a value that `__post_init__` caches as a snapshot.
 
-**Limit.** A closure inside a cached container still refers to the original.
+**The first fix caused a bug.** It passed cached values to `copy.deepcopy`. A second independent test returned a module's object from a property. The step got a clone, for which `in` was false,
+and stored 200 instead of 1,800. A shared table of 50,000 rows cost 288 ms a step. It also left a closure inside a container with the original.
 
-**Cost.** One copy of each value that an initializer has cached, not measured.
+**Cost.** A property that an initializer reads runs again for each copy, unless its value is a scalar. If the initializer changes a field after that read, the value reflects the change.
 
-**Test.** `test_cached_property_refers_to_the_state_that_is_stored`.
+**Tests.** `test_cached_property_refers_to_the_state_that_is_stored` and `test_cached_property_keeps_shared_objects_and_snapshots`.

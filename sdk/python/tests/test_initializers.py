@@ -135,6 +135,38 @@ def test_cached_property_refers_to_the_state_that_is_stored(data: bytes) -> None
     assert ledger.initial_count == 1
 
 
+CARRIERS = {"air": object()}
+
+
+@dataclass
+class Shipment:
+    invoices: list[Invoice] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        for name in "carrier", "getters", "initial_ids":
+            getattr(self, name)
+
+    @cached_property
+    def carrier(self) -> object:
+        return CARRIERS["air"]
+
+    @cached_property
+    def getters(self) -> list[Callable[[], Invoice]]:
+        return [lambda: self.invoices[0]]
+
+    @cached_property
+    def initial_ids(self) -> set[str | None]:
+        return {invoice.id for invoice in self.invoices}
+
+
+def test_cached_property_keeps_shared_objects_and_snapshots() -> None:
+    shipment = StoredState(b'{"invoices":[{"id":"1","currency":"USD"}]}', Shipment).value
+    assert shipment.carrier is CARRIERS["air"]
+    assert shipment.getters[0]() is shipment.invoices[0]
+    shipment.invoices.clear()
+    assert shipment.initial_ids == {"1"}
+
+
 @dataclass
 class Receipt:
     id: str | None
