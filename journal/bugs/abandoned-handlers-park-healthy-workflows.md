@@ -19,4 +19,4 @@ tasks that had timed out more than three timeouts before. The delay is bounded, 
 
 A second independent test ran Python handlers that hold one connection for a fifth of their timeout. Of 150 messages, 7 had committed after 220 s, and 84 parked (144 in 0.5.0). Of 100, 18 parked.
 By reading, first attempts and early retries refill the queue of abandoned handlers, because the SDK releases a permit at the cancellation, although its thread still runs.
-With `MaxAttempts` 1, a backlog also still failed 40 to 50 of 240 requests. Neither has a test.
+`TestAbandonedHandlersOfLargerBacklogParkNoWorkflow` is expected to fail: 146 of 150 park. With `MaxAttempts` 1, a backlog also still failed 40 to 50 of 240 requests.

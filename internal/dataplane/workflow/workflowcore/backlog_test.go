@@ -205,6 +205,19 @@ func TestAbandonedHandlersParkNoHealthyWorkflow(t *testing.T) {
 	}
 }
 
+func TestAbandonedHandlersOfLargerBacklogParkNoWorkflow(t *testing.T) {
+	w := &finiteWorker{slotCount: 1, serviceTime: backlogTimeout / 5, ignoresCancellation: true}
+	w.connectShards(t, 10, 15, "", 0)
+	for w.now < 600*backlogTimeout {
+		w.runRound()
+	}
+	var violation error
+	if _, parkedCount := w.countOutcomes(); parkedCount > 0 {
+		violation = fmt.Errorf("%d healthy workflows are parked", parkedCount)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
 func TestBacklogOfOtherShardsParksNoWorkflowWithOneAttempt(t *testing.T) {
 	w := &finiteWorker{slotCount: 1, serviceTime: backlogTimeout / 10}
 	w.connectShards(t, 12, 20, "", 1)
