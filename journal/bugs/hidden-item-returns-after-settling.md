@@ -10,7 +10,8 @@ checks again at each heartbeat.
 
 **The first fix was incomplete.** A second independent test stepped the time by 3 s before the settling. That revoked the bound, so the settling found nothing to delete, and a later step back
 restored the item. A primary now logs a revoked bound again, at the earlier of its time and the present one. The simulator would not have found this, because it excuses a return
-if the outage was unsettled at the miss, even if it has settled since.
+if the outage was unsettled at the miss, even if it has settled since. A third test settled with the step itself, and stepped back before the next heartbeat, which was to delete the renewed
+bound's items (4 of 48 rounds). Both entries are now logged together (`TestStepThatSettlesOutageDeletesHiddenItemsAtOnce`).
 
 **Tests.** `TestStepBackAfterSettledOutageRestoresNoItem` in the simulator, `TestSettlingDeletesHiddenItems`, and `TestSettlingAfterStepDeletesOnlyHiddenItemsThatAreStillDue`.
 

@@ -65,25 +65,32 @@ func updateHidingBounds(h *Host) {
 	h.clock.hasHidingBounds = false
 	for partitionID, r := range h.replicas {
 		if p := r.primary; p != nil {
-			if p.updateLoaderHorizon() || p.clock.hiddenTime != 0 && p.clock.hiddenTime <= h.clock.reading.GetDeletionTime() {
+			if p.updateLoaderHorizon() || hasSettledHidingBound(p) {
 				outdated = append(outdated, partitionID)
 			}
 		}
 	}
 	slices.Sort(outdated)
 	for _, partitionID := range outdated {
-		switch p := findExpiringPrimary(h, partitionID); {
-		case p == nil:
-		case p.clock.hiddenTime != 0:
-			p.ProposeExpiry(p.clock.hiddenTime)
-		default:
+		p := findExpiringPrimary(h, partitionID)
+		if p == nil {
+			continue
+		}
+		if p.clock.hiddenTime == 0 {
 			hiddenTime := h.clock.reading.ExpiryTime
 			if revokedTime := p.getLoggedHorizon().GetRevokedTime(h.clock.reading); revokedTime != 0 {
 				hiddenTime = min(hiddenTime, revokedTime)
 			}
 			proposeBounds(p, partition.MakeHidingBound(max(hiddenTime, 1), h.clock.reading.Revision).AppendTo(nil))
 		}
+		if hasSettledHidingBound(p) {
+			p.ProposeExpiry(p.clock.hiddenTime)
+		}
 	}
+}
+
+func hasSettledHidingBound(p *Primary) bool {
+	return p.clock.hiddenTime != 0 && p.clock.hiddenTime <= p.host.clock.reading.GetDeletionTime()
 }
 
 // makeExpiryBounds returns the bounds that make the items absent that are due at expiryTime.

@@ -78,3 +78,10 @@ func TestSettlingAfterStepDeletesOnlyHiddenItemsThatAreStillDue(t *testing.T) {
 		testutil.RequireValue(t, "the deletion of a later item", primary.getLoggedHorizon().CoversItem(item), false)
 	}
 }
+
+func TestStepThatSettlesOutageDeletesHiddenItemsAtOnce(t *testing.T) {
+	_, node, primary := hideItems(t)
+	node.setTimeOfRevision(hiddenTime+hour, 0, 1)
+	item := partition.ItemHeader{Version: 1, ExpireTime: hiddenTime}
+	testutil.RequireValue(t, "the deletion", primary.getLoggedHorizon().CoversItem(item), true)
+}
