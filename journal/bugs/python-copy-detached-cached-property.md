@@ -6,12 +6,18 @@
 
 **Cause.** `copy_value` replaced only the fields. The cached index still referred to the original elements.
 
-**Fix.** The other attributes are copied with the same map of copies. A cached scalar is kept. Any other cached value is computed again on the finished copy, at once,
-because a later computation would change a value that `__post_init__` caches as a snapshot.
+**Fix.** A value in which an initializer has filled a `cached_property` is not copied, as in 0.5.0. Its decoded parts and its other defaults are private anyway.
 
-**The first fix caused a bug.** It passed cached values to `copy.deepcopy`. A second independent test returned a module's object from a property. The step got a clone, for which `in` was false,
-and stored 200 instead of 1,800. A shared table of 50,000 rows cost 288 ms a step. It also left a closure inside a container with the original.
+**Two fixes before it caused bugs,** each found by a further independent test:
 
-**Cost.** A property that an initializer reads runs again for each copy, unless its value is a scalar. If the initializer changes a field after that read, the value reflects the change.
+| Cached values were | Result |
+|---|---|
+| passed to `copy.deepcopy` | The step got a clone of a module's object, for which `in` was false, and stored 200 instead of 1,800. A shared table of 50,000 rows cost 288 ms a step |
+| computed again on the copy | A set that `__post_init__` had filled was empty, and an invoice was billed three times. A property that appends to a field did so twice |
 
-**Tests.** `test_cached_property_refers_to_the_state_that_is_stored` and `test_cached_property_keeps_shared_objects_and_snapshots`.
+No copy can keep the meaning of arbitrary references, and nothing tells an initializer's new objects from shared ones.
+
+**What remains.** If such a value also has a shared object from its initializer or its default, changes of that object reach other workflows, as in 0.5.0.
+`test_step_gets_a_copy_of_a_shared_object_beside_a_cached_value` is expected to fail.
+
+**Tests.** `test_cached_property_refers_to_the_state_that_is_stored`, `test_cached_property_keeps_shared_objects_and_snapshots` and `test_cached_property_runs_once_and_keeps_its_changes`.

@@ -168,6 +168,35 @@ def test_cached_property_keeps_shared_objects_and_snapshots() -> None:
 
 
 @dataclass
+class Statement:
+    lines: list[int] = field(default_factory=list)
+    fees: list[str] | None = None
+
+    def __post_init__(self) -> None:
+        self.billed_lines.update(self.all_lines)
+        self.fees = self.fees or SHARED_FEES
+
+    @cached_property
+    def billed_lines(self) -> set[int]:
+        return set()
+
+    @cached_property
+    def all_lines(self) -> list[int]:
+        self.lines.append(500)
+        return self.lines
+
+
+def test_cached_property_runs_once_and_keeps_its_changes() -> None:
+    statement = StoredState(b"{}", Statement).value
+    assert (statement.lines, statement.billed_lines) == ([500], {500})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a value with a filled cached_property is not copied")
+def test_step_gets_a_copy_of_a_shared_object_beside_a_cached_value() -> None:
+    assert StoredState(b"{}", Statement).value.fees is not SHARED_FEES
+
+
+@dataclass
 class Receipt:
     id: str | None
 

@@ -1,16 +1,10 @@
 """Defaults and initializers of dataclasses: the parts of a decoded value that do not come from its JSON."""
 
-import contextlib
 import copy
 import dataclasses
-import datetime
 import functools
-import numbers
 import typing
-import uuid
 from typing import Any
-
-_SCALAR_TYPES = (type(None), str, bytes, numbers.Number, datetime.date, uuid.UUID)
 
 
 def has_initializer(dataclass_type: Any) -> bool:
@@ -39,21 +33,23 @@ def contains_initializer(annotation: Any) -> bool:
     return False
 
 
+class _CachedValueError(Exception):
+    """A dataclass has an attribute that is no field."""
+
+
 def copy_value(value: Any) -> Any:
     """Returns a copy that shares no list, dict or dataclass with value, and calls no initializer.
 
     Two references to one object get two copies, as in JSON, except below an initializer, which may have built an index.
+    Returns value itself if an initializer has filled a cached_property in it, which may refer to any of its parts.
     """
-    cached_properties: list[tuple[object, str]] = []
-    copied = _copy_part(value, None, cached_properties)
-    # A cached value may refer to the original's fields, so it is computed again, before a handler changes the copy.
-    for instance, name in cached_properties:
-        with contextlib.suppress(Exception):  # The handler's own access raises it again.
-            getattr(instance, name)
-    return copied
+    try:
+        return _copy_part(value, None)
+    except _CachedValueError:
+        return value
 
 
-def _copy_part(value: Any, copies_by_id: dict[int, Any] | None, cached_properties: list[tuple[object, str]]) -> Any:
+def _copy_part(value: Any, copies_by_id: dict[int, Any] | None) -> Any:
     value_type = type(value)
     is_dataclass = hasattr(value_type, "__dataclass_fields__")
     if not is_dataclass and value_type is not list and value_type is not dict:
@@ -62,34 +58,26 @@ def _copy_part(value: Any, copies_by_id: dict[int, Any] | None, cached_propertie
         return copies_by_id[id(value)]
     copied: Any
     if value_type is list:
-        copied = [_copy_part(member, copies_by_id, cached_properties) for member in value]
+        copied = [_copy_part(member, copies_by_id) for member in value]
     elif value_type is dict:
-        copied = {key: _copy_part(member, copies_by_id, cached_properties) for key, member in value.items()}
+        copied = {key: _copy_part(member, copies_by_id) for key, member in value.items()}
     else:
-        return _copy_dataclass(value, copies_by_id, cached_properties)
+        return _copy_dataclass(value, copies_by_id)
     if copies_by_id is not None:
         copies_by_id[id(value)] = copied
     return copied
 
 
-def _copy_dataclass(
-    value: Any, copies_by_id: dict[int, Any] | None, cached_properties: list[tuple[object, str]]
-) -> Any:
-    """Appends to cached_properties each property whose value the copy lacks."""
+def _copy_dataclass(value: Any, copies_by_id: dict[int, Any] | None) -> Any:
     copied, field_names = copy.copy(value), [field.name for field in dataclasses.fields(value)]
-    attributes = {name: member for name, member in getattr(value, "__dict__", {}).items() if name not in field_names}
-    if copies_by_id is None and (attributes or has_initializer(type(value))):
+    if any(name not in field_names for name in getattr(value, "__dict__", ())):
+        raise _CachedValueError
+    if copies_by_id is None and has_initializer(type(value)):
         copies_by_id = {}
     if copies_by_id is not None:
         copies_by_id[id(value)] = copied
     for name in field_names:
-        object.__setattr__(copied, name, _copy_part(getattr(value, name), copies_by_id, cached_properties))
-    for name, member in attributes.items():
-        if not isinstance(getattr(type(value), name, None), functools.cached_property):
-            vars(copied)[name] = _copy_part(member, copies_by_id, cached_properties)
-        elif not isinstance(member, _SCALAR_TYPES):
-            del vars(copied)[name]
-            cached_properties.append((copied, name))
+        object.__setattr__(copied, name, _copy_part(getattr(value, name), copies_by_id))
     return copied
 
 
