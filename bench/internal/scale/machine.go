@@ -84,7 +84,7 @@ func newMachineCommand() *cobra.Command {
 	}
 	flags.StringVar(&m.upgradeBinary, "upgrade-keelson", "", "executable of the nodes after the phase upgrade (default: --keelson)")
 	flags.StringVarP(&m.outputDirectory, "output-dir", "o", "results", "directory for the servers' logs and the reports")
-	flags.StringSliceVar(&m.phaseNames, "phases", []string{"echo", "ramp", "steady", "rack-loss", "leader-loss", "upgrade", "split", "repair", "overload"},
+	flags.StringSliceVar(&m.phaseNames, "phases", []string{"echo", "ramp", "steady", "rack-loss", "leader-loss", "upgrade", "split", "repair", "overload", readBackPhase},
 		"phases that follow the preload, in their order")
 	flags.StringArrayVar(&m.nodeFlags, "node-flag", nil, "further argument of each node (repeatable)")
 	flags.IntVar(&m.basePort, "base-port", 7400, "first of six ports")
@@ -104,10 +104,10 @@ func newMachineCommand() *cobra.Command {
 
 func (m *machine) validateFlags() error {
 	for index, name := range m.phaseNames {
-		if machinePhases[name] == nil {
+		if machinePhases[name] == nil && name != readBackPhase {
 			return fmt.Errorf("--phases has the unknown phase %q", name)
-		} else if name != "overload" && slices.Contains(m.phaseNames[:index], "repair") {
-			return errors.New("only overload can follow repair in --phases, because repair removes nodes")
+		} else if slices.Contains(faultPhases, name) && slices.Contains(m.phaseNames[:index], "repair") {
+			return fmt.Errorf("%s cannot follow repair in --phases, because repair removes nodes", name)
 		}
 	}
 	switch {
@@ -206,7 +206,7 @@ func (m *machine) runPhases(ctx context.Context) (err error) {
 		return err
 	}
 	for index, name := range m.phaseNames {
-		if phaseErr := m.runPhase(ctx, fmt.Sprintf("%d-%s", index+1, name), machinePhases[name](m)); phaseErr != nil {
+		if phaseErr := m.runNamedPhase(ctx, index, name); phaseErr != nil {
 			logProgress("phase %s failed: %v", name, phaseErr)
 			err = errors.Join(err, fmt.Errorf("phase %s: %w", name, phaseErr))
 		}
@@ -215,4 +215,12 @@ func (m *machine) runPhases(ctx context.Context) (err error) {
 	end, barrierErr := m.passBarrier(ctx, "end", readyTimeout, nil)
 	wait.SleepUntil(ctx, end.Start)
 	return errors.Join(err, barrierErr)
+}
+
+func (m *machine) runNamedPhase(ctx context.Context, index int, name string) error {
+	title := fmt.Sprintf("%d-%s", index+1, name)
+	if name == readBackPhase {
+		return m.readBackPreload(ctx, title)
+	}
+	return m.runPhase(ctx, title, machinePhases[name](m))
 }

@@ -66,6 +66,9 @@ var machinePhases = map[string]func(*machine) machinePhase{
 	"repair":      (*machine).planRepair,
 }
 
+// faultPhases need every node.
+var faultPhases = []string{"rack-loss", "leader-loss", "upgrade", "split", "repair"}
+
 // limitRate lowers the rate of the later phases to the highest of the ramp that the machines have carried, or to its first.
 func (m *machine) limitRate(report *Report) error {
 	heldRate := m.rampRates[0]

@@ -143,18 +143,25 @@ func (m *machine) assignPartitions(ctx context.Context, _ *release) error {
 	return group.Wait()
 }
 
-// preloadPartitions writes the keys whose primary is on this machine, so that only their replication uses the network.
-func (m *machine) preloadPartitions(ctx context.Context, data dataSet) error {
+// fetchAssignment returns a test for the partition keys that assignPartitions has given to this machine.
+func (m *machine) fetchAssignment(ctx context.Context) (func(key string) bool, error) {
 	var indexes []int
 	if err := m.waitForValue(ctx, "partitions/"+m.host, time.Minute, &indexes); err != nil {
-		return err
+		return nil, err
 	}
 	partitionCount := listTables(m.partitionCount * len(m.nodeHosts))[0].PartitionCount
 	isAssigned := make([]bool, partitionCount)
 	for _, index := range indexes {
 		isAssigned[index] = true
 	}
-	data.isInShare = func(key string) bool { return isAssigned[layout.New(partitionCount).FindKey(key)] }
+	return func(key string) bool { return isAssigned[layout.New(partitionCount).FindKey(key)] }, nil
+}
+
+// preloadPartitions writes the keys whose primary is on this machine, so that only their replication uses the network.
+func (m *machine) preloadPartitions(ctx context.Context, data dataSet) (err error) {
+	if data.isInShare, err = m.fetchAssignment(ctx); err != nil {
+		return err
+	}
 	data.plan.Options = loadgen.Options{Concurrency: machinePreloadConcurrency, Duration: m.phaseTimeout}
 	return data.preloadShare(ctx, m.output)
 }

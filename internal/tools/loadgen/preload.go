@@ -117,6 +117,30 @@ func VerifyWrites(ctx context.Context, workload Workload, targets []Target, conc
 	return verifiedCount.Load(), err
 }
 
+// VerifyPreload reads back the status and every preloaded event of the shipments that options selects, and returns their
+// number. Only the tracking workloads have shipments.
+func VerifyPreload(ctx context.Context, workload Workload, targets []Target, options KeyPassOptions) (keyCount int64, _ error) {
+	tracking, found := workload.(*trackingWorkload)
+	if !found {
+		return 0, fmt.Errorf("workload %q has no shipments", workload.GetParameters().Name)
+	}
+	var verifiedCount atomic.Int64
+	err := visitKeys(ctx, tracking.Parameters, targets, options, func(ctx context.Context, w *worker, index uint64) error {
+		if err := tracking.getStatus(ctx, w, index); err != nil {
+			return err
+		}
+		if err := tracking.scanPreloadedEvents(ctx, w, index); err != nil {
+			return err
+		}
+		verifiedCount.Add(1)
+		return nil
+	})
+	if err != nil {
+		err = fmt.Errorf("verify the preload: %w", err)
+	}
+	return verifiedCount.Load(), err
+}
+
 func visitKeys(
 	ctx context.Context, parameters Parameters, targets []Target, options KeyPassOptions,
 	visit func(context.Context, *worker, uint64) error,

@@ -212,6 +212,27 @@ func TestVerifyWritesDetectsLostWrites(t *testing.T) {
 	}
 }
 
+func TestVerifyPreloadDetectsEachLostItem(t *testing.T) {
+	target := newMemoryTarget()
+	workload := preloadWorkload(t, "tracking", target)
+	if err := executeAndVerify(t.Context(), workload, target, 500); err != nil {
+		t.Fatal(err)
+	}
+	if keyCount, err := VerifyPreload(t.Context(), workload, []Target{target}, KeyPassOptions{Concurrency: 4}); err != nil || keyCount != 20 {
+		t.Fatalf("verified %d keys with error %v, expected 20 and no error", keyCount, err)
+	}
+	parameters := workload.GetParameters()
+	items := target.items[parameters.formatKey(2)]
+	for _, sortKey := range []string{statusSortKey, formatEventKey(0), formatEventKey(1), formatEventKey(2)} {
+		item := items[sortKey]
+		delete(items, sortKey)
+		if _, err := VerifyPreload(t.Context(), workload, []Target{target}, KeyPassOptions{Concurrency: 4}); !errors.Is(err, ErrWrongAnswer) {
+			t.Errorf("without the item %q: got error %v, expected a wrong answer", sortKey, err)
+		}
+		items[sortKey] = item
+	}
+}
+
 func TestWrongAnswersAreCountedByCheck(t *testing.T) {
 	workload, err := NewWorkload(Parameters{Name: "kv", KeyCount: 1 << 20})
 	if err != nil {

@@ -195,6 +195,25 @@ func (t *trackingWorkload) scanEvents(ctx context.Context, w *worker, index uint
 	return checkEvents(key, response.GetItems(), min(t.getPreloadedEventCount(index), trackingScanLimit), newestEvent)
 }
 
+func (t *trackingWorkload) scanPreloadedEvents(ctx context.Context, w *worker, index uint64) error {
+	key, expectedCount := t.formatKey(index), t.getPreloadedEventCount(index)
+	response, err := w.target.Scan(ctx, &keelsonv1.ScanRequest{
+		Table: t.Table, PartitionKey: key, StartKey: eventPrefix, EndKey: formatEventKey(uint64(expectedCount)), Limit: uint32(expectedCount),
+	})
+	if err != nil {
+		return err
+	}
+	if count := len(response.GetItems()); count != expectedCount {
+		return newWrongAnswer("scan of %q returned %d preloaded events, expected %d", key, count, expectedCount)
+	}
+	for number, event := range response.GetItems() {
+		if err := checkValue(key, formatEventKey(uint64(number)), event.GetValue()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkEvents checks a page of the newest events. If newestEvent is not 0, the page must hold that event or be full
 // of newer ones.
 func checkEvents(key string, events []*keelsonv1.Item, minCount int, newestEvent uint64) error {
