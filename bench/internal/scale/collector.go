@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -127,6 +128,12 @@ func (c *collector) newMonitor(ctx context.Context, faults []Fault) (*monitor, [
 	victims, err := resolveVictims(ctx, native, faults)
 	if err != nil {
 		return nil, nil, errors.Join(err, native.Close())
+	}
+	if len(faults) > 0 {
+		m.faultTime = faults[0].After
+		for _, name := range victims[0] {
+			m.victims = append(m.victims, id.HashNodeName(name))
+		}
 	}
 	tables, err := native.GetAdmin().ListTables(ctx, &keelsonv1.ListTablesRequest{})
 	if err != nil {

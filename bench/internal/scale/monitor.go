@@ -18,10 +18,11 @@ import (
 )
 
 const (
-	statusInterval  = 100 * time.Millisecond
-	routingInterval = 2 * time.Second
-	metricsInterval = time.Second
-	sampleTimeout   = 3 * time.Second
+	statusInterval       = 100 * time.Millisecond
+	routingInterval      = 2 * time.Second
+	metricsInterval      = time.Second
+	sampleTimeout        = 3 * time.Second
+	victimSampleDuration = 5 * time.Second
 )
 
 // StatusSample is one answer of the manager.
@@ -36,6 +37,9 @@ type StatusSample struct {
 	UnderReplicated  int    `json:"partitions_under_replicated"`
 	Reconfigurations uint64 `json:"reconfigurations_total"`
 	NodeFailures     uint64 `json:"node_failures_total"`
+	// VictimsWithoutPrimary is the part of WithoutPrimary whose primary was on a victim of the first fault. It is sampled
+	// for victimSampleDuration after that fault, and is all of WithoutPrimary at other times.
+	VictimsWithoutPrimary int `json:"victims_partitions_without_primary"`
 	// FailoverAge is the time since the manager last gave a primary to a partition without one.
 	FailoverAge time.Duration `json:"failover_age_ns"`
 }
@@ -53,6 +57,9 @@ type monitor struct {
 	tables           []string
 	quorumSampleTime time.Duration
 	managerAddresses []string
+	// victims stop at faultTime.
+	victims   []id.Node
+	faultTime time.Duration
 	// stopped, if not nil, is closed to end the sampling before end.
 	stopped <-chan struct{}
 
@@ -60,10 +67,12 @@ type monitor struct {
 	statuses  []StatusSample
 	cpu       map[string][]CPUSample
 	primaries []checker.Primary
+	// victimPartitions has, for each table, the indexes whose primary was a victim in the last routing before faultTime.
+	victimPartitions map[string][]uint32
 }
 
 func (m *monitor) runSamplers(ctx context.Context) {
-	m.cpu = map[string][]CPUSample{}
+	m.cpu, m.victimPartitions = map[string][]CPUSample{}, map[string][]uint32{}
 	var group sync.WaitGroup
 	group.Go(func() {
 		// Each status request has its own goroutine, so that one that waits for a dead node delays no later sample.
@@ -103,19 +112,69 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 		UnderReplicated: int(status.GetPartitionsUnderReplicated()), Reconfigurations: status.GetReconfigurationsTotal(),
 		NodeFailures: status.GetNodeFailuresTotal(), FailoverAge: time.Duration(status.GetSecondsSinceFailover() * float64(time.Second)),
 	}
-	if sample.WithoutPrimary > 0 && requestTime >= m.quorumSampleTime {
-		for _, table := range m.tables {
-			response, err := m.client.GetAdmin().GetPartitionMap(ctx, &keelsonv1.GetPartitionMapRequest{Table: table})
-			if err != nil {
-				return
-			}
-			sample.WithoutQuorum += bytes.Count(response.GetHealth(), []byte{byte(keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM)})
-		}
+	if sample.WithoutPrimary > 0 && m.classifyPartitions(ctx, &sample) != nil {
+		return
 	}
 	sample.ResponseTime = time.Since(m.start)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.statuses = append(m.statuses, sample)
+}
+
+// classifyPartitions sets the parts of sample.WithoutPrimary.
+func (m *monitor) classifyPartitions(ctx context.Context, sample *StatusSample) error {
+	countsQuorums := sample.RequestTime >= m.quorumSampleTime
+	countsVictims := len(m.victims) > 0 && sample.RequestTime >= m.faultTime && sample.RequestTime < m.faultTime+victimSampleDuration
+	if !countsVictims {
+		if sample.VictimsWithoutPrimary = sample.WithoutPrimary; !countsQuorums {
+			return nil
+		}
+	}
+	for _, table := range m.tables {
+		response, err := m.client.GetAdmin().GetPartitionMap(ctx, &keelsonv1.GetPartitionMapRequest{Table: table})
+		if err != nil {
+			return err
+		}
+		if countsQuorums {
+			sample.WithoutQuorum += bytes.Count(response.GetHealth(), []byte{byte(keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM)})
+		}
+		if countsVictims {
+			m.mutex.Lock()
+			sample.VictimsWithoutPrimary += countWithoutPrimary(response, m.victimPartitions[table])
+			m.mutex.Unlock()
+		}
+	}
+	return nil
+}
+
+// countWithoutPrimary counts the partitions among indexes that cannot serve.
+func countWithoutPrimary(partitions *keelsonv1.GetPartitionMapResponse, indexes []uint32) (count int) {
+	for position, health := range partitions.GetHealth() {
+		index := uint32(position)
+		if len(partitions.GetIndexes()) > 0 {
+			index = partitions.Indexes[position]
+		}
+		switch keelsonv1.PartitionHealth(health) {
+		case keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY, keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM:
+			if slices.Contains(indexes, index) {
+				count++
+			}
+		default:
+		}
+	}
+	return count
+}
+
+func (m *monitor) recordVictimPartitions(table string, primaries []checker.Primary) {
+	var indexes []uint32
+	for _, primary := range primaries {
+		if slices.Contains(m.victims, primary.Node) {
+			indexes = append(indexes, primary.Partition.GetIndex())
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.victimPartitions[table] = indexes
 }
 
 // sampleRouting collects the distinct primaries and member lists that the routing names for each configuration number.
@@ -130,7 +189,10 @@ func (m *monitor) sampleRouting(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 		defer cancel()
 		for _, table := range m.tables {
-			_, primaries, _ := verify.FetchTable(ctx, m.client, table) // A fault can cost a sample.
+			_, primaries, err := verify.FetchTable(ctx, m.client, table) // A fault can cost a sample.
+			if err == nil && time.Since(m.start) < m.faultTime {
+				m.recordVictimPartitions(table, primaries)
+			}
 			for _, primary := range primaries {
 				key := observation{primary.Partition, primary.Number, primary.Node}
 				if voters, found := knownVoters[key]; !found || !slices.Equal(voters, primary.Voters) {

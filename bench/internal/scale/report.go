@@ -44,6 +44,9 @@ type FaultReport struct {
 	// PrimaryDelay ends with the last failover before the manager first reports the victims as down and a primary for
 	// every partition with a quorum. It includes the time that this report took to arrive.
 	PrimaryDelay loadgen.Milliseconds `json:"primary_delay_ms"`
+	// VictimPrimaryDelay is the same for the partitions whose primary was on a victim of the first fault. It is shorter if
+	// other partitions lack a primary for another reason.
+	VictimPrimaryDelay loadgen.Milliseconds `json:"victim_primary_delay_ms"`
 	// RedundancyDelay ends when it first reports no under-replicated partition after that. It may end after the next fault.
 	RedundancyDelay loadgen.Milliseconds `json:"redundancy_delay_ms"`
 	// ExtraFailureCount is the number of verdicts that a node is down, beyond one for each victim.
@@ -70,7 +73,7 @@ func (r *Report) analyzeFaults(faults []Fault, victims [][]string, affected []Af
 // analyzeFault evaluates the samples that were requested after fault. statuses is ordered by response time.
 func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victimCount int) FaultReport {
 	infinity := loadgen.Milliseconds(math.Inf(1))
-	report := FaultReport{Fault: fault, NodeCount: victimCount, PrimaryDelay: infinity, RedundancyDelay: infinity}
+	report := FaultReport{Fault: fault, NodeCount: victimCount, PrimaryDelay: infinity, VictimPrimaryDelay: infinity, RedundancyDelay: infinity}
 	// Nodes that are down before the fault stay down until they are removed.
 	downBefore, failuresBefore := 0, uint64(0)
 	for _, sample := range statuses {
@@ -91,9 +94,14 @@ func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victi
 			report.MaxWithoutPrimary = max(report.MaxWithoutPrimary, sample.WithoutPrimary)
 			report.MaxWithoutQuorum = max(report.MaxWithoutQuorum, sample.WithoutQuorum)
 			report.MaxUnderReplicated = max(report.MaxUnderReplicated, sample.UnderReplicated)
-			if extraCount >= 0 && sample.NodesDown >= downBefore+victimCount && sample.WithoutPrimary <= sample.WithoutQuorum {
+			areVictimsDown := extraCount >= 0 && sample.NodesDown >= downBefore+victimCount
+			if areVictimsDown && sample.WithoutPrimary <= sample.WithoutQuorum {
 				report.PrimaryDelay = min(report.PrimaryDelay, sample.getPrimaryDelay(fault))
 			}
+			if areVictimsDown && sample.VictimsWithoutPrimary == 0 {
+				report.VictimPrimaryDelay = min(report.VictimPrimaryDelay, delay)
+			}
+			report.VictimPrimaryDelay = min(report.VictimPrimaryDelay, report.PrimaryDelay)
 		}
 		if report.PrimaryDelay <= delay && sample.UnderReplicated == 0 {
 			report.RedundancyDelay = min(report.RedundancyDelay, delay)
@@ -154,8 +162,8 @@ func (r *Report) writeText(output io.Writer, window time.Duration) error {
 	}
 	fmt.Fprintf(table, "%d written keys read back; at most %v between two status answers\n", r.VerifiedKeyCount, r.findLongestStatusGap().Round(time.Millisecond))
 	for _, fault := range r.Faults {
-		fmt.Fprintf(table, "fault at %v %q, %d nodes: primaries after %v, full redundancy after %v\n",
-			fault.After, fault.Victims, fault.NodeCount, fault.PrimaryDelay, fault.RedundancyDelay)
+		fmt.Fprintf(table, "fault at %v %q, %d nodes: primaries after %v, those of the victims after %v, full redundancy after %v\n",
+			fault.After, fault.Victims, fault.NodeCount, fault.PrimaryDelay, fault.VictimPrimaryDelay, fault.RedundancyDelay)
 		fmt.Fprintf(table, "  %d other verdicts that a node is down; at most %d partitions under-replicated and %d without a quorum\n",
 			fault.ExtraFailureCount, fault.MaxUnderReplicated, fault.MaxWithoutQuorum)
 		if fault.Affected.getCount() > 0 {

@@ -17,7 +17,8 @@ func newSample(milliseconds, nodesDown, withoutPrimary, underReplicated int) Sta
 	responseTime := time.Duration(milliseconds) * time.Millisecond
 	return StatusSample{
 		RequestTime: responseTime - 10*time.Millisecond, ResponseTime: responseTime,
-		NodesDown: nodesDown, NodeFailures: uint64(nodesDown), WithoutPrimary: withoutPrimary, UnderReplicated: underReplicated,
+		NodesDown: nodesDown, NodeFailures: uint64(nodesDown), WithoutPrimary: withoutPrimary, VictimsWithoutPrimary: withoutPrimary,
+		UnderReplicated: underReplicated,
 	}
 }
 
@@ -32,6 +33,14 @@ func TestAnalyzeFaultWaitsForDetectionAndFailover(t *testing.T) {
 	}
 	if report := analyzeFault(statuses[:4], Fault{After: time.Second}, math.MaxInt64, 4); !math.IsInf(float64(report.PrimaryDelay), 1) {
 		t.Errorf("got primaries after %v although the failover never ended", report.PrimaryDelay)
+	}
+}
+
+func TestOtherPartitionsWithoutPrimaryDoNotHideLastFailover(t *testing.T) {
+	statuses := []StatusSample{newSample(1100, 0, 0, 0), newSample(1400, 4, 20, 90), newSample(1600, 4, 3, 90), newSample(2500, 4, 0, 90)}
+	statuses[2].VictimsWithoutPrimary = 0
+	if report := analyzeFault(statuses, Fault{After: time.Second}, math.MaxInt64, 4); math.Round(float64(report.VictimPrimaryDelay)) != 600 || report.PrimaryDelay != 1500 {
+		t.Errorf("got %v for the victims' partitions and %v for all, expected 600 and 1,500 ms", report.VictimPrimaryDelay, report.PrimaryDelay)
 	}
 }
 
