@@ -50,17 +50,17 @@ type sizedSpan struct {
 	span span
 }
 
-// Arena serves each allocation from the smallest free span that fits, and joins adjacent free spans. Its methods are safe
-// for concurrent use. A nil Arena allocates on the Go heap, which suits short-lived stores.
+// Arena serves each allocation from the smallest free span that fits, in its dense zone if possible, and joins adjacent free
+// spans. Its methods are safe for concurrent use. A nil Arena allocates on the Go heap, which suits short-lived stores.
 type Arena struct {
 	// granuleBytes divides the address and the size of every span.
 	granuleBytes int
 
 	mutex   sync.Mutex
 	regions [][]byte
-	// Both trees hold every free span.
+	// Every free span is in spansByAddress, and in spansBySize under the zone of its start.
 	spansByAddress *btree.BTreeG[span]
-	spansBySize    *btree.BTreeG[sizedSpan]
+	spansBySize    [zoneCount]*btree.BTreeG[sizedSpan]
 	usedBytes      int64
 	residency
 }
@@ -70,10 +70,12 @@ func NewArena() *Arena {
 	a := &Arena{
 		granuleBytes:   cacheLineBytes,
 		spansByAddress: btree.NewG(treeDegree, func(a, b span) bool { return a.getStart() < b.getStart() }),
-		spansBySize: btree.NewG(treeDegree, func(a, b sizedSpan) bool {
-			return cmp.Or(cmp.Compare(a.size, b.size), cmp.Compare(a.span.getStart(), b.span.getStart())) < 0
-		}),
-		residency: residency{touchedPages: map[uintptr]struct{}{}},
+		residency:      residency{touchedPages: map[uintptr]struct{}{}},
+	}
+	for zone := range a.spansBySize {
+		a.spansBySize[zone] = btree.NewG(treeDegree, func(a, b sizedSpan) bool {
+			return a.size < b.size || a.size == b.size && a.span.getStart() < b.span.getStart()
+		})
 	}
 	if invariants.Enabled {
 		a.granuleBytes = os.Getpagesize()
@@ -103,11 +105,10 @@ func (a *Arena) allocateSpan(size, alignment int) []byte {
 	neededBytes := spanBytes + alignment - a.granuleBytes
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	var source span
-	a.spansBySize.AscendGreaterOrEqual(sizedSpan{size: neededBytes}, func(found sizedSpan) bool {
-		source = found.span
-		return false
-	})
+	source := a.findSpanLocked(denseZone, sizedSpan{size: neededBytes})
+	if source == nil {
+		source = a.findSpanLocked(overflowZone, sizedSpan{size: neededBytes})
+	}
 	if source == nil {
 		var err error
 		if source, err = a.mapRegionLocked(neededBytes); err != nil {
@@ -125,6 +126,15 @@ func (a *Arena) allocateSpan(size, alignment int) []byte {
 	}
 	a.usedBytes += int64(spanBytes)
 	return allocated
+}
+
+// findSpanLocked returns the first free span of zone from bound on, or nil.
+func (a *Arena) findSpanLocked(zone int, bound sizedSpan) (free span) {
+	a.spansBySize[zone].AscendGreaterOrEqual(bound, func(found sizedSpan) bool {
+		free = found.span
+		return false
+	})
+	return free
 }
 
 // ReserveAddresses maps address space for expectedBytes and a margin, so that allocations of that much make no system call.
@@ -151,13 +161,13 @@ func (a *Arena) mapRegionLocked(minBytes int) (span, error) {
 func (a *Arena) insertSpanLocked(free span) {
 	if len(free) > 0 {
 		a.spansByAddress.ReplaceOrInsert(free)
-		a.spansBySize.ReplaceOrInsert(sizedSpan{len(free), free})
+		a.spansBySize[a.findZone(free)].ReplaceOrInsert(sizedSpan{len(free), free})
 	}
 }
 
 func (a *Arena) removeSpanLocked(free span) {
 	a.spansByAddress.Delete(free)
-	a.spansBySize.Delete(sizedSpan{len(free), free})
+	a.spansBySize[a.findZone(free)].Delete(sizedSpan{len(free), free})
 }
 
 // Free takes a slice with the address and the capacity of an allocation, or without capacity. A nil Arena clears it, so
@@ -171,7 +181,7 @@ func (a *Arena) Free(allocated []byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.usedBytes -= int64(len(freed))
-	a.hasNewGap = true
+	a.recordNewGap()
 	if invariants.Enabled {
 		retireSpan(freed)
 		return

@@ -52,3 +52,31 @@ func TestResidentSizeStaysNearUsedSize(t *testing.T) {
 		}
 	}
 }
+
+// A peak, such as the replay of the WAL, leaves long-lived allocations everywhere.
+func TestDenseZoneKeepsHugePagesAfterPeak(t *testing.T) {
+	if invariants.Enabled {
+		t.Skip("the checking build reuses no memory")
+	}
+	const limitBytes = 32 << 20
+	arena, random := newTestArena(t), rand.New(rand.NewPCG(5, 6))
+	var live [][]byte
+	replaceAllocations := func(usedBytes int64) {
+		for range 8192 {
+			live = append(live, arena.Allocate(4<<10<<random.IntN(5)))
+			for ; arena.GetUsedBytes() > usedBytes; live = live[1:] {
+				index := random.IntN(1 + len(live)/2)
+				arena.Free(live[index])
+				live[index] = live[0]
+			}
+		}
+		arena.ReleaseMemory(limitBytes)
+	}
+	replaceAllocations(7 * limitBytes / 4)
+	for range 3 {
+		replaceAllocations(limitBytes * 15 / 16)
+	}
+	if residentBytes := arena.GetResidentBytes(); arena.zones[denseZone].isFragmented || residentBytes > limitBytes*9/8 {
+		t.Errorf("%d bytes are resident with a limit of %d, and the dense zone is %+v", residentBytes, limitBytes, arena.zones[denseZone])
+	}
+}

@@ -12,6 +12,8 @@ const (
 	// The heap keeps at least the budget over minHeapDivisor, and its limit changes in steps of the budget over limitStepCount,
 	// because a change stops the world.
 	minHeapDivisor, limitStepCount = 4, 64
+	// The arena exceeds its limit by up to that over arenaMarginDivisor, for read buffers and gaps.
+	arenaMarginDivisor = 8
 )
 
 // MemoryBudget divides the memory of a process.
@@ -38,6 +40,12 @@ func (b MemoryBudget) computeHeapLimit(residentBytes int64) int64 {
 	return max(b.TotalBytes-(residentBytes+stepBytes-1)/stepBytes*stepBytes, b.TotalBytes/minHeapDivisor)
 }
 
+// withArenaLimit leaves to the heap the part of ArenaBytes that the store's indexes take there.
+func (b MemoryBudget) withArenaLimit(limitBytes int64) MemoryBudget {
+	b.ArenaBytes = min(b.ArenaBytes, limitBytes+limitBytes/arenaMarginDivisor)
+	return b
+}
+
 // selectHeapLimit lends the heap only as much of the arena's unused part as liveBytes need, because the arena can fill up
 // before the next check.
 func (b MemoryBudget) selectHeapLimit(residentBytes, liveBytes int64) int64 {
@@ -48,16 +56,21 @@ func (b MemoryBudget) selectHeapLimit(residentBytes, liveBytes int64) int64 {
 // memory of an idle process. The arena of a busy one keeps free pages up to the result of getArenaLimit.
 func NewMemoryMonitor(budget MemoryBudget, arena *offheap.Arena, getArenaLimit func() int64) (checkMemory func() (delay time.Duration)) {
 	var memory idleMemoryReleaser
+	var collapser pageCollapser
 	garbage := garbageLimiter{limitBytes: budget.GarbageBytes, percent: maxGarbagePercent}
 	heapLimit := budget.computeHeapLimit(budget.ArenaBytes)
 	return func() time.Duration {
+		arenaLimit := getArenaLimit()
 		if memory.releaseIfIdle(); memory.idleCheckCount >= longIdleCheckCount {
 			arena.ReleaseMemory(0)
 		} else {
-			arena.ReleaseMemory(getArenaLimit())
+			arena.ReleaseMemory(arenaLimit)
+		}
+		if memory.areHugePagesEnabled && memory.idleCheckCount == 0 {
+			collapser.collapsePages(arena)
 		}
 		residentBytes, liveBytes := arena.GetResidentBytes(), readLiveBytes()
-		if limit := budget.selectHeapLimit(residentBytes, liveBytes); limit != heapLimit {
+		if limit := budget.withArenaLimit(arenaLimit).selectHeapLimit(residentBytes, liveBytes); limit != heapLimit {
 			heapLimit = limit
 			debug.SetMemoryLimit(limit)
 		}

@@ -36,3 +36,8 @@ func TestHeapBorrowsFromAnEmptyArenaOnlyForLiveObjects(t *testing.T) {
 		}
 	}
 }
+
+func TestHeapGetsTheMemoryOfTheIndexesItHolds(t *testing.T) {
+	budget := MemoryBudget{TotalBytes: 640 << 20, ArenaBytes: 320 << 20}.withArenaLimit(160 << 20)
+	testutil.RequireValue(t, "the heap's limit in MiB", budget.selectHeapLimit(0, 10<<20)>>20, 460)
+}
