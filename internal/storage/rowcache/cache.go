@@ -12,14 +12,16 @@ import (
 // maxRetainingEvictions limits the segments whose referenced records one call appends again, and so its latency.
 const maxRetainingEvictions = 8
 
+// bytesPerRowMiss is the budget for each row whose miss the cache remembers.
+const bytesPerRowMiss = 512
+
 // Cache is the memory that the partitions of one shard share. It is not safe for concurrent use.
 type Cache struct {
 	records recordCache
 	budget  int64
 	// lastEpoch is the latest of any partition, so that a partition that is made again finds no earlier record.
-	lastEpoch uint32
-	// recentMisses is a direct-mapped table of the hashes of ranges that were not admitted.
-	recentMisses []uint32
+	lastEpoch              uint32
+	rowMisses, rangeMisses missTable
 
 	// Scratch space of the range records.
 	mutations    []partition.Mutation
@@ -83,7 +85,7 @@ func (p *Partition) Get(key []byte) (value []byte, found, isCached bool) {
 	if row == nil {
 		return nil, false, false
 	}
-	row.setFlag(flagReferenced, true)
+	row.countRead()
 	if row.hasFlag(flagAbsent) {
 		return nil, false, true
 	}
@@ -94,12 +96,16 @@ func (p *Partition) Get(key []byte) (value []byte, found, isCached bool) {
 func (p *Partition) AddRow(key, value []byte, found bool) {
 	p.cache.EnforceBudget()
 	if _, row := p.findRecord(key, false); row == nil {
-		p.appendRow(key, value, len(value), !found)
+		var flags recordFlags
+		if p.cache.rowMisses.recordMiss(key, p.cache.budget/bytesPerRowMiss) {
+			flags = flagProtected
+		}
+		p.appendRow(key, value, len(value), flags, !found)
 	}
 }
 
-func (p *Partition) appendRow(key, value []byte, capacity int, isAbsent bool) {
-	_, row := p.cache.records.appendRecord(key, capacity, p.epoch, 0)
+func (p *Partition) appendRow(key, value []byte, capacity int, flags recordFlags, isAbsent bool) {
+	_, row := p.cache.records.appendRecord(key, capacity, p.epoch, flags)
 	row.setFlag(flagAbsent, isAbsent)
 	row.setValue(value)
 	p.hasRows = true
@@ -121,7 +127,7 @@ func (p *Partition) UpdateRow(key, value []byte, isAbsent bool) {
 	default:
 		// A value that keeps growing is moved a logarithmic number of times.
 		p.cache.records.removeRecord(at)
-		p.appendRow(key, value, len(value)+len(value)/4, isAbsent)
+		p.appendRow(key, value, len(value)+len(value)/4, row.getFlags(), isAbsent)
 	}
 }
 

@@ -2,10 +2,7 @@ package rowcache
 
 import (
 	"bytes"
-	"math/bits"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/dilworth-freight/keelson/internal/base/cpucache"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -52,7 +49,7 @@ func (p *Partition) Scan(keyRange keys.Range, reverse bool, visit func(key, valu
 	if !covered.ContainsBeginning(keyRange, reverse) {
 		return false
 	}
-	cached.setFlag(flagReferenced, true)
+	cached.countRead()
 	s := p.cache
 	s.mutations = slices.AppendSeq(s.mutations[:0], encodedItems.IterateMutations())
 	defer clear(s.mutations)
@@ -87,7 +84,7 @@ func (p *Partition) AddRange(keyRange keys.Range, rows []partition.Mutation) {
 	for _, row := range rows {
 		s.encodedRange.Put(row.Key, row.Value)
 	}
-	_, cached := s.records.appendRecord(prefix, len(s.encodedRange), p.epoch, flagRange)
+	_, cached := s.records.appendRecord(prefix, len(s.encodedRange), p.epoch, flagRange|flagProtected)
 	cached.setValue(s.encodedRange)
 	p.hasRanges = true
 }
@@ -95,17 +92,7 @@ func (p *Partition) AddRange(keyRange keys.Range, rows []partition.Mutation) {
 // admitRange lets a range into a full cache only if its partition key has also missed a short time ago. A range displaces
 // tens of rows, so it must be that much more popular to save as many disk reads (journal/row-cache.md).
 func (c *Cache) admitRange(prefix []byte) bool {
-	if c.records.size < c.budget/8*7 {
-		return true
-	}
-	if slotCount := 1 << bits.Len64(uint64(c.budget/bytesPerRecentMiss)); len(c.recentMisses) != slotCount {
-		c.recentMisses = make([]uint32, slotCount)
-	}
-	hash := xxh3.Hash(prefix)
-	slot := &c.recentMisses[hash&uint64(len(c.recentMisses)-1)]
-	isRecent := *slot == uint32(hash>>32)
-	*slot = uint32(hash >> 32)
-	return isRecent
+	return c.records.size < c.budget/8*7 || c.rangeMisses.recordMiss(prefix, c.budget/bytesPerRecentMiss)
 }
 
 func (c *Cache) getMaxRangeBytes() int { return min(maxRangeBytes, c.records.segmentSize) }
@@ -140,7 +127,7 @@ func (p *Partition) updateRange(key, value []byte, absent bool) {
 	length := start + len(s.encodedRange) + len(suffix)
 	if length > cached.getValueCapacity() {
 		s.records.removeRecord(at)
-		_, cached = s.records.appendRecord(prefix, length+length/2, p.epoch, flagRange)
+		_, cached = s.records.appendRecord(prefix, length+length/2, p.epoch, cached.getFlags())
 		cached.setValue(previous[:start])
 	}
 	updated := cached.resizeValue(length)

@@ -18,11 +18,14 @@ type recordFlags byte
 const (
 	// flagAbsent marks the row of a key that does not exist.
 	flagAbsent recordFlags = 1 << iota
-	// flagReferenced marks a record that was read since it was appended.
-	flagReferenced
 	// flagRemoved marks a record that is not in the hash index.
 	flagRemoved
 	flagRange
+	// flagProtected marks a record of protectedQueue.
+	flagProtected
+	// The remaining bits count the reads that no eviction has yet taken into account.
+	readCountUnit
+	maxReadCount = int(^recordFlags(0) / readCountUnit)
 )
 
 func makeRecord(data []byte) cacheRecord {
@@ -36,6 +39,16 @@ func (r cacheRecord) setFlag(flag recordFlags, isSet bool) {
 	r[flagsOffset] &^= byte(flag)
 	if isSet {
 		r[flagsOffset] |= byte(flag)
+	}
+}
+
+func (r cacheRecord) getFlags() recordFlags { return recordFlags(r[flagsOffset]) &^ flagRemoved }
+
+func (r cacheRecord) getReadCount() int { return int(r.getFlags() / readCountUnit) }
+
+func (r cacheRecord) countRead() {
+	if r.getReadCount() < maxReadCount {
+		r[flagsOffset] += byte(readCountUnit)
 	}
 }
 

@@ -14,7 +14,11 @@ const (
 	addressBits, offsetBits = 40, 15
 	maxSegmentSize          = recordAlignment << offsetBits
 	// minSegmentCount is the number of segments into which a small budget is divided.
-	minSegmentCount = 32
+	minSegmentCount = 64
+	// probationQueue is evicted first while it has more than the cache's size over probationDivisor.
+	probationDivisor = 16
+	// An eviction keeps a row for one read, and a range, which has the size of tens of rows, for rangeReadCount.
+	rangeReadCount = 8
 )
 
 // address locates a record: the index of its segment, above its offset in units of recordAlignment.
@@ -23,17 +27,31 @@ type address uint64
 // No record is in segment 0, so its addresses are free for other uses.
 const noAddress address = 0
 
-// recordCache appends records to a queue of segments and evicts the oldest segment as a whole. A record that was read
-// meanwhile is appended again.
+// A key that has not missed recently starts in probationQueue, so the many keys that are read once pass through a small part of
+// the memory. This is S3-FIFO (Yang et al., 2023).
+const (
+	probationQueue = iota
+	protectedQueue
+	queueCount
+)
+
+// segmentQueue holds the indexes of segments, oldest first. Records are appended to openIndex, unless it is 0.
+type segmentQueue struct {
+	indexes   []int
+	openIndex int
+	size      int64
+}
+
+// recordCache appends records to queues of segments and evicts the oldest segment of one as a whole. A record that was read
+// often enough is appended to protectedQueue again.
 type recordCache struct {
-	arena    *offheap.Arena
-	segments [][]byte
-	// queue holds the indexes of the segments in use, oldest first. Records are appended to openIndex, unless it is 0.
-	queue, freeIndexes []int
-	openIndex          int
-	segmentSize        int
-	index              hashIndex
-	size               int64
+	arena       *offheap.Arena
+	segments    [][]byte
+	queues      [queueCount]segmentQueue
+	freeIndexes []int
+	segmentSize int
+	index       hashIndex
+	size        int64
 }
 
 func (c *recordCache) setBudget(budget int64) {
@@ -59,13 +77,17 @@ func (c *recordCache) findRecord(key []byte, isRange bool) address {
 // appendRecord adds a record with an empty value, for a key that has none. It moves no other record.
 func (c *recordCache) appendRecord(key []byte, valueCapacity int, epoch uint32, flags recordFlags) (address, cacheRecord) {
 	size := (recordHeaderSize + len(key) + valueCapacity + recordAlignment - 1) &^ (recordAlignment - 1)
-	index := c.openIndex
+	queue := &c.queues[probationQueue]
+	if flags&flagProtected != 0 {
+		queue = &c.queues[protectedQueue]
+	}
+	index := queue.openIndex
 	switch {
 	case size > c.segmentSize/4:
-		index = c.addSegment(size)
+		index = c.addSegment(queue, size)
 	case index == 0 || len(c.segments[index])+size > cap(c.segments[index]):
-		index = c.addSegment(c.segmentSize)
-		c.openIndex = index
+		index = c.addSegment(queue, c.segmentSize)
+		queue.openIndex = index
 	}
 	offset := len(c.segments[index])
 	c.segments[index] = c.segments[index][:offset+size]
@@ -75,7 +97,7 @@ func (c *recordCache) appendRecord(key []byte, valueCapacity int, epoch uint32, 
 	return at, initializeRecord(c.segments[index][offset:offset+size:offset+size], key, epoch, flags)
 }
 
-func (c *recordCache) addSegment(size int) (index int) {
+func (c *recordCache) addSegment(queue *segmentQueue, size int) (index int) {
 	if last := len(c.freeIndexes) - 1; last >= 0 {
 		index = c.freeIndexes[last]
 		c.freeIndexes = c.freeIndexes[:last]
@@ -84,7 +106,8 @@ func (c *recordCache) addSegment(size int) (index int) {
 		c.segments = append(c.segments, make([][]byte, index+1-len(c.segments))...)
 	}
 	c.segments[index] = c.arena.Allocate(size)[:0]
-	c.queue = append(c.queue, index)
+	queue.indexes = append(queue.indexes, index)
+	queue.size += int64(size)
 	c.size += int64(size)
 	return index
 }
@@ -98,27 +121,36 @@ func (c *recordCache) removeRecord(at address) {
 	}
 }
 
-// evictOldest frees the oldest segment.
+// evictOldest frees the oldest segment of a queue.
 func (c *recordCache) evictOldest(keepsReferenced bool) {
-	index := c.queue[0]
-	c.queue = fifo.DropPrefix(c.queue, 1)
-	if index == c.openIndex {
-		c.openIndex = 0
+	queue := &c.queues[protectedQueue]
+	if probation := &c.queues[probationQueue]; probation.size > c.size/probationDivisor || len(queue.indexes) == 0 {
+		queue = probation
+	}
+	index := queue.indexes[0]
+	queue.indexes = fifo.DropPrefix(queue.indexes, 1)
+	if index == queue.openIndex {
+		queue.openIndex = 0
 	}
 	data := c.segments[index]
 	for offset := 0; offset < len(data); {
 		evicted := makeRecord(data[offset:])
-		isKept := keepsReferenced && evicted.hasFlag(flagReferenced) && !evicted.hasFlag(flagRemoved)
+		readCount := 1
+		if evicted.hasFlag(flagRange) {
+			readCount = rangeReadCount
+		}
+		isKept := keepsReferenced && evicted.getReadCount() >= readCount && !evicted.hasFlag(flagRemoved)
 		c.removeRecord(address(index<<offsetBits | offset/recordAlignment))
 		if isKept {
-			flags := recordFlags(evicted[flagsOffset]) & (flagAbsent | flagRange)
-			_, kept := c.appendRecord(evicted.getKey(), evicted.getValueCapacity(), evicted.getEpoch(), flags)
-			kept.setValue(evicted.getValue())
+			flags, value := evicted.getFlags()-recordFlags(readCount)*readCountUnit|flagProtected, evicted.getValue()
+			_, kept := c.appendRecord(evicted.getKey(), min(evicted.getValueCapacity(), len(value)+len(value)/4), evicted.getEpoch(), flags)
+			kept.setValue(value)
 		}
 		offset += len(evicted)
 	}
 	c.segments[index] = nil
 	c.arena.Free(data)
 	c.freeIndexes = append(c.freeIndexes, index)
+	queue.size -= int64(cap(data))
 	c.size -= int64(cap(data))
 }
