@@ -17,6 +17,8 @@ type Merger struct {
 	isCurrentOutstanding bool
 	// current is the index of the source of the last row.
 	current int
+	// nextOtherKey is nil, or the next key of the other sources. It spares the rows before it their comparisons with each.
+	nextOtherKey []byte
 }
 
 type mergeSource struct {
@@ -56,20 +58,50 @@ func (m *Merger) ReadRow(pending *[]partition.DiskRead) (*partition.Mutation, er
 			return nil, nil
 		}
 		m.isCurrentOutstanding = false
-		m.sources[m.current].rows = m.sources[m.current].rows[1:]
+		source := &m.sources[m.current]
+		source.rows = source.rows[1:]
+		if m.nextOtherKey != nil && len(source.rows) > 0 && m.isBefore(source.rows[0].Key, m.nextOtherKey) {
+			m.isCurrentOutstanding = true
+			return &source.rows[0], nil
+		}
 	}
+	m.nextOtherKey = nil
 	for {
 		isReady, err := m.fillSources(pending)
 		if !isReady || m.openCount == 0 {
 			return nil, err
 		}
+		previous := m.current
 		source := m.selectSource()
 		if row := &source.rows[0]; len(source.hidden) == 0 || !source.hidden.Contains(row.Key) {
 			m.isCurrentOutstanding = true
+			// Sources that alternate do not pay for the search.
+			if m.current == previous && len(source.hidden) == 0 && !m.isOneKey {
+				m.nextOtherKey = m.findNextOtherKey()
+			}
 			return row, nil
 		}
 		source.rows = source.rows[1:]
 	}
+}
+
+func (m *Merger) isBefore(key, other []byte) bool {
+	order := bytes.Compare(key, other)
+	return order != 0 && order > 0 == m.isReverse
+}
+
+// findNextOtherKey returns nil if there is no other source, or if one has no row.
+func (m *Merger) findNextOtherKey() (key []byte) {
+	for index := range m.openCount {
+		switch rows := m.sources[index].rows; {
+		case index == m.current:
+		case len(rows) == 0:
+			return nil
+		case key == nil || m.isBefore(rows[0].Key, key):
+			key = rows[0].Key
+		}
+	}
+	return key
 }
 
 // LargeBufferBytes is the size above which the memory of a cursor counts towards the limit of its query.

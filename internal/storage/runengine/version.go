@@ -33,6 +33,8 @@ type extent struct {
 
 // segment is the part of an extent that belongs to a run. Its range is not empty, and is inside that of the extent.
 type segment struct {
+	// startPrefix and endPrefix spare a search the cache misses of the keys of Range.
+	startPrefix, endPrefix keyPrefix
 	keys.Range
 	extent *extent
 	// sizeBytes is the segment's part of the extent's size.
@@ -75,7 +77,10 @@ func (v *version) isEmpty() bool { return len(v.runs) == 0 && v.progress == nil 
 func makeSegment(source *extent, keyRange keys.Range) segment {
 	first, end := source.index.FindBlocks(keyRange)
 	blockBytes := source.index.GetBlockOffset(end) - source.index.GetBlockOffset(first)
-	return segment{Range: keyRange, extent: source, sizeBytes: blockBytes + blockBytes*int64(source.IndexBytes)/int64(source.BlockBytes)}
+	return segment{
+		startPrefix: makeKeyPrefix(keyRange.Start), endPrefix: makeKeyPrefix(keyRange.End), Range: keyRange,
+		extent: source, sizeBytes: blockBytes + blockBytes*int64(source.IndexBytes)/int64(source.BlockBytes),
+	}
 }
 
 // clipTo returns the part of s in keyRange, and false if there is none.
@@ -141,17 +146,23 @@ func (r *sortedRun) measureRange(keyRange keys.Range) (sizeBytes int64) {
 func (r *sortedRun) findSegments(keyRange keys.Range) []segment {
 	rest := r.segments[countSegmentsBefore(r.segments, keyRange.Start):]
 	if keyRange.End == nil {
-		if len(rest) == 0 || bytes.Compare(rest[0].Start, keyRange.Start) > 0 {
+		if len(rest) == 0 || compareKeys(rest[0].startPrefix, makeKeyPrefix(keyRange.Start), rest[0].Start, keyRange.Start) > 0 {
 			return nil
 		}
 		return rest[:1]
 	}
-	return rest[:sort.Search(len(rest), func(index int) bool { return bytes.Compare(rest[index].Start, keyRange.End) >= 0 })]
+	prefix := makeKeyPrefix(keyRange.End)
+	return rest[:sort.Search(len(rest), func(index int) bool {
+		return compareKeys(rest[index].startPrefix, prefix, rest[index].Start, keyRange.End) >= 0
+	})]
 }
 
 // countSegmentsBefore returns the number of segments whose keys are all below key.
 func countSegmentsBefore(segments []segment, key []byte) int {
-	return sort.Search(len(segments), func(index int) bool { return bytes.Compare(segments[index].End, key) > 0 })
+	prefix := makeKeyPrefix(key)
+	return sort.Search(len(segments), func(index int) bool {
+		return compareKeys(segments[index].endPrefix, prefix, segments[index].End, key) > 0
+	})
 }
 
 // findCandidates is findSegments, unless the run's filter rejects lookup, which is that of keyRange.
