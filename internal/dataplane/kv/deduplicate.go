@@ -194,7 +194,8 @@ func (s *Service) FindResult(primary partition.Primary, operation *Operation) *w
 // RecordResult appends the operation's deduplication record to batch, which must be the next one that the primary
 // proposes, and marks result as logged. It also removes expired records.
 func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch, operation *Operation, result *wire.Response) {
-	if operation.RequestID != "" {
+	state := s.loadDeduplicationState(primary)
+	if operation.RequestID != "" || state.issueBound != unknownIssueBound && hasUserData(result) {
 		result.RecordVersion = primary.GetNextVersion()
 	}
 	size := result.SizeVT()
@@ -203,7 +204,6 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 		panic(err)
 	}
 	result.Logged, result.RecordVersion = true, 0
-	state := s.loadDeduplicationState(primary)
 	age := primary.GetAge()
 	key := s.makeRecordKey(primary, operation)
 	horizon := state.horizon

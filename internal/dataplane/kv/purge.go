@@ -63,16 +63,24 @@ func eraseReply(encoded []byte, purgeVersion uint64) []byte {
 	reply := &wire.Response{}
 	err := reply.UnmarshalVTUnsafe(encoded)
 	switch {
-	case err != nil || reply.RecordVersion > purgeVersion:
-	case reply.Code != wire.Code_CODE_OK && reply.Code != wire.Code_CODE_ALREADY_EXISTS:
+	case err != nil || reply.RecordVersion > purgeVersion || !hasUserData(reply):
+	case isFailure(reply):
 		encoded, err = MakeError(reply.Code, erasedErrorMessage).MarshalVT()
-	case len(reply.Call.GetOutput())+len(reply.Write.GetCounters()) > 0:
+	default:
 		encoded, err = MakeError(wire.Code_CODE_ALREADY_EXISTS, erasedResultMessage).MarshalVT()
 	}
 	if err != nil {
 		panic(fmt.Errorf("erase deduplication record: %w", err))
 	}
 	return encoded
+}
+
+func isFailure(reply *wire.Response) bool {
+	return reply.Code != wire.Code_CODE_OK && reply.Code != wire.Code_CODE_ALREADY_EXISTS
+}
+
+func hasUserData(reply *wire.Response) bool {
+	return isFailure(reply) || len(reply.Call.GetOutput())+len(reply.Write.GetCounters()) > 0
 }
 
 // GetSessionBound returns an issue time above that of every first attempt since the latest step back. It is rounded up, so
@@ -114,7 +122,9 @@ func (s *Service) ClaimLaterSessions(primary partition.Primary, batch *partition
 }
 
 // EraseLaterSessions is EraseReplies for the session records of all keys from bound on. cursor is empty at first.
-func EraseLaterSessions(primary partition.Primary, bound id.Time, cursor string) (batch partition.Batch, nextCursor string, isLoaded bool) {
+// SessionRetention must have passed since the entry with purgeVersion.
+func EraseLaterSessions(primary partition.Primary, bound id.Time, cursor string, purgeVersion uint64,
+) (batch partition.Batch, nextCursor string, isLoaded bool) {
 	prefix := keys.AppendPartitionPrefix(nil, primary.GetOwnArea(), keys.KindSession)
-	return rewriteReplies(primary, prefix, cmp.Or(cursor, string(binary.BigEndian.AppendUint64(nil, uint64(bound)))), 0, 0)
+	return rewriteReplies(primary, prefix, cmp.Or(cursor, string(binary.BigEndian.AppendUint64(nil, uint64(bound)))), 0, purgeVersion)
 }

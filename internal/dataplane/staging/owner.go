@@ -58,7 +58,6 @@ var rules = []rule{
 	{prefix: matchPool(record.MarkerOfStuckWork), owner: ownerBoth},
 	{prefix: matchPool(record.MarkerOfRepair), owner: ownerNone, refusal: "it is rebuilding its indexes after a discard"},
 
-	{prefix: matchJob(record.JobOfLaterSessions), owner: ownerBoth},
 	{prefix: matchJob(record.JobOfSenderList), owner: ownerByKey, findHash: hashPartitionKey},
 	{prefix: matchJob(record.JobOfEarlierRequests), owner: ownerByKey, findHash: hashPartitionKey},
 	{prefix: matchJob(record.JobOfRequests), owner: ownerByKey, findHash: hashPartitionKey},

@@ -51,10 +51,15 @@ func (e *Erasure) storeJobs(batch *partition.Batch, partitionKey, nextRequestID,
 		purgeVersion := binary.BigEndian.AppendUint64(nil, e.records.GetNextVersion())
 		batch.Put(append(makeJobPrefix(e.records, record.JobOfEarlierRequests), partitionKey...), purgeVersion, []byte(nextRequestID))
 	}
+	e.storeSessionJobs(batch)
+}
+
+func (e *Erasure) storeSessionJobs(batch *partition.Batch) {
 	bound := e.items.GetSessionBound(e.records.Primary)
-	batch.Put(binary.BigEndian.AppendUint64(makeJobPrefix(e.records, record.JobOfSessions), uint64(bound)))
+	jobKey := binary.BigEndian.AppendUint64(makeJobPrefix(e.records, record.JobOfSessions), uint64(bound))
+	batch.Put(jobKey)
 	if e.items.ClaimLaterSessions(e.records.Primary, batch, bound) {
-		batch.Put(binary.BigEndian.AppendUint64(makeJobPrefix(e.records, record.JobOfLaterSessions), uint64(bound)))
+		batch.Put(binary.BigEndian.AppendUint64(jobKey, e.records.GetNextVersion()))
 	}
 }
 
@@ -108,8 +113,6 @@ func (e *Erasure) prepareSlice() (batch partition.Batch, hasJob, isLoaded bool) 
 	}
 	var header []byte
 	switch subject := jobKey[len(prefix)+1:]; record.JobKind(jobKey[len(prefix)]) {
-	case record.JobOfLaterSessions:
-		batch, cursor, isLoaded = kv.EraseLaterSessions(primary.Primary, id.Time(binary.BigEndian.Uint64(subject)), cursor)
 	case record.JobOfSenderList:
 		if batch, cursor, isLoaded = makeSenderJobs(primary, string(subject), cursor); batch == nil {
 			batch = partition.Batch{} // The page is empty, and the job ends.
@@ -121,7 +124,7 @@ func (e *Erasure) prepareSlice() (batch partition.Batch, hasJob, isLoaded bool) 
 	case record.JobOfRequests:
 		batch, cursor, isLoaded = kv.EraseReplies(primary.Primary, string(subject), cursor, math.MaxUint64)
 	default:
-		batch, isLoaded = e.items.EraseSessions(primary.Primary, id.Time(binary.BigEndian.Uint64(subject)))
+		batch, cursor, isLoaded = e.prepareSessionSlice(subject, cursor)
 	}
 	if cursor != "" {
 		batch.Put(jobKey, header, []byte(cursor))
@@ -129,4 +132,18 @@ func (e *Erasure) prepareSlice() (batch partition.Batch, hasJob, isLoaded bool) 
 		batch.Delete(jobKey)
 	}
 	return batch, true, isLoaded
+}
+
+// prepareSessionSlice takes the key of a record.JobOfSessions without its prefix.
+func (e *Erasure) prepareSessionSlice(subject []byte, cursor string) (batch partition.Batch, nextCursor string, isLoaded bool) {
+	primary, bound := e.records.Primary, id.Time(binary.BigEndian.Uint64(subject))
+	if purgeVersion := subject[8:]; len(purgeVersion) > 0 {
+		return kv.EraseLaterSessions(primary, bound, cursor, binary.BigEndian.Uint64(purgeVersion))
+	}
+	batch, isLoaded = e.items.EraseSessions(primary, bound)
+	if isLoaded && batch == nil && bound > e.items.GetSessionBound(primary) && primary.GetClusterVersion() >= id.ClusterVersion6 {
+		// The time has stepped back since the purge, so the horizon may never reach bound.
+		e.storeSessionJobs(&batch)
+	}
+	return batch, "", isLoaded
 }

@@ -50,8 +50,6 @@ type JobKind byte
 
 // The kinds of jobs, in the order in which they run.
 const (
-	// JobOfLaterSessions + the bound of kv.EraseLaterSessions holds its cursor. It needs id.ClusterVersion6.
-	JobOfLaterSessions JobKind = 'o'
 	// JobOfSenderList + partition key holds the suffix of the first KindSender record that has no JobOfSender.
 	JobOfSenderList JobKind = 'p'
 	// JobOfEarlierRequests + partition key holds the version of the purge, and the first request ID whose reply is not
@@ -59,7 +57,8 @@ const (
 	JobOfEarlierRequests JobKind = 'q'
 	// JobOfRequests is the same without the version. Only format 3 has it.
 	JobOfRequests JobKind = 'r'
-	// JobOfSessions + the bound of kv.EraseSessions has no value.
+	// JobOfSessions + the bound of kv.EraseSessions has no value. From id.ClusterVersion6 on, that key + the version of a
+	// purge holds the cursor of kv.EraseLaterSessions, which thus starts once the retention of that purge's time has ended.
 	JobOfSessions JobKind = 's'
 	// JobOfSender + version + partition key + suffix of a KindSender record has no value. These run beside the others.
 	JobOfSender JobKind = 't'

@@ -12,13 +12,15 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 var secret = []byte("Ada Lovelace")
+
+// replyErasureDelay is the documented time from a purge to the erasure of the last stored reply.
+const replyErasureDelay = 6 * time.Minute
 
 func (f *fixture) startPurge(partitionKey string) *reply {
 	return f.invokeMethod(MethodPurge, &keelsonv1.PurgeRequest{PartitionKey: partitionKey, RequestId: "purge"})
@@ -124,30 +126,49 @@ func TestPurgeErasesRepliesFromBeforeStepBack(t *testing.T) {
 		purge := f.invokeMethod(MethodPurge, &keelsonv1.PurgeRequest{PartitionKey: "a", RequestId: fmt.Sprint(index)})
 		f.advanceTime(0)
 		f.expectCode(purge, wire.Code_CODE_OK)
+		f.advanceTime(replyErasureDelay)
 		testutil.RequireValue(t, fmt.Sprint("the rows with the secret after a step of ", step), f.countRowsWith(secret), 0)
 		call.Retry = true
 		f.expectCode(f.submitRequest(call), wire.Code_CODE_ALREADY_EXISTS)
 	}
 }
 
-func TestPurgeAfterStepBackKeepsReplyOfOtherKey(t *testing.T) {
+func TestPurgeDuringWrongStepErasesReplies(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
 	f.stepTime(year)
-	call := makeCall("b", "1")
-	f.submitRequest(call)
+	f.submitRequest(makeCall("a", "1"))
 	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{State: secret, Output: secret})
-	f.stepTime(-year)
-	call.Retry = true
-	f.expectCode(f.submitRequest(call), wire.Code_CODE_OK)
 	f.purgeKey("a")
-	retry := f.submitRequest(call)
-	f.advanceTime(0)
-	var violation error
-	if code := retry.Code; code != wire.Code_CODE_OK {
-		violation = fmt.Errorf("the retry of a call to workflow b has the code %v after a purge of key a", code)
+	f.stepTime(-year)
+	f.advanceTime(replyErasureDelay)
+	testutil.RequireValue(t, "the rows with the secret", f.countRowsWith(secret), 0)
+}
+
+func TestPurgeAfterStepBackKeepsRepliesOfOtherKeyForTheirRetention(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	runCall := func() *wire.Request {
+		call := makeCall("b", "1")
+		f.submitRequest(call)
+		f.finishTask(f.takeTask(), &keelsonv1.TaskResult{State: secret, Output: secret})
+		call.Retry = true
+		return call
 	}
-	knownbug.ExpectFailure(t, violation)
+	f.stepTime(year)
+	calls := []*wire.Request{runCall()}
+	f.stepTime(-year)
+	f.purgeKey("a")
+	// The job for the first call runs while later calls are within their retention.
+	const callInterval, retainedCallCount = 10 * time.Second, 12
+	for range 3 * retainedCallCount {
+		for _, call := range calls[max(0, len(calls)-retainedCallCount):] {
+			f.expectCode(f.submitRequest(call), wire.Code_CODE_OK)
+		}
+		f.advanceTime(callInterval)
+		calls = append(calls, runCall())
+	}
+	f.expectCode(f.submitRequest(calls[0]), wire.Code_CODE_ALREADY_EXISTS)
 }
 
 func TestPurgeOfManyRepliesContinuesAfterFailover(t *testing.T) {

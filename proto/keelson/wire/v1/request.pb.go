@@ -578,7 +578,8 @@ type Response struct {
 	QuorumDelayMs uint32 `protobuf:"varint,17,opt,name=quorum_delay_ms,json=quorumDelayMs,proto3" json:"quorum_delay_ms,omitempty"`
 	// CODE_CLOCK_SKEW: the part of partition_time by which this partition's session clock is ahead of the cluster's time.
 	PartitionTimeLead int64 `protobuf:"varint,40,opt,name=partition_time_lead,json=partitionTimeLead,proto3" json:"partition_time_lead,omitempty"`
-	// Only in the stored record of a request ID, from cluster version 4 on: the version of the entry that wrote it.
+	// Only in a stored record: the version of the entry that wrote it. The record of a request ID has it from cluster
+	// version 4 on. That of a session has it if a purge could erase its reply, after its partition's first purge at version 6.
 	RecordVersion uint64 `protobuf:"varint,60,opt,name=record_version,json=recordVersion,proto3" json:"record_version,omitempty"`
 	// CODE_NOT_PRIMARY: the partition is split. Retry with the child that holds the key, which starts on the same nodes.
 	IsSplit       bool `protobuf:"varint,70,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
