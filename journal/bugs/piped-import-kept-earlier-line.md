@@ -13,15 +13,15 @@ The write's condition was that its first item is absent, and an expired item is 
 The condition is on the write's item that expires last. The first fix chose it line by line, and a second independent test expired the chosen item with a later line of the same write.
 Each key's last line now counts, which takes a small map for each write.
 
+If even that item expires within 7 minutes, the write has a condition on each of its items. Replacing such items reads each, one after another.
+
 ## What remains
 
-Without a checkpoint, the write is still applied if that item is absent again: all its lines have expired, or a later write expires that item.
+Without a checkpoint, the write is still applied if a later line makes its guard expire, since the item is then absent again. No condition tells that from its first absence.
 
-- Treating each piped import as repeated would close this. It would also make a first import wait 3.5 minutes if it has an expired line, and a repeated key or over 500,000 lines.
-- A condition on each item would need a read of each replaced one.
-
-Neither was built.
+Treating each piped import as repeated would close this. It would also make a first import wait 3.5 minutes if it has an expired line, and a repeated key or over 500,000 lines. That was not built.
 
 ## Tests
 
-`TestDelayedWriteWithExpiredFirstLineReplacesNoLaterLine` and `TestDelayedWriteThatExpiresItsFirstItemReplacesNoLaterLine`. `TestDelayedWriteOfOnlyExpiredLinesReplacesNoLaterLine` is expected to fail.
+`TestDelayedWriteWithExpiredFirstLineReplacesNoLaterLine`, `TestDelayedWriteThatExpiresItsFirstItemReplacesNoLaterLine` and `TestDelayedWriteOfOnlyExpiredLinesReplacesNoLaterLine`.
+`TestDelayedWriteWhoseItemLaterWriteExpiresReplacesNoLaterLine` is expected to fail.

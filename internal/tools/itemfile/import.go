@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -156,9 +158,9 @@ func (i *importer) startWrites(ctx context.Context) error {
 	}
 }
 
-// selectGuardKey returns the sort key of the first item that expires last. An expired item would satisfy the condition of a
-// delayed write again.
-func (w *pendingWrite) selectGuardKey() string {
+// selectGuardKeys returns the sort key of the first item that expires last. An expired item would satisfy the condition of a
+// delayed write again, so it returns all keys if that item expires before limit.
+func (w *pendingWrite) selectGuardKeys(limit time.Time) []string {
 	guardKey := w.sortKeys[0]
 	for _, sortKey := range w.sortKeys[1:] {
 		guardTime, expireTime := w.expireTimes[guardKey], w.expireTimes[sortKey]
@@ -166,7 +168,10 @@ func (w *pendingWrite) selectGuardKey() string {
 			guardKey = sortKey
 		}
 	}
-	return guardKey
+	if expiresBefore(w.expireTimes[guardKey], limit) {
+		return slices.Sorted(maps.Keys(w.expireTimes))
+	}
+	return []string{guardKey}
 }
 
 func (i *importer) startWrite(ctx context.Context, write *pendingWrite) error {
@@ -186,7 +191,7 @@ func (i *importer) startWrite(ctx context.Context, write *pendingWrite) error {
 		if previousDone != nil {
 			<-previousDone
 		}
-		write.err = i.writer.writeItems(ctx, write.Write, write.selectGuardKey())
+		write.err = i.writer.writeItems(ctx, write.Write, write.selectGuardKeys(time.Now().Add(minGuardLifetime)))
 	}()
 	return nil
 }

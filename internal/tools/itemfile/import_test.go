@@ -137,7 +137,11 @@ func TestDelayedWriteThatExpiresItsFirstItemReplacesNoLaterLine(t *testing.T) {
 }
 
 func TestDelayedWriteOfOnlyExpiredLinesReplacesNoLaterLine(t *testing.T) {
-	knownbug.ExpectFailure(t, checkDelayedWriteAfterExpiredLine(t, expiredLeaseLine, expiredStatusLine))
+	testutil.RequireNoError(t, checkDelayedWriteAfterExpiredLine(t, expiredLeaseLine, expiredStatusLine))
+}
+
+func TestDelayedWriteWhoseItemLaterWriteExpiresReplacesNoLaterLine(t *testing.T) {
+	knownbug.ExpectFailure(t, checkDelayedWriteAfterExpiredLine(t, leaseLine, statusLine, `{"partition_key":"other","value":"x"}`, expiredLeaseLine))
 }
 
 func TestRepeatedImportWaitsBeforeRepeatedKeysThatExpire(t *testing.T) {

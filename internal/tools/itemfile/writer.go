@@ -3,6 +3,7 @@ package itemfile
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// maxWriteDelay is the time after which a primary refuses a write: the retention of sessions, the interval of their removal,
 	// and the permitted error of their issue time.
 	maxWriteDelay = 3*time.Minute + 30*time.Second
+	// minGuardLifetime also allows for the write's retries, and for the importer's clock.
+	minGuardLifetime = 2 * maxWriteDelay
 	// After maxConflictCount conflicts with other writers of its item, a write has no condition, so that it cannot starve.
 	maxConflictCount = 8
 )
@@ -31,26 +34,23 @@ type itemStore interface {
 // guardedWriter is safe for concurrent use.
 type guardedWriter struct {
 	store itemStore
-	// readsFirst is true if the latest item that was read existed. Otherwise a write first assumes that its item is absent.
+	// readsFirst is true if the latest reads have found an item. Otherwise a write first assumes that its items are absent.
 	readsFirst atomic.Bool
 }
 
-// writeItems applies write, which puts the item with guardKey.
-func (w *guardedWriter) writeItems(ctx context.Context, write client.Write, guardKey string) error {
+// writeItems applies write, which puts the items with guardKeys.
+func (w *guardedWriter) writeItems(ctx context.Context, write client.Write, guardKeys []string) error {
 	for conflictCount := 0; ; conflictCount++ {
-		write.Conditions = []client.Condition{{SortKey: guardKey}}
+		write.Conditions = make([]client.Condition, len(guardKeys))
+		for index, sortKey := range guardKeys {
+			write.Conditions[index].SortKey = sortKey
+		}
 		if conflictCount == maxConflictCount {
 			write.Conditions = nil
 		} else if conflictCount > 0 || w.readsFirst.Load() {
-			err := quota.RetryWhileExceeded(ctx, func(ctx context.Context) error {
-				item, err := w.store.Get(ctx, write.PartitionKey, guardKey)
-				write.Conditions[0].Version = item.Version
-				return err
-			})
-			if err != nil {
+			if err := w.readVersions(ctx, write); err != nil {
 				return err
 			}
-			w.readsFirst.Store(write.Conditions[0].Version != 0)
 		}
 		err := retryPuts(ctx, func(ctx context.Context) error {
 			_, err := w.store.Write(ctx, write)
@@ -60,6 +60,23 @@ func (w *guardedWriter) writeItems(ctx context.Context, write client.Write, guar
 			return err
 		}
 	}
+}
+
+// readVersions sets the version of each condition of write.
+func (w *guardedWriter) readVersions(ctx context.Context, write client.Write) error {
+	for index := range write.Conditions {
+		condition := &write.Conditions[index]
+		err := quota.RetryWhileExceeded(ctx, func(ctx context.Context) error {
+			item, err := w.store.Get(ctx, write.PartitionKey, condition.SortKey)
+			condition.Version = item.Version
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	w.readsFirst.Store(slices.ContainsFunc(write.Conditions, func(condition client.Condition) bool { return condition.Version != 0 }))
+	return nil
 }
 
 // retryPuts repeats write while it waits for the quota. That can outlast the session of a write with an unknown outcome.
