@@ -10,7 +10,7 @@ Once the cluster's latest restore left no room, the claims at its URL decided al
 
 ## Fix
 
-That consent is now an object, `restores/reuse-EPOCH`, which the error names and one restore consumes. It works at any URL, so the hash of the URL is gone.
+That consent is now an object, `restores/reuse-N`, which the error names and one restore consumes. It works at any URL, so the hash of the URL is gone.
 
 ## Rejected options
 

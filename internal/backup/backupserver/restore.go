@@ -41,11 +41,42 @@ func (s *Service) requestRestore(ctx context.Context, invocation *wire.Invocatio
 		return nil, err
 	}
 	response, err := s.restoreSelected(ctx, invocation, request, source, repositoryID, backupID)
+	if errors.Is(err, client.ErrAlreadyExists) && request.BackupId == "" {
+		earlierID, isFound, findErr := s.findEarlierSelection(ctx, invocation.Session, request, source, backupID)
+		if isFound {
+			return s.restoreSelected(ctx, invocation, request, source, repositoryID, earlierID)
+		}
+		return nil, cmp.Or(findErr, err)
+	}
 	if errors.Is(err, client.ErrDataLoss) && errors.Is(source.RequireBackup(ctx, backupID), client.ErrNotFound) {
 		// The client repeats the request, which selects again.
 		err = repository.NewError(client.ErrUnavailable, "backup %s has expired before the restore could pin it", backupID)
 	}
 	return response, err
+}
+
+// findEarlierSelection returns the backup of a table that an earlier attempt of the call with session may have created, before
+// newestID was complete. If that restore has ended, its pin is gone, and partition 0 refuses every other call.
+func (s *Service) findEarlierSelection(ctx context.Context, session *wire.Session, request *keelsonv1.RestoreBackupRequest,
+	source *repository.Repository, newestID repository.BackupID,
+) (_ repository.BackupID, isFound bool, _ error) {
+	summary, err := source.ReadSummary(ctx, newestID)
+	if err != nil {
+		return newestID, false, err
+	}
+	name := cmp.Or(request.Table, summary.Backup.Table)
+	table, err := s.findTable(ctx, func(table *keelsonv1.TableInfo) bool { return table.Name == name && !table.Dropping })
+	origin := table.GetSettings().GetOrigin()
+	earlierID, parseErr := repository.ParseBackupID(origin.GetBackupId())
+	if parseErr != nil || earlierID == newestID {
+		return newestID, false, err
+	}
+	if table.Settings.Restoring {
+		isFound, err = source.IsPinOwner(ctx, repository.MakePin(origin), session)
+		return earlierID, isFound, err
+	}
+	_, _, err = source.ReadBackup(ctx, earlierID)
+	return earlierID, err == nil, nil
 }
 
 // requireClusterVersion asks the manager if the node's stored version is too low, as it is after a start with an empty disk.

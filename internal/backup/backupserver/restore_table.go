@@ -28,7 +28,7 @@ func (s *Service) createRestoredTable(ctx context.Context, session *wire.Session
 	if err != nil {
 		return nil, err
 	}
-	if origin.VersionEpoch, err = claimVersionEpoch(ctx, source, manifest, generation, latest); err != nil {
+	if origin.VersionEpoch, err = source.ClaimAfterRestore(ctx, manifest, generation, latest.GetVersionEpoch()); err != nil {
 		return nil, markFinal(err)
 	}
 	if s.config.GetClusterVersion() >= id.ClusterVersion6 {
@@ -72,17 +72,6 @@ func (s *Service) getLatestRestore(ctx context.Context, origin *keelsonv1.TableO
 		return nil, nil
 	}
 	return latest, err
-}
-
-// claimVersionEpoch exceeds latest, which may be nil, and the original. Only the operator can waive latest.
-func claimVersionEpoch(ctx context.Context, source *repository.Repository, manifest *wire.BackupManifest,
-	generation id.Generation, latest *wire.LatestRestore,
-) (uint32, error) {
-	epoch, err := source.ClaimVersionEpoch(ctx, manifest, generation, repository.GetReservedEpoch(latest.GetVersionEpoch(), generation))
-	if errors.Is(err, client.ErrResourceExhausted) && latest.GetVersionEpoch() != 0 && repository.CheckVersionRoom(manifest) == nil {
-		return source.ClaimReusedVersionEpoch(ctx, manifest, generation, latest.VersionEpoch)
-	}
-	return epoch, err
 }
 
 // encodeCreation returns the manager's method and its body. latest is the result of getLatestRestore.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -90,28 +89,6 @@ func (r *Repository) ClaimVersionEpoch(
 			return 0, err
 		}
 	}
-}
-
-// ClaimReusedVersionEpoch is ClaimVersionEpoch for a cluster whose restore with latestEpoch leaves no room. It consumes a marker
-// that the operator has created. Absent claims are no consent: a lifecycle rule or a new repository has none either.
-func (r *Repository) ClaimReusedVersionEpoch(
-	ctx context.Context, manifest *wire.BackupManifest, generation id.Generation, latestEpoch uint32,
-) (uint32, error) {
-	marker := fmt.Sprint("reuse-", latestEpoch)
-	names, err := r.listNames(ctx, claimDirectory, endOfNames)
-	if err != nil {
-		return 0, err
-	}
-	if !slices.Contains(names, marker) {
-		return 0, NewError(client.ErrResourceExhausted, "the restores from %s, or those of this table into this cluster, have claimed all ranges "+
-			"of versions; if no client has used their tables, delete the newest objects in %s and create the empty object %s",
-			r.url, claimDirectory, claimDirectory+marker)
-	}
-	epoch, err := r.ClaimVersionEpoch(ctx, manifest, generation, GetReservedEpoch(0, generation))
-	if err == nil {
-		err = r.deleteObject(ctx, claimDirectory+marker)
-	}
-	return epoch, err
 }
 
 func (r *Repository) makeExhaustionError() error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,9 +26,23 @@ func MakePin(origin *keelsonv1.TableOrigin) Pin {
 	return Pin(fmt.Sprintf("%s%s.%d", pinDirectory, origin.GetBackupId(), origin.GetVersionEpoch()))
 }
 
-// PinBackup records that a restore is reading a backup. It may be repeated. session is nil once the table exists.
+// PinBackup records that a restore is reading a backup. It may be repeated. session is nil once the table exists, and an
+// existing pin then keeps its owner.
 func (r *Repository) PinBackup(ctx context.Context, pin Pin, session *wire.Session) error {
-	return r.writeBytes(ctx, string(pin), encodePinOwner(session), false)
+	if err := r.writeBytes(ctx, string(pin), encodePinOwner(session), session == nil); !errors.Is(err, errExists) {
+		return err
+	}
+	return nil
+}
+
+// IsPinOwner reports whether an attempt of the call with session has written pin.
+func (r *Repository) IsPinOwner(ctx context.Context, pin Pin, session *wire.Session) (bool, error) {
+	owner := encodePinOwner(session)
+	content, err := r.readBytes(ctx, string(pin), nil, int64(len(owner)))
+	if IsObjectError(err) {
+		return false, nil
+	}
+	return err == nil && session.GetId() != 0 && bytes.Equal(content, owner), err
 }
 
 func encodePinOwner(session *wire.Session) []byte {
@@ -43,14 +58,13 @@ func (r *Repository) UnpinOtherAttempts(ctx context.Context, origin *keelsonv1.T
 	if err != nil {
 		return err
 	}
-	owner := encodePinOwner(session)
 	for _, name := range names {
 		pin := Pin(pinDirectory + name)
 		if pin == MakePin(origin) {
 			continue
 		}
-		content, err := r.readBytes(ctx, string(pin), nil, int64(len(owner)))
-		if err == nil && bytes.Equal(content, owner) {
+		isOwner, err := r.IsPinOwner(ctx, pin, session)
+		if isOwner {
 			err = r.UnpinBackup(ctx, pin)
 		}
 		if err != nil && !IsObjectError(err) {

@@ -25,7 +25,7 @@ func (th *TableHandler) handleCreateRestoredTable(call *Call, restore *wire.Rest
 
 // hasExclusiveEpochs reports whether the claim of restore overlaps none of the restores that its node did not know. Concurrent
 // restores may arrive in any order: one that claimed again would start above all others, and waste their ranges. But a claim below
-// a dropped table is refused, because a later restore under that name would continue its table with lower versions.
+// a restore that has ended is refused, because a later call under that name would continue its table with lower versions.
 func (th *TableHandler) hasExclusiveEpochs(restore *wire.RestoredTable) bool {
 	origin, previous := restore.Creation.GetSettings().GetOrigin(), restore.PreviousVersionEpoch
 	epoch, knownEpochs := origin.GetVersionEpoch(), th.restoredEpochs[origin.GetOriginalTableId()]
@@ -33,15 +33,15 @@ func (th *TableHandler) hasExclusiveEpochs(restore *wire.RestoredTable) bool {
 	if previous >= latest || epoch <= previous || len(knownEpochs) == 0 || previous < knownEpochs[0] {
 		return previous == latest
 	}
-	presentEpochs := map[uint32]bool{}
+	isRestoring := map[uint32]bool{}
 	for _, t := range th.tables.All {
 		if other := t.Info.Settings.GetOrigin(); !t.IsDropped && other.GetOriginalTableId() == origin.GetOriginalTableId() {
-			presentEpochs[other.GetVersionEpoch()] = true
+			isRestoring[other.GetVersionEpoch()] = t.Info.Settings.GetRestoring()
 		}
 	}
 	return !slices.ContainsFunc(knownEpochs, func(known uint32) bool {
 		overlaps := known > previous && max(known, epoch)-min(known, epoch) < max(restore.EpochCount, 1)
-		return overlaps || known > epoch && !presentEpochs[known]
+		return overlaps || known > epoch && !isRestoring[known]
 	})
 }
 

@@ -122,6 +122,15 @@ func TestDelayedRestoreBelowDroppedOneIsRefused(t *testing.T) {
 	requireRefusal(t, c.invokeMethod("CreateRestoredTable", makeRestoredTable("copy", 0, 192), nil), wire.Code_CODE_FAILED_PRECONDITION, "another restore")
 }
 
+func TestDelayedRestoreBelowCompleteOneIsRefused(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, view.Options{})
+	c.invokeMethod("CreateRestoredTable", makeRestoredTable("other", 0, 384), &keelsonv1.CreateTableResponse{})
+	c.runUntilIdle()
+	c.invokeMethod("FinishRestore", c.leader.tables.FindTable("other").Info, &keelsonv1.UpdateTableResponse{})
+	c.runUntilIdle()
+	requireRefusal(t, c.invokeMethod("CreateRestoredTable", makeRestoredTable("copy", 0, 192), nil), wire.Code_CODE_FAILED_PRECONDITION, "another restore")
+}
+
 // A manager of release 0.4.0 has stored the original's setting as an unknown field.
 func TestTableWithSettingOfLaterVersionIsRestoredAndChanged(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, view.Options{ClusterVersion: id.ClusterVersion4})

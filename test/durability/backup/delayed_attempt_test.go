@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
@@ -119,6 +120,43 @@ func TestDelayedAttemptOfRestoreResumesNoLaterTable(t *testing.T) {
 	c.requireSuccess("backup", "restore", url, "--table", "copy", "--wait=false")
 	c.requireSuccess("backup", "cancel", "--table", "copy")
 	c.requireFailedAttempt(restore, wire.Code_CODE_ALREADY_EXISTS)
+}
+
+func TestRetryOfRestoreKeepsBackupOfItsFirstAttempt(t *testing.T) {
+	t.Parallel()
+	server, c, items := startS3Mock(t), startCluster(t, 1, 3), make(itemSet, 20)
+	url := server.makeURL("repository")
+	items.changeItems(t, c.client, 1, 1024)
+	c.createBackup(url)
+	makeRestore := func(sequence uint64) *wire.Request {
+		return makeAdminAttempt(t, sequence, "RestoreBackup", &keelsonv1.RestoreBackupRequest{
+			Location: &keelsonv1.BackupLocation{Url: url}, Table: "copy", Horizon: &keelsonv1.BackupHorizon{},
+		})
+	}
+	blocking, stopBlocking := context.WithCancel(t.Context())
+	defer stopBlocking()
+	var isBlocked atomic.Bool
+	blockedKey := server.findLargestKey("repository/tables/")
+	make(itemSet, 20).changeItems(t, c.client, 1, 64)
+	server.setHook(func(method, key string) s3Error {
+		if method == http.MethodGet && key == blockedKey {
+			isBlocked.Store(true)
+			<-blocking.Done()
+		}
+		return s3Error{}
+	})
+	c.requireSuccessfulAttempt(makeRestore(1))
+	testutil.WaitUntil(t, timeout, "the restore reads an object", isBlocked.Load)
+	c.createBackup(url, "--full")
+	requireOnlyFirstCallSucceeds := func() {
+		c.requireSuccessfulAttempt(makeRestore(1))
+		c.requireFailedAttempt(makeRestore(2), wire.Code_CODE_ALREADY_EXISTS)
+	}
+	requireOnlyFirstCallSucceeds()
+	stopBlocking()
+	c.waitForJob("copy", "succeeds", hasSucceeded)
+	requireOnlyFirstCallSucceeds()
+	items.requireItems(t, c.newTableClient("copy"))
 }
 
 func TestDelayedAttemptOfRestoreCreatesNoDroppedTable(t *testing.T) {

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -44,6 +45,30 @@ func TestRestoresFromTwoURLsIntoTwoClustersShareNoVersion(t *testing.T) {
 	var violation error
 	if epochs[1] <= epochs[0] {
 		violation = fmt.Errorf("the restores have the version epochs %v", epochs)
+	}
+	knownbug.ExpectFailure(t, violation)
+}
+
+func TestResumedRestoreExceedsVersionsOfCompleteOne(t *testing.T) {
+	t.Parallel()
+	server, c := startS3Mock(t), startCluster(t, 1, 3)
+	url := server.makeURL("repository")
+	make(itemSet, 20).changeItems(t, c.client, 1, 1024)
+	c.createBackup(url)
+	server.refuseRequests(http.MethodGet, server.findLargestKey("repository/tables/"))
+	c.requireSuccess("backup", "restore", url, "--table", "resumed", "--wait=false")
+	c.requireSuccess("backup", "cancel", "--table", "resumed")
+	server.clearHook()
+	var versions []uint64
+	for _, table := range []string{"other", "resumed"} {
+		c.requireSuccess("backup", "restore", url, "--table", table)
+		version, err := c.newTableClient(table).Put(t.Context(), "key", "", nil)
+		testutil.RequireNoError(t, err)
+		versions = append(versions, version)
+	}
+	var violation error
+	if versions[1] <= versions[0] {
+		violation = fmt.Errorf("the restores have issued the versions %v", versions)
 	}
 	knownbug.ExpectFailure(t, violation)
 }
