@@ -13,7 +13,7 @@ A manager that is restored together with a node issues numbers again that a sile
 | A skip of numbers at each fork, alone | The lost history can have skipped too. The first version of `TestRestoredCleanStopRecordsFork` did so by accident: a start after a clean stop, beside a voter that was down |
 | A random skip at each fork, and an ID in the fork | Chosen. The skip makes the existing rules apply, and the ID covers two histories that have both skipped |
 
-A promotion that can lose entries already recorded a fork, with one exception: the restored record of a clean stop ended the doubt. Waiting there would stop a cluster that was moved without one node, so such a failover records a fork and does not wait. The replica stores that state until it has met a primary, or a crash would erase it.
+A promotion that can lose entries already recorded a fork, with one exception: the restored record of a clean stop ended the doubt. Waiting there would stop a cluster that was moved without one node, so such a failover records a fork and does not wait. The replica stores that state until it has met a primary, or a crash would erase it. That now applies [only to file copies](bugs/restored-clean-stop-cancels-suspicion.md#a-snapshot-of-a-clean-stop).
 
 Only committed forks are evidence. Crashes alone can leave a fork on one replica, and a higher ConfigChange entry without it on another. Any later entry of a term proves that its first one has committed, so this does not depend on the recorded commit index.
 

@@ -10,13 +10,13 @@ Every change that is not listed was found as strict or stricter.
 | The simulator's excuses for [hidden items](hidden-items.md#checks-that-changed) | After one outage, any early absence or return for the rest of a run | They cover only the affected reads. A return after the settling is [still excused](bugs/hidden-item-returns-after-settling.md), and so is one where the nodes' times differ by 0.5 s without a step |
 | The feed's check in `test/promises` | Any gap in a round with a recovery | A gap needs an earlier forced recovery of its table, or the return of a holder of undone writes. |
 | The mutant `stamped-range-of-other-segment` | It was deleted, although stamped segments are still read | It is back |
+| `TestFailoverAfterCleanStopsRecordsNoFork` | A fork after clean stops | The product records none again, and the test checks that |
 
 ## Still weaker
 
 | Check | What it lets through |
 |---|---|
 | The simulator's liveness after a rebuild (`isReportedLogAbsent`) and after a restore of the manager | A partition that waits. The wait is the fix of a loss, but the waiver also hides a needless one |
-| `TestFailoverAfterCleanStopsIsInNoDoubt` | A fork after clean stops |
 | The simulator's check of paused tables | It matches a step by its workflow ID alone |
 | The simulator's check of reads | It asks the product (`HidesRow`) which rows a load may omit |
 | The simulator's check of the feed | More gaps than before |

@@ -26,6 +26,16 @@ An independent test of the fix restored a machine from a volume snapshot instead
 | Case | Cause | State |
 |---|---|---|
 | With `--assume-disk-rollback` | The flag made the booted voter suspected too, so the quorum looked like a moved cluster | Fixed: with that flag, a suspected node uses no clean stop. `TestAssumedRollbackTrustsNoCleanStop` |
-| Without it | A clean stop ends the doubt of a reboot, so the holder does not get its 20 s | Open: `TestSnapshotOfCleanStopWaitsForHolder` is expected to fail |
+| Without it | A clean stop ends the doubt of a reboot, so the holder does not get its 20 s | Fixed: `TestSnapshotOfCleanStopWaitsForHolder`, and two mutants |
 
-The fix for the second is to give a replica that rests on a clean stop the same 20 s. It would add them to every planned reboot beside a dead voter, and only narrows the loss to that of [any snapshot](../witness.md). It has not been tried.
+A clean stop now ends a doubt only if the leader that admits the next process has received it in the same term. A restored manager always starts a new term, so the holder gets the 20 s of [any snapshot](../witness.md).
+The first attempt changed only the admission, and the holder got 3 s: the restart's wait also counted a clean stop as exact.
+
+Such a stop cannot be part of a restore, so it needs no [fork](../manager-rollback.md) any more. `TestRestoredCleanStopRecordsFork` required a prompt write after restored snapshots, which was the loss. It now requires that of file copies, and of snapshots after the 20 s.
+
+| Rejected | Why |
+|---|---|
+| 20 s for every clean stop | Each planned reboot beside a dead voter would pay them |
+| Void the clean stops only after an election in doubt | It needs a committed record, since the next leader does not know of that election |
+
+**Cost.** If the manager has an election between a node's SIGTERM and its start after a reboot, a failover that needs the node waits up to 20 s for a silent voter. That is so when a whole cluster is shut down, and starts without one machine.

@@ -6,4 +6,4 @@ An independent test of restores found it twice: with one machine's snapshot of a
 
 **Fix.** A fork skips numbers and has a random ID, and a failover that rests on the manager's record of a clean stop records one. [The design](../manager-rollback.md) has the options and what is left.
 
-**Tests.** `TestRestoredManagerReusesNoNumber`, `TestRestoredCleanStopRecordsFork`, `TestSkipHidesNoRollbackOfManager`, `TestRestoredManagerPromotesNoUsedNumber`, `TestHigherPromiseNeedsRebuildOnlyInSameHistory`, `TestReplicaWithOtherForkOfSameNumberIsQuarantined`, `TestPrimaryOfLostHistoryChangesNoReplica`, `TestSourceCoversNoCommittedForkThatItLacks`, and the simulator's `snapshot` family. `TestFailoverAfterCleanStopsRecordsNoFork` asserted the missing fork. It is now `TestFailoverAfterCleanStopsIsInNoDoubt`, and detects the same mutant.
+**Tests.** `TestRestoredManagerReusesNoNumber`, `TestRestoredCleanStopRecordsFork`, `TestSkipHidesNoRollbackOfManager`, `TestRestoredManagerPromotesNoUsedNumber`, `TestHigherPromiseNeedsRebuildOnlyInSameHistory`, `TestReplicaWithOtherForkOfSameNumberIsQuarantined`, `TestPrimaryOfLostHistoryChangesNoReplica`, `TestSourceCoversNoCommittedForkThatItLacks`, and the simulator's `snapshot` family. `TestFailoverAfterCleanStopsRecordsNoFork` asserted the missing fork. It was replaced, and came back once [a restored clean stop ended no doubt](restored-clean-stop-cancels-suspicion.md#a-snapshot-of-a-clean-stop).

@@ -91,7 +91,6 @@ func (h *Host) AdmitReplicas(
 				r.restart.setRestsOnCleanStop(hasCleanStop(r.partition))
 			}
 		default:
-			r.restart.setRestsOnCleanStop(r.restart.restsOnCleanStop || storeLevel != wire.DoubtLevel_DOUBT_LEVEL_NONE)
 			r.restart.saveDoubt()
 			r.restart.needsAnnouncement = isListed
 			r.scheduleTick(h.now)

@@ -13,10 +13,12 @@ type RestartTracker struct {
 	term   *view.Term
 	nodes  *view.NodeSet
 	tables *view.TableSet
+	// stoppedIncarnations has each node's latest process that has reported its clean stop to this Leader.
+	stoppedIncarnations map[id.Node]uint64
 }
 
 func NewRestartTracker(term *view.Term, nodeSet *view.NodeSet, tables *view.TableSet) *RestartTracker {
-	return &RestartTracker{term: term, nodes: nodeSet, tables: tables}
+	return &RestartTracker{term: term, nodes: nodeSet, tables: tables, stoppedIncarnations: map[id.Node]uint64{}}
 }
 
 // TrackRestart precedes UpdateNode for an admitted heartbeat, while the record still names the previous process.
@@ -24,7 +26,7 @@ func (rt *RestartTracker) TrackRestart(n *view.Node, heartbeat *wire.Heartbeat) 
 	if r := n.Record; r.StoreId != 0 && r.StoreId != heartbeat.StoreId {
 		ensureHistory(n).HasRecentMark = n.HasStopped()
 	}
-	advanceRestartWait(n, heartbeat)
+	advanceRestartWait(n, heartbeat, n.HasStopped() && rt.isStopOfThisTerm(n))
 	if heartbeat.Incarnation == n.Record.Incarnation {
 		return
 	}
@@ -46,6 +48,7 @@ func (rt *RestartTracker) AnswerRestart(n *view.Node, heartbeat *wire.Heartbeat,
 		response.ReplicaAdmission = rt.makeReplicaAdmission(n)
 		response.ReplicaAdmission.MarkIsCurrent = isMarkCurrent(n.Record, heartbeat)
 		response.ReplicaAdmission.Suspected = n.FindHistory(heartbeat.StoreId).GetSuspected()
+		response.ReplicaAdmission.CleanStop = rt.findCleanStop(n, heartbeat.Suspected || response.ReplicaAdmission.Suspected)
 	}
 	if heartbeat.AwaitsCompleteAdmission && !rt.isRebuildIncomplete() {
 		response.CompleteAdmission = rt.makeReplicaAdmission(n)
@@ -54,10 +57,27 @@ func (rt *RestartTracker) AnswerRestart(n *view.Node, heartbeat *wire.Heartbeat,
 		return
 	}
 	response.CleanStopCommitted = true
+	rt.stoppedIncarnations[n.ID] = heartbeat.Incarnation
 	if !n.HasStopped() {
 		n.Record.CleanStop = &wire.CleanStop{Incarnation: heartbeat.Incarnation, DoubtedPartitions: heartbeat.CleanStop.DoubtedPartitions}
 		rt.nodes.WriteNode(n)
 	}
+}
+
+// isStopOfThisTerm takes a node whose record has a clean stop. An earlier term's record proves nothing, because it may have been
+// restored together with the node's disk.
+func (rt *RestartTracker) isStopOfThisTerm(n *view.Node) bool {
+	return rt.stoppedIncarnations[n.ID] == n.Record.CleanStop.Incarnation
+}
+
+// findCleanStop returns nil unless the recorded process follows a clean stop. That of an earlier term counts only for a suspected
+// process, whose doubt it does not end.
+func (rt *RestartTracker) findCleanStop(n *view.Node, isSuspected bool) *wire.CleanStop {
+	stop := n.Record.CleanStop
+	if stop.GetNextIncarnation() != n.Record.Incarnation || !isSuspected && !rt.isStopOfThisTerm(n) {
+		return nil
+	}
+	return &wire.CleanStop{DoubtedPartitions: stop.DoubtedPartitions}
 }
 
 // isMarkCurrent reports whether each process since the directory's last activation has maintained the sender's memory mark.
@@ -102,9 +122,6 @@ func (rt *RestartTracker) makeReplicaAdmission(n *view.Node) *wire.ReplicaAdmiss
 	}
 	if admission.IsIncomplete {
 		admission.UnlistedNumber = admission.FirstNumber
-	}
-	if n.Record.CleanStop.GetNextIncarnation() == n.Record.Incarnation {
-		admission.CleanStop = &wire.CleanStop{DoubtedPartitions: n.Record.CleanStop.DoubtedPartitions}
 	}
 	for _, p := range n.Partitions {
 		for _, m := range p.ListMembers() {

@@ -27,10 +27,10 @@ func loadRestartWait(n *view.Node) {
 }
 
 // advanceRestartWait handles an admitted heartbeat while the record still names the previous process.
-func advanceRestartWait(n *view.Node, heartbeat *wire.Heartbeat) {
+func advanceRestartWait(n *view.Node, heartbeat *wire.Heartbeat, hasStoppedCleanly bool) {
 	r := n.Record
 	if heartbeat.Incarnation != r.Incarnation || r.RestartWait == nil {
-		r.RestartWait = makeRestartWait(n, heartbeat)
+		r.RestartWait = makeRestartWait(n, heartbeat, hasStoppedCleanly)
 		n.CommittedContactDuration, n.ContactDuration = 0, 0
 	}
 	n.ContactDuration = max(n.ContactDuration, time.Duration(heartbeat.ManagerContactDuration))
@@ -39,12 +39,12 @@ func advanceRestartWait(n *view.Node, heartbeat *wire.Heartbeat) {
 
 // makeRestartWait returns the wait of a new process. After an exact restart, it continues that of the previous one. A
 // SealedWait can shorten it for one partition.
-func makeRestartWait(n *view.Node, heartbeat *wire.Heartbeat) *wire.RestartWait {
+func makeRestartWait(n *view.Node, heartbeat *wire.Heartbeat, hasStoppedCleanly bool) *wire.RestartWait {
 	r, previous := n.Record, n.Record.RestartWait
 	wait := &wire.RestartWait{Incarnation: heartbeat.Incarnation, RequiredDuration: int64(UnprovenRestartTimeout)}
 	if r.StoreId == heartbeat.StoreId {
 		wait.EarlierContactDuration = previous.GetEarlierContactDuration() + previous.GetContactDuration()
-		if n.HasStopped() || slices.Contains(heartbeat.MarkedIncarnations, r.Incarnation) {
+		if hasStoppedCleanly || slices.Contains(heartbeat.MarkedIncarnations, r.Incarnation) {
 			wait.RequiredDuration = previous.GetRequiredDuration() - previous.GetContactDuration()
 		}
 	} else if heartbeat.ClusterId == 0 {

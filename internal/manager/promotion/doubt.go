@@ -20,10 +20,8 @@ import (
 func (se *Selector) decideSourceWait(
 	p *view.Partition, a *view.Attempt, source *view.Answer, voters, jointVoters []state.Member,
 ) Wait {
-	isUnproven := func(answer view.Answer) bool {
-		return answer.Response.GetInDoubt() || answer.Response.GetRestsOnCleanStop()
-	}
-	if !slices.ContainsFunc(a.Answers, isUnproven) && !se.IsFirstOfGeneration(p) {
+	isInDoubt := func(answer view.Answer) bool { return answer.Response.GetInDoubt() }
+	if !slices.ContainsFunc(a.Answers, isInDoubt) && !se.IsFirstOfGeneration(p) {
 		return Wait{Deadline: view.Never}
 	}
 	started := p.Task.DoubtWait
@@ -48,7 +46,7 @@ func (se *Selector) observeVoters(
 		switch {
 		case isCovered(m):
 			voter.Log, voter.Doubt, voter.RestartWaitEnd = LogCovered, getDoubtLevel(response), se.getRestartWaitEnd(p, n, m)
-			voter.IsUnconfirmed = response.RestsOnCleanStop || se.IsFirstOfGeneration(p)
+			voter.IsUnconfirmed = se.IsFirstOfGeneration(p)
 			voter.IsCopyOfCleanStop = response.Suspected && response.RestsOnCleanStop
 		case n.Condition.IsRemoved:
 			voter.Log = LogRemoved

@@ -44,7 +44,7 @@ type Voter struct {
 	// With LogCovered: the replica's doubt, and the end of the wait after its node's unproven restart.
 	Doubt          wire.DoubtLevel
 	RestartWaitEnd time.Duration
-	// With LogCovered: only the manager's records vouch for the log, and those may be restored or rebuilt. That causes no wait.
+	// With LogCovered: only the records of a rebuilt manager vouch for the log. That causes no wait.
 	IsUnconfirmed bool
 	// With LogCovered: the replica is suspected, and the manager's records end with its clean stop.
 	IsCopyOfCleanStop bool

@@ -222,12 +222,17 @@ func TestNodeThatRegistersDuringFlapBackoffAndDiesIsDown(t *testing.T) {
 	})
 }
 
-// The wait for the dead voter would be short, so only the responses show a doubt.
-func TestFailoverAfterCleanStopsIsInNoDoubt(t *testing.T) {
+// The wait for the dead voter would be short, so the responses and the fork show a doubt.
+func TestFailoverAfterCleanStopsRecordsNoFork(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.stopNodes(s.secondaries[1])
 		s.stopCleanly(s.primary)
 		s.stopCleanly(s.secondaries[0])
+		s.hooks.onCommand.subscribe(func(event commandEvent) {
+			if event.command.Unverified {
+				s.reportViolation("needless fork: a promotion after clean stops was unverified")
+			}
+		})
 		s.hooks.onResponse.subscribe(func(event responseEvent) {
 			if event.response.InDoubt {
 				s.reportViolation("needless doubt: a promotion after clean stops rested on a replica in doubt")

@@ -92,20 +92,28 @@ func TestPauseOfManagerIsNoSilenceOfHolder(t *testing.T) {
 }
 
 func TestCleanStopDoesNotEndDoubt(t *testing.T) {
-	runScript(t, 3, func(s *script) {
-		holder, rolledBack, lagging := s.rollBackWrite()
-		s.requireNoNewPrimary(func() {
-			s.startWithManager(rolledBack, lagging)
-			s.stopCleanly(rolledBack)
-			s.stopCleanly(lagging)
-			// A new leader has none of the earlier responses.
-			s.managers[0].stopProcess(false)
-			s.startWithManager(rolledBack, lagging)
-			s.runFor(5 * time.Second)
+	for name, isAdmittedInSameTerm := range map[string]bool{"same term": true, "next term": false} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, 3, func(s *script) {
+				holder, rolledBack, lagging := s.rollBackWrite()
+				s.requireNoNewPrimary(func() {
+					s.startWithManager(rolledBack, lagging)
+					s.stopCleanly(rolledBack)
+					s.stopCleanly(lagging)
+					if isAdmittedInSameTerm {
+						s.startNodes(rolledBack, lagging)
+						s.waitUntil("the nodes are active", func() bool { return rolledBack.isActive && lagging.isActive })
+					}
+					// A new leader has none of the earlier responses.
+					s.managers[0].stopProcess(false)
+					s.startWithManager(rolledBack, lagging)
+					s.runFor(5 * time.Second)
+				})
+				s.startNodes(holder)
+				s.commitWrite()
+			})
 		})
-		s.startNodes(holder)
-		s.commitWrite()
-	})
+	}
 }
 
 func TestCleanStopNeedsNoWait(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -71,9 +70,11 @@ func TestSkipHidesNoRollbackOfManager(t *testing.T) {
 	})
 }
 
-// The restored record of the clean stops ends every wait. A crash of both processes afterwards leaves exact restarts.
+// Only a quorum of file copies does not wait. A crash of both processes afterwards leaves exact restarts.
 func TestRestoredCleanStopRecordsFork(t *testing.T) {
-	for name, crashes := range map[string]bool{"first start": false, "crash before the promotion": true} {
+	for name, test := range map[string]struct{ isCopy, crashes bool }{
+		"snapshots": {false, false}, "snapshots and a crash": {false, true}, "copies": {true, false}, "copies and a crash": {true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, 3, func(s *script) {
 				holder, restored, second := s.primary, s.secondaries[0], s.secondaries[1]
@@ -90,10 +91,14 @@ func TestRestoredCleanStopRecordsFork(t *testing.T) {
 				s.runFor(time.Second)
 				restoreSnapshot(s.world, snapshot)
 				s.restoreImageUnseen(second, secondImage, restoreBlocks)
-				// The operator has restored the whole cluster but one node, and so has given up the later writes.
-				s.oracle.getStore(restored.storeID).rollback.time -= minRestartWait
+				if test.isCopy {
+					restored.device.files.CopyCount++
+					second.device.files.CopyCount++
+					// The operator has restored the whole cluster but one node, and so has given up the later writes.
+					s.oracle.getStore(restored.storeID).rollback.time -= minRestartWait
+				}
 				s.runFor(minHolderWait)
-				if crashes {
+				if test.crashes {
 					s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
 					s.startWithManager(restored, second)
 					s.runFor(time.Second)
@@ -101,6 +106,9 @@ func TestRestoredCleanStopRecordsFork(t *testing.T) {
 					s.network.filter = nil
 				}
 				s.startWithManager(restored, second)
+				if !test.isCopy {
+					s.runFor(minRestartWait)
+				}
 				s.requirePromptWrite()
 				s.requireQuarantineOfHolder(holder)
 			})
@@ -159,17 +167,14 @@ func TestAssumedRollbackTrustsNoCleanStop(t *testing.T) {
 
 func TestSnapshotOfCleanStopWaitsForHolder(t *testing.T) {
 	runScript(t, 3, func(s *script) {
-		_, restored, lagging := s.restoreSnapshotOfCleanStop()
-		// The oracle would end the run at the loss.
-		s.oracle.getStore(restored.storeID).rollback.time -= minRestartWait
+		holder, restored, lagging := s.restoreSnapshotOfCleanStop()
 		s.runFor(minHolderWait)
-		s.startWithManager(restored, lagging)
-		startTime := s.now
-		var violation error
-		if s.commitWrite(); s.now-startTime < minRestartWait/2 {
-			violation = fmt.Errorf("the partition has a primary without the holder after %v", s.now-startTime)
-		}
-		knownbug.ExpectFailure(t, violation)
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(restored, lagging)
+			s.runFor(15 * time.Second)
+		})
+		s.startNodes(holder)
+		s.requirePromptWrite()
 	})
 }
 

@@ -3,7 +3,7 @@ package main
 // The rules for replicas in doubt, for the manager members' high-water marks, and for quarantine.
 var _ = registerMutants([]mutant{
 	{name: "failover-rests-on-doubt", test: "TestFailoverWaitsForRestartedHolder", edits: []edit{{
-		"manager/promotion/doubt.go", "return answer.Response.GetInDoubt() || ", "return ",
+		"manager/promotion/doubt.go", "return answer.Response.GetInDoubt()", "return false",
 	}}},
 	{name: "doubt-wait-counts-pause", test: "TestPauseOfManagerIsNoSilenceOfHolder", edits: []edit{{
 		"node/agent/heartbeat.go", "min(now-m.contactTime, liveness.MaxContactGap)", "now - m.contactTime",
@@ -11,7 +11,7 @@ var _ = registerMutants([]mutant{
 	{name: "clean-stop-ends-doubt", test: "TestCleanStopDoesNotEndDoubt", edits: []edit{{
 		"dataplane/replica/doubt.go", " && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))", "",
 	}}},
-	{name: "clean-stop-ignored", test: "TestFailoverAfterCleanStopsIsInNoDoubt", edits: []edit{{
+	{name: "clean-stop-ignored", test: "TestFailoverAfterCleanStopsRecordsNoFork", edits: []edit{{
 		"manager/nodes/restart.go", "if n.HasStopped() && n.Record.StoreId == heartbeat.StoreId {", "if false {",
 	}}},
 	{name: "match-index-survives-rollback", test: "TestRolledBackFollowerCatchesUpWithIdlePrimary", edits: []edit{{

@@ -14,8 +14,11 @@ var _ = registerMutants([]mutant{
 	{name: "lost-history-outdates-manager", testPackage: "manager/leader", test: "TestHigherPromiseNeedsRebuildOnlyInSameHistory", edits: []edit{{
 		"manager/reconfigure/skip.go", "case p.ForkCounter == 0 || ", "case true || ",
 	}}},
-	{name: "clean-stop-records-no-fork", test: "TestRestoredCleanStopRecordsFork", edits: []edit{{
-		"manager/promotion/doubt.go", "= response.RestsOnCleanStop || ", "= ",
+	{name: "restored-clean-stop-ends-doubt", test: "TestSnapshotOfCleanStopWaitsForHolder", edits: []edit{{
+		"manager/nodes/restart.go", " || !isSuspected && !rt.isStopOfThisTerm(n)", "",
+	}}},
+	{name: "restored-clean-stop-ends-wait", test: "TestSnapshotOfCleanStopWaitsForHolder", edits: []edit{{
+		"manager/nodes/restart.go", "n.HasStopped() && rt.isStopOfThisTerm(n)", "n.HasStopped()",
 	}}},
 	{name: "clean-stop-ends-suspicion", test: "TestRestoredCleanStopEndsNoSuspicion", edits: []edit{{
 		"dataplane/replica/doubt.go", "hasCleanStop(partitionID) && !isCopy", "hasCleanStop(partitionID)",
@@ -39,7 +42,7 @@ var _ = registerMutants([]mutant{
 		"manager/promotion/reported_log.go", "if len(awaited) > len(p.AwaitedLogs) && ", "if false && ",
 	}}},
 	{name: "rebuild-records-no-fork", test: "TestFirstPromotionAfterRebuildRecordsForkForSilentVoter", edits: []edit{{
-		"manager/promotion/doubt.go", "RestsOnCleanStop || se.IsFirstOfGeneration(p)", "RestsOnCleanStop",
+		"manager/promotion/doubt.go", "IsUnconfirmed = se.IsFirstOfGeneration(p)", "IsUnconfirmed = false",
 	}}},
 	{name: "dropped-fork-permits-deletion", testPackage: "dataplane/replica", test: "TestCommittedEntryIsKeptAfterItsForkIsDropped", edits: []edit{{
 		"dataplane/replica/lineage.go", "return r.commit > max(r.log.GetFirstIndex()", "return false && r.commit > max(r.log.GetFirstIndex()",

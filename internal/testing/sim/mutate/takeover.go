@@ -9,10 +9,10 @@ var _ = registerMutants([]mutant{
 		"manager/promotion/pair.go", "if !x.IsVerified && !y.IsVerified {", "if false {",
 	}}},
 	{name: "reboot-needs-no-wait", test: "TestRebootWaitsForHolder", testPackage: "manager/leader", edits: []edit{{
-		"manager/nodes/restart_wait.go", "n.HasStopped() || slices", "true || slices",
+		"manager/nodes/restart_wait.go", "hasStoppedCleanly || slices", "true || slices",
 	}}},
 	{name: "verdict-dates-mark", test: "TestRollbackAfterManagerLinkCutWaitsForHolder", edits: []edit{{
-		"manager/nodes/restart_wait.go", "n.HasStopped() || slices", "n.HasStopped() || r.Down || slices",
+		"manager/nodes/restart_wait.go", "hasStoppedCleanly || slices", "hasStoppedCleanly || r.Down || slices",
 	}}},
 	{name: "peer-mark-not-forwarded", test: "TestHolderForwardsMarkOfCutOffNode", edits: []edit{{
 		"manager/leader/heartbeat.go", "l.registry.RaisePeerMarks(heartbeat.PeerMarks)", "",
@@ -25,7 +25,7 @@ var _ = registerMutants([]mutant{
 		"manager/nodes/restart_wait.go", "previous.GetRequiredDuration() - previous.GetContactDuration()", "0",
 	}}},
 	{name: "served-process-keeps-deadline", test: "TestRebootAfterServiceStartsNewWait", testPackage: "manager/leader", edits: []edit{{
-		"manager/nodes/restart_wait.go", "n.HasStopped() || slices", "n.HasStopped() || previous.GetContactDuration() < previous.GetRequiredDuration() || slices",
+		"manager/nodes/restart_wait.go", "hasStoppedCleanly || slices", "hasStoppedCleanly || previous.GetContactDuration() < previous.GetRequiredDuration() || slices",
 	}}},
 	{name: "sealed-wait-survives-promotion", test: "TestUnfinalizedPromotionContinuesNoWait", testPackage: "manager/leader", edits: []edit{{
 		"manager/reconfigure/promote.go", "if len(p.SealedWaits) > 0 {", "if false {",

@@ -521,8 +521,8 @@ type ReplicaResponse struct {
 	InDoubt bool `protobuf:"varint,19,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// With in_doubt: the level is DOUBT_LEVEL_SUSPECTED. Release 0.4.0 never sets it.
 	Suspected bool `protobuf:"varint,50,opt,name=suspected,proto3" json:"suspected,omitempty"`
-	// Only the manager's record of a clean stop has kept the replica from being in doubt, and it has not met a primary since.
-	// That record may have been restored together with the node.
+	// With suspected: the manager's records end with the replica's clean stop, and it has not met a primary since.
+	// Those records may have been restored together with the node.
 	RestsOnCleanStop bool `protobuf:"varint,51,opt,name=rests_on_clean_stop,json=restsOnCleanStop,proto3" json:"rests_on_clean_stop,omitempty"`
 	// The last entry that can be committed or be a write. Only ConfigChange entries follow it, and that of its own term is
 	// committed. Releases before 0.6.0 set neither field.
