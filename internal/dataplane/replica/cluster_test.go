@@ -152,6 +152,7 @@ func (n *testNode) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Durati
 	return 10 * time.Millisecond
 }
 func (n *testNode) RaisePeerHighWaterMark(id.Store, id.Position) {}
+func (n *testNode) RecordAppendDelay(id.Node, time.Duration)     {}
 func (n *testNode) RequestClone(transfer.CloneRequest)           {}
 func (n *testNode) ReportDamage(transfer.DamageReport)           {}
 func (n *testNode) HandleDivergence(id.Partition)                { n.hasDiverged = true }

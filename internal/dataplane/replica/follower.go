@@ -178,6 +178,9 @@ func (f *follower) handleAccepted(message *wire.PeerMessage) {
 		f.inflightBytes -= f.inflight[count].byteCount
 		f.credit = min(f.credit+f.inflight[count].byteCount/2, maxInflightBytes)
 		f.resizeCatchUpWindow(f.inflight[count])
+		if f.isCaughtUp() {
+			h.environment.RecordAppendDelay(f.Node, h.now-f.inflight[count].sendTime)
+		}
 	}
 	f.inflight = fifo.DropPrefix(f.inflight, count)
 	f.waitStart = 0

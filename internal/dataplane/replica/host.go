@@ -41,6 +41,8 @@ type Environment interface {
 	GetSyncDuration() time.Duration
 	// RaisePeerHighWaterMark records that a peer's WAL was durable up to position, before its acknowledgement counts.
 	RaisePeerHighWaterMark(store id.Store, position id.Position)
+	// RecordAppendDelay takes the time from an APPEND until node, which is caught up, has acknowledged it.
+	RecordAppendDelay(node id.Node, delay time.Duration)
 }
 
 // Config holds the dependencies of a Host.

@@ -50,6 +50,7 @@ func (nh *NodeHandler) ListNodes() *keelsonv1.ListNodesResponse {
 			AwaitsPrimaries: n.AwaitsPrimaries(nh.term.Now),
 			BusyShare:       n.Signals.BusyShare, QueueDelaySeconds: n.Signals.QueueDelay.Seconds(),
 			SyncSeconds: n.Signals.SyncDuration.Seconds(), RetransmissionShare: n.Signals.RetransmissionShare,
+			AcknowledgementDelaySeconds: n.PrimaryWeight.GetMeanDelay().Seconds(),
 		}
 		if !n.Condition.IsReachable {
 			info.DownSeconds = (nh.term.Now - n.UnreachableSince).Seconds()

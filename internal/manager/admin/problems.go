@@ -169,7 +169,7 @@ func (re *Reporter) addNodeProblems(problems *problem.List) {
 		func(n *view.Node) bool { return n.PrimaryWeight.Reason == weight.Disk })
 	addMatchingNodes(problem.Overload, "fewer primaries, because they have much less spare CPU time than their peers",
 		func(n *view.Node) bool { return n.PrimaryWeight.Reason == weight.CPU })
-	addMatchingNodes(problem.Overload, "fewer primaries, because they lose many more packets than their peers",
+	addMatchingNodes(problem.Overload, "fewer primaries, because their network loses or delays many more packets than those of their peers",
 		func(n *view.Node) bool { return n.PrimaryWeight.Reason == weight.Network })
 	addMatchingNodes(problem.StoreReplaced,
 		"a directory that lacks their replicas, because a disk was replaced or a volume is not mounted",

@@ -15,8 +15,8 @@ import (
 
 const defaultBatchPercent = 5
 
-// handlePlanUpgrade fills batches first-fit in rack order, with the unsettled nodes last. Nodes of one rack rarely share a
-// partition, so most batches are a part of one rack.
+// handlePlanUpgrade fills batches first-fit, with the unsettled nodes last. A batch can take only one node of a cell, so the
+// cells with the most pending nodes come first. Otherwise the order is that of the racks, whose nodes rarely share a partition.
 func (nh *NodeHandler) handlePlanUpgrade(call *Call, request *keelsonv1.PlanUpgradeRequest) {
 	if request.BatchPercent > 100 {
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "batch_percent is %d; it must be at most 100",
@@ -40,8 +40,9 @@ func (nh *NodeHandler) handlePlanUpgrade(call *Call, request *keelsonv1.PlanUpgr
 		return isNextOnly && (!isPending[n.GetName()] || n.Record.Down) ||
 			request.TargetVersion != "" && n.SoftwareVersion == request.TargetVersion
 	})
+	peerCounts := countCellPeers(nodes)
 	slices.SortFunc(nodes, func(a, b *view.Node) int {
-		return cmp.Or(view.OrderTrueFirst(!isUnsettled[a.ID], !isUnsettled[b.ID]),
+		return cmp.Or(view.OrderTrueFirst(!isUnsettled[a.ID], !isUnsettled[b.ID]), peerCounts[b.ID]-peerCounts[a.ID],
 			cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.GetName(), b.GetName()))
 	})
 	response := &keelsonv1.PlanUpgradeResponse{}
@@ -73,6 +74,17 @@ func (nh *NodeHandler) handlePlanUpgrade(call *Call, request *keelsonv1.PlanUpgr
 		}
 	}
 	call.respondWithResult(response)
+}
+
+// countCellPeers returns for each node how many of nodes are in its cell.
+func countCellPeers(nodes []*view.Node) map[id.Node]int {
+	counts := map[id.Node]int{}
+	for _, n := range nodes {
+		for _, peer := range placement.ListCell(&n.Node) {
+			counts[peer.ID]++
+		}
+	}
+	return counts
 }
 
 // findUnsettledNodes returns the set of nodes that await primaries or are in the cell of one that does. A distant

@@ -140,3 +140,19 @@ func TestLateTargetGetsPrimariesSoonAndSilentOneBacksOff(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeFillsItsLastBatches(t *testing.T) {
+	const nodeCount, batchSize = 200, 10
+	c := startCluster(t, nodeCount, 25, 20*nodeCount, view.Options{})
+	var pendingNames []string
+	for _, n := range c.nodes {
+		pendingNames = append(pendingNames, n.heartbeat.Name)
+	}
+	batchCount := 0
+	for ; len(pendingNames) > 0; batchCount++ {
+		var plan keelsonv1.PlanUpgradeResponse
+		c.invokeMethod("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{PendingNodes: pendingNames}, &plan)
+		pendingNames = slices.DeleteFunc(pendingNames, func(name string) bool { return slices.Contains(plan.Batches[0].Nodes, name) })
+	}
+	testutil.RequireValue(t, "the batch count", batchCount, nodeCount/batchSize)
+}

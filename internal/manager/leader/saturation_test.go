@@ -1,12 +1,10 @@
 package leader
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/manager/view"
-	"github.com/dilworth-freight/keelson/internal/testing/knownbug"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -48,9 +46,7 @@ func TestPrimariesSettleNearSaturation(t *testing.T) {
 			moveTime, total = c.now, latest
 		}
 	}
-	var violation error
 	if moveTime >= start+convergenceTimeout {
-		violation = fmt.Errorf("a primary has moved after %v of constant load, expected at most %v", moveTime-start, convergenceTimeout)
+		t.Errorf("a primary has moved after %v of constant load, expected at most %v", moveTime-start, convergenceTimeout)
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -68,6 +68,8 @@ func (rg *Registry) UpdateNode(n *view.Node, heartbeat *wire.Heartbeat) {
 	n.IsStalled = heartbeat.DiskStalled
 	n.SplitCandidates = heartbeat.SplitCandidates
 	n.Signals, n.CostliestPartitions = decodeSignals(heartbeat, n.Signals), heartbeat.Load.GetCostliestPartitions()
+	n.ReportedFollowerDelays = heartbeat.FollowerDelays
+	n.RecordBusyShare(n.Signals.BusyShare)
 	n.IsFull = heartbeat.DiskFull
 	n.UsedBytes, n.DiskTotalBytes, n.DiskFreeBytes = heartbeat.UsedBytes, heartbeat.DiskTotalBytes, heartbeat.DiskFreeBytes
 	n.RecordSpace(n.DiskTotalBytes, n.DiskFreeBytes, n.UsedBytes)
@@ -122,13 +124,15 @@ func (rg *Registry) CommitAllHighWaterMarks() {
 	}
 }
 
-// CommitHighWaterMark adds the mark and the restart wait of n to the open command, if either has advanced.
+// CommitHighWaterMark adds the mark, the restart wait and the weight of n to the open command, if any has changed.
 func (rg *Registry) CommitHighWaterMark(n *view.Node) {
-	if wait := takeRestartProgress(n); wait != nil || n.Record.HighWaterMark > n.CommittedHighWaterMark {
+	wait, weightChange := takeRestartProgress(n), rg.takeWeightChange(n)
+	if wait != nil || weightChange != nil || n.Record.HighWaterMark > n.CommittedHighWaterMark {
 		n.CommittedHighWaterMark = n.Record.HighWaterMark
 		message := rg.term.Commands.GetOpen().Message
 		message.HighWaterMarks = append(message.HighWaterMarks, &wire.StoreHighWaterMark{
 			NodeId: n.Record.Id, StoreId: n.Record.StoreId, Position: n.Record.HighWaterMark, RestartWait: wait,
+			PrimaryWeight: weightChange,
 		})
 	}
 }
@@ -163,6 +167,7 @@ func (rg *Registry) LoadNodes() {
 		n.IsActive = true
 		n.UnreachableSince = rg.term.Now - time.Duration(n.Record.UnreachableDuration)
 		n.CommittedHighWaterMark = n.Record.HighWaterMark
+		n.PrimaryWeight = weight.DecodeWeight(n.Record.PrimaryWeight)
 		loadRestartWait(n)
 		rg.nodes.RefreshNode(n)
 		n.ReachableSince = view.Never

@@ -1,8 +1,11 @@
 package nodes
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/manager/view"
 	"github.com/dilworth-freight/keelson/internal/manager/weight"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -15,12 +18,12 @@ const (
 	maxSignalAge = 3 * time.Second
 )
 
+// decodeSignals leaves the fields that do not come from the node itself to collectPeerSignals.
 func decodeSignals(heartbeat *wire.Heartbeat, previous weight.Signals) weight.Signals {
 	load := heartbeat.Load
 	return weight.Signals{
 		SyncDuration: time.Duration(heartbeat.SyncDuration), PreviousSyncDuration: previous.SyncDuration,
-		HasEndedStall: previous.HasEndedStall,
-		HasLoad:       load != nil, QueueDelay: time.Duration(load.GetQueueDelay()), BusyShare: float64(load.GetBusyShare()),
+		HasLoad: load != nil, QueueDelay: time.Duration(load.GetQueueDelay()), BusyShare: float64(load.GetBusyShare()),
 		RetransmissionShare: float64(load.GetRetransmissionShare()), Cost: float64(load.GetCost()),
 	}
 }
@@ -30,6 +33,7 @@ func (rg *Registry) RefreshNodes() {
 	// A pause of the leader is no evidence.
 	elapsed := min(rg.term.Now-rg.weightTime, 2*view.TickInterval)
 	rg.weightTime = rg.term.Now
+	rg.collectPeerSignals()
 	for _, n := range rg.nodes.All {
 		if rg.hasSignals(n) {
 			rg.updateWeight(n, elapsed)
@@ -39,13 +43,37 @@ func (rg *Registry) RefreshNodes() {
 	}
 }
 
+// collectPeerSignals completes the Signals of all nodes.
+func (rg *Registry) collectPeerSignals() {
+	for _, observer := range rg.nodes.All {
+		if !rg.hasSignals(observer) {
+			continue
+		}
+		for _, reported := range observer.ReportedFollowerDelays {
+			if n := rg.nodes.ByID[id.Node(reported.NodeId)]; n != nil {
+				n.ObservedDelays = append(n.ObservedDelays, time.Duration(reported.Delay))
+			}
+		}
+	}
+	for _, n := range rg.nodes.All {
+		s, w, delays := &n.Signals, &n.PrimaryWeight, n.ObservedDelays
+		s.HasEndedStall, s.HasZeroWeight, s.MeanDelay = w.HasEndedStall(rg.term.Now), w.IsZero(), w.GetMeanDelay()
+		if s.Delay, s.HasDelay = 0, len(delays) > 0; s.HasDelay {
+			// A paused observer finds all of its followers late.
+			slices.Sort(delays)
+			s.Delay = delays[(len(delays)-1)/2]
+		}
+		n.ObservedDelays = delays[:0]
+	}
+}
+
 func (rg *Registry) hasSignals(n *view.Node) bool {
 	return n.Condition.IsReachable && rg.term.Now < n.HeartbeatTime+maxSignalAge
 }
 
 func (rg *Registry) updateWeight(n *view.Node, elapsed time.Duration) {
 	rg.peers = rg.peers[:0]
-	if weight.NeedsPeers(n.Signals) {
+	if n.PrimaryWeight.NeedsPeers(n.Signals) {
 		for _, p := range n.Partitions[:min(len(n.Partitions), maxComparedPartitionCount)] {
 			for _, m := range p.Voters {
 				if peer := rg.nodes.GetNode(m.Node); peer != n && rg.hasSignals(peer) {
@@ -56,11 +84,20 @@ func (rg *Registry) updateWeight(n *view.Node, elapsed time.Duration) {
 	}
 	previous := n.PrimaryWeight
 	n.PrimaryWeight = weight.Update(n.PrimaryWeight, rg.term.Now, elapsed, n.Signals, rg.peers)
-	n.Signals.HasEndedStall = n.PrimaryWeight.HasEndedStall(rg.term.Now)
 	if w := n.PrimaryWeight; w.GetValue() != previous.GetValue() || w.GetReplicaShare() != previous.GetReplicaShare() {
 		rg.term.Options.Logger.Info("primary weight changed", "node", n.GetName(), "weight", w.GetValue(),
 			"replica_share", w.GetReplicaShare(), "reason", w.Reason,
 			"busy_share", n.Signals.BusyShare, "queue_delay", n.Signals.QueueDelay, "sync_duration", n.Signals.SyncDuration,
-			"retransmission_share", n.Signals.RetransmissionShare)
+			"retransmission_share", n.Signals.RetransmissionShare, "acknowledgement_delay", w.GetMeanDelay())
 	}
+}
+
+// takeWeightChange returns the weight of n if it has changed since it was last committed, and otherwise nil.
+func (rg *Registry) takeWeightChange(n *view.Node) *wire.PrimaryWeight {
+	if rg.term.State.GetClusterVersion() < id.ClusterVersion6 {
+		return nil
+	}
+	change := n.PrimaryWeight.EncodeChange(n.Record.PrimaryWeight)
+	n.Record.PrimaryWeight = cmp.Or(change, n.Record.PrimaryWeight)
+	return change
 }

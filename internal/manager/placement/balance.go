@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/weight"
 )
 
 const (
@@ -112,7 +113,7 @@ func BalancePrimaries(nodes []*Node, mover Mover, moveLimit int, random *rand.Ra
 // maySparePrimary rules out most pairs without a search. In a large cluster, the searches for nodes that are below a
 // distant one would otherwise use up maxScanCount.
 func (b *balancer) maySparePrimary(source, target *Node, limits bounds) bool {
-	if !limits.permitsMove(source.getPrimaryLoad(), target.getPrimaryLoad()) {
+	if !limits.permitsMove(source.getPrimaryLoad(), target.getPrimaryLoad()) || wouldSaturate(source, target) {
 		return false
 	}
 	for table := range source.tablePrimaryCounts {
@@ -122,6 +123,13 @@ func (b *balancer) maySparePrimary(source, target *Node, limits bounds) bool {
 		}
 	}
 	return false
+}
+
+// wouldSaturate reports whether a move that a reduced weight has caused would only pass the overload on to target. Its weight
+// would fall in turn, and the primary would move on.
+func wouldSaturate(source, target *Node) bool {
+	return min(source.PrimaryWeight.GetValue(), target.PrimaryWeight.GetValue()) < 1 &&
+		(!target.HasRoomForPrimary() || target.busySharePerLoad*target.estimateLoad(target.PrimaryCount+1) >= weight.SaturatedShare)
 }
 
 func (n *Node) getPrimaryLoad() load { return load{n.PrimaryCount, n.PrimaryWeight.GetValue()} }
@@ -254,7 +262,7 @@ func (b *balancer) movePrimaryTo(target *Node, limits bounds) bool {
 	for partition, replicas := range b.mover.ListMovable(target) {
 		b.scanCount++
 		load := replicas[0].PrimaryCount
-		if !limits.permitsMove(replicas[0].getPrimaryLoad(), target.getPrimaryLoad()) ||
+		if !limits.permitsMove(replicas[0].getPrimaryLoad(), target.getPrimaryLoad()) || wouldSaturate(replicas[0], target) ||
 			OrderByPrimaryZone(b.mover.GetPrimaryZone(partition), partition, target, replicas[0]) > 0 {
 			continue
 		}

@@ -18,6 +18,9 @@ import (
 // precedence over it.
 const PeerLimit = 64
 
+// secondaryLoad is the work of a secondary relative to that of its primary.
+const secondaryLoad = 0.25
+
 // Node is the load of one node, including the moves in progress.
 type Node struct {
 	ID   id.Node
@@ -40,6 +43,8 @@ type Node struct {
 	space
 	adoption
 	replicaCount int
+	// busySharePerLoad is the latest busy share, divided by the result of estimateLoad at that time.
+	busySharePerLoad float64
 	// tableCounts divides replicaCount by table, and tablePrimaryCounts divides PrimaryCount.
 	tableCounts, tablePrimaryCounts countsByTable
 	peers                           []peer
@@ -60,6 +65,20 @@ func (c *countsByTable) addCount(table id.Table, delta int) {
 func (n *Node) AddPrimaries(table id.Table, delta int) {
 	n.PrimaryCount += delta
 	n.tablePrimaryCounts.addCount(table, delta)
+}
+
+// RecordBusyShare takes wire.LoadReport.BusyShare.
+func (n *Node) RecordBusyShare(share float64) {
+	n.busySharePerLoad = share / max(n.estimateLoad(n.PrimaryCount), secondaryLoad)
+}
+
+// HasRoomForPrimary reports whether n is the primary of less than half of its partitions. The last healthy node of a cell
+// would otherwise get them all.
+func (n *Node) HasRoomForPrimary() bool { return 2*n.PrimaryCount < n.replicaCount }
+
+// estimateLoad returns the work of n with primaryCount primaries, in units of one primary.
+func (n *Node) estimateLoad(primaryCount int) float64 {
+	return float64(primaryCount) + secondaryLoad*float64(n.replicaCount-primaryCount)
 }
 
 type peer struct {

@@ -165,7 +165,7 @@ func (mt *Maintainer) mustMovePrimary(p *view.Partition) bool {
 	// Without a fast quorum, a move still takes the clients' requests off a slow node, as long as it overloads no other.
 	hasRoom := func(m state.Member) bool {
 		n := mt.nodes.GetNode(m.Node)
-		return isFast(m) && n.CanLead() && 2*n.PrimaryCount < len(n.Partitions)
+		return isFast(m) && n.CanLead() && n.HasRoomForPrimary()
 	}
 	return (c.IsLeaving || c.IsFull && p.HasQuorum(isWritable) ||
 		c.IsSlow && (p.HasQuorum(isFast) || slices.ContainsFunc(p.Voters, hasRoom))) && mt.nodes.CanMovePrimary(p, p.Primary)

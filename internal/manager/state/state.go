@@ -141,6 +141,9 @@ func (s *State) applyNodes(command *wire.ManagerCommand, update *wire.RoutingUpd
 			if mark.RestartWait != nil && mark.RestartWait.Incarnation == node.Incarnation {
 				node.RestartWait = mark.RestartWait
 			}
+			if mark.PrimaryWeight != nil {
+				node.PrimaryWeight = mark.PrimaryWeight
+			}
 		}
 	}
 }

@@ -53,6 +53,9 @@ type Node struct {
 	Signals                                  weight.Signals
 	SplitCandidates                          []*wire.SplitCandidate
 	CostliestPartitions                      []*wire.PartitionCost
+	ReportedFollowerDelays                   []*wire.FollowerDelay
+	// ObservedDelays is a buffer for what the other nodes report about this one.
+	ObservedDelays []time.Duration
 	// Balancing returns the node's primaries from PrimaryReturnTime on. PrimaryReturnDeadline bounds AwaitsPrimaries.
 	PrimaryReturnTime, PrimaryReturnDeadline time.Duration
 	// HotMoveTime is that of the latest move of a hot partition from or to the node.

@@ -23,11 +23,16 @@ func NewWorkQueue(term *Term) *WorkQueue {
 	return &WorkQueue{term: term}
 }
 
-// postponeBalancing follows the failure of a node, which may be restarting. It stops balancing for at most half of the
-// time, because a large cluster can have a failure every few seconds.
+// failoverDuration is the time after a verdict in which failovers should have the manager and the nodes to themselves.
+const failoverDuration = time.Second
+
+// postponeBalancing follows the failure of a node, which may be restarting. Beyond failoverDuration it stops balancing for at
+// most half of the time, because a large cluster can have a failure every few seconds.
 func (wq *WorkQueue) postponeBalancing() {
 	if now, delay := wq.term.Now, wq.term.Options.BalanceDelay; now >= wq.postponeTime {
 		wq.BalanceTime, wq.postponeTime = now+delay, now+2*delay
+	} else {
+		wq.BalanceTime = max(wq.BalanceTime, now+min(delay, failoverDuration))
 	}
 }
 

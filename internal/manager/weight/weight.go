@@ -3,8 +3,11 @@
 package weight
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // Reason is the resource that makes a node an outlier.
@@ -25,7 +28,8 @@ const (
 	minBusyShare, busyFactor                     = 0.5, 1.5
 	minQueueDelay, queueFactor                   = 500 * time.Microsecond, 3
 	minPausedDelay, pausedFactor                 = 4 * time.Millisecond, 10
-	saturatedShare                               = 0.9
+	// SaturatedShare is the busy share from which queues grow.
+	SaturatedShare = 0.9
 	// A reduced weight rises only while the signals are below these factors times those of half of the peers, or below half
 	// of their minimums.
 	calmBusyFactor, calmFactor = 1.1, 2
@@ -50,7 +54,8 @@ const (
 	// RecoveryDelay is the calm time before a weight rises. It quadruples, up to maxRelapseCount times, if the weight falls
 	// again within relapseMemory of a rise. Stolen time moves between machines, and would leave ever fewer of them with all
 	// primaries. So a node that needs slowdownFactor times as long for its work as at the rise relapses only within
-	// slowdownMemory, in which a CPU quota that the rise has exceeded looks the same.
+	// slowdownMemory, in which a CPU quota that the rise has exceeded looks the same. So does a node whose slow syncs or late
+	// acknowledgements may be pauses of its host.
 	RecoveryDelay                 = 30 * time.Second
 	maxRelapseCount               = 3
 	relapseMemory, slowdownMemory = 20 * time.Minute, 30 * time.Second
@@ -71,8 +76,12 @@ const (
 type Signals struct {
 	// SyncDuration is 0 if the node has not synced recently. PreviousSyncDuration is that of the heartbeat before.
 	SyncDuration, PreviousSyncDuration time.Duration
-	// HasEndedStall is the result of the node's Weight.HasEndedStall after its latest update.
-	HasEndedStall bool
+	// These are the results of the node's Weight after its latest update.
+	HasEndedStall, HasZeroWeight bool
+	MeanDelay                    time.Duration
+	// Delay is the lower median of the peers' wire.FollowerDelay for the node. HasDelay is true if any reports one.
+	Delay    time.Duration
+	HasDelay bool
 	// HasLoad is true if the remaining fields are known. They are as in wire.LoadReport.
 	HasLoad                              bool
 	QueueDelay                           time.Duration
@@ -89,6 +98,7 @@ type Weight struct {
 	// HasSurplus is true if the node has lacked CPU time because of its requests, and not because it is slow.
 	HasSurplus bool
 
+	lateness
 	// reduction is in units of 1/levelCount.
 	reduction, relapseCount int
 	// evidence is the recent time as an outlier, and severeDuration and calmDuration are uninterrupted times.
@@ -105,6 +115,24 @@ type Weight struct {
 	stallMemoryEnd time.Duration
 }
 
+// DecodeWeight continues the weight of an earlier leader. stored may be nil.
+func DecodeWeight(stored *wire.PrimaryWeight) Weight {
+	return Weight{
+		Reason: Reason(stored.GetReason()), HasSurplus: stored.GetHasSurplus(),
+		reduction: int(min(stored.GetReduction(), maxReduction)), relapseCount: int(min(stored.GetRelapseCount(), maxRelapseCount)),
+	}
+}
+
+// EncodeChange returns the argument for DecodeWeight, or nil if that equals stored.
+func (w Weight) EncodeChange(stored *wire.PrimaryWeight) *wire.PrimaryWeight {
+	if DecodeWeight(stored) == (Weight{Reason: w.Reason, HasSurplus: w.HasSurplus, reduction: w.reduction, relapseCount: w.relapseCount}) {
+		return nil
+	}
+	return &wire.PrimaryWeight{
+		Reason: string(w.Reason), HasSurplus: w.HasSurplus, Reduction: uint32(w.reduction), RelapseCount: uint32(w.relapseCount),
+	}
+}
+
 // GetValue returns 1, 0.75, 0.5, 0.25 or 0.
 func (w Weight) GetValue() float64 { return max(1-float64(w.reduction)/levelCount, 0) }
 
@@ -118,7 +146,7 @@ func (w Weight) IsZero() bool { return w.reduction >= levelCount }
 func (w Weight) IncludesIndex(index uint32) bool { return int(index%levelCount) >= w.reduction }
 
 // IsSuspected reports whether the node has recently been an outlier. It should get no further primary.
-func (w Weight) IsSuspected() bool { return w.evidence > 0 }
+func (w Weight) IsSuspected() bool { return w.evidence > 0 || w.lateDuration >= lateLimit/2 }
 
 // HasEndedStall reports whether the node has recently had a severe stall of its syncs, and has none now.
 func (w Weight) HasEndedStall(now time.Duration) bool {
@@ -126,8 +154,8 @@ func (w Weight) HasEndedStall(now time.Duration) bool {
 }
 
 // NeedsPeers reports whether the result of Update can depend on its peers.
-func NeedsPeers(own Signals) bool {
-	return own.getSyncDuration() >= minSyncDuration/2 || own.RetransmissionShare >= minRetransmissionShare/2 ||
+func (w Weight) NeedsPeers(own Signals) bool {
+	return max(own.Delay, w.meanDelay) >= minDelay/2 || own.getSyncDuration() >= minSyncDuration/2 || own.RetransmissionShare >= minRetransmissionShare/2 ||
 		own.BusyShare >= minBusyShare/2 || own.QueueDelay >= minPausedDelay/2
 }
 
@@ -142,6 +170,13 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 		w.sharedLossEnd = now + SharedLossDelay
 	}
 	reason := findOutlierReason(own, peers, now < w.sharedLossEnd)
+	toleratedDelay := computeToleratedDelay(peers)
+	w.updateLateness(elapsed, own.Delay, toleratedDelay)
+	// A node that is late because of its requests keeps some, or they would overload one node after the other.
+	isLateByLoad := own.Delay > toleratedDelay && (w.HasSurplus || hasSurplus(own, peers))
+	if reason == None && isLateByLoad {
+		reason = CPU
+	}
 	if reason != None {
 		w.evidence = min(w.evidence+elapsed, VerdictDelay)
 	} else {
@@ -154,7 +189,8 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 	}
 	wouldRelapse := w.Reason == CPU && w.relapseCount > 0 && own.BusyShare >= maxRetryBusyShare
 	w.calmDuration = extendDuration(w.calmDuration, elapsed,
-		w.reduction > 0 && w.evidence == 0 && !wouldRelapse && isCalm(own, peers))
+		w.reduction > 0 && !w.IsSuspected() && !wouldRelapse && isCalm(own, peers) &&
+			float64(w.meanDelay) < calmDelayShare*float64(toleratedDelay))
 	w.HasSurplus = w.HasSurplus && (w.evidence > 0 || w.reduction > 0)
 	w.overloadDuration = extendDuration(w.overloadDuration, elapsed,
 		w.IsZero() && w.Reason == CPU && w.evidence > 0 && own.BusyShare >= minBusyShare)
@@ -166,6 +202,8 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 		w.applyCPUVerdict(now, own, peers)
 	case w.evidence == VerdictDelay || isSevere && !slices.ContainsFunc(peers, func(p Signals) bool { return p.HasEndedStall }):
 		w.lowerLevel(0, reason, now, own)
+	case w.lateDuration == lateLimit && own.Delay > toleratedDelay && !isLateByLoad:
+		w.lowerLevel(0, cmp.Or(reason, explainLateness(own, peers)), now, own)
 	case w.calmDuration < RecoveryDelay<<(2*w.relapseCount):
 	case w.reduction <= levelCount:
 		w.calmDuration -= 2 * stepInterval
@@ -180,9 +218,7 @@ func Update(w Weight, now, elapsed time.Duration, own Signals, peers []Signals) 
 func (w *Weight) applyCPUVerdict(now time.Duration, own Signals, peers []Signals) {
 	w.evidence -= stepInterval
 	hadSurplus := w.HasSurplus
-	w.HasSurplus = exceedsMost(peers, func(p Signals) (bool, bool) {
-		return p.HasLoad, own.Cost > surplusFactor*p.Cost && busyFactor*own.Cost*p.BusyShare > p.Cost*own.BusyShare
-	})
+	w.HasSurplus = hasSurplus(own, peers)
 	switch level := max(levelCount-w.reduction, 0) / 2; {
 	case !w.HasSurplus && own.QueueDelay >= severeQueueDelay:
 		w.lowerLevel(0, CPU, now, own)
@@ -192,6 +228,12 @@ func (w *Weight) applyCPUVerdict(now time.Duration, own Signals, peers []Signals
 		// Moving hot partitions apart has not sufficed. At 0 the last one would leave too, and overload the next node.
 		w.lowerLevel(max(level, 1), CPU, now, own)
 	}
+}
+
+func hasSurplus(own Signals, peers []Signals) bool {
+	return exceedsMost(peers, func(p Signals) (bool, bool) {
+		return p.HasLoad && !p.HasZeroWeight, own.Cost > surplusFactor*p.Cost && busyFactor*own.Cost*p.BusyShare > p.Cost*own.BusyShare
+	})
 }
 
 func (w *Weight) raiseLevel(now time.Duration, own Signals) {
@@ -214,7 +256,8 @@ func (w *Weight) lowerLevel(level int, reason Reason, now time.Duration, own Sig
 		return
 	}
 	memory := relapseMemory
-	if reason == CPU && own.BusyShare*w.riseCost > slowdownFactor*w.riseBusyShare*max(own.Cost, w.riseCost) {
+	if reason == CPU && own.BusyShare*w.riseCost > slowdownFactor*w.riseBusyShare*max(own.Cost, w.riseCost) ||
+		reason != CPU && (own.QueueDelay >= minPausedDelay || w.evidence == 0) {
 		memory = slowdownMemory
 	}
 	if w.riseTime != 0 && now < w.riseTime+memory {
@@ -263,7 +306,7 @@ func lacksCPUTime(own Signals, peers []Signals) bool {
 	return own.BusyShare >= minBusyShare && own.QueueDelay >= minQueueDelay && exceedsMost(peers, func(p Signals) (bool, bool) {
 		// The busy share ends at 1, so only the queues tell a saturated node from a busy one.
 		return p.HasLoad, own.BusyShare >= busyFactor*p.BusyShare ||
-			own.BusyShare >= saturatedShare && p.BusyShare < saturatedShare && own.QueueDelay >= queueFactor*p.QueueDelay
+			own.BusyShare >= SaturatedShare && p.BusyShare < SaturatedShare && own.QueueDelay >= queueFactor*p.QueueDelay
 	})
 }
 

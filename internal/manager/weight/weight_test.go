@@ -22,7 +22,7 @@ type trackedWeight struct {
 }
 
 func (w *trackedWeight) runFor(duration time.Duration, own Signals, peers ...Signals) {
-	if !NeedsPeers(own) {
+	if !w.NeedsPeers(own) {
 		peers = nil
 	}
 	for end := w.now + duration; w.now < end; {

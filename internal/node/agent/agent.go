@@ -72,9 +72,10 @@ type Health struct {
 type Diagnostics struct {
 	// Problems are shown in the cluster's status.
 	Problems problem.List
-	// Traffic and Load are not modified later. They may be nil.
-	Traffic *wire.TrafficReport
-	Load    *wire.LoadReport
+	// Traffic, Load and FollowerDelays are not modified later. They may be nil.
+	Traffic        *wire.TrafficReport
+	Load           *wire.LoadReport
+	FollowerDelays []*wire.FollowerDelay
 	// Quarantined lists the files that the store has set aside.
 	Quarantined     []*wire.QuarantinedData
 	SplitCandidates []*wire.SplitCandidate

@@ -182,7 +182,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
 	heartbeat.Quarantined = diagnostics.Quarantined
-	heartbeat.SyncDuration, heartbeat.Load = int64(health.SyncDuration), diagnostics.Load
+	heartbeat.SyncDuration, heartbeat.Load, heartbeat.FollowerDelays = int64(health.SyncDuration), diagnostics.Load, diagnostics.FollowerDelays
 	heartbeat.HasSuffixes = health.HasSuffixes
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())
 	a.host.SetClusterClock(a.clock.GetClock())

@@ -32,7 +32,7 @@ func (h agentHost) GetDiagnostics() agent.Diagnostics {
 	h.addDamageProblems(&problems)
 	return agent.Diagnostics{
 		Problems: problems, Traffic: h.driver.GetTraffic(), Load: h.driver.GetLoad(), Quarantined: h.listQuarantinedFiles(),
-		SplitCandidates: h.splitMeter.listCandidates(),
+		SplitCandidates: h.splitMeter.listCandidates(), FollowerDelays: h.appendDelays.listFollowerDelays(h.driver.GetTime()),
 	}
 }
 

@@ -74,6 +74,10 @@ func (e replicaEnvironment) ReserveCopyBandwidth(direction transfer.CopyDirectio
 	return n.copyPacer.reserveBandwidth(n.driver.GetTime(), direction, byteCount)
 }
 
+func (e replicaEnvironment) RecordAppendDelay(node id.Node, delay time.Duration) {
+	e.shard.node.appendDelays.recordDelay(node, delay)
+}
+
 func (e replicaEnvironment) RaisePeerHighWaterMark(store id.Store, position id.Position) {
 	marks := &e.shard.node.peerHighWaterMarks
 	stored, found := marks.Load(store)

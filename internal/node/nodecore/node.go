@@ -65,6 +65,7 @@ type Node struct {
 	clock        clockState
 	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
 	peerHighWaterMarks sync.Map
+	appendDelays       appendDelayMeter
 	copyPacer          copyPacer
 	copyFlusher        copyFlusher
 	scrubs             scrubScheduler

@@ -177,6 +177,7 @@ func (e environment) GetDiskState() partition.DiskState                         
 func (e environment) GetSpareBytes() uint64                                          { return 0 }
 func (e environment) GetSyncDuration() time.Duration                                 { return 0 }
 func (e environment) ReserveCopyBandwidth(transfer.CopyDirection, int) time.Duration { return 0 }
+func (e environment) RecordAppendDelay(id.Node, time.Duration)                       {}
 func (e environment) RaisePeerHighWaterMark(id.Store, id.Position)                   {}
 func (e environment) HandleDivergence(id.Partition)                                  {}
 

@@ -1796,8 +1796,10 @@ type NodeInfo struct {
 	SyncSeconds float64 `protobuf:"fixed64,35,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
 	// The share of the TCP segments that were lost on the node's median link.
 	RetransmissionShare float64 `protobuf:"fixed64,36,opt,name=retransmission_share,json=retransmissionShare,proto3" json:"retransmission_share,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The mean time by which the node's acknowledgements of the last seconds were slower than its fastest, as its peers measure it.
+	AcknowledgementDelaySeconds float64 `protobuf:"fixed64,37,opt,name=acknowledgement_delay_seconds,json=acknowledgementDelaySeconds,proto3" json:"acknowledgement_delay_seconds,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -2008,6 +2010,13 @@ func (x *NodeInfo) GetSyncSeconds() float64 {
 func (x *NodeInfo) GetRetransmissionShare() float64 {
 	if x != nil {
 		return x.RetransmissionShare
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetAcknowledgementDelaySeconds() float64 {
+	if x != nil {
+		return x.AcknowledgementDelaySeconds
 	}
 	return 0
 }
@@ -5233,7 +5242,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\tR\atableId\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x13\n" +
-	"\x11DropTableResponse\"\xed\x06\n" +
+	"\x11DropTableResponse\"\xb1\a\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -5264,7 +5273,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"busy_share\x18! \x01(\x01R\tbusyShare\x12.\n" +
 	"\x13queue_delay_seconds\x18\" \x01(\x01R\x11queueDelaySeconds\x12!\n" +
 	"\fsync_seconds\x18# \x01(\x01R\vsyncSeconds\x121\n" +
-	"\x14retransmission_share\x18$ \x01(\x01R\x13retransmissionShare\"\x12\n" +
+	"\x14retransmission_share\x18$ \x01(\x01R\x13retransmissionShare\x12B\n" +
+	"\x1dacknowledgement_delay_seconds\x18% \x01(\x01R\x1backnowledgementDelaySeconds\"\x12\n" +
 	"\x10ListNodesRequest\"?\n" +
 	"\x11ListNodesResponse\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.keelson.v1.NodeInfoR\x05nodes\"h\n" +

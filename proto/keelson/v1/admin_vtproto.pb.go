@@ -1592,6 +1592,14 @@ func (m *NodeInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.AcknowledgementDelaySeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.AcknowledgementDelaySeconds))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.RetransmissionShare != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.RetransmissionShare))))
@@ -5259,6 +5267,9 @@ func (m *NodeInfo) SizeVT() (n int) {
 		n += 10
 	}
 	if m.RetransmissionShare != 0 {
+		n += 10
+	}
+	if m.AcknowledgementDelaySeconds != 0 {
 		n += 10
 	}
 	l = len(m.Zone)
@@ -10656,6 +10667,17 @@ func (m *NodeInfo) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.RetransmissionShare = float64(math.Float64frombits(v))
+		case 37:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgementDelaySeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.AcknowledgementDelaySeconds = float64(math.Float64frombits(v))
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
@@ -21752,6 +21774,17 @@ func (m *NodeInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.RetransmissionShare = float64(math.Float64frombits(v))
+		case 37:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgementDelaySeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.AcknowledgementDelaySeconds = float64(math.Float64frombits(v))
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)

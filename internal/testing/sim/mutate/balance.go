@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 		{"manager/weight/weight.go", "w.evidence = max(w.evidence-2*elapsed, 0)", ""},
 	}},
 	{name: "weight-rises-without-hysteresis", test: "TestPrimariesLeaveSlowNodeAndReturn", edits: []edit{
-		{"manager/weight/weight.go", " && isCalm(own, peers))", ")"},
+		{"manager/weight/weight.go", " && isCalm(own, peers) &&", " &&"},
 	}},
 	{name: "busy-node-repeats-failed-rise", test: "TestBusyNodeRepeatsNoFailedRise", testPackage: "manager/weight", edits: []edit{
 		{"manager/weight/weight.go", "w.relapseCount > 0 &&", "false &&"},
@@ -22,6 +22,18 @@ var _ = registerMutants([]mutant{
 	}},
 	{name: "new-leader-refills-outlier", test: "TestPrimariesLeaveLossyNodeAndReturn", edits: []edit{
 		{"manager/placement/balance.go", " && !target.PrimaryWeight.IsSuspected()", ""},
+	}},
+	{name: "new-leader-forgets-weights", test: "TestPrimariesLeavePausedHostsAndStay", testPackage: "manager/leader", edits: []edit{
+		{"manager/nodes/heartbeat.go", "weight.DecodeWeight(n.Record.PrimaryWeight)", "weight.Weight{}"},
+	}},
+	{name: "weight-ignores-acknowledgements", test: "TestFewCallsAreLateWhilePausesMoveBetweenHosts", testPackage: "manager/leader", edits: []edit{
+		{"manager/nodes/heartbeat.go", "= heartbeat.FollowerDelays", "= nil"},
+	}},
+	{name: "move-saturates-target", test: "TestPrimariesSettleNearSaturation", testPackage: "manager/leader", edits: []edit{
+		{"manager/placement/balance.go", ">= weight.SaturatedShare", ">= 9*weight.SaturatedShare"},
+	}},
+	{name: "upgrade-ignores-cells", test: "TestUpgradeFillsItsLastBatches", testPackage: "manager/leader", edits: []edit{
+		{"manager/admin/upgrade_plan.go", "counts[peer.ID]++", "counts[peer.ID] = 0"},
 	}},
 	{name: "lossy-node-keeps-primaries", focus: "balance", edits: []edit{
 		{"manager/scheduler/maintain.go", "c.IsSlow && (p.HasQuorum(isFast)", "false && (p.HasQuorum(isFast)"},

@@ -147,6 +147,8 @@ type Heartbeat struct {
 	SyncDuration int64 `protobuf:"varint,148,opt,name=sync_duration,json=syncDuration,proto3" json:"sync_duration,omitempty"`
 	// A node of release 0.4.0 sends none.
 	Load *LoadReport `protobuf:"bytes,160,opt,name=load,proto3" json:"load,omitempty"`
+	// The nodes to which the sender has replicated in the last second. A node of release 0.5.0 sends none.
+	FollowerDelays []*FollowerDelay `protobuf:"bytes,161,rep,name=follower_delays,json=followerDelays,proto3" json:"follower_delays,omitempty"`
 	// Those of HeartbeatResponse.requested_marks that the process holds.
 	PeerMarks []*PeerMark `protobuf:"bytes,72,rep,name=peer_marks,json=peerMarks,proto3" json:"peer_marks,omitempty"`
 	// Until the node is active: the latest processes whose memory mark the WAL reaches, and this one.
@@ -468,6 +470,13 @@ func (x *Heartbeat) GetLoad() *LoadReport {
 	return nil
 }
 
+func (x *Heartbeat) GetFollowerDelays() []*FollowerDelay {
+	if x != nil {
+		return x.FollowerDelays
+	}
+	return nil
+}
+
 func (x *Heartbeat) GetPeerMarks() []*PeerMark {
 	if x != nil {
 		return x.PeerMarks
@@ -749,6 +758,59 @@ func (x *LoadReport) GetCostliestPartitions() []*PartitionCost {
 	return nil
 }
 
+type FollowerDelay struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The mean nanoseconds by which the node's acknowledgements were slower than its fastest recent one.
+	Delay         int64 `protobuf:"varint,2,opt,name=delay,proto3" json:"delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowerDelay) Reset() {
+	*x = FollowerDelay{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowerDelay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowerDelay) ProtoMessage() {}
+
+func (x *FollowerDelay) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowerDelay.ProtoReflect.Descriptor instead.
+func (*FollowerDelay) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FollowerDelay) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *FollowerDelay) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
 type PartitionCost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     uint64                 `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -759,7 +821,7 @@ type PartitionCost struct {
 
 func (x *PartitionCost) Reset() {
 	*x = PartitionCost{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +833,7 @@ func (x *PartitionCost) String() string {
 func (*PartitionCost) ProtoMessage() {}
 
 func (x *PartitionCost) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +846,7 @@ func (x *PartitionCost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionCost.ProtoReflect.Descriptor instead.
 func (*PartitionCost) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionCost) GetPartition() uint64 {
@@ -817,7 +879,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +891,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +904,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TrafficReport) GetRatePerSample() float32 {
@@ -889,7 +951,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +963,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +976,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint32 {
@@ -936,7 +998,7 @@ type SampledRate struct {
 
 func (x *SampledRate) Reset() {
 	*x = SampledRate{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1010,7 @@ func (x *SampledRate) String() string {
 func (*SampledRate) ProtoMessage() {}
 
 func (x *SampledRate) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1023,7 @@ func (x *SampledRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledRate.ProtoReflect.Descriptor instead.
 func (*SampledRate) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SampledRate) GetPartition() uint64 {
@@ -1026,7 +1088,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1100,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1113,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1203,7 +1265,7 @@ type CleanStop struct {
 
 func (x *CleanStop) Reset() {
 	*x = CleanStop{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1277,7 @@ func (x *CleanStop) String() string {
 func (*CleanStop) ProtoMessage() {}
 
 func (x *CleanStop) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1290,7 @@ func (x *CleanStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
 func (*CleanStop) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CleanStop) GetIncarnation() uint64 {
@@ -1279,7 +1341,7 @@ type ReplicaAdmission struct {
 
 func (x *ReplicaAdmission) Reset() {
 	*x = ReplicaAdmission{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1353,7 @@ func (x *ReplicaAdmission) String() string {
 func (*ReplicaAdmission) ProtoMessage() {}
 
 func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1366,7 @@ func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAdmission.ProtoReflect.Descriptor instead.
 func (*ReplicaAdmission) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaAdmission) GetPartitions() []uint64 {
@@ -1383,7 +1445,7 @@ type QuarantinedData struct {
 
 func (x *QuarantinedData) Reset() {
 	*x = QuarantinedData{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1457,7 @@ func (x *QuarantinedData) String() string {
 func (*QuarantinedData) ProtoMessage() {}
 
 func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1470,7 @@ func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedData.ProtoReflect.Descriptor instead.
 func (*QuarantinedData) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *QuarantinedData) GetName() string {
@@ -1436,7 +1498,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xf3\x0e\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xbd\x0f\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -1482,7 +1544,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\x128\n" +
 	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\x12$\n" +
 	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\x120\n" +
-	"\x04load\x18\xa0\x01 \x01(\v2\x1b.keelson.wire.v1.LoadReportR\x04load\x128\n" +
+	"\x04load\x18\xa0\x01 \x01(\v2\x1b.keelson.wire.v1.LoadReportR\x04load\x12H\n" +
+	"\x0ffollower_delays\x18\xa1\x01 \x03(\v2\x1e.keelson.wire.v1.FollowerDelayR\x0efollowerDelays\x128\n" +
 	"\n" +
 	"peer_marks\x18H \x03(\v2\x19.keelson.wire.v1.PeerMarkR\tpeerMarks\x12/\n" +
 	"\x13marked_incarnations\x18I \x03(\x06R\x12markedIncarnations\x12\x1c\n" +
@@ -1511,7 +1574,10 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"queueDelay\x121\n" +
 	"\x14retransmission_share\x18\x03 \x01(\x02R\x13retransmissionShare\x12\x12\n" +
 	"\x04cost\x18\x04 \x01(\x02R\x04cost\x12Q\n" +
-	"\x14costliest_partitions\x18\x05 \x03(\v2\x1e.keelson.wire.v1.PartitionCostR\x13costliestPartitions\"A\n" +
+	"\x14costliest_partitions\x18\x05 \x03(\v2\x1e.keelson.wire.v1.PartitionCostR\x13costliestPartitions\">\n" +
+	"\rFollowerDelay\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x14\n" +
+	"\x05delay\x18\x02 \x01(\x03R\x05delay\"A\n" +
 	"\rPartitionCost\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\x02R\x04cost\"\x9e\x02\n" +
@@ -1596,52 +1662,54 @@ func file_keelson_wire_v1_heartbeat_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_heartbeat_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(Admission)(0),            // 0: keelson.wire.v1.Admission
 	(*Heartbeat)(nil),         // 1: keelson.wire.v1.Heartbeat
 	(*SplitCandidate)(nil),    // 2: keelson.wire.v1.SplitCandidate
 	(*PeerMark)(nil),          // 3: keelson.wire.v1.PeerMark
 	(*LoadReport)(nil),        // 4: keelson.wire.v1.LoadReport
-	(*PartitionCost)(nil),     // 5: keelson.wire.v1.PartitionCost
-	(*TrafficReport)(nil),     // 6: keelson.wire.v1.TrafficReport
-	(*LatencyHistogram)(nil),  // 7: keelson.wire.v1.LatencyHistogram
-	(*SampledRate)(nil),       // 8: keelson.wire.v1.SampledRate
-	(*HeartbeatResponse)(nil), // 9: keelson.wire.v1.HeartbeatResponse
-	(*CleanStop)(nil),         // 10: keelson.wire.v1.CleanStop
-	(*ReplicaAdmission)(nil),  // 11: keelson.wire.v1.ReplicaAdmission
-	(*QuarantinedData)(nil),   // 12: keelson.wire.v1.QuarantinedData
-	(*ClockSample)(nil),       // 13: keelson.wire.v1.ClockSample
-	(*StoreListVersion)(nil),  // 14: keelson.wire.v1.StoreListVersion
-	(*ClusterTime)(nil),       // 15: keelson.wire.v1.ClusterTime
-	(*LeaderClock)(nil),       // 16: keelson.wire.v1.LeaderClock
+	(*FollowerDelay)(nil),     // 5: keelson.wire.v1.FollowerDelay
+	(*PartitionCost)(nil),     // 6: keelson.wire.v1.PartitionCost
+	(*TrafficReport)(nil),     // 7: keelson.wire.v1.TrafficReport
+	(*LatencyHistogram)(nil),  // 8: keelson.wire.v1.LatencyHistogram
+	(*SampledRate)(nil),       // 9: keelson.wire.v1.SampledRate
+	(*HeartbeatResponse)(nil), // 10: keelson.wire.v1.HeartbeatResponse
+	(*CleanStop)(nil),         // 11: keelson.wire.v1.CleanStop
+	(*ReplicaAdmission)(nil),  // 12: keelson.wire.v1.ReplicaAdmission
+	(*QuarantinedData)(nil),   // 13: keelson.wire.v1.QuarantinedData
+	(*ClockSample)(nil),       // 14: keelson.wire.v1.ClockSample
+	(*StoreListVersion)(nil),  // 15: keelson.wire.v1.StoreListVersion
+	(*ClusterTime)(nil),       // 16: keelson.wire.v1.ClusterTime
+	(*LeaderClock)(nil),       // 17: keelson.wire.v1.LeaderClock
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
-	6,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
-	13, // 1: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
-	10, // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	12, // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
-	14, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
+	7,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
+	14, // 1: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
+	11, // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	13, // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
+	15, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
 	4,  // 5: keelson.wire.v1.Heartbeat.load:type_name -> keelson.wire.v1.LoadReport
-	3,  // 6: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
-	2,  // 7: keelson.wire.v1.Heartbeat.split_candidates:type_name -> keelson.wire.v1.SplitCandidate
-	5,  // 8: keelson.wire.v1.LoadReport.costliest_partitions:type_name -> keelson.wire.v1.PartitionCost
-	7,  // 9: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
-	8,  // 10: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
-	8,  // 11: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
-	8,  // 12: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
-	0,  // 13: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
-	15, // 14: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	16, // 15: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
-	11, // 16: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	3,  // 17: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
-	11, // 18: keelson.wire.v1.HeartbeatResponse.complete_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	10, // 19: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 6: keelson.wire.v1.Heartbeat.follower_delays:type_name -> keelson.wire.v1.FollowerDelay
+	3,  // 7: keelson.wire.v1.Heartbeat.peer_marks:type_name -> keelson.wire.v1.PeerMark
+	2,  // 8: keelson.wire.v1.Heartbeat.split_candidates:type_name -> keelson.wire.v1.SplitCandidate
+	6,  // 9: keelson.wire.v1.LoadReport.costliest_partitions:type_name -> keelson.wire.v1.PartitionCost
+	8,  // 10: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
+	9,  // 11: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
+	9,  // 12: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
+	9,  // 13: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
+	0,  // 14: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
+	16, // 15: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	17, // 16: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
+	12, // 17: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	3,  // 18: keelson.wire.v1.HeartbeatResponse.requested_marks:type_name -> keelson.wire.v1.PeerMark
+	12, // 19: keelson.wire.v1.HeartbeatResponse.complete_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	11, // 20: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }
@@ -1658,7 +1726,7 @@ func file_keelson_wire_v1_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_heartbeat_proto_rawDesc), len(file_keelson_wire_v1_heartbeat_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -347,8 +347,10 @@ type NodeRecord struct {
 	AdmissionNumber uint64 `protobuf:"fixed64,73,opt,name=admission_number,json=admissionNumber,proto3" json:"admission_number,omitempty"`
 	// From cluster version 6 on: at least the nanoseconds for which leaders have found the node unreachable, or 0.
 	UnreachableDuration int64 `protobuf:"varint,120,opt,name=unreachable_duration,json=unreachableDuration,proto3" json:"unreachable_duration,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From cluster version 6 on. It is absent until the weight has fallen.
+	PrimaryWeight *PrimaryWeight `protobuf:"bytes,121,opt,name=primary_weight,json=primaryWeight,proto3" json:"primary_weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -521,6 +523,82 @@ func (x *NodeRecord) GetUnreachableDuration() int64 {
 	return 0
 }
 
+func (x *NodeRecord) GetPrimaryWeight() *PrimaryWeight {
+	if x != nil {
+		return x.PrimaryWeight
+	}
+	return nil
+}
+
+// PrimaryWeight is the part of a node's weight with which the next leader continues. Package weight defines the fields.
+type PrimaryWeight struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reduction     uint32                 `protobuf:"varint,1,opt,name=reduction,proto3" json:"reduction,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	RelapseCount  uint32                 `protobuf:"varint,3,opt,name=relapse_count,json=relapseCount,proto3" json:"relapse_count,omitempty"`
+	HasSurplus    bool                   `protobuf:"varint,4,opt,name=has_surplus,json=hasSurplus,proto3" json:"has_surplus,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrimaryWeight) Reset() {
+	*x = PrimaryWeight{}
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrimaryWeight) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrimaryWeight) ProtoMessage() {}
+
+func (x *PrimaryWeight) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrimaryWeight.ProtoReflect.Descriptor instead.
+func (*PrimaryWeight) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PrimaryWeight) GetReduction() uint32 {
+	if x != nil {
+		return x.Reduction
+	}
+	return 0
+}
+
+func (x *PrimaryWeight) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *PrimaryWeight) GetRelapseCount() uint32 {
+	if x != nil {
+		return x.RelapseCount
+	}
+	return 0
+}
+
+func (x *PrimaryWeight) GetHasSurplus() bool {
+	if x != nil {
+		return x.HasSurplus
+	}
+	return false
+}
+
 // RestartWait is the time for which a process must be in contact with the manager before a failover may rest on its
 // unproven replicas. Durations are in nanoseconds.
 type RestartWait struct {
@@ -539,7 +617,7 @@ type RestartWait struct {
 
 func (x *RestartWait) Reset() {
 	*x = RestartWait{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +629,7 @@ func (x *RestartWait) String() string {
 func (*RestartWait) ProtoMessage() {}
 
 func (x *RestartWait) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +642,7 @@ func (x *RestartWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartWait.ProtoReflect.Descriptor instead.
 func (*RestartWait) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestartWait) GetIncarnation() uint64 {
@@ -615,7 +693,7 @@ type SealedWait struct {
 
 func (x *SealedWait) Reset() {
 	*x = SealedWait{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +705,7 @@ func (x *SealedWait) String() string {
 func (*SealedWait) ProtoMessage() {}
 
 func (x *SealedWait) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +718,7 @@ func (x *SealedWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedWait.ProtoReflect.Descriptor instead.
 func (*SealedWait) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SealedWait) GetMember() *Member {
@@ -681,7 +759,7 @@ type StoreHistory struct {
 
 func (x *StoreHistory) Reset() {
 	*x = StoreHistory{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +771,7 @@ func (x *StoreHistory) String() string {
 func (*StoreHistory) ProtoMessage() {}
 
 func (x *StoreHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +784,7 @@ func (x *StoreHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHistory.ProtoReflect.Descriptor instead.
 func (*StoreHistory) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreHistory) GetStoreId() uint64 {
@@ -776,7 +854,7 @@ type ProcessStart struct {
 
 func (x *ProcessStart) Reset() {
 	*x = ProcessStart{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +866,7 @@ func (x *ProcessStart) String() string {
 func (*ProcessStart) ProtoMessage() {}
 
 func (x *ProcessStart) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +879,7 @@ func (x *ProcessStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStart.ProtoReflect.Descriptor instead.
 func (*ProcessStart) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProcessStart) GetIncarnation() uint64 {
@@ -824,14 +902,16 @@ type StoreHighWaterMark struct {
 	StoreId  uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// Set if the wait has advanced.
-	RestartWait   *RestartWait `protobuf:"bytes,70,opt,name=restart_wait,json=restartWait,proto3" json:"restart_wait,omitempty"`
+	RestartWait *RestartWait `protobuf:"bytes,70,opt,name=restart_wait,json=restartWait,proto3" json:"restart_wait,omitempty"`
+	// Set if the weight has changed. A NodeRecord would send a routing update to every client.
+	PrimaryWeight *PrimaryWeight `protobuf:"bytes,71,opt,name=primary_weight,json=primaryWeight,proto3" json:"primary_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHighWaterMark) Reset() {
 	*x = StoreHighWaterMark{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +923,7 @@ func (x *StoreHighWaterMark) String() string {
 func (*StoreHighWaterMark) ProtoMessage() {}
 
 func (x *StoreHighWaterMark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +936,7 @@ func (x *StoreHighWaterMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHighWaterMark.ProtoReflect.Descriptor instead.
 func (*StoreHighWaterMark) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreHighWaterMark) GetNodeId() uint64 {
@@ -887,6 +967,13 @@ func (x *StoreHighWaterMark) GetRestartWait() *RestartWait {
 	return nil
 }
 
+func (x *StoreHighWaterMark) GetPrimaryWeight() *PrimaryWeight {
+	if x != nil {
+		return x.PrimaryWeight
+	}
+	return nil
+}
+
 type TableRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -903,7 +990,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1002,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1015,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TableRecord) GetTable() *Table {
@@ -997,7 +1084,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1096,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1109,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionRecord) GetPartition() uint64 {
@@ -1163,7 +1250,7 @@ type ReportedLog struct {
 
 func (x *ReportedLog) Reset() {
 	*x = ReportedLog{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1262,7 @@ func (x *ReportedLog) String() string {
 func (*ReportedLog) ProtoMessage() {}
 
 func (x *ReportedLog) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1275,7 @@ func (x *ReportedLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedLog.ProtoReflect.Descriptor instead.
 func (*ReportedLog) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportedLog) GetMember() *Member {
@@ -1233,7 +1320,7 @@ type AdminCallRecord struct {
 
 func (x *AdminCallRecord) Reset() {
 	*x = AdminCallRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1332,7 @@ func (x *AdminCallRecord) String() string {
 func (*AdminCallRecord) ProtoMessage() {}
 
 func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1345,7 @@ func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCallRecord.ProtoReflect.Descriptor instead.
 func (*AdminCallRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminCallRecord) GetSessionId() uint64 {
@@ -1342,7 +1429,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\fParentRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12,\n" +
 	"\x05split\x18\x02 \x01(\v2\x16.keelson.wire.v1.SplitR\x05split\x12+\n" +
-	"\x05forks\x18\x03 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\xfd\x05\n" +
+	"\x05forks\x18\x03 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\xc4\x06\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -1367,7 +1454,14 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
 	"drain_rank\x18H \x01(\x04R\tdrainRank\x12)\n" +
 	"\x10admission_number\x18I \x01(\x06R\x0fadmissionNumber\x121\n" +
-	"\x14unreachable_duration\x18x \x01(\x03R\x13unreachableDurationJ\x04\bF\x10G\"\xe0\x01\n" +
+	"\x14unreachable_duration\x18x \x01(\x03R\x13unreachableDuration\x12E\n" +
+	"\x0eprimary_weight\x18y \x01(\v2\x1e.keelson.wire.v1.PrimaryWeightR\rprimaryWeightJ\x04\bF\x10G\"\x8b\x01\n" +
+	"\rPrimaryWeight\x12\x1c\n" +
+	"\treduction\x18\x01 \x01(\rR\treduction\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
+	"\rrelapse_count\x18\x03 \x01(\rR\frelapseCount\x12\x1f\n" +
+	"\vhas_surplus\x18\x04 \x01(\bR\n" +
+	"hasSurplus\"\xe0\x01\n" +
 	"\vRestartWait\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
 	"\x11required_duration\x18\x02 \x01(\x03R\x10requiredDuration\x12)\n" +
@@ -1390,12 +1484,13 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\tsuspected\x18\b \x01(\bR\tsuspected\"L\n" +
 	"\fProcessStart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa5\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xec\x01\n" +
 	"\x12StoreHighWaterMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12?\n" +
-	"\frestart_wait\x18F \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\"\xa4\x01\n" +
+	"\frestart_wait\x18F \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\x12E\n" +
+	"\x0eprimary_weight\x18G \x01(\v2\x1e.keelson.wire.v1.PrimaryWeightR\rprimaryWeight\"\xa4\x01\n" +
 	"\vTableRecord\x12,\n" +
 	"\x05table\x18\x01 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12\x1e\n" +
 	"\n" +
@@ -1454,59 +1549,62 @@ func file_keelson_wire_v1_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(DrainMode)(0),             // 0: keelson.wire.v1.DrainMode
 	(*ManagerCommand)(nil),     // 1: keelson.wire.v1.ManagerCommand
 	(*ParentRecord)(nil),       // 2: keelson.wire.v1.ParentRecord
 	(*NodeRecord)(nil),         // 3: keelson.wire.v1.NodeRecord
-	(*RestartWait)(nil),        // 4: keelson.wire.v1.RestartWait
-	(*SealedWait)(nil),         // 5: keelson.wire.v1.SealedWait
-	(*StoreHistory)(nil),       // 6: keelson.wire.v1.StoreHistory
-	(*ProcessStart)(nil),       // 7: keelson.wire.v1.ProcessStart
-	(*StoreHighWaterMark)(nil), // 8: keelson.wire.v1.StoreHighWaterMark
-	(*TableRecord)(nil),        // 9: keelson.wire.v1.TableRecord
-	(*PartitionRecord)(nil),    // 10: keelson.wire.v1.PartitionRecord
-	(*ReportedLog)(nil),        // 11: keelson.wire.v1.ReportedLog
-	(*AdminCallRecord)(nil),    // 12: keelson.wire.v1.AdminCallRecord
-	(*ClusterTime)(nil),        // 13: keelson.wire.v1.ClusterTime
-	(*StoreListRecord)(nil),    // 14: keelson.wire.v1.StoreListRecord
-	(*Split)(nil),              // 15: keelson.wire.v1.Split
-	(*Fork)(nil),               // 16: keelson.wire.v1.Fork
-	(*CleanStop)(nil),          // 17: keelson.wire.v1.CleanStop
-	(*Member)(nil),             // 18: keelson.wire.v1.Member
-	(*Table)(nil),              // 19: keelson.wire.v1.Table
+	(*PrimaryWeight)(nil),      // 4: keelson.wire.v1.PrimaryWeight
+	(*RestartWait)(nil),        // 5: keelson.wire.v1.RestartWait
+	(*SealedWait)(nil),         // 6: keelson.wire.v1.SealedWait
+	(*StoreHistory)(nil),       // 7: keelson.wire.v1.StoreHistory
+	(*ProcessStart)(nil),       // 8: keelson.wire.v1.ProcessStart
+	(*StoreHighWaterMark)(nil), // 9: keelson.wire.v1.StoreHighWaterMark
+	(*TableRecord)(nil),        // 10: keelson.wire.v1.TableRecord
+	(*PartitionRecord)(nil),    // 11: keelson.wire.v1.PartitionRecord
+	(*ReportedLog)(nil),        // 12: keelson.wire.v1.ReportedLog
+	(*AdminCallRecord)(nil),    // 13: keelson.wire.v1.AdminCallRecord
+	(*ClusterTime)(nil),        // 14: keelson.wire.v1.ClusterTime
+	(*StoreListRecord)(nil),    // 15: keelson.wire.v1.StoreListRecord
+	(*Split)(nil),              // 16: keelson.wire.v1.Split
+	(*Fork)(nil),               // 17: keelson.wire.v1.Fork
+	(*CleanStop)(nil),          // 18: keelson.wire.v1.CleanStop
+	(*Member)(nil),             // 19: keelson.wire.v1.Member
+	(*Table)(nil),              // 20: keelson.wire.v1.Table
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	3,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
-	8,  // 1: keelson.wire.v1.ManagerCommand.high_water_marks:type_name -> keelson.wire.v1.StoreHighWaterMark
-	9,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
-	10, // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
-	13, // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	12, // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
-	14, // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
+	9,  // 1: keelson.wire.v1.ManagerCommand.high_water_marks:type_name -> keelson.wire.v1.StoreHighWaterMark
+	10, // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
+	11, // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
+	14, // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	13, // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
+	15, // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
 	2,  // 7: keelson.wire.v1.ManagerCommand.parents:type_name -> keelson.wire.v1.ParentRecord
-	15, // 8: keelson.wire.v1.ParentRecord.split:type_name -> keelson.wire.v1.Split
-	16, // 9: keelson.wire.v1.ParentRecord.forks:type_name -> keelson.wire.v1.Fork
+	16, // 8: keelson.wire.v1.ParentRecord.split:type_name -> keelson.wire.v1.Split
+	17, // 9: keelson.wire.v1.ParentRecord.forks:type_name -> keelson.wire.v1.Fork
 	0,  // 10: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
-	6,  // 11: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
-	17, // 12: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	4,  // 13: keelson.wire.v1.NodeRecord.restart_wait:type_name -> keelson.wire.v1.RestartWait
-	18, // 14: keelson.wire.v1.SealedWait.member:type_name -> keelson.wire.v1.Member
-	7,  // 15: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
-	4,  // 16: keelson.wire.v1.StoreHighWaterMark.restart_wait:type_name -> keelson.wire.v1.RestartWait
-	19, // 17: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	18, // 18: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	18, // 19: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	18, // 20: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	5,  // 21: keelson.wire.v1.PartitionRecord.sealed_waits:type_name -> keelson.wire.v1.SealedWait
-	11, // 22: keelson.wire.v1.PartitionRecord.awaited_logs:type_name -> keelson.wire.v1.ReportedLog
-	18, // 23: keelson.wire.v1.ReportedLog.member:type_name -> keelson.wire.v1.Member
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 11: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
+	18, // 12: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	5,  // 13: keelson.wire.v1.NodeRecord.restart_wait:type_name -> keelson.wire.v1.RestartWait
+	4,  // 14: keelson.wire.v1.NodeRecord.primary_weight:type_name -> keelson.wire.v1.PrimaryWeight
+	19, // 15: keelson.wire.v1.SealedWait.member:type_name -> keelson.wire.v1.Member
+	8,  // 16: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
+	5,  // 17: keelson.wire.v1.StoreHighWaterMark.restart_wait:type_name -> keelson.wire.v1.RestartWait
+	4,  // 18: keelson.wire.v1.StoreHighWaterMark.primary_weight:type_name -> keelson.wire.v1.PrimaryWeight
+	20, // 19: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	19, // 20: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	19, // 21: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	19, // 22: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	6,  // 23: keelson.wire.v1.PartitionRecord.sealed_waits:type_name -> keelson.wire.v1.SealedWait
+	12, // 24: keelson.wire.v1.PartitionRecord.awaited_logs:type_name -> keelson.wire.v1.ReportedLog
+	19, // 25: keelson.wire.v1.ReportedLog.member:type_name -> keelson.wire.v1.Member
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -1525,7 +1623,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_manager_proto_rawDesc), len(file_keelson_wire_v1_manager_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
