@@ -73,6 +73,7 @@ func (t *LiveTable) HandleCall(request *wire.Request, respond partition.Responde
 	}
 	key := record.Key{Type: body.Type, ID: body.Id}
 	if !t.TryReadRequest(key, &added.operation) {
+		t.prefetchDelta(key)
 		return record.ErrNotLoaded
 	}
 	if !t.engine.items.AdmitOperation(t.records.Primary, &added.operation, respond) {

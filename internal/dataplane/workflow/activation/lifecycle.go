@@ -110,7 +110,7 @@ func (w *Instance) PrepareDiscard(batch *partition.Batch, keepsState bool) (hasS
 		done = w.suspend()
 	}
 	if w.state.isValid && !keepsState {
-		w.PutState(batch, w.state.cached)
+		w.PutState(batch, w.state.cached, record.StateLayout{})
 	}
 	return keepsState || w.state.isValid, done
 }
@@ -147,7 +147,8 @@ func (w *Instance) Describe() *keelsonv1.DescribeResponse {
 	if !w.state.tryRead(&w.Workflow) {
 		return nil
 	}
-	state, current := w.state.getState(&w.Workflow), &w.Control
+	state, _ := w.state.getState(&w.Workflow)
+	current := &w.Control
 	description := &keelsonv1.DescribeResponse{
 		Status: current.GetVisibleStatus(), ActivationNumber: state.ActivationNumber, StepCount: state.StepCount,
 		State: bytes.Clone(state.Data), Resident: current.Resident, InboxCount: current.CountMessagesWithoutReplies(),

@@ -11,10 +11,11 @@ import (
 
 // Codec holds the scratch space that the partitions of one shard share.
 type Codec struct {
-	entropy                io.Reader
-	keyBuffer, valueBuffer []byte
-	batchBuffer            partition.Batch
-	digest                 digest
+	entropy                  io.Reader
+	keyBuffer, valueBuffer   []byte
+	stateBuffer, deltaBuffer []byte
+	batchBuffer              partition.Batch
+	digest                   digest
 }
 
 // NewCodec takes the source of the random causes.
@@ -59,7 +60,7 @@ func MakeBodyResponse(body interface{ MarshalVT() ([]byte, error) }) *wire.Respo
 	return &wire.Response{Body: data}
 }
 
-// SummarizeState serves the readers that need only the existence of a state record.
+// SummarizeState serves the readers that need only the existence of a KindState or KindStateDelta record.
 func SummarizeState([]byte) []byte { return nil }
 
 // SummarizeMessage removes the payload and the metadata of a wire.StoredMessage.
