@@ -54,7 +54,7 @@ func newInstance(table *LiveTable, pool *dispatch.Pool, stored record.Workflow) 
 	w := &Instance{Workflow: stored, table: table, pool: pool}
 	w.calls.workflow, w.inbox.workflow, w.timers.workflow, w.failures.workflow = w, w, w, w
 	w.state.cached.Data = w.state.buffer[:0]
-	w.timers.hasSkipped = w.Control.HasFailures()
+	w.timers.hasSkipped, w.timers.nextTime = w.Control.HasFailures(), w.Control.MinTimerTime
 	return w
 }
 

@@ -70,6 +70,7 @@ func (w *Instance) Retry(batch *partition.Batch, skipsMessage bool) error {
 		if err != nil {
 			return err
 		}
+		next = w.Control // The search may have moved a timer.
 		w.fenceActivation(dispatch.ReasonEnded)
 		w.failures.conflictCount, w.conflictReruns = 0, conflictReruns{}
 		w.inbox.storeDeadLetter(batch, &next, failed.message, 0)

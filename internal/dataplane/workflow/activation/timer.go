@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/invariants"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/workflow/record"
@@ -24,7 +25,7 @@ type timerSet struct {
 	hasSkipped bool
 	// upcoming is sorted, and holds the earliest timers that due lacks. Some may have been removed.
 	upcoming []record.Timer
-	// nextTime is at most the time of every timer that both lists lack. It is 0 until the timers have been read.
+	// nextTime is at most the time of every timer that both lists lack. It is Control.MinTimerTime until they have been read.
 	nextTime id.Time
 	// arrivedReplies holds the request records that the batch in preparation makes due.
 	arrivedReplies []record.Timer
@@ -80,6 +81,9 @@ func (s *timerSet) readTimers() (isLoaded bool) {
 	}
 	s.hasSkipped, s.upcoming, s.nextTime = false, nil, math.MaxInt64
 	for _, timer := range timers {
+		if bound := s.workflow.Control.MinTimerTime; invariants.Enabled && bound != 0 && timer.Time < bound {
+			panic(fmt.Sprintf("broken invariant: timer %q has the time %d, expected at least %d", timer.Name, timer.Time, bound))
+		}
 		if timer.Time <= now {
 			s.addDue(timer)
 		} else {
@@ -132,8 +136,9 @@ func (s *timerSet) storeTimer(batch *partition.Batch, next *record.Control, name
 	entry := w.MakeEntry(id.Time(timer.Time), name)
 	batch.Put(w.MakeTimerKey(name), w.Partition.EncodeRecord(timer))
 	batch.Put(entry)
-	next.AddTimer(name)
-	s.addUpcoming(record.Timer{Time: id.Time(timer.Time), Name: strings.Clone(name)})
+	stored := record.Timer{Time: id.Time(timer.Time), Name: strings.Clone(name)}
+	w.CountTimer(next, stored)
+	s.addUpcoming(stored)
 	w.table.schedule.AddEntry(w.pool.GetKey(), entry)
 }
 
@@ -145,9 +150,13 @@ func (s *timerSet) moveTimer(name string, timer *wire.StoredMessage, indexTime i
 	clocks.SetIndex(timer, indexTime)
 	timer.Cause = w.FindMessageCause(previous, timer.Cause, previous.Time)
 	var batch partition.Batch
-	unchanged := w.Control
-	w.RemoveTimer(&batch, &unchanged, previous)
-	s.storeTimer(&batch, &unchanged, name, timer)
+	moved, next := w.Control, w.Control
+	w.RemoveTimer(&batch, &moved, previous)
+	s.storeTimer(&batch, &moved, name, timer)
+	if indexTime < next.MinTimerTime {
+		next.MinTimerTime = 0
+		w.SaveControl(&batch, next)
+	}
 	w.Partition.Propose(batch, nil)
 	if step := w.step; step != nil && step.timer.Name == name {
 		// The step removes the timer by its index.

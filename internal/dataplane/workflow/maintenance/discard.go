@@ -255,6 +255,7 @@ func (w *discardedWorkflow) recountRecords(next *record.Control) {
 	next.HasState, next.DeadLetterCount = w.hasState, w.copiedLetterCount+uint64(letterCount)
 	deadReplyCount, _ := slices.BinarySearch(w.replySequences, next.InboxBase)
 	next.TimerCount, next.RequestCount, next.ReplyCount = 0, 0, uint32(len(w.replySequences)-deadReplyCount)
+	next.MinTimerTime = 0
 	// The inbox skips the later gaps when it reaches them.
 	if index, _ := slices.BinarySearch(w.inboxSequences, next.InboxBase+next.InboxHead); index < len(w.inboxSequences) {
 		next.InboxHead = min(w.inboxSequences[index]-next.InboxBase, next.InboxTail)

@@ -25,8 +25,10 @@ type Control struct {
 	MayBeResident         bool
 	InboxHead, InboxTail  uint64
 	WakeTime, RunWakeTime id.Time
-	LastError             string
-	FailedCause           string
+	// MinTimerTime is at most the time of every live timer. It spares an activation the scan of its timers.
+	MinTimerTime id.Time
+	LastError    string
+	FailedCause  string
 	DeadLetterState
 	// The saved counts hold the failures of the kind that FailureCount does not count.
 	SavedMessageFailureCount, SavedRunFailureCount uint32
@@ -172,7 +174,7 @@ func DecodeControl(data []byte) Control {
 		FailedCause: string(stored.FailedCause), MayBeResident: stored.MayBeResident,
 		SavedMessageFailureCount: stored.SavedMessageFailureCount, SavedRunFailureCount: stored.SavedRunFailureCount,
 		HasMessageLoss: stored.HasMessageLoss, HasRunLoss: stored.HasRunLoss, RequestCount: stored.RequestCount,
-		ReplyCount:      stored.ReplyCount,
+		ReplyCount: stored.ReplyCount, MinTimerTime: id.Time(stored.MinTimerTime),
 		DeadLetterState: DeadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -60,6 +61,24 @@ func (w *Workflow) ListTimers() (timers []Timer, isLoaded bool) {
 		return true
 	})
 	return timers, isLoaded
+}
+
+// minBoundedDelay keeps a chain of short timers from rewriting the control record, which a workflow in memory does not need.
+const minBoundedDelay = id.Time(time.Minute / time.Microsecond)
+
+// CountTimer updates next for a timer that is about to be stored.
+func (w *Workflow) CountTimer(next *Control, timer Timer) {
+	now, isFirst := w.Partition.GetTimerTime(), next.TimerCount == 0
+	next.AddTimer(timer.Name)
+	switch delay := timer.Time - now; {
+	case !isFirst:
+		next.MinTimerTime = max(min(next.MinTimerTime, timer.Time), 0)
+	case delay < minBoundedDelay || w.Partition.GetClusterVersion() < id.ClusterVersion6:
+		next.MinTimerTime = 0
+	case next.MinTimerTime > timer.Time || next.MinTimerTime < now+delay/2:
+		// Otherwise the timer was postponed a little, and the control record stays unchanged.
+		next.MinTimerTime = timer.Time
+	}
 }
 
 // RemoveTimer deletes a timer and its entry, and updates next.

@@ -66,6 +66,9 @@ func (w *Workflow) SaveControl(batch *partition.Batch, next Control) {
 	if next.InboxHead == next.InboxTail {
 		next.InboxHead, next.InboxTail, next.ReplyCount = 0, 0, 0
 	}
+	if next.TimerCount == 0 {
+		next.MinTimerTime = 0
+	}
 	if next.DeadLetterCount == 0 && next.InboxTail == 0 {
 		next.DeadLetterState = DeadLetterState{}
 	}
@@ -109,7 +112,7 @@ func (w *Workflow) WriteControl(batch *partition.Batch, previous Control) {
 			SavedMessageFailureCount: next.SavedMessageFailureCount, SavedRunFailureCount: next.SavedRunFailureCount,
 			HasMessageLoss: next.HasMessageLoss, HasRunLoss: next.HasRunLoss, RequestCount: next.RequestCount,
 			InboxBase: next.InboxBase, DeadLetterVersion: next.DeadLetterVersion, DeadLetterCount: next.DeadLetterCount,
-			ReplyCount: next.ReplyCount,
+			ReplyCount: next.ReplyCount, MinTimerTime: int64(next.MinTimerTime),
 		}))
 	}
 }

@@ -59,7 +59,9 @@ type WorkflowControl struct {
 	// The part of timer_count that is open requests. From cluster version 5 on.
 	RequestCount uint32 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// The number of inbox messages that are replies. From cluster version 6 on.
-	ReplyCount    uint32 `protobuf:"varint,21,opt,name=reply_count,json=replyCount,proto3" json:"reply_count,omitempty"`
+	ReplyCount uint32 `protobuf:"varint,21,opt,name=reply_count,json=replyCount,proto3" json:"reply_count,omitempty"`
+	// No live timer has an earlier time. 0 if there is no such bound. From cluster version 6 on.
+	MinTimerTime  int64 `protobuf:"varint,22,opt,name=min_timer_time,json=minTimerTime,proto3" json:"min_timer_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *WorkflowControl) GetRequestCount() uint32 {
 func (x *WorkflowControl) GetReplyCount() uint32 {
 	if x != nil {
 		return x.ReplyCount
+	}
+	return 0
+}
+
+func (x *WorkflowControl) GetMinTimerTime() int64 {
+	if x != nil {
+		return x.MinTimerTime
 	}
 	return 0
 }
@@ -931,7 +940,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xb2\x06\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xd8\x06\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -962,7 +971,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"hasRunLoss\x12#\n" +
 	"\rrequest_count\x18\x14 \x01(\rR\frequestCount\x12\x1f\n" +
 	"\vreply_count\x18\x15 \x01(\rR\n" +
-	"replyCount\"\xd1\x06\n" +
+	"replyCount\x12$\n" +
+	"\x0emin_timer_time\x18\x16 \x01(\x03R\fminTimerTime\"\xd1\x06\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +

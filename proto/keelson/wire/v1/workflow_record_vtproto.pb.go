@@ -52,6 +52,13 @@ func (m *WorkflowControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinTimerTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTimerTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ReplyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplyCount))
 		i--
@@ -857,6 +864,9 @@ func (m *WorkflowControl) SizeVT() (n int) {
 	if m.ReplyCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplyCount))
 	}
+	if m.MinTimerTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinTimerTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1573,6 +1583,25 @@ func (m *WorkflowControl) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTimerTime", wireType)
+			}
+			m.MinTimerTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTimerTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3777,6 +3806,25 @@ func (m *WorkflowControl) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTimerTime", wireType)
+			}
+			m.MinTimerTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTimerTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
