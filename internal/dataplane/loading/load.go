@@ -10,6 +10,10 @@ import (
 // maxSteppedParts bounds the work of one step. A load with more parts is read by blocking calls.
 const maxSteppedParts = 16
 
+// A small load of up to maxConcurrentParts single keys reads them together, which saves it a wait for the disk for each. It
+// can exceed its allowance by as many rows.
+const maxConcurrentParts = 3
+
 // load reads the misses of one round of an event. It implements partition.Load.
 type load struct {
 	loader *Loader
@@ -21,10 +25,8 @@ type load struct {
 	runningIndex   int
 
 	parts []loadPart
-	// onlyPart spares the usual load the allocation of parts.
-	onlyPart [1]loadPart
-	// sparePuts is the memory of a row that an earlier use of the load has read.
-	sparePuts partition.Batch
+	// isConcurrent is true once a step has begun to read all parts.
+	isConcurrent bool
 	// keyBuffer holds the keys of the queries.
 	keyBuffer []byte
 	// The first readCount parts have been read, and have byteCount bytes.
@@ -57,10 +59,7 @@ type loadPart struct {
 }
 
 func (l *load) addParts(misses []partition.Query) {
-	l.parts = l.onlyPart[:]
-	if len(misses) > 1 {
-		l.parts = make([]loadPart, len(misses))
-	}
+	l.parts = slices.Grow(l.parts, len(misses))[:len(misses)]
 	for index, query := range misses {
 		l.parts[index].query = query
 	}
@@ -85,7 +84,7 @@ func (l *load) startLoad() {
 		part.query.ByteLimit, part.query.MaxRowBytes = min(l.allowance, maxLoadBytes), l.allowance
 		if part.query.End == nil {
 			part.row = l.loader.pinRow(part.query.Start)
-			part.result.Puts, l.sparePuts = l.sparePuts, nil
+			part.result.Puts = l.loader.host.GetRangePool().takeRowBuffer()
 		} else {
 			part.keyRange = l.loader.pinRange(l, &part.query)
 			part.result.Puts = part.keyRange.puts
@@ -112,6 +111,9 @@ func (l *load) GetClass() partition.LoadClass { return partition.LoadForeground 
 
 // Read implements partition.Load.
 func (l *load) Read() {
+	for index := 0; l.isConcurrent && index < len(l.parts); index++ {
+		l.parts[index].read.Execute(&l.parts[index].result) // A read that has had a step must be completed.
+	}
 	for l.hasUnreadPart() {
 		part := &l.parts[l.readCount]
 		part.read.Execute(&part.result)
@@ -124,6 +126,11 @@ func (l *load) IsLarge() bool { return l.allowance > smallLoadBytes }
 
 // Advance implements partition.SteppedLoad.
 func (l *load) Advance(pending *[]partition.DiskRead) partition.Step {
+	if l.isConcurrent = l.isConcurrent || l.canReadConcurrently(); l.isConcurrent {
+		if step := l.advanceAllParts(pending); step != partition.StepDone {
+			return step
+		}
+	}
 	for l.hasUnreadPart() {
 		part := &l.parts[l.readCount]
 		read, isStepped := part.read.(partition.SteppedRead)
@@ -136,6 +143,26 @@ func (l *load) Advance(pending *[]partition.DiskRead) partition.Step {
 		l.finishPart()
 	}
 	return partition.StepDone
+}
+
+func (l *load) canReadConcurrently() bool {
+	if len(l.parts) == 1 || len(l.parts) > maxConcurrentParts || l.IsLarge() {
+		return false
+	}
+	for index := range l.parts {
+		if _, isStepped := l.parts[index].read.(partition.SteppedRead); !isStepped || l.parts[index].row == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *load) advanceAllParts(pending *[]partition.DiskRead) (slowest partition.Step) {
+	for index := 0; index < len(l.parts) && slowest != partition.StepBlocked; index++ {
+		part := &l.parts[index]
+		slowest = max(slowest, part.read.(partition.SteppedRead).Advance(&part.result, pending))
+	}
+	return slowest
 }
 
 func (l *load) hasUnreadPart() bool { return l.readCount < len(l.parts) && l.nextAllowance == 0 }
@@ -215,20 +242,24 @@ func (l *load) releaseReference() {
 			return
 		}
 		released.queue.usedBytes -= released.chargedBytes + released.mutationBytes
-		loader, parent, sparePuts, keyBuffer := released.loader, released.parent, released.sparePuts, released.keyBuffer
+		loader, parent, parts, keyBuffer := released.loader, released.parent, released.parts, released.keyBuffer
+		pool := loader.host.GetRangePool()
 		for index := range released.parts {
 			if part := &released.parts[index]; part.row != nil {
 				// A row that another load has pinned may refer to this one's result.
-				if part.row.referenceCount == 1 && cap(part.result.Puts) <= maxReusedRowBytes {
-					sparePuts = part.result.Puts[:0]
+				if part.row.referenceCount == 1 {
+					pool.releaseRowBuffer(part.result.Puts)
 				}
 				loader.unpinRow(part.row)
 			} else if part.keyRange != nil {
 				loader.unpinRange(part.keyRange)
 			}
 		}
-		loader.host.GetRangePool().loads.ReleaseObject(released, maxFreeCount)
-		released.sparePuts = sparePuts
+		pool.loads.ReleaseObject(released, maxFreeCount)
+		if cap(parts) <= maxConcurrentParts+1 {
+			clear(parts)
+			released.parts = parts[:0]
+		}
 		if cap(keyBuffer) <= maxReusedKeyBytes {
 			released.keyBuffer = keyBuffer[:0]
 		}

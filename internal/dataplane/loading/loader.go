@@ -198,7 +198,7 @@ func (l *Loader) LoadMisses(done partition.LoadCompletion) {
 	started := l.host.GetRangePool().loads.TakeObject()
 	*started = load{
 		loader: l, done: done, err: l.missError, referenceCount: 1, runningIndex: len(l.running),
-		sparePuts: started.sparePuts, keyBuffer: started.keyBuffer,
+		parts: started.parts, keyBuffer: started.keyBuffer,
 	}
 	started.keyBuffer, l.keyBuffer = l.keyBuffer, started.keyBuffer
 	started.clipCount = l.clipCount

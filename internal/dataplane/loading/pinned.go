@@ -58,7 +58,7 @@ func (l *Loader) unpinRow(row *pinnedRow) {
 	row.referenceCount--
 	if row.referenceCount == 0 {
 		delete(l.rows, string(row.key))
-		l.host.GetRangePool().rows.ReleaseObject(row, maxFreeCount)
+		l.host.GetRangePool().rows.ReleaseObject(row, maxConcurrentParts*maxFreeCount)
 	}
 }
 

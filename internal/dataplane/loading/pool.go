@@ -7,8 +7,10 @@ const (
 	maxReusedRangeBytes, maxFreeRangeBytes = 64 << 10, 1 << 20
 	// rangeOverheadBytes and rowOverheadBytes approximate the memory of a pinnedRange and of an element of its rows.
 	rangeOverheadBytes, rowOverheadBytes = 160, 56
-	maxFreeCount, maxReusedRowBytes      = 128, 4 << 10
-	maxReusedKeyBytes                    = 512
+	maxFreeCount                         = 256
+	// The buffers of single rows have the same bounds.
+	maxReusedRowBytes, maxFreeRowBytes = 8 << 10, 1 << 20
+	maxReusedKeyBytes                  = 512
 )
 
 // RangePool reuses the memory of loads and their ranges, which is most of what a cold read would allocate. The Loaders of one
@@ -19,6 +21,24 @@ type RangePool struct {
 	sparePuts partition.SpareBuffer
 	loads     partition.FreeList[load]
 	rows      partition.FreeList[pinnedRow]
+	// rowBuffers have a capacity of rowBufferBytes together.
+	rowBuffers     []partition.Batch
+	rowBufferBytes int
+}
+
+// takeRowBuffer may return nil.
+func (p *RangePool) takeRowBuffer() (taken partition.Batch) {
+	if last := len(p.rowBuffers) - 1; last >= 0 {
+		taken, p.rowBuffers[last] = p.rowBuffers[last], nil
+		p.rowBuffers, p.rowBufferBytes = p.rowBuffers[:last], p.rowBufferBytes-cap(taken)
+	}
+	return taken
+}
+
+func (p *RangePool) releaseRowBuffer(buffer partition.Batch) {
+	if size := cap(buffer); size > 0 && size <= maxReusedRowBytes && p.rowBufferBytes+size <= maxFreeRowBytes {
+		p.rowBuffers, p.rowBufferBytes = append(p.rowBuffers, buffer[:0]), p.rowBufferBytes+size
+	}
 }
 
 func (p *RangePool) takeRange() *pinnedRange {
