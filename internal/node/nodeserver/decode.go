@@ -3,6 +3,7 @@ package nodeserver
 import (
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -12,29 +13,9 @@ const entriesField, mutationsField, putField protowire.Number = 9, 5, 1
 // maxReusedMutations bounds the mutations that a reusedWrite keeps.
 const maxReusedMutations = 4
 
-// decodeExcept is message.UnmarshalVTUnsafe, except that decodeField receives each value of the message field number.
-// The generated decoder would allocate those.
+// decodeExcept is transport.DecodeExcept for a message that aliases encoded.
 func decodeExcept(message interface{ UnmarshalVTUnsafe([]byte) error }, encoded []byte, number protowire.Number, decodeField func([]byte) error) error {
-	for offset := 0; offset < len(encoded); {
-		field, wireType, length := protowire.ConsumeField(encoded[offset:])
-		if length < 0 {
-			return protowire.ParseError(length)
-		}
-		if field != number || wireType != protowire.BytesType {
-			offset += length
-			continue
-		}
-		if err := message.UnmarshalVTUnsafe(encoded[:offset]); err != nil {
-			return err
-		}
-		_, _, tagLength := protowire.ConsumeTag(encoded[offset:])
-		value, _ := protowire.ConsumeBytes(encoded[offset+tagLength:])
-		if err := decodeField(value); err != nil {
-			return err
-		}
-		encoded, offset = encoded[offset+length:], 0
-	}
-	return message.UnmarshalVTUnsafe(encoded)
+	return transport.DecodeExcept(encoded, number, decodeField, message.UnmarshalVTUnsafe)
 }
 
 // reusedWrite is a write with the memory of its first mutations.

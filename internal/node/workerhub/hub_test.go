@@ -214,7 +214,7 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 		"malformed worker batch":  {Type: wire.FrameType_FRAME_TYPE_WORKER, Payload: []byte{0xff}},
 		"the limit is":            {Type: wire.FrameType_FRAME_TYPE_WORKER, Payload: emptyEffects},
 	} {
-		if err := mergeFrames(&keelsonv1.WorkerBatch{}, []transport.Frame{frame}); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := new(batchDecoder).mergeFrames([]transport.Frame{frame}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error is %v, expected one with %q", err, expected)
 		}
 	}

@@ -2,7 +2,11 @@ package workerhub
 
 import (
 	"fmt"
+	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -23,24 +27,36 @@ func (s nativeStream) Close(reason error)      { s.conn.CloseInBackground(reason
 // ServeConn serves an accepted connection with the worker role until it closes, and returns the reason.
 func (h *Hub) ServeConn(conn *transport.Conn) error {
 	served := h.newSession(nativeStream{conn}, conn.GetCaller())
-	batch := &keelsonv1.WorkerBatch{}
+	decoder := &batchDecoder{}
 	err := conn.ReadFrames(func(frames []transport.Frame) {
-		err := mergeFrames(batch, frames)
+		err := decoder.mergeFrames(frames)
 		if err == nil {
-			err = served.handleBatch(batch)
+			err = served.handleBatch(&decoder.batch)
 		}
 		if err != nil {
 			conn.CloseWithError(fmt.Errorf("%w: %w", transport.ErrProtocol, err))
 		}
-		clear(batch.Results)
-		*batch = keelsonv1.WorkerBatch{Results: batch.Results[:0]}
+		decoder.resetBatch()
 	})
 	served.finishSession(err)
 	return err
 }
 
+const (
+	// The numbers of keelsonv1.WorkerBatch.Results and keelsonv1.TaskResult.State.
+	resultsField, stateField protowire.Number = 2, 4
+	// maxReusedResults bounds the memory of an idle connection.
+	maxReusedResults = 128
+)
+
+// batchDecoder reuses the results of its batch, whose states alias their frames.
+type batchDecoder struct {
+	batch       keelsonv1.WorkerBatch
+	freeResults partition.FreeList[keelsonv1.TaskResult]
+}
+
 // mergeFrames decodes all frames of one read into one batch, so that each shard is locked once.
-func mergeFrames(batch *keelsonv1.WorkerBatch, frames []transport.Frame) error {
+func (d *batchDecoder) mergeFrames(frames []transport.Frame) error {
 	for _, frame := range frames {
 		if frame.Type != wire.FrameType_FRAME_TYPE_WORKER {
 			return fmt.Errorf("frame of type %v, expected a worker batch", frame.Type)
@@ -48,9 +64,29 @@ func mergeFrames(batch *keelsonv1.WorkerBatch, frames []transport.Frame) error {
 		if err := wire.CheckWorkerBatchFields(frame.Payload); err != nil {
 			return err
 		}
-		if err := batch.UnmarshalVT(frame.Payload); err != nil {
+		if err := transport.DecodeExcept(frame.Payload, resultsField, d.decodeResult, d.batch.UnmarshalVT); err != nil {
 			return fmt.Errorf("malformed worker batch of %d bytes: %w", len(frame.Payload), err)
 		}
 	}
 	return nil
+}
+
+func (d *batchDecoder) decodeResult(encoded []byte) error {
+	result := d.freeResults.TakeObject()
+	d.batch.Results = append(d.batch.Results, result)
+	var state []byte
+	err := transport.DecodeExcept(encoded, stateField, func(value []byte) error {
+		state = slices.Clip(value)
+		return nil
+	}, result.UnmarshalVT)
+	result.State = state
+	return err
+}
+
+func (d *batchDecoder) resetBatch() {
+	for _, result := range d.batch.Results {
+		d.freeResults.ReleaseObject(result, maxReusedResults)
+	}
+	clear(d.batch.Results)
+	d.batch = keelsonv1.WorkerBatch{Results: d.batch.Results[:0]}
 }

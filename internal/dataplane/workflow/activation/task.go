@@ -46,6 +46,8 @@ type task struct {
 	writeHold *kv.WriteHold
 	// readError is that of a load for one of those reads. It replaces the step's result.
 	readError *partition.LoadError
+	// heldResult is the copy of a result that waits.
+	heldResult *keelsonv1.TaskResult
 	// readDuration is the time from firstReadTime to the result, and 0 until then.
 	firstReadTime, readDuration time.Duration
 	// cause and messageTime are the stored values of the message or timer.

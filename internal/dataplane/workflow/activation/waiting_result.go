@@ -26,15 +26,16 @@ func (t *task) retainResult(result *keelsonv1.TaskResult) (_ *keelsonv1.TaskResu
 	if size := result.SizeVT(); size > SmallStepBytes && t != t.instance.run {
 		byteCount = size
 	}
-	if !t.HasResult() {
+	// A worker can send a second result for the task.
+	if result != t.heldResult {
 		if byteCount > 0 && !pool.HasRoomForResult() {
 			return nil, 0
 		}
 		t.HoldResult()
-		result = proto.CloneOf(result)
+		t.heldResult = proto.CloneOf(result)
 	}
 	pool.CountResult(byteCount)
-	return result, byteCount
+	return t.heldResult, byteCount
 }
 
 // loadForResult handles result again when the primary's misses are loaded.

@@ -142,9 +142,6 @@ func (t *Task) ReleaseBudget() {
 	}
 }
 
-// HasResult reports whether HoldResult has run.
-func (t *Task) HasResult() bool { return t.hasResult }
-
 // HoldResult ends the timeout of a task whose result has arrived and waits. A fence still applies.
 func (t *Task) HoldResult() {
 	t.stateLink.Unlink()
